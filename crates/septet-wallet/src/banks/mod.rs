@@ -1,32 +1,28 @@
 //! Requests to seven banks, of which two may lie, stall or be down.
 
+mod collection;
+mod failover;
+mod failures;
+mod schedule;
+
 use crate::routing::{AGREEMENT_COUNT, BankOrder, Route, Subject};
 use crate::{Result, WalletError};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use septet_api::{ApiClient, ApiError, ClientError, ClientOptions, ErrorCode, WalletQuery};
+use schedule::{Attempt, HEDGE_DELAY, RequestKind};
+use septet_api::{ApiClient, ApiError, ClientError, ClientOptions, WalletQuery};
 use septet_crypto::{BANK_COUNT, BankId};
 use septet_ledger::view::{GetStatus, LedgerStatus};
 use septet_ledger::{CommitCertificate, NetworkFile, Payment};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-/// Time without an answer after which one more bank is asked.
-const HEDGE_DELAY: Duration = Duration::from_millis(750);
-/// The first and the longest pause before a bank is asked again.
-const RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(1)];
-/// The first and the longest mean pause while three banks, and so an honest one, are overloaded.
-const OVERLOAD_DELAYS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
-/// Time after which a request fails if too few banks accept a connection.
-const RECONNECT_PERIOD: Duration = Duration::from_millis(500);
 /// Time without a completed download after which one more bank is asked.
 const DOWNLOAD_HEDGE_DELAY: Duration = Duration::from_secs(3);
-/// Time without a result after which the [`DelayHandler`] is called.
-const DELAY_REPORT_TIME: Duration = Duration::from_secs(2);
 /// An idle ledger certifies a checkpoint every second. The remainder allows for an inexact local clock.
 const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(30);
 /// How long the wallet waits for a newer checkpoint after three banks have given an outdated one.
@@ -61,18 +57,6 @@ pub(crate) fn reject_response(cause: impl ToString) -> ClientError {
 /// Returns whether the local clock shows a checkpoint of ledger time `time_ms` to be outdated.
 pub(crate) fn is_outdated(time_ms: u64) -> bool {
     (UNIX_EPOCH + Duration::from_millis(time_ms)).elapsed().is_ok_and(|age| age > MAX_CHECKPOINT_AGE)
-}
-
-/// Names the banks that have not answered a request, and its latest failure.
-fn describe_delay(silent_banks: &BTreeSet<BankId>, last_failure: Option<&str>) -> String {
-    let numbers: Vec<_> = silent_banks.iter().map(BankId::to_string).collect();
-    let noun = if numbers.len() == 1 { "bank" } else { "banks" };
-    let silence = format!("no answer from {noun} {}", numbers.join(", "));
-    match (numbers.is_empty(), last_failure) {
-        (true, failure) => failure.unwrap_or("too few banks agree").to_owned(),
-        (false, None) => silence,
-        (false, Some(failure)) => format!("{silence}; {failure}"),
-    }
 }
 
 /// Connections to every bank.
@@ -157,11 +141,11 @@ impl Banks {
         let (mut downloads, mut last_failure) = (FuturesUnordered::new(), String::new());
         loop {
             if downloads.len() < AGREEMENT_COUNT {
-                downloads.extend(waiting.pop_front().map(|bank| self.call_bank(bank, Duration::ZERO, &download)));
+                downloads.extend(waiting.pop_front().map(|bank| self.call_bank(Attempt::from(bank), &download)));
             }
             match timeout(DOWNLOAD_HEDGE_DELAY, downloads.next()).await {
-                Ok(Some((_, _, Ok(result)))) => return Ok(result),
-                Ok(Some((bank, _, Err(error)))) => {
+                Ok(Some((_, Ok(result)))) => return Ok(result),
+                Ok(Some((Attempt { bank, .. }, Err(error)))) => {
                     last_failure = format!("bank {bank}: {error}");
                     attempt_counts.entry(bank).and_modify(|count| *count -= 1);
                     waiting.extend((attempt_counts[&bank] > 0).then_some(bank));
@@ -179,7 +163,7 @@ impl Banks {
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        self.collect_answers(1, request, |_, answer| Some(answer)).await
+        self.collect_answers(RequestKind::VerifiedQuery, request, |_, answer| Some(answer)).await
     }
 
     /// Returns an answer that three banks gave, and so an honest one.
@@ -190,7 +174,8 @@ impl Banks {
             let agreement_count = answers.values().filter(|&other| *other == answers[&bank]).count();
             if agreement_count < AGREEMENT_COUNT { None } else { answers.remove(&bank) }
         };
-        self.collect_answers(AGREEMENT_COUNT, |client| async move { client.send_query(query).await }, decide).await
+        self.collect_answers(RequestKind::AgreedQuery, |client| async move { client.send_query(query).await }, decide)
+            .await
     }
 
     /// Returns the newest of three banks' certified states, since one bank could mark the wallet with an old anchor.
@@ -215,14 +200,14 @@ impl Banks {
                 .filter(|_| answers.len() >= AGREEMENT_COUNT)
                 .cloned()
         };
-        let mut newest = self.collect_answers(AGREEMENT_COUNT, request, decide).await?;
-        let call_bank = |&bank| self.call_bank(bank, Duration::ZERO, &request);
+        let mut newest = self.collect_answers(RequestKind::AgreedQuery, request, decide).await?;
+        let call_bank = |&bank| self.call_bank(Attempt::from(bank), &request);
         // No request is sent unless it is polled.
         let mut requests: FuturesUnordered<_> =
             self.routes[Subject::Ledger as usize].banks.iter().map(call_bank).collect();
         let deadline = Instant::now() + STATUS_POLL_TIMEOUT;
         while is_outdated(newest.certified_checkpoint.checkpoint.time_ms)
-            && let Ok(Some((bank, _, answer))) = timeout_at(deadline, requests.next()).await
+            && let Ok(Some((Attempt { bank, .. }, answer))) = timeout_at(deadline, requests.next()).await
         {
             match answer {
                 Ok(status) if get_height(&status) > get_height(&newest) => newest = status,
@@ -250,137 +235,15 @@ impl Banks {
             codes.insert(bank, rejection.code);
             (codes.values().filter(|&&code| code == rejection.code).count() >= AGREEMENT_COUNT).then_some(answer)
         };
-        self.collect_answers(1, request, decide).await
+        self.collect_answers(RequestKind::Submission, request, decide).await
     }
 
-    /// Passes answers to `decide` until it has a result. It starts with `initial_count` banks, and asks one more
-    /// whenever a request fails or stalls, or all have answered. Once every eligible bank has been asked, it asks them
-    /// again.
-    async fn collect_answers<T, R, F>(
-        &self,
-        initial_count: usize,
-        request: impl Fn(ApiClient) -> F,
-        mut decide: impl FnMut(BankId, T) -> Option<R>,
-    ) -> Result<R>
+    /// Calls the preferred worker of the bank of `attempt`. After a failure, the next call goes to another worker.
+    async fn call_bank<T, F>(&self, attempt: Attempt, request: &impl Fn(ApiClient) -> F) -> (Attempt, F::Output)
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        let start = Instant::now();
-        let deadline = start + self.get_timeout();
-        let mut connection_failure_counts = [0; BANK_COUNT];
-        let route = &self.routes[self.subject as usize];
-        let (mut eligible_count, mut last_failover) = (route.count_eligible_banks(), start);
-        let mut waiting: VecDeque<_> = self.preference.lock().iter().map(|&bank| (bank, Duration::ZERO)).collect();
-        waiting.retain(|(bank, _)| route.banks[..eligible_count].contains(bank));
-        let (mut requests, mut asked_banks) = (FuturesUnordered::new(), Vec::new());
-        let (mut silent_banks, mut last_failure, mut is_delay_reported) = (BTreeSet::new(), None::<String>, false);
-        let (mut overloaded_banks, mut overload_delay) = ([false; BANK_COUNT], OVERLOAD_DELAYS[0]);
-        let mut start_count = initial_count;
-        let timeout_seconds = self.settings.timeout_seconds;
-        while Instant::now() < deadline {
-            if !is_delay_reported && start.elapsed() >= DELAY_REPORT_TIME {
-                let cause = describe_delay(&silent_banks, last_failure.as_deref());
-                (self.delay_handler)(&format!("Waiting up to {timeout_seconds} s for the banks: {cause}"));
-                is_delay_reported = true;
-            }
-            if let Some(&bank) = route.banks.get(eligible_count)
-                && (last_failover.elapsed() >= self.get_failover_delay()
-                    || self.count_reachable_banks(&route.banks[..eligible_count], connection_failure_counts)
-                        < initial_count)
-            {
-                (eligible_count, last_failover, start_count) = (eligible_count + 1, Instant::now(), start_count.max(1));
-                route.record_failover(eligible_count);
-                waiting.push_front((bank, Duration::ZERO));
-            }
-            for (bank, delay) in waiting.drain(..start_count.min(waiting.len())) {
-                asked_banks.push(bank);
-                silent_banks.extend(delay.is_zero().then_some(bank));
-                requests.push(self.call_bank(bank, delay, &request));
-            }
-            start_count = 1;
-            let Ok(response) = timeout_at(deadline.min(Instant::now() + HEDGE_DELAY), requests.next()).await else {
-                self.demote_banks(&asked_banks);
-                continue;
-            };
-            let Some((bank, delay, answer)) = response else { break };
-            if !matches!(answer, Err(ClientError::Connection(_) | ClientError::Transport(_))) {
-                silent_banks.remove(&bank);
-            }
-            let failure_count = &mut connection_failure_counts[bank.to_index()];
-            *failure_count = if matches!(answer, Err(ClientError::Connection(_))) { *failure_count + 1 } else { 0 };
-            let is_overloaded = answer.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::Overloaded));
-            overloaded_banks[bank.to_index()] = is_overloaded;
-            // A bank that lags by one block fails once, and is asked again before those that have answered.
-            let is_first_failure = answer.is_err() && delay.is_zero();
-            let index =
-                if is_first_failure { waiting.partition_point(|(_, delay)| delay.is_zero()) } else { waiting.len() };
-            match answer.map(|answer| decide(bank, answer)) {
-                Ok(Some(result)) => return Ok(result),
-                Ok(None) => start_count = requests.is_empty().into(),
-                Err(error) => {
-                    last_failure = Some(format!("bank {bank}: {error}"));
-                    self.demote_banks(&[bank]);
-                }
-            }
-            if let Some(cause) = &last_failure
-                && start.elapsed() >= RECONNECT_PERIOD
-            {
-                self.require_reachable_banks(initial_count, connection_failure_counts, cause)?;
-            }
-            asked_banks.retain(|&other| other != bank);
-            waiting.insert(index, (bank, (delay * 2).clamp(RETRY_DELAYS[0], RETRY_DELAYS[1])));
-            if is_overloaded && overloaded_banks.iter().filter(|&&flag| flag).count() >= AGREEMENT_COUNT {
-                start_count = requests.is_empty().into();
-                if requests.is_empty() {
-                    let retry_time = Instant::now() + overload_delay.mul_f64(rand::random_range(0.5..1.5));
-                    let can_fail_over = eligible_count < route.banks.len();
-                    let failover_time =
-                        if can_fail_over { last_failover + self.get_failover_delay() } else { deadline };
-                    sleep_until(retry_time.min(failover_time).min(deadline)).await;
-                    overload_delay = (overload_delay * 2).min(OVERLOAD_DELAYS[1]);
-                }
-            }
-        }
-        let cause = describe_delay(&silent_banks, last_failure.as_deref());
-        Err(WalletError::Unavailable(format!("no result within {timeout_seconds} s; {cause}")))
-    }
-
-    /// Counts the `banks` that may be reachable. `failure_counts` holds each bank's consecutive connection failures, and
-    /// a bank is unreachable once each of its workers has failed and one has failed again.
-    fn count_reachable_banks(&self, banks: &[BankId], failure_counts: [usize; BANK_COUNT]) -> usize {
-        let is_reachable = |&index: &usize| failure_counts[index].max(1) <= self.workers[index].lock().len();
-        banks.iter().map(|bank| bank.to_index()).filter(is_reachable).count()
-    }
-
-    /// Fails unless `required_count` banks may be reachable.
-    fn require_reachable_banks(
-        &self,
-        required_count: usize,
-        failure_counts: [usize; BANK_COUNT],
-        cause: &str,
-    ) -> Result<()> {
-        let reachable_count = self.count_reachable_banks(&BankId::ALL, failure_counts);
-        if reachable_count >= required_count {
-            return Ok(());
-        }
-        let route = self.settings.proxy_address.as_ref().map(|address| format!(" through the proxy at {address}"));
-        Err(WalletError::Unavailable(format!(
-            "{} of {BANK_COUNT} are unreachable{}; {cause}",
-            BANK_COUNT - reachable_count,
-            route.unwrap_or_default()
-        )))
-    }
-
-    /// Calls the preferred worker of `bank` after `delay`. After a failure, the next call goes to another worker.
-    async fn call_bank<T, F>(
-        &self,
-        bank: BankId,
-        delay: Duration,
-        request: &impl Fn(ApiClient) -> F,
-    ) -> (BankId, Duration, F::Output)
-    where
-        F: Future<Output = Result<T, ClientError>>,
-    {
+        let Attempt { bank, delay } = attempt;
         if !delay.is_zero() {
             sleep(delay).await;
         }
@@ -392,7 +255,7 @@ impl Banks {
                 .make_contiguous()
                 .sort_by_key(|other| other.get_url() == client.get_url());
         }
-        (bank, delay, answer)
+        (attempt, answer)
     }
 
     fn demote_banks(&self, banks: &[BankId]) {

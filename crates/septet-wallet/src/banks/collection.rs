@@ -1,0 +1,96 @@
+//! The event loop of one request.
+
+use super::Banks;
+use super::failover::Failover;
+use super::failures::Failures;
+use super::schedule::{RequestKind, Schedule};
+use crate::{Result, WalletError};
+use futures::{StreamExt, stream::FuturesUnordered};
+use septet_api::{ApiClient, ClientError};
+use septet_crypto::{BANK_COUNT, BankId};
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until};
+
+/// Time after which a request fails if too few banks accept a connection.
+const RECONNECT_PERIOD: Duration = Duration::from_millis(500);
+/// Time without a result after which the [`DelayHandler`](super::DelayHandler) is called.
+const DELAY_REPORT_TIME: Duration = Duration::from_secs(2);
+
+impl Banks {
+    /// Sends `request` to the banks of the route, and passes their answers to `decide` until it has a result.
+    pub(super) async fn collect_answers<T, R, F>(
+        &self,
+        kind: RequestKind,
+        request: impl Fn(ApiClient) -> F,
+        mut decide: impl FnMut(BankId, T) -> Option<R>,
+    ) -> Result<R>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        let (start, timeout_seconds) = (Instant::now(), self.settings.timeout_seconds);
+        let (deadline, mut report_time) = (start + self.get_timeout(), Some(start + DELAY_REPORT_TIME));
+        let mut failover = Failover::new(&self.routes[self.subject as usize], self.get_failover_delay(), start);
+        let mut banks = self.preference.lock().clone();
+        banks.retain(|bank| failover.get_eligible_banks().contains(bank));
+        let (mut schedule, mut failures) = (Schedule::new(kind, banks, start), Failures::default());
+        let mut calls = FuturesUnordered::new();
+        while let now = Instant::now()
+            && now < deadline
+        {
+            if report_time.take_if(|time| *time <= now).is_some() {
+                let cause = failures.describe_delay();
+                (self.delay_handler)(&format!("Waiting up to {timeout_seconds} s for the banks: {cause}"));
+            }
+            let reachable_count = self.count_reachable_banks(failover.get_eligible_banks(), &failures);
+            if let Some(bank) = failover.add_bank(now, reachable_count < kind.get_initial_count()) {
+                schedule.add_bank(bank, now);
+            }
+            for attempt in schedule.start_attempts(now) {
+                failures.record_attempt(attempt);
+                calls.push(self.call_bank(attempt, &request));
+            }
+            let timers = [Some(schedule.due_time), failover.get_due_time(), report_time];
+            let (attempt, answer) = tokio::select! {
+                biased;
+                Some(response) = calls.next() => response,
+                () = sleep_until(timers.into_iter().flatten().fold(deadline, Instant::min)) => {
+                    self.demote_banks(&schedule.active_banks);
+                    continue;
+                }
+            };
+            failures.record_result(attempt.bank, answer.as_ref().err());
+            schedule.finish_attempt(attempt, answer.as_ref().err(), Instant::now());
+            match answer.map(|answer| decide(attempt.bank, answer)) {
+                Ok(Some(result)) => return Ok(result),
+                Ok(None) => {}
+                Err(_) => self.demote_banks(&[attempt.bank]),
+            }
+            if start.elapsed() >= RECONNECT_PERIOD {
+                self.require_reachable_banks(kind.get_initial_count(), &failures)?;
+            }
+        }
+        Err(WalletError::Unavailable(format!("no result within {timeout_seconds} s; {}", failures.describe_delay())))
+    }
+
+    /// Counts the `banks` that may be reachable. A bank is unreachable once each of its workers has refused a
+    /// connection and one has refused another.
+    fn count_reachable_banks(&self, banks: &[BankId], failures: &Failures) -> usize {
+        let is_reachable =
+            |&index: &usize| failures.connection_failure_counts[index].max(1) <= self.workers[index].lock().len();
+        banks.iter().map(|bank| bank.to_index()).filter(is_reachable).count()
+    }
+
+    /// Fails unless `required_count` banks may be reachable.
+    fn require_reachable_banks(&self, required_count: usize, failures: &Failures) -> Result<()> {
+        let reachable_count = self.count_reachable_banks(&BankId::ALL, failures);
+        let Some(cause) = failures.last_failure.as_ref().filter(|_| reachable_count < required_count) else {
+            return Ok(());
+        };
+        let route = self.settings.proxy_address.as_ref().map(|address| format!(" through the proxy at {address}"));
+        Err(WalletError::Unavailable(format!(
+            "{} of {BANK_COUNT} are unreachable{}; {cause}",
+            BANK_COUNT - reachable_count,
+            route.unwrap_or_default()
+        )))
+    }
+}

@@ -1,0 +1,44 @@
+//! The failures of one request, from which its delay is explained.
+
+use super::schedule::Attempt;
+use septet_api::ClientError;
+use septet_crypto::{BANK_COUNT, BankId};
+use std::collections::BTreeSet;
+
+#[derive(Default)]
+pub(super) struct Failures {
+    /// The banks that were asked and have sent no response.
+    silent_banks: BTreeSet<BankId>,
+    /// Each bank's number of consecutive connection failures.
+    pub connection_failure_counts: [usize; BANK_COUNT],
+    pub last_failure: Option<String>,
+}
+
+impl Failures {
+    pub fn record_attempt(&mut self, attempt: Attempt) {
+        self.silent_banks.extend(attempt.delay.is_zero().then_some(attempt.bank));
+    }
+
+    pub fn record_result(&mut self, bank: BankId, error: Option<&ClientError>) {
+        if !matches!(error, Some(ClientError::Connection(_) | ClientError::Transport(_))) {
+            self.silent_banks.remove(&bank);
+        }
+        let failure_count = &mut self.connection_failure_counts[bank.to_index()];
+        *failure_count = if matches!(error, Some(ClientError::Connection(_))) { *failure_count + 1 } else { 0 };
+        if let Some(error) = error {
+            self.last_failure = Some(format!("bank {bank}: {error}"));
+        }
+    }
+
+    /// Names the banks that have not answered, and the latest failure.
+    pub fn describe_delay(&self) -> String {
+        let numbers: Vec<_> = self.silent_banks.iter().map(BankId::to_string).collect();
+        let noun = if numbers.len() == 1 { "bank" } else { "banks" };
+        let silence = format!("no answer from {noun} {}", numbers.join(", "));
+        match (numbers.is_empty(), self.last_failure.as_deref()) {
+            (true, failure) => failure.unwrap_or("too few banks agree").to_owned(),
+            (false, None) => silence,
+            (false, Some(failure)) => format!("{silence}; {failure}"),
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! When a request goes to one more bank, and to which.
+
+use crate::routing::AGREEMENT_COUNT;
+use septet_api::{ClientError, ErrorCode};
+use septet_crypto::BankId;
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Time without an answer after which one more bank is asked.
+pub(super) const HEDGE_DELAY: Duration = Duration::from_millis(750);
+/// The first and the longest delay before a bank is asked again.
+const RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(1)];
+/// The first and the longest mean delay while three banks, and so an honest one, are busy.
+const BACKOFF_DELAYS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
+
+/// How a request uses the banks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RequestKind {
+    /// One bank's answer suffices, because the wallet verifies it.
+    VerifiedQuery,
+    /// Three banks must answer.
+    AgreedQuery,
+    /// A bank holds the request until the payment commits, and each further bank adds load to all of them.
+    Submission,
+}
+
+impl RequestKind {
+    /// Returns the number of banks that are asked at the start.
+    pub fn get_initial_count(self) -> usize {
+        if self == Self::AgreedQuery { AGREEMENT_COUNT } else { 1 }
+    }
+}
+
+/// One call of one bank.
+#[derive(Clone, Copy)]
+pub(super) struct Attempt {
+    pub bank: BankId,
+    /// The wait before the call, which is zero for the bank's first attempt.
+    pub delay: Duration,
+}
+
+impl From<BankId> for Attempt {
+    fn from(bank: BankId) -> Self {
+        Self { bank, delay: Duration::ZERO }
+    }
+}
+
+/// The mean of the next delay of an exponential backoff with jitter.
+struct Backoff(Duration);
+
+impl Backoff {
+    fn draw_delay(&mut self) -> Duration {
+        let delay = self.0.mul_f64(rand::random_range(0.5..1.5));
+        self.0 = (self.0 * 2).min(BACKOFF_DELAYS[1]);
+        delay
+    }
+}
+
+/// The attempts of one request. One more starts whenever an attempt fails or stalls, or all have ended.
+pub(super) struct Schedule {
+    kind: RequestKind,
+    queue: VecDeque<Attempt>,
+    /// The banks with an attempt in flight.
+    pub active_banks: Vec<BankId>,
+    /// The banks whose latest answer was `overloaded`, `unavailable` or `pending`.
+    busy_banks: BTreeSet<BankId>,
+    /// The time at which the next `due_count` attempts start.
+    pub due_time: Instant,
+    due_count: usize,
+    retry_backoff: Backoff,
+    hedge_backoff: Backoff,
+}
+
+impl Schedule {
+    pub fn new(kind: RequestKind, banks: impl IntoIterator<Item = BankId>, now: Instant) -> Self {
+        Self {
+            kind,
+            queue: banks.into_iter().map(Attempt::from).collect(),
+            active_banks: Vec::new(),
+            busy_banks: BTreeSet::new(),
+            due_time: now,
+            due_count: kind.get_initial_count(),
+            retry_backoff: Backoff(BACKOFF_DELAYS[0]),
+            hedge_backoff: Backoff(BACKOFF_DELAYS[0]),
+        }
+    }
+
+    /// Makes an attempt at `bank` due at `now`, even during a backoff.
+    pub fn add_bank(&mut self, bank: BankId, now: Instant) {
+        self.queue.push_front(bank.into());
+        self.due_time = now;
+    }
+
+    /// Returns the attempts that start at `now`.
+    pub fn start_attempts(&mut self, now: Instant) -> Vec<Attempt> {
+        if now < self.due_time {
+            return Vec::new();
+        }
+        let attempts: Vec<_> = self.queue.drain(..self.due_count.min(self.queue.len())).collect();
+        self.active_banks.extend(attempts.iter().map(|attempt| attempt.bank));
+        (self.due_time, self.due_count) = (now + HEDGE_DELAY, 1);
+        if self.kind == RequestKind::Submission && self.has_busy_honest_bank() {
+            self.due_time += self.hedge_backoff.draw_delay();
+        }
+        attempts
+    }
+
+    /// Records that `attempt` ended at `now`, with `error` or with an answer that did not complete the request.
+    pub fn finish_attempt(&mut self, Attempt { bank, delay }: Attempt, error: Option<&ClientError>, now: Instant) {
+        self.active_banks.retain(|&other| other != bank);
+        // A bank that lags by one block fails once, and is asked again before those that have answered.
+        let index = if error.is_some() && delay.is_zero() {
+            self.queue.partition_point(|attempt| attempt.delay.is_zero())
+        } else {
+            self.queue.len()
+        };
+        self.queue.insert(index, Attempt { bank, delay: (delay * 2).clamp(RETRY_DELAYS[0], RETRY_DELAYS[1]) });
+
+        // `not_certified` is transient too, but usually ends with the next block.
+        let code = error.and_then(ClientError::get_code);
+        let is_busy = matches!(code, Some(ErrorCode::Overloaded | ErrorCode::Unavailable | ErrorCode::Pending));
+        self.busy_banks.remove(&bank);
+        self.busy_banks.extend(is_busy.then_some(bank));
+        let needs_backoff = is_busy && self.has_busy_honest_bank();
+        self.due_time = match self.active_banks.is_empty() {
+            true if needs_backoff => now + self.retry_backoff.draw_delay(),
+            false if needs_backoff => self.due_time,
+            false if error.is_none() => now + HEDGE_DELAY,
+            _ => now,
+        };
+    }
+
+    /// Returns whether three banks are busy. A bank that holds a submission counts as busy.
+    fn has_busy_honest_bank(&self) -> bool {
+        let holding_banks = self.active_banks.iter().filter(|_| self.kind == RequestKind::Submission);
+        self.busy_banks.iter().chain(holding_banks).collect::<BTreeSet<_>>().len() >= AGREEMENT_COUNT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(20);
+    /// The time for which a worker holds a submission before it answers `pending`.
+    const HOLD_TIME: Duration = Duration::from_secs(3);
+
+    /// Returns the start times of the attempts within [`TIMEOUT`], if each bank fails as `get_failure` specifies.
+    fn simulate_attempts(kind: RequestKind, get_failure: impl Fn(BankId) -> (Duration, ErrorCode)) -> Vec<Duration> {
+        let start = Instant::now();
+        let (mut schedule, mut now) = (Schedule::new(kind, BankId::ALL, start), start);
+        let (mut start_times, mut responses) = (Vec::new(), Vec::new());
+        while now < start + TIMEOUT {
+            for attempt in schedule.start_attempts(now) {
+                start_times.push(now - start);
+                let (latency, code) = get_failure(attempt.bank);
+                responses.push((now + attempt.delay + latency, attempt, ClientError::Api(code.into())));
+            }
+            now = responses.iter().map(|response| response.0).fold(schedule.due_time, Instant::min);
+            for (_, attempt, error) in responses.extract_if(.., |response| response.0 == now) {
+                schedule.finish_attempt(attempt, Some(&error), now);
+            }
+        }
+        start_times
+    }
+
+    #[test]
+    fn backs_off_after_three_busy_banks() {
+        for code in [ErrorCode::Overloaded, ErrorCode::Unavailable, ErrorCode::Pending] {
+            let times = simulate_attempts(RequestKind::Submission, |_| (Duration::ZERO, code));
+            assert_eq!(times[..3], [Duration::ZERO; 3]);
+            // The shortest delays are 0.5 s, 1 s and then 2 s.
+            assert!(times[3] >= BACKOFF_DELAYS[0] / 2 && (7..=14).contains(&times.len()), "{code}: {times:?}");
+        }
+    }
+
+    #[test]
+    fn retries_lagging_banks_without_backoff() {
+        let times = simulate_attempts(RequestKind::VerifiedQuery, |_| (Duration::ZERO, ErrorCode::NotCertified));
+        assert_eq!(times[..8], [Duration::ZERO; 8]);
+    }
+
+    #[test]
+    fn increases_the_hedge_delay_of_a_held_submission() {
+        let times = simulate_attempts(RequestKind::Submission, |_| (HOLD_TIME, ErrorCode::Pending));
+        assert_eq!(times[..3], [0, 1, 2].map(|index| HEDGE_DELAY * index));
+        assert!(times[2..].windows(2).all(|pair| pair[1] - pair[0] > HEDGE_DELAY) && times.len() <= 11, "{times:?}");
+        let times = simulate_attempts(RequestKind::VerifiedQuery, |_| (TIMEOUT, ErrorCode::Unavailable));
+        assert_eq!(times, [0, 1, 2, 3, 4, 5, 6].map(|index| HEDGE_DELAY * index));
+    }
+
+    #[test]
+    fn ignores_two_busy_or_silent_banks() {
+        for (latency, expected) in [(Duration::ZERO, Duration::ZERO), (TIMEOUT, 2 * HEDGE_DELAY)] {
+            let times = simulate_attempts(RequestKind::Submission, |bank| {
+                if bank.get() <= 2 { (latency, ErrorCode::Pending) } else { (Duration::ZERO, ErrorCode::NotCertified) }
+            });
+            assert_eq!(times[2..7], [expected; 5]);
+        }
+    }
+}
