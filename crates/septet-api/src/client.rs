@@ -10,26 +10,21 @@ use std::{
     time::Duration,
 };
 
-use reqwest::{Certificate, Client, Proxy, RequestBuilder, Response, header::CONTENT_TYPE, redirect};
-use septet_crypto::{AccountId, Digest, FREEZE_TREE_CAPACITY};
+use reqwest::{Certificate, Client, RequestBuilder, Response, header::CONTENT_TYPE, redirect};
+use septet_crypto::Digest;
 use septet_ledger::{CommitCertificate, Payment};
 use url::{Host, Url};
 
 use crate::{
     ClientError, WalletQuery,
     endpoint::{self, BINARY_MEDIA_TYPE, Purpose},
+    proxy::{create_proxy, refuses_credentials},
     response::{decode_error, decode_response},
 };
 
-const MAX_RESPONSE_BYTES: usize = 4 << 20;
-/// A shard is never split, and one shard can hold every frozen account with its slot.
-const MAX_EXCERPT_BYTES: usize = MAX_RESPONSE_BYTES + FREEZE_TREE_CAPACITY * size_of::<(AccountId, u32)>();
-const MAX_PROVING_KEY_BYTES: usize = 256 << 20;
 const PROVING_KEY_TIMEOUT: Duration = Duration::from_secs(600);
 /// Allows two lost SYN packets. A proxy has no such limit, because Tor can take longer to build a circuit.
 const DIRECT_CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
-/// The root cause if the proxy supports no authentication. `reqwest` does not export the type of that error.
-const CREDENTIALS_REFUSED: &str = "SOCKS error: server does not support user/pass authentication";
 
 /// How a client reaches banks. Proxy settings in the environment are ignored.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,16 +89,14 @@ impl ApiClient {
         let build_request =
             |pool: Client| pool.post(&url).header(CONTENT_TYPE, BINARY_MEDIA_TYPE).body(payment.to_bytes());
         let response = self.send_request(endpoint::PAYMENTS.purpose, build_request).await?;
-        decode_response(200, &read_body(response, MAX_RESPONSE_BYTES, |_, _| {}).await?)
+        decode_response(200, &read_body(response, endpoint::PAYMENTS.max_response_bytes, |_, _| {}).await?)
     }
 
     /// Returns the bank's unverified answer to `query`.
     pub async fn send_query<Q: WalletQuery>(&self, query: &Q) -> Result<Q::Output, ClientError> {
         let url = format!("{}{}", self.get_url(), query.to_path());
         let response = self.send_request(Q::ENDPOINT.purpose, |pool| pool.get(&url)).await?;
-        let is_excerpt = Q::ENDPOINT.path == endpoint::FREEZE_SHARDS.path;
-        let size_limit = if is_excerpt { MAX_EXCERPT_BYTES } else { MAX_RESPONSE_BYTES };
-        decode_response(200, &read_body(response, size_limit, |_, _| {}).await?)
+        decode_response(200, &read_body(response, Q::ENDPOINT.max_response_bytes, |_, _| {}).await?)
     }
 
     /// Downloads a proving key, which the caller checks against `hash`.
@@ -117,7 +110,7 @@ impl ApiClient {
         let url = format!("{}{}{hash}", self.get_url(), endpoint::PROVING_KEY.get_prefix());
         let build_request = |pool: Client| pool.get(&url).timeout(PROVING_KEY_TIMEOUT);
         let response = self.send_request(endpoint::PROVING_KEY.purpose, build_request).await?;
-        read_body(response, MAX_PROVING_KEY_BYTES, report_progress).await
+        read_body(response, endpoint::PROVING_KEY.max_response_bytes, report_progress).await
     }
 
     /// Sends a request, without proxy credentials if the proxy supports no authentication. Tor always accepts them.
@@ -130,12 +123,19 @@ impl ApiClient {
             let omits_credentials = self.0.omits_credentials.load(Ordering::Relaxed);
             let request = build_request(self.get_connection_pool(purpose, omits_credentials)?);
             match request.send().await.map_err(convert_error) {
-                Err(ClientError::Connection(cause)) if cause == CREDENTIALS_REFUSED && !omits_credentials => {
+                Err(ClientError::Connection(_))
+                    if !omits_credentials && self.has_proxy_without_authentication().await =>
+                {
                     self.0.omits_credentials.store(true, Ordering::Relaxed);
                 }
                 result => return result,
             }
         }
+    }
+
+    async fn has_proxy_without_authentication(&self) -> bool {
+        let ClientOptions { proxy_address: Some(address), timeout, .. } = &self.0.options else { return false };
+        matches!(tokio::time::timeout(*timeout, refuses_credentials(address)).await, Ok(Ok(true)))
     }
 
     fn get_connection_pool(&self, purpose: Purpose, omits_credentials: bool) -> Result<Client, ClientError> {
@@ -172,15 +172,6 @@ fn is_loopback(url: &Url) -> bool {
         Some(Host::Ipv6(address)) => address.is_loopback(),
         host => host == Some(Host::Domain("localhost")),
     }
-}
-
-/// The credentials are random, because Tor uses a separate circuit for each distinct pair.
-fn create_proxy(address: &str, omits_credentials: bool) -> Result<Proxy, ClientError> {
-    let credentials =
-        if omits_credentials { String::new() } else { format!("{:032x}:septet@", rand::random::<u128>()) };
-    let url = Url::parse(&format!("socks5h://{credentials}{address}"));
-    let proxy = url.ok().filter(|url| url.port().is_some()).and_then(|url| Proxy::all(url).ok());
-    proxy.ok_or_else(|| ClientError::Configuration(format!("the proxy address is {address:?}, expected host:port")))
 }
 
 fn parse_certificates(pem: &[u8]) -> Result<Vec<Certificate>, ClientError> {

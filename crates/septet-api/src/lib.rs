@@ -7,6 +7,7 @@ mod client;
 pub mod endpoint;
 mod error;
 mod openapi;
+mod proxy;
 mod query;
 mod response;
 
