@@ -9,6 +9,7 @@ use septet_crypto::{BANK_COUNT, BankId};
 use std::{
     io,
     net::{Ipv4Addr, SocketAddr},
+    sync::LazyLock,
     time::Duration,
 };
 use tokio::{
@@ -17,7 +18,7 @@ use tokio::{
         TcpListener, TcpStream,
         tcp::{ReadHalf, WriteHalf},
     },
-    runtime::Handle,
+    runtime::{Builder, Runtime},
     sync::{mpsc, watch},
     task::JoinSet,
     time::{Instant, sleep, sleep_until},
@@ -27,24 +28,29 @@ const READ_BUFFER_SIZE: usize = 256 << 10;
 const MIN_READ_SIZE: usize = 16 << 10;
 /// Reads that one direction of a connection holds before it applies backpressure.
 const MAX_QUEUED_READS: usize = 1_024;
+const THREAD_COUNT: usize = 3;
+
+/// On the wallets' runtime, a backlog of their tasks would add seconds to every message between banks.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime = Builder::new_multi_thread().worker_threads(THREAD_COUNT).thread_name("network").enable_all().build();
+    runtime.expect("cannot start the threads of the network emulator")
+});
 
 /// The group of each bank. A bank without a group reaches every bank.
 type Groups = [Option<usize>; BANK_COUNT];
 
 /// A set of proxies, which stop when it is dropped.
 pub struct NetworkEmulator {
-    runtime: Handle,
     one_way_delay: Duration,
     groups: watch::Sender<Groups>,
     proxies: JoinSet<io::Result<()>>,
 }
 
 impl NetworkEmulator {
-    /// Creates an emulator on the current Tokio runtime. Timers round up, so a round trip is never shorter than
-    /// `round_trip`.
+    /// Timers round up, so a round trip is never shorter than `round_trip`.
     pub fn new(round_trip: Duration) -> Self {
         let groups = watch::Sender::default();
-        Self { runtime: Handle::current(), one_way_delay: round_trip / 2, groups, proxies: JoinSet::new() }
+        Self { one_way_delay: round_trip / 2, groups, proxies: JoinSet::new() }
     }
 
     /// Starts a proxy through which `source` reaches the process of `destination` at `target`, and returns its address.
@@ -53,7 +59,7 @@ impl NetworkEmulator {
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
         let link = Link { banks: [source, destination], delay: self.one_way_delay, groups: self.groups.subscribe() };
-        self.proxies.spawn_on(link.accept_connections(listener, target), &self.runtime);
+        self.proxies.spawn_on(link.accept_connections(listener, target), RUNTIME.handle());
         Ok(address)
     }
 
