@@ -127,6 +127,10 @@ pub enum Response {
     Forbidden,
 }
 
+/// A bank that is further behind cannot return a certificate before a wallet's request times out. Even an idle ledger
+/// certifies a checkpoint every second.
+pub const MAX_LAG_MS: u64 = 3_000;
+
 /// The results of zero or more consecutive blocks that end at a certified checkpoint.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct CertifiedResults {
@@ -140,8 +144,10 @@ pub struct CertifiedResults {
     pub entries: Vec<LedgerEntry>,
     /// The digest of each batch, with one outcome per operation.
     pub batches: Vec<(Digest, Vec<Outcome>)>,
-    /// Whether other banks have certified a checkpoint that is seconds newer than `checkpoint`.
+    /// Whether other banks have certified a checkpoint that is over [`MAX_LAG_MS`] newer than `checkpoint`.
     pub is_lagging: bool,
+    /// The block time between `checkpoint` and the newest finalized block.
+    pub execution_delay_ms: u64,
 }
 
 /// A validator's part in consensus.

@@ -4,15 +4,13 @@ use std::{collections::VecDeque, sync::Arc};
 
 use septet_crypto::Digest;
 use septet_ledger::{CertifiedCheckpoint, LedgerEntry, execution::Outcome, merkle_log::Frontier};
-use septet_link::protocol::validator::{CertifiedResults, VotingMode};
+use septet_link::protocol::validator::{CertifiedResults, MAX_LAG_MS, VotingMode};
 
 const MAX_RETAINED_BLOCKS: usize = 1_024;
 /// About 30 MB.
 const MAX_RETAINED_OPERATIONS: usize = 1 << 19;
 /// A validator that is behind by at most this many blocks is current, however old they are.
 pub const MAX_LAG_BLOCKS: u64 = 8;
-/// A bank that is further behind cannot return a certificate before a wallet's request times out.
-const MAX_LAG_MS: u64 = 3_000;
 
 /// The result of executing one block.
 pub struct BlockResult {
@@ -103,9 +101,12 @@ pub struct ResultRange {
     is_lagging: bool,
 }
 
-impl From<ResultRange> for CertifiedResults {
-    fn from(ResultRange { checkpoint, blocks, is_lagging }: ResultRange) -> Self {
-        Self {
+impl ResultRange {
+    /// `finalized_time_ms` is the time of the newest finalized block.
+    pub fn into_results(self, finalized_time_ms: u64) -> CertifiedResults {
+        let Self { checkpoint, blocks, is_lagging } = self;
+        CertifiedResults {
+            execution_delay_ms: finalized_time_ms.saturating_sub(checkpoint.checkpoint.time_ms),
             first_height: checkpoint.checkpoint.height + 1 - blocks.len() as u64,
             checkpoint: Arc::unwrap_or_clone(checkpoint),
             frontier: blocks.first().map(|block| block.frontier_before.clone()).unwrap_or_default(),
@@ -131,7 +132,8 @@ mod tests {
         for (height, time_ms, expected) in [(9, 3_001, true), (8, 60_000, false), (200, 3_000, false)] {
             let (certified, peer_certified) = (create_certified(0, 0), create_certified(height, time_ms));
             let progress = Progress { certified, peer_certified, ..Progress::default() };
-            let results = CertifiedResults::from(progress.find_results(None).unwrap());
+            let results = progress.find_results(None).unwrap().into_results(700);
+            assert_eq!(results.execution_delay_ms, 700);
             assert_eq!(results.is_lagging, expected, "height {height}, time_ms {time_ms}");
         }
     }

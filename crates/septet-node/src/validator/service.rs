@@ -47,7 +47,8 @@ impl<E: Environment> Validator<E> {
             Request::GetResults { after_height } if is_own_bank => {
                 let range = self.progress.wait_until(|progress| progress.find_results(after_height));
                 let range = run_with_timeout(&self.context, RESULTS_POLL_TIMEOUT, range).await;
-                Response::Results(range.map(|range| Box::new(range.into())))
+                let finalized_time_ms = self.chain.lock().get_finalized_time_ms();
+                Response::Results(range.map(|range| Box::new(range.into_results(finalized_time_ms))))
             }
             Request::Query(query) if is_own_bank || (is_peer && query.is_for_state_transfer()) => {
                 self.answer_query(bank, *query).await

@@ -1,15 +1,19 @@
 //! The decision to start a payment or to refuse it as excess load.
 //!
-//! The bottleneck can be at any bank, so a worker measures only its own payments. While none is late, it admits all.
-//! Otherwise it keeps as many in flight as complete within [`TARGET_LATENCY_MS`] at the recent rate. By Little's law
-//! latency then settles at that target, and the bottleneck never runs out of work.
+//! Load lengthens two queues: for verification, until five banks have acknowledged a payment, and for execution. The
+//! wait for consensus between them does not depend on load, so refusing payments would not shorten it.
+//!
+//! While neither queue is late, a worker admits all payments. Otherwise it limits their number to the recent rate times
+//! a target latency. By Little's law latency then settles at that target, and the bottleneck never runs out of work.
 
 use std::collections::BTreeMap;
 
-/// Latency under overload.
-const TARGET_LATENCY_MS: f64 = 1_000.0;
-/// A payment in flight for this long is late.
-const LATE_AGE_MS: u64 = 750;
+/// A queue that delays payments for this long is late.
+const LATE_DELAY_MS: u64 = 600;
+/// Time from admission to the fifth acknowledgement while verification is the bottleneck.
+const ACKNOWLEDGEMENT_TARGET_MS: f64 = 800.0;
+/// Time from admission to the result while execution is the bottleneck.
+const RESULT_TARGET_MS: f64 = 1_000.0;
 /// The rate is the larger of two moving averages: one follows a rise quickly, and one outlasts a short stall.
 const RATE_TIME_CONSTANTS_MS: [f64; 2] = [500.0, 4_000.0];
 /// This many payments are admitted whatever the latency, which a slow network or disk can hold above the target.
@@ -21,65 +25,92 @@ const MAX_WINDOW_PER_BANK: usize = 48 << 10;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct GroupId(u64);
 
+/// The recent rate at which payments leave one queue.
+#[derive(Default)]
+struct Throughput {
+    /// Number of payments, each weighted by exponential decay as of `updated_at_ms`.
+    counts: [f64; 2],
+    updated_at_ms: u64,
+}
+
+impl Throughput {
+    fn add_payments(&mut self, count: usize, now_ms: u64) {
+        self.counts = [0, 1].map(|index| self.get_count(index, now_ms) + count as f64);
+        self.updated_at_ms = now_ms;
+    }
+
+    fn compute_window(&self, target_ms: f64, now_ms: u64) -> usize {
+        let get_rate = |index| self.get_count(index, now_ms) / RATE_TIME_CONSTANTS_MS[index];
+        ((get_rate(0).max(get_rate(1)) * target_ms) as usize).max(MIN_WINDOW)
+    }
+
+    fn get_count(&self, index: usize, now_ms: u64) -> f64 {
+        let elapsed_ms = now_ms.saturating_sub(self.updated_at_ms) as f64;
+        self.counts[index] * (-elapsed_ms / RATE_TIME_CONSTANTS_MS[index]).exp()
+    }
+}
+
+#[derive(Default)]
 pub struct AdmissionWindow {
     max_window: usize,
-    group_start_times_ms: BTreeMap<GroupId, u64>,
     last_group_id: GroupId,
-    /// Number of executed payments, each weighted by exponential decay as of `updated_at_ms`.
-    executed_counts: [f64; 2],
+    /// The start time of each group without a batch certificate.
+    unacknowledged_groups: BTreeMap<GroupId, u64>,
+    /// The start time and the number of payments of each other group.
+    acknowledged_groups: BTreeMap<GroupId, (u64, usize)>,
+    acknowledged_count: usize,
+    verification: Throughput,
+    execution: Throughput,
     last_latency_ms: u64,
-    updated_at_ms: u64,
 }
 
 impl AdmissionWindow {
     pub fn new(worker_count: usize) -> Self {
-        Self {
-            max_window: MAX_WINDOW_PER_BANK / worker_count,
-            group_start_times_ms: BTreeMap::new(),
-            last_group_id: GroupId::default(),
-            executed_counts: [0.0; 2],
-            last_latency_ms: 0,
-            updated_at_ms: 0,
-        }
+        Self { max_window: MAX_WINDOW_PER_BANK / worker_count, ..Self::default() }
     }
 
     /// Returns whether one more payment may join the `in_flight_count` that have no result yet.
-    pub fn has_capacity(&self, in_flight_count: usize, now_ms: u64) -> bool {
-        if self.get_oldest_age_ms(now_ms) < LATE_AGE_MS {
-            return in_flight_count < self.max_window;
-        }
-        let get_rate = |index| self.get_executed_count(index, now_ms) / RATE_TIME_CONSTANTS_MS[index];
-        let window = get_rate(0).max(get_rate(1)) * TARGET_LATENCY_MS;
-        in_flight_count < (window as usize).max(MIN_WINDOW).min(self.max_window)
+    pub fn has_capacity(&self, in_flight_count: usize, execution_delay_ms: u64, now_ms: u64) -> bool {
+        let is_verification_late =
+            self.unacknowledged_groups.values().next().is_some_and(|start_ms| start_ms + LATE_DELAY_MS <= now_ms);
+        let unacknowledged_count = in_flight_count.saturating_sub(self.acknowledged_count);
+        let is_verification_full = is_verification_late
+            && unacknowledged_count >= self.verification.compute_window(ACKNOWLEDGEMENT_TARGET_MS, now_ms);
+        let is_execution_full = execution_delay_ms >= LATE_DELAY_MS
+            && in_flight_count >= self.execution.compute_window(RESULT_TARGET_MS, now_ms);
+        in_flight_count < self.max_window && !is_verification_full && !is_execution_full
     }
 
     /// Returns the latency of the last executed group, or the age of the oldest group in flight if that is more.
     pub fn estimate_latency_ms(&self, now_ms: u64) -> u64 {
-        self.last_latency_ms.max(self.get_oldest_age_ms(now_ms))
+        let acknowledged_start_ms = self.acknowledged_groups.values().next().map(|(start_ms, _)| start_ms);
+        let start_times_ms = self.unacknowledged_groups.values().take(1).chain(acknowledged_start_ms);
+        start_times_ms.map(|start_ms| now_ms.saturating_sub(*start_ms)).fold(self.last_latency_ms, u64::max)
     }
 
     pub fn start_group(&mut self, now_ms: u64) -> GroupId {
         self.last_group_id.0 += 1;
-        self.group_start_times_ms.insert(self.last_group_id, now_ms);
+        self.unacknowledged_groups.insert(self.last_group_id, now_ms);
         self.last_group_id
     }
 
-    /// `executed_count` excludes payments that ended before a batch, since a flood of those says nothing of capacity.
-    pub fn finish_group(&mut self, group_id: GroupId, executed_count: usize, now_ms: u64) {
-        let start_ms = self.group_start_times_ms.remove(&group_id).unwrap_or(now_ms);
-        if executed_count > 0 {
-            self.executed_counts = [0, 1].map(|index| self.get_executed_count(index, now_ms) + executed_count as f64);
-            (self.updated_at_ms, self.last_latency_ms) = (now_ms, now_ms.saturating_sub(start_ms));
+    /// `payment_count` excludes payments that ended before the batch, since a flood of those says nothing of capacity.
+    pub fn acknowledge_group(&mut self, group_id: GroupId, payment_count: usize, now_ms: u64) {
+        if let Some(start_ms) = self.unacknowledged_groups.remove(&group_id) {
+            self.acknowledged_groups.insert(group_id, (start_ms, payment_count));
+            self.acknowledged_count += payment_count;
+            self.verification.add_payments(payment_count, now_ms);
         }
     }
 
-    fn get_oldest_age_ms(&self, now_ms: u64) -> u64 {
-        self.group_start_times_ms.values().next().map_or(0, |start_ms| now_ms.saturating_sub(*start_ms))
-    }
-
-    fn get_executed_count(&self, index: usize, now_ms: u64) -> f64 {
-        let elapsed_ms = now_ms.saturating_sub(self.updated_at_ms) as f64;
-        self.executed_counts[index] * (-elapsed_ms / RATE_TIME_CONSTANTS_MS[index]).exp()
+    pub fn finish_group(&mut self, group_id: GroupId, is_executed: bool, now_ms: u64) {
+        self.unacknowledged_groups.remove(&group_id);
+        let Some((start_ms, payment_count)) = self.acknowledged_groups.remove(&group_id) else { return };
+        self.acknowledged_count -= payment_count;
+        if is_executed {
+            self.execution.add_payments(payment_count, now_ms);
+            self.last_latency_ms = now_ms.saturating_sub(start_ms);
+        }
     }
 }
 
@@ -90,44 +121,59 @@ mod tests {
     use super::*;
 
     const DURATION_MS: u64 = 30_000;
-    const BASE_LATENCY_MS: u64 = 150;
+    const ROUND_TRIP_MS: u64 = 50;
     const CAPACITY_PER_MS: usize = 5;
+    /// The payments per millisecond of verification and of execution, with each as the bottleneck.
+    const BOTTLENECKS: [[usize; 2]; 2] = [[CAPACITY_PER_MS, usize::MAX], [usize::MAX, CAPACITY_PER_MS]];
 
-    /// Returns the refused count, the completed count and the last latency of a FIFO server behind the window.
-    fn simulate_load(offered_per_ms: usize) -> (usize, usize, u64) {
-        let (mut window, mut queue) = (AdmissionWindow::new(1), VecDeque::new());
+    /// Returns the refused count, the completed count and the last latency of two FIFO servers behind the window.
+    fn simulate_load(offered_per_ms: usize, capacities: [usize; 2], consensus_ms: u64) -> (usize, usize, u64) {
+        let mut window = AdmissionWindow::new(1);
+        let (mut unverified, mut unexecuted) = (VecDeque::new(), VecDeque::<(_, _, u64)>::new());
         let (mut refused_count, mut completed_count, mut latency_ms) = (0, 0, 0);
         for now_ms in 0..DURATION_MS {
+            let delay_ms = unexecuted.front().map_or(0, |(_, _, finalized_ms)| now_ms.saturating_sub(*finalized_ms));
             for _ in 0..offered_per_ms {
-                if window.has_capacity(queue.len(), now_ms) {
-                    queue.push_back((window.start_group(now_ms), now_ms));
+                if window.has_capacity(unverified.len() + unexecuted.len(), delay_ms, now_ms) {
+                    unverified.push_back((window.start_group(now_ms), now_ms));
                 } else {
                     refused_count += 1;
                 }
             }
-            for _ in 0..CAPACITY_PER_MS {
-                if let Some((id, start_ms)) = queue.pop_front_if(|(_, start_ms)| *start_ms + BASE_LATENCY_MS <= now_ms)
-                {
-                    window.finish_group(id, 1, now_ms);
-                    (completed_count, latency_ms) = (completed_count + 1, now_ms - start_ms);
-                }
+            let verify = || unverified.pop_front_if(|(_, start_ms)| *start_ms + ROUND_TRIP_MS <= now_ms);
+            for (id, start_ms) in std::iter::from_fn(verify).take(capacities[0]) {
+                window.acknowledge_group(id, 1, now_ms);
+                unexecuted.push_back((id, start_ms, now_ms + consensus_ms));
+            }
+            let execute = || unexecuted.pop_front_if(|(_, _, finalized_ms)| *finalized_ms <= now_ms);
+            for (id, start_ms, _) in std::iter::from_fn(execute).take(capacities[1]) {
+                window.finish_group(id, true, now_ms);
+                (completed_count, latency_ms) = (completed_count + 1, now_ms - start_ms);
             }
         }
         (refused_count, completed_count, latency_ms)
     }
 
     #[test]
-    fn refuses_nothing_after_step_to_full_capacity() {
-        let (refused_count, _, latency_ms) = simulate_load(CAPACITY_PER_MS);
-        assert_eq!((refused_count, latency_ms), (0, BASE_LATENCY_MS));
+    fn refuses_nothing_after_step_to_full_capacity_at_any_consensus_latency() {
+        for consensus_ms in [100, 4_000] {
+            let (refused_count, _, latency_ms) = simulate_load(CAPACITY_PER_MS, [CAPACITY_PER_MS; 2], consensus_ms);
+            assert_eq!((refused_count, latency_ms), (0, ROUND_TRIP_MS + consensus_ms));
+        }
     }
 
     #[test]
     fn keeps_goodput_and_bounds_latency_under_overload() {
-        for factor in [2, 10] {
-            let (_, completed_count, latency_ms) = simulate_load(factor * CAPACITY_PER_MS);
+        for (factor, capacities) in [2, 10].into_iter().flat_map(|factor| BOTTLENECKS.map(|item| (factor, item))) {
+            let (_, completed_count, latency_ms) = simulate_load(factor * CAPACITY_PER_MS, capacities, 100);
             assert!(completed_count > CAPACITY_PER_MS * DURATION_MS as usize * 98 / 100, "{completed_count}");
-            assert!(latency_ms as f64 <= 1.05 * TARGET_LATENCY_MS, "{latency_ms}");
+            assert!(latency_ms as f64 <= 1.05 * RESULT_TARGET_MS, "{latency_ms} ms with {capacities:?}");
         }
+    }
+
+    #[test]
+    fn bounds_payments_that_wait_for_consensus() {
+        let (refused_count, ..) = simulate_load(CAPACITY_PER_MS, [CAPACITY_PER_MS; 2], DURATION_MS);
+        assert_eq!(CAPACITY_PER_MS * DURATION_MS as usize - refused_count, MAX_WINDOW_PER_BANK);
     }
 }

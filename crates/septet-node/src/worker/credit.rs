@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
 
+use futures::{FutureExt as _, future::Shared};
 use septet_crypto::{BANK_COUNT, BankId, Digest, Signature};
 use septet_ledger::batch::{BatchHeader, BatchKind};
 use tokio::sync::oneshot;
@@ -20,9 +21,12 @@ const MAX_EXECUTED_DIGESTS: usize = 1 << 16;
 /// An origin that sent an invalid batch has no credit for this long.
 const SUSPENSION_MS: u64 = 60_000;
 
+/// Resolves when a batch is executed, expires or is dropped, after which it needs no acknowledgement.
+pub type CreditRelease = Shared<oneshot::Receiver<()>>;
+
 pub enum Reservation {
-    /// The batch is new. The receiver resolves when the credit is released, after which no acknowledgement is needed.
-    Granted(oneshot::Receiver<()>),
+    /// The batch is new.
+    Granted(CreditRelease),
     /// The batch was acknowledged before.
     Acknowledged(Signature),
     /// The batch is in progress or executed, or its origin has no credit.
@@ -67,7 +71,7 @@ impl CreditTable {
         *used_credit += cost;
         let (_release_sender, release) = oneshot::channel();
         self.batches.insert(digest, HeldBatch { header: *header, cost, acknowledgement: None, _release_sender });
-        Reservation::Granted(release)
+        Reservation::Granted(release.shared())
     }
 
     pub fn record_acknowledgement(&mut self, digest: &Digest, signature: Signature) {

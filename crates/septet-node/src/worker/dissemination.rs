@@ -29,14 +29,20 @@ const CERTIFICATE_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 impl<E: Environment> Worker<E> {
     /// Seals and disseminates a batch. Returns `None` if it expires or its result is missed, so its outcome is unknown.
-    pub(super) async fn commit_batch(&self, builder: BatchBuilder) -> Option<BatchResult> {
+    ///
+    /// `on_acknowledged` is called when the batch has its certificate.
+    pub(super) async fn commit_batch(
+        &self,
+        builder: BatchBuilder,
+        on_acknowledged: impl FnOnce(),
+    ) -> Option<BatchResult> {
         let batch = self.seal_batch(builder, self.ledger.get_last_view()?.estimate_time_ms(self.get_time_ms()));
         let digest = batch.header.compute_digest();
         metrics::counter!("septet_worker_sealed_batches_total").increment(1);
         let result = tokio::select! {
             biased;
             result = self.ledger.subscribe_to_batch(digest, batch.header.get_expiry_ms()) => result.ok(),
-            None = self.disseminate_batch(digest, batch) => None,
+            None = self.disseminate_batch(digest, batch, on_acknowledged) => None,
             () = self.context.sleep(BATCH_LIFETIME) => None,
         };
         self.ledger.unsubscribe_from_batch(&digest);
@@ -62,7 +68,12 @@ impl<E: Environment> Worker<E> {
     }
 
     /// Ends only if the batch cannot be stored.
-    async fn disseminate_batch(&self, digest: Digest, batch: Batch) -> Option<Infallible> {
+    async fn disseminate_batch(
+        &self,
+        digest: Digest,
+        batch: Batch,
+        on_acknowledged: impl FnOnce(),
+    ) -> Option<Infallible> {
         let (header, start_ms) = (batch.header, self.get_time_ms());
         let mut acknowledgements = BankSignatures::from_iter([(header.origin, batch.signature)]);
         let request = EncodedRequest::new(&WorkerRequest::StoreBatch(Box::new(batch.clone()))).ok()?;
@@ -78,6 +89,7 @@ impl<E: Environment> Worker<E> {
         // The own signature counts as an acknowledgement only once the own copy is durable.
         sync.await.ok()?;
         self.record_latency("acknowledgement", start_ms);
+        on_acknowledged();
         let certificate = BatchCertificate { header, acknowledgements };
         // The remaining banks still receive the batch, which saves them a fetch before execution.
         Some(futures::future::join(self.send_certificate(certificate), calls.count()).await.0)

@@ -11,6 +11,7 @@ mod evidence;
 mod fair_queue;
 mod fetch;
 mod http;
+mod ledger_view;
 pub(crate) mod log;
 mod payments;
 mod peer_payments;

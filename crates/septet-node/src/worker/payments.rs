@@ -1,29 +1,28 @@
 //! A payment at its entry worker: admission, ledger checks, proof verification, batching and the result.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
+use futures::future::{Either, select};
 use metrics::counter;
 use septet_api::ErrorCode;
-use septet_crypto::Digest;
 use septet_ledger::{
     Operation, Payment, Rejection,
     batch::{BatchBuilder, BatchKind, MAX_BATCH_OPERATIONS},
     execution::Outcome,
     view::{CheckPayments, PaymentCheck, PaymentProbe},
 };
-use septet_link::{Environment, run_with_timeout};
+use septet_link::Environment;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
     Worker,
     queries::QUERY_TIMEOUT,
     results::BatchResult,
-    submissions::{PaymentResult, Submission},
+    submissions::{Group, PaymentResult, Submission},
 };
 
 /// A request without a result is answered `pending` after this time. The payment continues.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_DUPLICATE_DELAY: Duration = Duration::from_millis(1_500);
 /// Groups are closed at multiples of this interval, so all banks' batches arrive together and share a verifier call
 /// and a sync.
 const MIN_SEAL_INTERVAL_MS: u64 = 15;
@@ -36,32 +35,26 @@ impl<E: Environment> Worker<E> {
         if payment.body.ledger_id != self.config.genesis.get_ledger_id() {
             return Err(Rejection::WrongLedger.into());
         }
-        if self.refusals.prevents_quorum(self.get_time_ms()) {
+        if self.refusals.prevents_quorum(self.get_time_ms()) || self.ledger.get_current_view().is_none() {
             return Err(ErrorCode::Unavailable.into());
         }
-        let (view, body_hash) =
-            (self.ledger.get_current_view().ok_or(ErrorCode::Unavailable)?, payment.body.compute_hash());
-        let refusal = if view.is_outdated(self.get_time_ms()) { ErrorCode::Unavailable } else { ErrorCode::Overloaded };
-        let delay = self.get_duplicate_delay(&body_hash);
-        if !delay.is_zero() {
-            counter!("septet_worker_delayed_duplicates_total").increment(1);
-            self.context.sleep(delay).await;
+        let (body_hash, mut timeout) = (payment.body.compute_hash(), pin!(self.context.sleep(RESPONSE_TIMEOUT)));
+        let has_timed_out = tokio::select! {
+            biased;
+            () = self.wait_for_peer_batch(&body_hash) => false,
+            () = &mut timeout => true,
+        };
+        // The payment starts even after the timeout, so that another bank's batch cannot censor it.
+        let (view, now_ms) = (self.ledger.get_current_view().ok_or(ErrorCode::Unavailable)?, self.get_time_ms());
+        let (refusal, execution_delay_ms) = match view.is_outdated(now_ms) {
+            true => (ErrorCode::Unavailable, u64::MAX),
+            false => (ErrorCode::Overloaded, view.execution_delay_ms),
+        };
+        let result = self.submissions.admit_payment(payment, body_hash, execution_delay_ms, now_ms).ok_or(refusal)?;
+        if !has_timed_out && let Either::Left((Ok(result), _)) = select(result, timeout).await {
+            return result;
         }
-        let result = self.submissions.admit_payment(payment, body_hash, self.get_time_ms()).ok_or(refusal)?;
-        match run_with_timeout(&self.context, RESPONSE_TIMEOUT - delay, result).await {
-            Some(Ok(result)) => result,
-            _ => Err(ErrorCode::Pending.into()),
-        }
-    }
-
-    /// Returns how long another bank's batch with the same payment should still need, judged by this worker's own.
-    ///
-    /// The ledger check then finds the payment committed. The other bank cannot prolong the delay to censor it.
-    fn get_duplicate_delay(&self, body_hash: &Digest) -> Duration {
-        let Some(arrival_ms) = self.peer_payments.lock().get_arrival_ms(body_hash) else { return Duration::ZERO };
-        let now_ms = self.get_time_ms();
-        let end_ms = arrival_ms + self.submissions.estimate_latency_ms(now_ms) * 3 / 2;
-        Duration::from_millis(end_ms.saturating_sub(now_ms)).min(MAX_DUPLICATE_DELAY)
+        Err(ErrorCode::Pending.into())
     }
 
     /// Wallets' proofs get at most half of the threads. When those are busy, groups grow instead of queueing.
@@ -77,38 +70,35 @@ impl<E: Environment> Worker<E> {
             }
             let Some(group) = self.submissions.take_group() else { continue };
             self.spawn_task("group", |worker| async move {
-                let executed_count = worker.settle_payments(group.submissions, group.start_ms, permit).await;
-                worker.submissions.finish_group(group.id, executed_count, worker.get_time_ms());
+                let (id, is_executed) = (group.id, worker.settle_payments(group, permit).await);
+                worker.submissions.finish_group(id, is_executed, worker.get_time_ms());
             });
         }
     }
 
-    /// Completes every submission, and returns the number that were executed.
-    async fn settle_payments(
-        &self,
-        submissions: Vec<Submission>,
-        start_ms: u64,
-        permit: OwnedSemaphorePermit,
-    ) -> usize {
+    /// Completes every submission, and returns whether a batch was executed.
+    async fn settle_payments(&self, group: Group, permit: OwnedSemaphorePermit) -> bool {
+        let Group { id, start_ms, submissions } = group;
         let admissible = self.check_payments(submissions, ErrorCode::Unavailable).await;
         let verified = self.verify_proofs(admissible).await;
         drop(permit);
         if verified.is_empty() {
-            return 0;
+            return false;
         }
         self.record_latency("entry", start_ms);
         let mut builder = BatchBuilder::new(BatchKind::Payments);
         for Submission { payment, .. } in &verified {
             builder.add_operation(&Operation::Payment(payment.body.clone()), Some(payment.proof));
         }
-        let (executed_count, unresolved) = match self.commit_batch(builder).await {
-            Some(result) => (verified.len(), self.apply_result(verified, &result)),
-            None => (0, verified),
+        let on_acknowledged = || self.submissions.acknowledge_group(id, verified.len(), self.get_time_ms());
+        let (is_executed, unresolved) = match self.commit_batch(builder, on_acknowledged).await {
+            Some(result) => (true, self.apply_result(verified, &result)),
+            None => (false, verified),
         };
         self.record_latency("total", start_ms);
         let uncommitted = self.check_payments(unresolved, ErrorCode::Pending).await;
         self.submissions.fail_payments(uncommitted, ErrorCode::Pending);
-        executed_count
+        is_executed
     }
 
     /// Completes the payments that the ledger has committed or would reject, and returns the others.

@@ -3,31 +3,65 @@
 //! When latency exceeds wallets' retry timeout, each payment is also submitted to further banks. Verifying and ordering
 //! every copy would multiply the load just when the banks are slowest.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use septet_crypto::Digest;
+use septet_link::{Environment, run_with_timeout};
+
+use super::{Worker, credit::CreditRelease};
 
 /// A payment is remembered until at least this many others have arrived.
 const GENERATION_SIZE: usize = 50_000;
+/// The shortest interval at which a waiting request compares its delay with the worker's latency.
+const MIN_CHECK_INTERVAL_MS: u64 = 100;
+
+pub struct PeerBatch {
+    pub arrival_ms: u64,
+    pub release: CreditRelease,
+}
 
 #[derive(Default)]
 pub struct PeerPayments {
-    current: HashMap<Digest, u64>,
-    previous: HashMap<Digest, u64>,
+    current: HashMap<Digest, Arc<PeerBatch>>,
+    previous: HashMap<Digest, Arc<PeerBatch>>,
 }
 
 impl PeerPayments {
-    pub fn record_arrivals(&mut self, body_hashes: impl Iterator<Item = Digest>, now_ms: u64) {
+    pub fn record_batch(&mut self, batch: PeerBatch, body_hashes: impl Iterator<Item = Digest>) {
         if self.current.len() >= GENERATION_SIZE {
             std::mem::swap(&mut self.current, &mut self.previous);
             self.current.clear();
         }
+        let batch = Arc::new(batch);
         for body_hash in body_hashes {
-            self.current.entry(body_hash).or_insert(now_ms);
+            self.current.entry(body_hash).or_insert_with(|| batch.clone());
         }
     }
 
-    pub fn get_arrival_ms(&self, body_hash: &Digest) -> Option<u64> {
-        self.previous.get(body_hash).or_else(|| self.current.get(body_hash)).copied()
+    fn find_first_batch(&self, body_hash: &Digest) -> Option<Arc<PeerBatch>> {
+        self.previous.get(body_hash).or_else(|| self.current.get(body_hash)).cloned()
+    }
+}
+
+impl<E: Environment> Worker<E> {
+    /// Waits for the execution of another bank's batch with the payment, so that the ledger check finds it committed.
+    ///
+    /// That bank may never certify its batch. The wait therefore ends when the batch has taken 1.5 times as long as
+    /// this worker's own batches take.
+    pub(super) async fn wait_for_peer_batch(&self, body_hash: &Digest) {
+        let Some(batch) = self.peer_payments.lock().find_first_batch(body_hash) else { return };
+        metrics::counter!("septet_worker_delayed_duplicates_total").increment(1);
+        let mut release = batch.release.clone();
+        loop {
+            let now_ms = self.get_time_ms();
+            let end_ms = batch.arrival_ms + self.submissions.estimate_latency_ms(now_ms) * 3 / 2;
+            if now_ms >= end_ms {
+                return;
+            }
+            let delay = Duration::from_millis((end_ms - now_ms).max(MIN_CHECK_INTERVAL_MS));
+            if run_with_timeout(&self.context, delay, &mut release).await.is_some() {
+                return;
+            }
+        }
     }
 }

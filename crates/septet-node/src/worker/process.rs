@@ -11,7 +11,7 @@ use septet_http::{HttpLimits, HttpServer, TlsIdentity};
 use septet_ledger::Role;
 use septet_link::{Environment, TokioContext, run_process};
 
-use super::{Worker, WorkerConfig, create_router, results::STALL_AGE_MS};
+use super::{Worker, WorkerConfig, create_router};
 
 /// Threads for HTTP and the links. Verification has its own.
 const MAX_RUNTIME_THREAD_COUNT: usize = 4;
@@ -75,29 +75,11 @@ pub fn run_with_services<Fut: Future<Output = Result<Infallible>>>(
     .with_context(|| format!("the worker in {} has stopped", data_directory.display()))
 }
 
-/// Returns false if the clock is wrong, or if a checkpoint that has just arrived is old, as it is after a pause.
-fn matches_clock(checkpoint_time_ms: u64, now_ms: u64, max_skew_ms: u64) -> bool {
-    (now_ms.saturating_sub(STALL_AGE_MS + max_skew_ms)..=now_ms + max_skew_ms).contains(&checkpoint_time_ms)
-}
-
 async fn report_readiness(worker: &Worker<impl Environment>) -> Infallible {
     loop {
         let view = worker.ledger.get_current_view();
         let (now_ms, max_skew_ms) = (worker.get_time_ms(), worker.config.genesis.max_clock_skew_ms);
-        septet_config::set_ready(view.is_some_and(|view| {
-            !view.is_outdated(now_ms) && matches_clock(view.get_checkpoint().time_ms, now_ms, max_skew_ms)
-        }));
+        septet_config::set_ready(view.is_some_and(|view| view.is_ready(now_ms, max_skew_ms)));
         worker.context.sleep(READINESS_INTERVAL).await;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn detects_old_checkpoint_and_slow_clock() {
-        let results = [4_999, 5_000, 12_000, 12_001].map(|time_ms| matches_clock(time_ms, 10_000, 2_000));
-        assert_eq!(results, [false, true, true, false]);
     }
 }

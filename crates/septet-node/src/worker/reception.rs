@@ -10,8 +10,9 @@ use septet_link::{Environment, protocol::worker::WorkerResponse, run_blocking};
 use super::{
     Worker,
     credit::Reservation,
+    ledger_view::LedgerView,
+    peer_payments::PeerBatch,
     proof_keys::{ProofItem, ProofKeys},
-    results::LedgerView,
 };
 
 /// Either the clock or the ledger may vouch for the time, so that neither a slow clock nor a lagging validator alone
@@ -50,9 +51,10 @@ impl<E: Environment> Worker<E> {
                 return None;
             }
         };
+        let peer_batch = PeerBatch { arrival_ms: now_ms, release: release.clone() };
         let result = tokio::select! {
             biased;
-            result = self.verify_and_store(digest, &batch, &view.keys) => result,
+            result = self.verify_and_store(digest, &batch, peer_batch, &view.keys) => result,
             _ = release => return None,
         };
         match result {
@@ -78,6 +80,7 @@ impl<E: Environment> Worker<E> {
         &self,
         digest: Digest,
         batch: &Arc<Batch>,
+        peer_batch: PeerBatch,
         keys: &Arc<ProofKeys>,
     ) -> Option<Result<(), BatchError>> {
         if let Err(error) = batch.verify_authenticity(&self.config.genesis) {
@@ -94,7 +97,7 @@ impl<E: Environment> Worker<E> {
             Ok(operations) => keys.create_items(&operations, &batch.proofs)?,
             Err(error) => return Some(Err(error)),
         };
-        self.peer_payments.lock().record_arrivals(items.iter().map(ProofItem::get_body_hash), self.get_time_ms());
+        self.peer_payments.lock().record_batch(peer_batch, items.iter().map(ProofItem::get_body_hash));
         let sync = self.log.append_batch(digest, batch.clone());
         if !self.verifier.verify_batch(batch.header.origin, keys.clone(), items).await.ok()? {
             return Some(Err(BatchError::InvalidProof));

@@ -1,13 +1,12 @@
-//! The worker's view of the ledger, which follows the certified results of the own validator.
+//! Follows the certified results of the own validator.
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use septet_crypto::{Digest, FreezeRoot};
+use septet_crypto::Digest;
 use septet_ledger::{
-    CertifiedCheckpoint, Checkpoint, CommitCertificate, LedgerEntry, PaymentBody, Rejection, Sequence,
-    batch::MAX_BATCH_CLOCK_SKEW_MS,
-    execution::{ANCHOR_INTERVAL_MS, Outcome},
+    CertifiedCheckpoint, CommitCertificate, LedgerEntry, Sequence,
+    execution::Outcome,
     merkle_log::Extension,
     view::{GetStatus, LedgerStatus},
 };
@@ -18,63 +17,9 @@ use septet_link::{
 };
 use tokio::sync::oneshot;
 
-use super::{Worker, proof_keys::ProofKeys, queries::QUERY_TIMEOUT};
+use super::{Worker, ledger_view::LedgerView, proof_keys::ProofKeys, queries::QUERY_TIMEOUT};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// An idle ledger certifies a checkpoint every second, so this long without one means that the bank has no quorum.
-pub const STALL_AGE_MS: u64 = 3_000;
-
-/// Bounds the expiry of stored batches, so that a wrong clock cannot prevent pruning.
-const MAX_TIME_AHEAD_MS: u64 = 120_000;
-
-/// The ledger at one certified checkpoint.
-pub struct LedgerView {
-    pub status: LedgerStatus,
-    pub keys: Arc<ProofKeys>,
-    /// The worker's clock when it learned of the checkpoint.
-    pub received_at_ms: u64,
-    /// The last other freeze root that the worker has seen.
-    previous_freeze_root: Option<FreezeRoot>,
-    /// Whether the validator knew of a much newer checkpoint.
-    is_lagging: bool,
-}
-
-impl LedgerView {
-    pub fn get_checkpoint(&self) -> &Checkpoint {
-        &self.status.certified_checkpoint.checkpoint
-    }
-
-    /// Returns the time that a block would have now. It does not depend on the offset of the worker's clock.
-    pub fn estimate_time_ms(&self, now_ms: u64) -> u64 {
-        self.clamp_time_ms(self.get_checkpoint().time_ms + now_ms.saturating_sub(self.received_at_ms))
-    }
-
-    /// Returns whether the bank has no quorum or lags behind it, so that wallets should use another bank.
-    pub fn is_outdated(&self, now_ms: u64) -> bool {
-        self.is_lagging || now_ms > self.received_at_ms + STALL_AGE_MS
-    }
-
-    /// Returns whether `body` can have met `rejection` because it is proved against a later checkpoint than this one.
-    pub fn may_lag_behind(&self, body: &PaymentBody, rejection: Rejection, now_ms: u64) -> bool {
-        let own_anchor_ms = self.get_checkpoint().anchor.time_ms;
-        let latest_time_ms = now_ms.max(self.estimate_time_ms(now_ms)) + MAX_BATCH_CLOCK_SKEW_MS;
-        match rejection {
-            Rejection::UnknownAnchor => {
-                body.anchor_time_ms.is_multiple_of(ANCHOR_INTERVAL_MS)
-                    && (own_anchor_ms + 1..=latest_time_ms).contains(&body.anchor_time_ms)
-            }
-            Rejection::StaleFreezeRoot => {
-                let known_roots = [Some(self.get_checkpoint().freeze_root), self.previous_freeze_root];
-                body.anchor_time_ms >= own_anchor_ms && !known_roots.contains(&Some(body.freeze_root))
-            }
-            _ => false,
-        }
-    }
-
-    pub fn clamp_time_ms(&self, time_ms: u64) -> u64 {
-        time_ms.min(self.get_checkpoint().time_ms + MAX_TIME_AHEAD_MS)
-    }
-}
 
 /// The entries that one checkpoint newly certifies.
 struct CertifiedEntries {
@@ -172,7 +117,7 @@ impl<E: Environment> Worker<E> {
     /// Applies the results that follow `height`, and advances it.
     async fn poll_results(&self, height: &mut Option<u64>) -> Result<(), ValidatorError> {
         let Some(results) = self.get_own_validator().get_results(*height).await? else { return Ok(()) };
-        self.update_view(&results.checkpoint, results.is_lagging).await?;
+        self.update_view(&results).await?;
         let checkpoint = results.checkpoint.checkpoint;
         let has_gap = height.replace(checkpoint.height).is_some_and(|height| results.first_height > height + 1);
         let mut credits = self.credits.lock();
@@ -188,7 +133,8 @@ impl<E: Environment> Worker<E> {
         Ok(())
     }
 
-    async fn update_view(&self, certified: &CertifiedCheckpoint, is_lagging: bool) -> Result<(), ValidatorError> {
+    async fn update_view(&self, results: &CertifiedResults) -> Result<(), ValidatorError> {
+        let CertifiedResults { checkpoint: ref certified, is_lagging, execution_delay_ms, .. } = *results;
         let (status, keys) = match self.ledger.get_last_view() {
             Some(view) if view.get_checkpoint().height >= certified.checkpoint.height => return Ok(()),
             Some(view) if view.get_checkpoint().parameters_hash == certified.checkpoint.parameters_hash => {
@@ -209,7 +155,14 @@ impl<E: Environment> Worker<E> {
                 Some(root)
             }
         });
-        let view = LedgerView { status, keys, received_at_ms: self.get_time_ms(), previous_freeze_root, is_lagging };
+        let view = LedgerView {
+            status,
+            keys,
+            received_at_ms: self.get_time_ms(),
+            previous_freeze_root,
+            is_lagging,
+            execution_delay_ms,
+        };
         *self.ledger.view.lock() = Some(Arc::new(view));
         Ok(())
     }

@@ -46,7 +46,13 @@ impl Submissions {
     }
 
     /// Queues `payment`, or joins an identical one in flight. Returns `None` if the window is full.
-    pub fn admit_payment(&self, payment: Payment, body_hash: Digest, now_ms: u64) -> Option<SharedResult> {
+    pub fn admit_payment(
+        &self,
+        payment: Payment,
+        body_hash: Digest,
+        execution_delay_ms: u64,
+        now_ms: u64,
+    ) -> Option<SharedResult> {
         let key = hash_value("septet/submission/v1", &(body_hash, payment.proof));
         let (result_sender, receiver) = oneshot::channel();
         let submission = Submission { payment: Box::new(payment), body_hash, key, result_sender };
@@ -55,7 +61,7 @@ impl Submissions {
             if let Some(earlier_result) = state.results.get(&key) {
                 return Some(earlier_result.clone());
             }
-            if !state.window.has_capacity(state.results.len(), now_ms) {
+            if !state.window.has_capacity(state.results.len(), execution_delay_ms, now_ms) {
                 return None;
             }
             state.results.insert(key, result.clone());
@@ -83,10 +89,14 @@ impl Submissions {
         self.0.lock().queued_groups.pop_front()
     }
 
-    pub fn finish_group(&self, id: GroupId, executed_count: usize, now_ms: u64) {
+    pub fn acknowledge_group(&self, id: GroupId, payment_count: usize, now_ms: u64) {
+        self.0.lock().window.acknowledge_group(id, payment_count, now_ms);
+    }
+
+    pub fn finish_group(&self, id: GroupId, is_executed: bool, now_ms: u64) {
         let gauge = metrics::gauge!("septet_worker_payments_in_flight");
         let mut state = self.0.lock();
-        state.window.finish_group(id, executed_count, now_ms);
+        state.window.finish_group(id, is_executed, now_ms);
         gauge.set(state.results.len() as f64);
     }
 

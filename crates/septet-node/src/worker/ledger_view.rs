@@ -1,0 +1,87 @@
+//! What a worker knows of the ledger, and how current that is.
+
+use std::sync::Arc;
+
+use septet_crypto::FreezeRoot;
+use septet_ledger::{
+    Checkpoint, PaymentBody, Rejection, batch::MAX_BATCH_CLOCK_SKEW_MS, execution::ANCHOR_INTERVAL_MS,
+    view::LedgerStatus,
+};
+use septet_link::protocol::validator::MAX_LAG_MS;
+
+use super::proof_keys::ProofKeys;
+
+/// Bounds the expiry of stored batches, so that a wrong clock cannot prevent pruning.
+const MAX_TIME_AHEAD_MS: u64 = 120_000;
+
+/// The ledger at one certified checkpoint.
+pub struct LedgerView {
+    pub status: LedgerStatus,
+    pub keys: Arc<ProofKeys>,
+    /// The worker's clock when it learned of the checkpoint.
+    pub received_at_ms: u64,
+    /// The last other freeze root that the worker has seen.
+    pub previous_freeze_root: Option<FreezeRoot>,
+    /// Whether the validator knew of a much newer checkpoint.
+    pub is_lagging: bool,
+    /// The block time between the checkpoint and the validator's newest finalized block.
+    pub execution_delay_ms: u64,
+}
+
+impl LedgerView {
+    pub fn get_checkpoint(&self) -> &Checkpoint {
+        &self.status.certified_checkpoint.checkpoint
+    }
+
+    /// Returns the time that a block would have now. It does not depend on the offset of the worker's clock.
+    pub fn estimate_time_ms(&self, now_ms: u64) -> u64 {
+        self.clamp_time_ms(self.get_checkpoint().time_ms + now_ms.saturating_sub(self.received_at_ms))
+    }
+
+    /// Returns whether the bank has no quorum or lags behind it, so that wallets should use another bank.
+    pub fn is_outdated(&self, now_ms: u64) -> bool {
+        self.is_lagging || now_ms > self.received_at_ms + MAX_LAG_MS
+    }
+
+    /// Returns whether `/ready` succeeds.
+    pub fn is_ready(&self, now_ms: u64, max_skew_ms: u64) -> bool {
+        !self.is_outdated(now_ms) && matches_clock(self.get_checkpoint().time_ms, now_ms, max_skew_ms)
+    }
+
+    /// Returns whether `body` can have met `rejection` because it is proved against a later checkpoint than this one.
+    pub fn may_lag_behind(&self, body: &PaymentBody, rejection: Rejection, now_ms: u64) -> bool {
+        let own_anchor_ms = self.get_checkpoint().anchor.time_ms;
+        let latest_time_ms = now_ms.max(self.estimate_time_ms(now_ms)) + MAX_BATCH_CLOCK_SKEW_MS;
+        match rejection {
+            Rejection::UnknownAnchor => {
+                body.anchor_time_ms.is_multiple_of(ANCHOR_INTERVAL_MS)
+                    && (own_anchor_ms + 1..=latest_time_ms).contains(&body.anchor_time_ms)
+            }
+            Rejection::StaleFreezeRoot => {
+                let known_roots = [Some(self.get_checkpoint().freeze_root), self.previous_freeze_root];
+                body.anchor_time_ms >= own_anchor_ms && !known_roots.contains(&Some(body.freeze_root))
+            }
+            _ => false,
+        }
+    }
+
+    pub fn clamp_time_ms(&self, time_ms: u64) -> u64 {
+        time_ms.min(self.get_checkpoint().time_ms + MAX_TIME_AHEAD_MS)
+    }
+}
+
+/// Returns false if the clock is wrong, or if a checkpoint that has just arrived is old, as it is after a pause.
+fn matches_clock(checkpoint_time_ms: u64, now_ms: u64, max_skew_ms: u64) -> bool {
+    (now_ms.saturating_sub(MAX_LAG_MS + max_skew_ms)..=now_ms + max_skew_ms).contains(&checkpoint_time_ms)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn detects_old_checkpoint_and_slow_clock() {
+        let results = [4_999, 5_000, 12_000, 12_001].map(|time_ms| matches_clock(time_ms, 10_000, 2_000));
+        assert_eq!(results, [false, true, true, false]);
+    }
+}
