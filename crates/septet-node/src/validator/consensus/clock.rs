@@ -18,8 +18,9 @@ use septet_link::{Watched, run_with_timeout};
 pub const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
 /// Time within which a view must be certified, at a dilation of 1.
 pub const VIEW_TIMEOUT: Duration = Duration::from_millis(200);
-/// Ratio of the view timeout to the observed view duration.
-const TIMEOUT_MARGIN: f64 = 4.0;
+/// Ratio of the view timeout to the observed view duration. It must be small, because the backlog of two wasted turns
+/// lengthens the next honest view, and that view sets the length of the next wasted turns.
+const TIMEOUT_MARGIN: f64 = 2.0;
 /// Bounds the interval between vote retransmissions, and with it the time to resume after an outage.
 const MAX_DILATION: f64 = 30.0;
 
@@ -171,6 +172,17 @@ mod tests {
     fn ignores_two_slow_leaders() {
         let mut state = ClockState::new(SystemTime::UNIX_EPOCH);
         run_views(&mut state, &[30, 30, 30, 30, 30, 9_000, 9_000].repeat(3));
+        assert_eq!(state.dilation, 1.0);
+    }
+
+    #[test]
+    fn converges_when_wasted_turns_lengthen_the_next_view() {
+        let mut state = ClockState::new(SystemTime::UNIX_EPOCH);
+        run_views(&mut state, &[60_000; 9]);
+        for _ in 0..10 {
+            let timeout_ms = VIEW_TIMEOUT.mul_f64(state.dilation).as_millis() as u64;
+            run_views(&mut state, &[timeout_ms, timeout_ms, 30 + timeout_ms / 4, 30, 30, 30, 30]);
+        }
         assert_eq!(state.dilation, 1.0);
     }
 
