@@ -3,6 +3,7 @@
 //! Durations are simulated, so the limits in these tests do not depend on the machine.
 
 mod byzantine;
+mod duplicates;
 mod random;
 mod restart;
 mod timing;

@@ -1,0 +1,79 @@
+//! A payment that reaches a bank both from its wallet and in another bank's batch.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use commonware_runtime::Clock as _;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use septet_crypto::BankId;
+use septet_fixtures::derive_link_key;
+use septet_ledger::{
+    Operation, Role,
+    batch::{BatchBuilder, BatchKind},
+};
+use septet_link::protocol::{
+    validator::Block,
+    worker::{WorkerRequest, WorkerResponse},
+};
+use septet_node::validator::Hooks;
+use septet_simulation::{CrashKind, ProcessId};
+
+use crate::{BANKS, assert_within, run_scenario, settle_payments};
+
+#[derive(Default)]
+struct ProposedOrigins(Mutex<BTreeSet<BankId>>);
+
+impl Hooks for ProposedOrigins {
+    fn edit_proposal<'a>(&'a self, block: &'a mut Block) -> BoxFuture<'a, ()> {
+        self.0.lock().extend(block.batches.iter().map(|batch| batch.header.origin));
+        Box::pin(async {})
+    }
+}
+
+#[test]
+fn orders_one_copy_when_consensus_takes_seconds() {
+    run_scenario(0, async |cluster, clients| {
+        let origins = Arc::new(ProposedOrigins::default());
+        BANKS.into_iter().for_each(|bank| cluster.set_hooks(bank, origins.clone()));
+        cluster.crash_banks(&BANKS, CrashKind::Kill);
+        cluster.start_banks(&BANKS);
+        cluster.wait_until_ready(&BANKS).await?;
+        cluster.set_round_trip(Duration::from_millis(500));
+        clients.select_banks(&BANKS[6..]);
+        settle_payments(clients, 4).await?;
+        origins.0.lock().clear();
+
+        let payment = clients.create_payment().await;
+        let submit_payment = async |bank, delay_ms| {
+            cluster.context.sleep(Duration::from_millis(delay_ms)).await;
+            let worker = cluster.find_worker(ProcessId::Worker(bank, 0)).unwrap();
+            worker.submit_payment(payment.clone()).await.unwrap().entry
+        };
+        let (first_entry, second_entry) = futures::join!(submit_payment(BANKS[5], 0), submit_payment(BANKS[6], 400));
+        assert_eq!(first_entry, second_entry);
+        cluster.context.sleep(Duration::from_secs(3)).await;
+        assert_eq!(*origins.0.lock(), [BANKS[5]].into());
+        Ok(())
+    });
+}
+
+#[test]
+fn commits_payment_of_a_batch_that_its_origin_never_certifies() {
+    run_scenario(0, async |cluster, clients| {
+        clients.select_banks(&BANKS[6..]);
+        clients.settle_payment().await?;
+        let (payment, key) = (clients.create_payment().await, derive_link_key(BANKS[5], Role::Worker));
+        let mut builder = BatchBuilder::new(BatchKind::Payments);
+        builder.add_operation(&Operation::Payment(payment.body.clone()), Some(payment.proof));
+        let time_ms = cluster.get_status(BANKS[6]).await.unwrap().certified_time_ms;
+        let request = WorkerRequest::StoreBatch(builder.seal(&payment.body.ledger_id, BANKS[5], time_ms, &key).into());
+        let worker = cluster.find_worker(ProcessId::Worker(BANKS[6], 0)).unwrap();
+        let response = worker.handle_request(&key.get_public_key(), request).await;
+        assert!(matches!(response, WorkerResponse::Acknowledged(_)), "{response:?}");
+
+        let start_time = cluster.context.current();
+        worker.submit_payment(payment).await?;
+        assert_within("latency after an uncertified copy", cluster.context.current().duration_since(start_time)?, 600);
+        Ok(())
+    });
+}
