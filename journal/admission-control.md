@@ -98,9 +98,37 @@ In the reproduction, the wallets made 4.1 million requests, 13 per payment, and 
 reached 23,034/s three seconds after the pause, and then fell to bursts with gaps of seconds. So the first recovery works, and
 something later undoes it.
 
-**This is not fixed, and has no profile.** Untested guesses:
+We guessed four causes: immediate retries, duplicates, longer consensus timeouts, and a generator on the banks' cores.
 
-- A simulated wallet retries every 300 ms and at once after `unavailable`. Real wallets back off, but only after `overloaded`.
-- Several banks admit one payment once latency exceeds the 1.5 s limit of the duplicate delay.
-- Saturated cores raise the consensus timeouts, and each faulty leader then wastes a longer turn.
-- The generator takes the banks' cores. The case has not run on separate machines.
+### The cause
+
+Sampling every process's metrics each second showed the view timeout rising from 0.2 to 5.1 s **while the seven validators
+together used 0.4 cores**, and acknowledgements taking 1.9 s with idle verifiers. The network was slow. Its emulator ran on
+the simulated wallets' runtime, so their backlog delayed every message between banks. With the emulator on its own threads
+and the product unchanged, the same workload missed no deadline. So the published collapse was a fault of the benchmark, and
+none of the guesses named it. We should have read the metrics before guessing.
+
+The accident was still a fair test of a slow network, and it exposed three faults of the product.
+
+1. **The window took slow consensus for overload.** It was the rate times 1 s. When latency exceeds 1 s for a reason other
+   than load, the rate is the window divided by the latency, so both shrink to the minimum. With 150 ms round trips and two
+   faulty leaders, banks with spare cores refused a million requests in 18 s. The window now follows the two queues that load
+   can lengthen, and ignores the wait for consensus between them. Scaling the targets by the view timeout was rejected,
+   because saturated cores raise that too.
+2. **Duplicates waited for a time fixed on arrival**, from an estimate that two wasted turns make far too short. They now
+   wait for the execution of the other bank's batch, and the estimate is renewed. With 30 ms round trips, entry workers verified
+   about 9,200 proofs/s for 8,000 payments/s before, and 8,100 after.
+3. **The view timeout fed itself**: see [timeout-backoff.md](timeout-backoff.md#a-smaller-margin).
+
+One run each, with `--preload-scale 0.01`. The slow network is `wasted-turns.toml --duration-scale 0.15 --round-trip-ms 150`.
+Changes 1 and 2 were measured only together.
+
+| Cumulative change | `retry-storm`: missed; refused; p50, ms | Slow network: missed; refused; p50 and p99, ms |
+|---|---|---|
+| None | 192,846; 2,486,154; infinite | |
+| Emulator on its own threads | 0; 326,587; 616 | 894; 993,431; 3,946 and 9,150 |
+| Two queues, and duplicates | 0; 118,068; 971 | 0; 0; 1,935 and 3,266 |
+| Half the timeout margin | 0; 156,166; 460 | 0; 0; 1,024 and 1,890 |
+
+The third row is worse than the second in `retry-storm`: refusals had been limiting the size of the blocks, and so hiding
+fault 3. In the last row, refusals end with the pause, and latency is back at its earlier level four seconds later.

@@ -67,3 +67,22 @@ helped only this workload: a leader can hold its view just as long by withholdin
 
 Full 120 s runs gave a p99 of 908 to 970 ms, so the short run overstated the gain; one full run before the change had
 1,064 ms. The slow-disk test is also closer to its limit: one intermediate build took 3,775 ms of the 3,250 allowed.
+
+## A smaller margin
+
+"Two leaders cannot lengthen the third longest view" was wrong under load. Two wasted turns leave a backlog of twice the
+timeout, the next honest block carries it, and fetching and executing that block slows the honest views. With two faulty
+leaders the third longest view is the slowest honest one. At a margin of four, the timeout therefore grows on every rotation
+once a second of backlog adds 125 ms to a view. In one run of `retry-storm.toml` it rose from 0.2 to 1.1 s in four seconds,
+before the pause. This probably also explains why `wasted-turns` varied from 807 to 1,204 ms at p99.
+
+The margin is now two, which halves that gain and the cost of a faulty leader on a slow network. Three timeouts still double
+the timeout. Taking the median view was not tried, because each doubling would need four timeouts.
+The loop remains for banks that need over a quarter of a second to absorb a second of load.
+
+| One run each | Margin 4 | Margin 2 |
+|---|--:|--:|
+| `retry-storm.toml`: highest mean view timeout | 1.10 s | 0.21 s |
+| `wasted-turns.toml` with 150 ms round trips: view timeout; p99 | 0.8 s; 3,266 ms | 0.36 s; 1,890 ms |
+
+With margin 2, the simulated step to 100 ms syncs takes 2,270 ms, and the step to 400 ms syncs and 1 s round trips 24 s.
