@@ -17,7 +17,8 @@ use std::ops::{Range, RangeInclusive};
 const MAX_SCANNED_POSITIONS: u64 = 1 << 14;
 /// One page covers at most this many positions, which bounds the index runs that it reads to about 300.
 const MAX_PAGE_POSITIONS: u64 = 1 << 32;
-/// Registrations and deposits are sparse, so a prefix of theirs that has this length gets the largest page.
+/// Registrations and deposits are sparse, so a prefix of theirs that has this length gets the largest page. A
+/// shorter one gets it if the range has few of them.
 const MIN_SPARSE_PREFIX_BITS: u8 = BucketKey::PUBLIC_PREFIX_BITS + 8;
 
 impl Answer for GetStatus {
@@ -53,7 +54,11 @@ impl Answer for GetBucket {
         // Base notes have no tags. A page covers no more positions than uniform tags need to fill it.
         let start = start.max(view.tables.base.get_note_count());
         let first_prefix = u128::from(prefix) << (32 - prefix_bits);
-        let is_sparse = prefix_bits >= MIN_SPARSE_PREFIX_BITS && BucketKey(first_prefix as u32).is_public();
+        let is_sparse = prefix_bits >= BucketKey::PUBLIC_PREFIX_BITS
+            && BucketKey(first_prefix as u32).is_public()
+            && (prefix_bits >= MIN_SPARSE_PREFIX_BITS
+                || view.bound_public_notes(start..end)? >> (prefix_bits - BucketKey::PUBLIC_PREFIX_BITS)
+                    <= MAX_SCANNED_POSITIONS);
         let page_size = if is_sparse { MAX_PAGE_POSITIONS } else { (MAX_BUCKET_ENTRIES as u64) << prefix_bits };
         let page_end = end.clamp(start, start + MAX_PAGE_POSITIONS.min(page_size));
         let prefixes = first_prefix..=first_prefix + (1 << (32 - prefix_bits)) - 1;
@@ -65,6 +70,16 @@ impl Answer for GetBucket {
 }
 
 impl CertifiedView {
+    /// Returns an upper bound of the registrations and deposits at `positions`: only a payment creates two notes.
+    fn bound_public_notes(&self, positions: Range<u64>) -> ReadResult<u64> {
+        if positions.is_empty() {
+            return Ok(0);
+        }
+        let read_note = |position| self.tables.notes.read_record(position - self.tables.base.get_note_count());
+        let entry_count = read_note(positions.end - 1)?.sequence.0 + 1 - read_note(positions.start)?.sequence.0;
+        Ok(2 * entry_count - (positions.end - positions.start))
+    }
+
     fn find_note_positions(
         &self,
         prefixes: RangeInclusive<u128>,

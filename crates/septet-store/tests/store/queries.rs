@@ -116,6 +116,20 @@ fn returns_the_same_buckets_as_a_scan_of_all_outputs() {
 }
 
 #[test]
+fn returns_few_public_notes_in_one_page() {
+    let mut bank = TestBank::with_escrow_key();
+    bank.commit_block(1, vec![bank.create_registration(0)]);
+    for first_index in (0..33_000).step_by(1_500) {
+        bank.commit_block(1, bank.create_payments(first_index..first_index + 1_500));
+    }
+    bank.commit_block(1, vec![bank.create_deposit(0, 5)]);
+    let bucket =
+        bank.run_query(GetBucket { prefix: 0, prefix_bits: BucketKey::PUBLIC_PREFIX_BITS, positions: 0..66_002 });
+    let positions: Vec<_> = bucket.entries.iter().map(|entry| entry.position).collect();
+    assert_eq!((positions, bucket.next_position), (vec![0, 66_001], None));
+}
+
+#[test]
 fn proves_pages_of_entries_under_one_checkpoint() {
     let mut bank = TestBank::with_escrow_key();
     let executed = bank.commit_block(1, bank.create_payments(0..1_500));
