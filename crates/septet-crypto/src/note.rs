@@ -1,7 +1,9 @@
 //! Spending keys, accounts, notes and nullifiers.
 
 use crate::poseidon::{Domain, hash};
-use crate::{AccountId, AccountKey, BankId, FieldElement, NoteCommitment, Nullifier, Scalar, hash_value};
+use crate::{
+    AccountId, AccountKey, BankId, FieldElement, NoteCommitment, Nullifier, Scalar, get_freeze_shard_index, hash_value,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ff::Field;
 use rand_core::CryptoRng;
@@ -54,8 +56,12 @@ impl AccountId {
 }
 
 /// Returns the tag under which banks index the registration and deposit notes of `account`.
+///
+/// It starts with the index of the account's freeze shard, so a request for that shard shows no bits beyond the tag's.
 pub fn derive_account_tag(account: &AccountId) -> [u8; 16] {
-    hash_value("septet/account-tag/v1", account).0.as_chunks().0[0]
+    let mut tag: [u8; 16] = hash_value("septet/account-tag/v1", account).0.as_chunks().0[0];
+    tag[0] = get_freeze_shard_index(account) as u8;
+    tag
 }
 
 /// An amount that one account can spend once.
