@@ -84,7 +84,8 @@ The options below were reasoned about, and only the last was built.
 The division comes from the seed, because the prefixes of open requests would link a restore to a later sync with another
 division. An error does not cause a failover, since a bank that lags by one block answers `not_certified`, and neither
 does the 750 ms hedge delay, which a new Tor circuit can exceed. The cost is that a silent bank in a group delays a
-command by 5 s through a proxy. Two banks in opposite groups, 9 of the 21 pairs, still see what one bank saw before.
+command by 5 s through a proxy. Two banks in opposite groups, 9 of the 21 pairs, still saw what one bank saw before.
+[Cohorts](wallet-cohorts.md) later replaced the account's bucket and tiles.
 
 ## Outdated checkpoints
 

@@ -5,7 +5,7 @@ use bip39::{Language, Mnemonic};
 use borsh::BorshSerialize;
 use hkdf::Hkdf;
 use septet_crypto::{
-    AccountId, Address, BankId, EscrowRandomness, FieldElement, LedgerId, NoteCommitment, Nullifier, Scalar,
+    AccountId, Address, BankId, EscrowRandomness, FieldElement, Hasher, LedgerId, NoteCommitment, Nullifier, Scalar,
     SpendingKey, encode,
 };
 use septet_ledger::NoteTag;
@@ -15,6 +15,20 @@ use zeroize::Zeroizing;
 
 /// The fresh randomness of one payment attempt, from which its other secrets derive.
 pub(crate) type Salt = [u8; 16];
+
+/// Returns the home bank that `mnemonic` encodes, which is arbitrary unless [`generate_mnemonic_for_bank`] chose it.
+///
+/// A restore cannot search for the home bank: the tags of a seed's seven possible accounts together identify it.
+pub fn derive_home_bank(mnemonic: &Mnemonic) -> BankId {
+    let hash = Hasher::new("septet/home-bank/v1").update(&Zeroizing::new(mnemonic.to_entropy())).finalize();
+    BankId::ALL[usize::from(hash.0[0]) % BankId::ALL.len()]
+}
+
+/// Generates a seed phrase of 24 words that encodes `home_bank`, at the cost of 3 of its 256 bits.
+pub fn generate_mnemonic_for_bank(home_bank: BankId) -> Mnemonic {
+    let mut mnemonics = std::iter::repeat_with(generate_mnemonic);
+    mnemonics.find(|mnemonic| derive_home_bank(mnemonic) == home_bank).expect("the iterator is infinite")
+}
 
 /// Generates a seed phrase of 24 words.
 pub fn generate_mnemonic() -> Mnemonic {

@@ -5,6 +5,7 @@
 
 mod account;
 mod banks;
+mod cohort;
 mod error;
 mod freeze;
 #[doc(hidden)]
@@ -25,7 +26,7 @@ pub use banks::{ConnectionSettings, DelayHandler};
 pub use bip39::Mnemonic;
 pub use error::WalletError;
 pub use instruction::{Destination, Instruction, Memo, PaymentId, Transfer};
-pub use keys::{generate_mnemonic, parse_mnemonic};
+pub use keys::{derive_home_bank, generate_mnemonic, generate_mnemonic_for_bank, parse_mnemonic};
 pub use receipt::Receipt;
 pub use request::{MAX_REQUEST_LIFETIME, Payee, PaymentRequest};
 pub use state::{Event, HistoryEntry};

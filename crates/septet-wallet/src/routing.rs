@@ -15,7 +15,7 @@ const FAILOVER_LIFETIME: Duration = Duration::from_secs(60);
 pub(crate) enum Subject {
     /// Nothing that every bank does not learn anyway.
     Ledger,
-    /// Bits of the account id or its tag, or the position of a registration or a deposit.
+    /// The account's cohort.
     Account,
     /// The tag or the position of a payment.
     Payments,

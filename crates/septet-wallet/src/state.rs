@@ -1,5 +1,6 @@
 //! The content of the wallet file.
 
+use crate::cohort::Cohort;
 use crate::freeze::FreezeView;
 use crate::keys::Salt;
 use crate::{Instruction, Memo, PaymentId, Transfer};
@@ -107,6 +108,7 @@ pub(crate) struct State {
     /// The unspent notes by position, including the inputs of pending payments.
     pub notes: BTreeMap<u64, Note>,
     pub note_tree: PartialNoteTree,
+    pub cohort: Cohort,
     pub freeze_view: Option<FreezeView>,
     pub pending: Vec<PendingPayment>,
     /// The outgoing payments that expired, until a sync reports them.

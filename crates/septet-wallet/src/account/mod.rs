@@ -178,6 +178,12 @@ impl Account {
         self.state.notes[&position].blinding == FieldElement::ZERO
     }
 
+    /// Returns the positions below `note_count` of the unspent public notes, and those of the other unspent notes.
+    pub(crate) fn partition_notes(&self, note_count: u64) -> (Vec<u64>, Vec<u64>) {
+        let positions = self.state.notes.range(..note_count).map(|(&position, _)| position);
+        positions.partition(|&position| self.is_public_note(position))
+    }
+
     /// Returns the position of a note that can be input 0 of a new payment.
     pub(crate) fn find_flagged_note(&self) -> Result<u64> {
         let note = self.list_spendable_notes().into_iter().find(|note| note.is_registered);

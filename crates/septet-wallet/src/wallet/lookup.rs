@@ -1,11 +1,12 @@
 //! Which buckets a wallet requests. Each shows a prefix of a tag, and a bank can link simultaneous requests.
 
 use crate::banks::Banks;
+use crate::cohort::CohortPrefix;
 use crate::routing::Subject;
 use crate::state::Watch;
 use crate::{Account, Result};
 use septet_ledger::NoteTag;
-use septet_ledger::view::{BucketEntry, BucketKey, GetBucket};
+use septet_ledger::view::{BucketEntry, GetBucket};
 use std::{collections::BTreeMap, ops::Range};
 
 /// A bucket of payments is expected to hold between this number of outputs and twice as many.
@@ -13,13 +14,6 @@ const MIN_BUCKET_SIZE: u64 = 16;
 /// A tag that must show no prefix is not looked up among more than this number of new outputs.
 const MAX_BUCKET_SIZE: u64 = 256;
 const MAX_PREFIX_BITS: u32 = 32;
-/// Anyone can compute an account's tag, so more of its bits would identify the account beside its other lookups.
-const ACCOUNT_TAG_BITS: u32 = 8;
-/// A lookup among fewer than twice this number of outputs shows no bit of the account tag.
-const MIN_ACCOUNT_RANGE_SIZE: u64 = 1024;
-/// An account lookup shows one more bit whenever it has downloaded this many notes, so its cost is logarithmic. That
-/// first happens after about a million registrations and deposits.
-const ENTRIES_PER_ACCOUNT_TAG_BIT: usize = 4096;
 /// Largest number of tags that one step of a sync looks up.
 const MAX_TAGS_PER_STEP: usize = 4096;
 /// The subject of each [`Lookup::connection_index`].
@@ -51,15 +45,8 @@ pub(super) struct Lookup {
 /// grows nor singles out one output. The start is rounded down, so that it does not identify the previous sync.
 fn select_bucket(tag: &NoteTag, positions: Range<u64>, max_prefix_bits: u32) -> GetBucket {
     let positions = round_start(positions);
-    let prefix_bits = count_prefix_bits(&positions, MIN_BUCKET_SIZE).min(max_prefix_bits);
-    GetBucket::for_tag(tag, prefix_bits as u8, positions)
-}
-
-/// Returns the bucket of registrations and deposits that covers the account `tag` at `positions`.
-pub(super) fn select_account_bucket(tag: &NoteTag, positions: Range<u64>) -> GetBucket {
-    let positions = round_start(positions);
-    let tag_bits = count_prefix_bits(&positions, MIN_ACCOUNT_RANGE_SIZE).min(ACCOUNT_TAG_BITS);
-    GetBucket::for_key(BucketKey::for_account(tag), BucketKey::PUBLIC_PREFIX_BITS + tag_bits as u8, positions)
+    let prefix_bits = ((positions.end - positions.start) / MIN_BUCKET_SIZE).checked_ilog2().unwrap_or(0);
+    GetBucket::for_tag(tag, prefix_bits.min(max_prefix_bits) as u8, positions)
 }
 
 fn round_start(Range { start, end }: Range<u64>) -> Range<u64> {
@@ -67,39 +54,42 @@ fn round_start(Range { start, end }: Range<u64>) -> Range<u64> {
     start.min(end.saturating_sub(MIN_BUCKET_SIZE)) / granularity * granularity..end
 }
 
-/// Returns the length of the longest prefix that selects at least `min_count` of `positions` on average.
-fn count_prefix_bits(positions: &Range<u64>, min_count: u64) -> u32 {
-    ((positions.end - positions.start) / min_count).checked_ilog2().unwrap_or(0)
-}
-
 /// Returns all pages of a bucket. Three banks must agree on each, since nothing proves that a bucket is complete.
 ///
-/// If the bucket is that of `account_tag`, later pages can have a longer prefix of that tag.
+/// If the bucket is that of a `cohort`, later pages can have a longer prefix of its account tag.
 pub(super) async fn fetch_bucket(
     banks: &Banks,
     mut query: GetBucket,
-    account_tag: Option<NoteTag>,
+    mut cohort: Option<(NoteTag, CohortPrefix)>,
 ) -> Result<Vec<BucketEntry>> {
-    let (mut entries, initial_bits) = (Vec::new(), usize::from(query.prefix_bits));
+    let mut entries = Vec::new();
     while !query.positions.is_empty() {
         let page = banks.request_agreed(&query).await?;
-        entries.extend(page.entries);
         query.positions.start = page.next_position.unwrap_or(query.positions.end);
-        if let Some(tag) = &account_tag {
-            let prefix_bits =
-                (initial_bits + entries.len() / ENTRIES_PER_ACCOUNT_TAG_BIT).min(MAX_PREFIX_BITS as usize);
-            query = GetBucket::for_key(BucketKey::for_account(tag), prefix_bits as u8, query.positions);
+        if let Some((tag, prefix)) = &mut cohort {
+            prefix.count_registrations(tag, &page.entries);
+            query = prefix.select_bucket(tag, query.positions);
         }
+        entries.extend(page.entries);
     }
     Ok(entries)
 }
 
 impl Lookup {
+    /// Returns the account tag, if this is its lookup.
+    pub fn find_account_tag(&self) -> Option<NoteTag> {
+        self.watches.iter().find(|(_, watch)| **watch == Watch::Account).map(|(tag, _)| *tag)
+    }
+
     /// Returns the bucket's entries. The request ends at `request_end`, which may exceed the end of the bucket.
-    pub async fn fetch_entries(&self, banks: &Banks, request_end: u64) -> Result<Vec<BucketEntry>> {
-        let account_tag = self.watches.iter().find(|(_, watch)| **watch == Watch::Account).map(|(tag, _)| *tag);
+    pub async fn fetch_entries(
+        &self,
+        banks: &Banks,
+        prefix: CohortPrefix,
+        request_end: u64,
+    ) -> Result<Vec<BucketEntry>> {
         let query = GetBucket { positions: self.query.positions.start..request_end, ..self.query };
-        let mut entries = fetch_bucket(banks, query, account_tag).await?;
+        let mut entries = fetch_bucket(banks, query, self.find_account_tag().map(|tag| (tag, prefix))).await?;
         entries.retain(|entry| entry.position < self.query.positions.end);
         Ok(entries)
     }
@@ -121,7 +111,11 @@ impl Account {
         for (watch, start, max_prefix_bits) in due_watches.take(MAX_TAGS_PER_STEP) {
             let (tag, positions) = (self.derive_tag(watch), start..note_count);
             let (connection_index, query) = match watch {
-                Watch::Account => (0, select_account_bucket(&tag, positions)),
+                Watch::Account => (0, self.state.cohort.prefix.select_bucket(&tag, round_start(positions))),
+                // A range that starts near the registration would show the age of the account.
+                Watch::Change(position) if self.state.is_restoring && self.is_public_note(position) => {
+                    (2, select_bucket(&tag, 0..note_count, max_prefix_bits))
+                }
                 Watch::Request(_) => (1, select_bucket(&tag, positions, max_prefix_bits)),
                 Watch::Change(_) => (2, select_bucket(&tag, positions, max_prefix_bits)),
             };
@@ -131,13 +125,13 @@ impl Account {
         lookups.into_values().collect()
     }
 
-    /// Returns the longest prefix of `watch` that banks may see, or `None` if it is not to be looked up.
+    /// Returns the longest prefix of `watch` that banks may see, or `None` if it is not to be looked up. The
+    /// cohort limits the account tag's prefix further.
     fn get_prefix_limit(&self, scope: Scope, watch: Watch) -> Option<u32> {
         let is_pending = |position| self.state.pending.iter().any(|pending| pending.inputs.0 == position);
         match (scope, watch) {
-            (Scope::Deposits | Scope::Sync, Watch::Account) => Some(ACCOUNT_TAG_BITS),
-            (_, Watch::Account) => self.state.is_restoring.then_some(ACCOUNT_TAG_BITS),
             _ if self.state.is_restoring => Some(MAX_PREFIX_BITS),
+            (Scope::Deposits | Scope::Sync, Watch::Account) => Some(MAX_PREFIX_BITS),
             (Scope::Deposits, _) => None,
             (_, Watch::Change(position)) if scope == Scope::AllChange || is_pending(position) => Some(MAX_PREFIX_BITS),
             (Scope::Sync, Watch::Request(_)) => Some(MAX_PREFIX_BITS),
@@ -153,16 +147,6 @@ mod tests {
     use proptest::prelude::*;
 
     proptest! {
-        #[test]
-        fn shows_at_most_one_byte_of_the_account_tag(start in 0..1u64 << 40, length in 1..1u64 << 40, shift in 0..40u32) {
-            let positions = start..start + (length >> shift).max(1);
-            let mut other_tag = NoteTag([0; 16]);
-            other_tag.0[0] = 0xff;
-            let [query, other] = [NoteTag([0xff; 16]), other_tag].map(|tag| select_account_bucket(&tag, positions.clone()));
-            prop_assert!(query.positions.start <= start && query.positions.end == positions.end);
-            prop_assert_eq!(query, other);
-        }
-
         #[test]
         fn keeps_the_expected_bucket_size_constant(start in 16..1u64 << 35, length in 1..1u64 << 35, shift in 0..35u32) {
             let end = start + (length >> shift).max(1);

@@ -1,6 +1,7 @@
 //! An account with its file and its connections to the banks.
 
 mod lookup;
+mod paths;
 mod payment;
 mod proving;
 mod receiving;
@@ -13,19 +14,15 @@ pub use sync::{SyncOptions, SyncReport};
 
 use crate::account::NETWORK_FILE_NAME;
 use crate::banks::Banks;
-use crate::keys::Keys;
-use crate::note_encryption::read_public_note;
-use crate::routing::{BankOrder, Subject};
 use crate::state::{Identity, State, Watch};
 use crate::storage::Storage;
-use crate::{Account, ConnectionSettings, DelayHandler, Mnemonic, Prover, Result, WalletError};
+use crate::{Account, ConnectionSettings, DelayHandler, Mnemonic, Prover, Result};
 use septet_config::files;
-use septet_crypto::{BankId, derive_account_tag};
+use septet_crypto::BankId;
+use septet_ledger::NetworkFile;
 use septet_ledger::view::LedgerStatus;
-use septet_ledger::{NetworkFile, NoteTag};
 use septet_proof::ProvingKey;
 use std::{ops::Deref, path::Path, sync::Arc};
-use zeroize::Zeroizing;
 
 const SETTINGS_FILE_NAME: &str = "connection.json";
 
@@ -64,6 +61,8 @@ impl Deref for Wallet {
 
 impl Wallet {
     /// Creates a wallet for a new `mnemonic` in `directory`, without contacting a bank.
+    ///
+    /// A restore must be told `home_bank`, unless `mnemonic` comes from [`crate::generate_mnemonic_for_bank`].
     pub fn create(
         directory: &Path,
         passphrase: &str,
@@ -88,39 +87,6 @@ impl Wallet {
         account.watch_unknown_requests();
         account.state.restored_note_count = u64::MAX;
         Self::create_files(directory, passphrase, settings, account)
-    }
-
-    /// Returns the only bank that has registered an account of `mnemonic`.
-    pub async fn find_home_bank(
-        network: &NetworkFile,
-        settings: &ConnectionSettings,
-        mnemonic: &Mnemonic,
-        delay_handler: DelayHandler,
-    ) -> Result<BankId> {
-        let seed = &Zeroizing::new(mnemonic.to_seed(""));
-        let mut banks = Banks::new(Arc::new(network.clone()), settings.clone(), BankOrder::derive(seed, None))?;
-        banks.delay_handler = delay_handler;
-        let banks = &banks;
-        let note_count = banks.fetch_status(0).await?.certified_checkpoint.checkpoint.note_count;
-        let find_registration = |bank| async move {
-            let keys = Keys::derive(seed, bank);
-            let tag = NoteTag(derive_account_tag(&keys.address.account_id));
-            let query = lookup::select_account_bucket(&tag, 0..note_count);
-            let entries = lookup::fetch_bucket(&banks.isolate_connections(Subject::Account)?, query, Some(tag)).await?;
-            Ok::<_, WalletError>(
-                entries.iter().any(|entry| read_public_note(&keys, &entry.output).is_some()).then_some(bank),
-            )
-        };
-        let results = futures::future::try_join_all(BankId::ALL.map(find_registration)).await?;
-        match results.into_iter().flatten().collect::<Vec<_>>()[..] {
-            [bank] => Ok(bank),
-            [] => Err(WalletError::from_invalid_input(
-                "no bank of this network has registered the seed phrase; to restore it anyway, name its home bank",
-            )),
-            _ => Err(WalletError::from_invalid_input(
-                "several banks have registered the seed phrase; name the home bank",
-            )),
-        }
     }
 
     /// Opens the wallet in `directory`, waiting up to ten seconds for another process to close it.

@@ -6,20 +6,18 @@ use crate::banks::reject_response;
 use crate::freeze::FreezeView;
 use crate::routing::Subject;
 use crate::{Instruction, Result, WalletError};
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
-use septet_api::{ApiClient, ClientError};
+use septet_api::ApiClient;
 use septet_config::files;
-use septet_crypto::{Digest, PartialNoteTree, poseidon::Domain};
-use septet_ledger::view::{GetTile, LedgerStatus};
-use septet_ledger::{Anchor, Checkpoint};
+use septet_crypto::Digest;
+use septet_ledger::Checkpoint;
+use septet_ledger::view::LedgerStatus;
 use septet_proof::{CIRCUIT_VERSION, ProvingKey};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{path::PathBuf, sync::Arc};
 use tokio::task::JoinHandle;
 
-/// Number of notes whose tiles come from one bank and are verified together.
-const NOTES_PER_TILE_REQUEST: usize = 32;
 /// Each proof uses all cores, so a few at once suffice to fill its serial phases.
 const MAX_CONCURRENT_PROOFS: usize = 8;
 
@@ -52,6 +50,7 @@ impl Wallet {
         let cached_key = self.start_reading_proving_key(&status);
         let status = self.wait_for_anchor(status, positions.iter().max().map_or(0, |position| position + 1)).await?;
         let checkpoint = &status.certified_checkpoint.checkpoint;
+        self.import_public_paths(&checkpoint.anchor, &positions).await?;
         self.update_witnesses(checkpoint, &positions).await?;
         let Some(FreezeView { root, gap: Some(gap), .. }) = self.state.freeze_view.clone() else {
             self.save_state()?;
@@ -93,56 +92,12 @@ impl Wallet {
                 }
             }
         };
-        let (freeze_view, nodes) =
-            tokio::try_join!(fetch_freeze_view, self.fetch_paths(&checkpoint.anchor, positions))?;
+        let tree = self.state.note_tree.extract_paths(positions, checkpoint.anchor.note_count);
+        let fetch_paths = self.fetch_paths(Subject::Payments, tree, &checkpoint.anchor, positions);
+        let (freeze_view, nodes) = tokio::try_join!(fetch_freeze_view, fetch_paths)?;
         self.account.state.freeze_view = Some(freeze_view);
         self.account.state.note_tree.merge_nodes(nodes);
         Ok(())
-    }
-
-    async fn fetch_paths(&self, anchor: &Anchor, positions: &[u64]) -> Result<PartialNoteTree> {
-        let mut tree = self.state.note_tree.extract_paths(positions, anchor.note_count);
-        // The tile of a registration or a deposit points to the account, so it shares no bank with other tiles.
-        let (public, private): (Vec<_>, _) = positions.iter().partition(|&&position| self.is_public_note(position));
-        for (subject, positions) in [(Subject::Account, public), (Subject::Payments, private)] {
-            let banks = self.banks.isolate_connections(subject)?;
-            for positions in positions.chunks(NOTES_PER_TILE_REQUEST) {
-                if !tree.find_missing_tiles(positions, anchor.note_count).is_empty() {
-                    let request = |client| {
-                        self.fetch_tiles(client, tree.extract_paths(positions, anchor.note_count), anchor, positions)
-                    };
-                    let nodes = banks.request_verified(request).await?;
-                    tree.merge_nodes(nodes);
-                }
-            }
-        }
-        Ok(tree)
-    }
-
-    /// Completes the paths of `positions` in `tree` from one bank. It returns only nodes that the anchor authenticates.
-    async fn fetch_tiles(
-        &self,
-        client: ApiClient,
-        mut tree: PartialNoteTree,
-        anchor: &Anchor,
-        positions: &[u64],
-    ) -> Result<PartialNoteTree, ClientError> {
-        let queries: Vec<_> = tree.find_missing_tiles(positions, anchor.note_count).into_iter().map(GetTile).collect();
-        let requests: Vec<_> = queries.iter().map(|query| client.send_query(query)).collect();
-        for (nodes, GetTile(tile)) in try_join_all(requests).await?.into_iter().zip(&queries) {
-            if nodes.len() != usize::from(tile.width) {
-                return Err(reject_response(format!("a tile has {} nodes, expected {}", nodes.len(), tile.width)));
-            }
-            tree.insert_tile(*tile, nodes);
-        }
-        let paths = tree.compute_paths(positions, anchor.note_count).expect("no tile is missing");
-        let is_authentic = paths.par_iter().all(|path| {
-            path.compute_root(Domain::NoteNode, self.state.notes[&path.position].commit().0) == Some(anchor.root.0)
-        });
-        if !is_authentic {
-            return Err(reject_response("the tiles do not lead to the certified anchor"));
-        }
-        Ok(tree.extract_paths(positions, anchor.note_count))
     }
 
     /// Starts reading the certified proving key from the wallet's directory, unless it is in memory.

@@ -4,6 +4,7 @@ use super::lookup::Scope;
 use super::{SyncOptions, Wallet};
 use crate::state::PAGE_SIZE;
 use crate::{Destination, Instruction, Result};
+use septet_crypto::PartialNoteTree;
 use septet_ledger::view::{BucketEntry, LedgerStatus};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +15,18 @@ const MAX_DOWNLOAD_COUNT: u64 = 65_536;
 fn select_page(entries: &[BucketEntry], page: u64) -> &[BucketEntry] {
     let [start, end] = [page, page + 1].map(|page| entries.partition_point(|entry| entry.position < page * PAGE_SIZE));
     &entries[start..end]
+}
+
+/// Builds the leaf tiles of `positions` from `entries`, because requesting them would locate those notes.
+fn insert_leaf_tiles(tree: &mut PartialNoteTree, entries: &[BucketEntry], positions: &[u64], anchored_count: u64) {
+    for tile in tree.find_missing_tiles(positions, anchored_count).into_iter().filter(|tile| tile.level == 0) {
+        // The notes of a test network's base state have no entries.
+        if let Some(entries) = select_page(entries, tile.index).get(..tile.width.into())
+            && entries[0].position % PAGE_SIZE == 0
+        {
+            tree.insert_tile(tile, entries.iter().map(|entry| entry.output.commitment.0).collect());
+        }
+    }
 }
 
 impl Wallet {
@@ -37,19 +50,34 @@ impl Wallet {
     }
 
     /// Restores from a copy of a small ledger. The requests are the same for every wallet, so they link no payments.
-    pub(super) async fn restore_from_all_outputs(&mut self, status: &LedgerStatus, options: SyncOptions) -> Result<()> {
+    ///
+    /// Returns the leaf tiles that the cohort's paths need.
+    pub(super) async fn restore_from_all_outputs(
+        &mut self,
+        status: &LedgerStatus,
+        options: SyncOptions,
+    ) -> Result<PartialNoteTree> {
         let checkpoint = &status.certified_checkpoint.checkpoint;
         let max_count = options.max_scan_count.unwrap_or(u64::MAX).min(MAX_DOWNLOAD_COUNT);
         let is_applicable = self.state.is_restoring && checkpoint.note_count <= max_count;
-        let Some(escrow_key) = status.parameters.escrow_key.filter(|_| is_applicable) else { return Ok(()) };
+        let Some(escrow_key) = status.parameters.escrow_key.filter(|_| is_applicable) else {
+            return Ok(PartialNoteTree::default());
+        };
 
         let entries = self.fetch_all_outputs(checkpoint.note_count).await?;
         let mut entries_by_tag = BTreeMap::<_, Vec<_>>::new();
         entries.iter().for_each(|entry| entries_by_tag.entry(entry.output.tag).or_default().push(entry));
+        // A registration or a deposit creates one note, and a payment two.
+        let operations = entries.chunk_by(|entry, next| entry.reference == next.reference);
+        let public_entries: Vec<_> = operations.filter(|outputs| outputs.len() == 1).flatten().copied().collect();
         while let lookups = self.plan_lookups(Scope::Sync, checkpoint.note_count)
             && !lookups.is_empty()
         {
             for lookup in &lookups {
+                if lookup.find_account_tag().is_some() {
+                    self.apply_bucket(lookup, &public_entries, &escrow_key);
+                    continue;
+                }
                 let matches = lookup.watches.keys().filter_map(|tag| entries_by_tag.get(tag)).flatten();
                 self.apply_bucket(lookup, &matches.map(|&&entry| entry).collect::<Vec<_>>(), &escrow_key);
             }
@@ -59,8 +87,13 @@ impl Wallet {
         }
         self.account.apply_scanned_entries(&entries);
         self.account.state.scanned_note_count = checkpoint.note_count;
-        self.insert_leaf_tiles(&entries, checkpoint.anchor.note_count);
-        Ok(())
+
+        let (anchored_count, mut cohort_tiles) = (checkpoint.anchor.note_count, PartialNoteTree::default());
+        let (_, positions) = self.partition_notes(anchored_count);
+        insert_leaf_tiles(&mut self.account.state.note_tree, &entries, &positions, anchored_count);
+        let positions = self.state.cohort.select_positions(anchored_count, |_| true);
+        insert_leaf_tiles(&mut cohort_tiles, &entries, &positions, anchored_count);
+        Ok(cohort_tiles)
     }
 
     async fn fetch_all_outputs(&self, note_count: u64) -> Result<Vec<BucketEntry>> {
@@ -71,19 +104,5 @@ impl Wallet {
             start = end;
         }
         Ok(entries)
-    }
-
-    /// Builds the leaf tiles of the wallet's notes from `entries`, because requesting them would locate those notes.
-    fn insert_leaf_tiles(&mut self, entries: &[BucketEntry], anchored_count: u64) {
-        let positions: Vec<_> = self.state.notes.range(..anchored_count).map(|(&position, _)| position).collect();
-        let tree = &mut self.account.state.note_tree;
-        for tile in tree.find_missing_tiles(&positions, anchored_count).into_iter().filter(|tile| tile.level == 0) {
-            // The notes of a test network's base state have no entries.
-            if let Some(entries) = select_page(entries, tile.index).get(..tile.width.into())
-                && entries[0].position % PAGE_SIZE == 0
-            {
-                tree.insert_tile(tile, entries.iter().map(|entry| entry.output.commitment.0).collect());
-            }
-        }
     }
 }

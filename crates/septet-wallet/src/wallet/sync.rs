@@ -7,7 +7,7 @@ use crate::routing::Subject;
 use crate::state::PAGE_SIZE;
 use crate::{HistoryEntry, Result, Transfer};
 use futures::future::try_join_all;
-use septet_crypto::EscrowPoint;
+use septet_crypto::{EscrowPoint, PartialNoteTree};
 use septet_ledger::Sequence;
 use septet_ledger::view::{BucketEntry, GetBucket, LedgerStatus};
 use std::collections::BTreeSet;
@@ -50,14 +50,14 @@ impl Wallet {
         let known_entries = self.state.history.keys().copied().collect();
         let status = self.fetch_status().await?;
         let checkpoint = &status.certified_checkpoint.checkpoint;
-        self.restore_from_all_outputs(&status, options).await?;
+        let cohort_tiles = self.restore_from_all_outputs(&status, options).await?;
         self.find_outputs(&status, Scope::Sync).await?;
         self.scan_outputs(checkpoint.note_count, options).await?;
         self.save_state()?;
-        let positions: Vec<_> = self.state.notes.keys().copied().collect();
-        let anchored_count = positions.partition_point(|&position| position < checkpoint.anchor.note_count);
-        self.update_witnesses(checkpoint, &positions[..anchored_count]).await?;
+        let (_, positions) = self.partition_notes(checkpoint.anchor.note_count);
+        self.update_witnesses(checkpoint, &positions).await?;
         self.account.state.note_tree = self.state.note_tree.extract_paths(&positions, checkpoint.anchor.note_count);
+        self.sync_cohort_paths(&status, cohort_tiles).await?;
         let mut expired_payments = std::mem::take(&mut self.account.state.expired_payments);
         // A repeated command may have paid the same id since.
         expired_payments.retain(|transfer| self.find_transfer(&transfer.id) != Some(transfer));
@@ -65,20 +65,17 @@ impl Wallet {
         Ok(SyncReport { expired_payments, ..self.create_report(&known_entries, checkpoint.note_count) })
     }
 
-    /// Finds the registration and the deposits only, and waits until they are spendable.
+    /// Finds the registration and the deposits only, and fetches their paths.
     pub async fn sync_deposits(&mut self) -> Result<SyncReport> {
         let known_entries = self.state.history.keys().copied().collect();
         let status = self.fetch_status().await?;
         self.find_outputs(&status, Scope::Deposits).await?;
         self.save_state()?;
-        let report = self.create_report(&known_entries, status.certified_checkpoint.checkpoint.note_count);
-        // The tiles of public notes point to the account too, so they must not be left to a later payment.
-        let positions: Vec<_> =
-            self.state.notes.keys().copied().filter(|&position| self.is_public_note(position)).collect();
-        let status = self.wait_for_anchor(status, positions.last().map_or(0, |position| position + 1)).await?;
-        self.update_witnesses(&status.certified_checkpoint.checkpoint, &positions).await?;
+        let checkpoint = &status.certified_checkpoint.checkpoint;
+        self.update_witnesses(checkpoint, &[]).await?;
+        self.sync_cohort_paths(&status, PartialNoteTree::default()).await?;
         self.save_state()?;
-        Ok(report)
+        Ok(self.create_report(&known_entries, checkpoint.note_count))
     }
 
     /// Makes the next sync look up every tag, as a restore does. An old copy of the wallet's file needs this.
@@ -144,13 +141,16 @@ impl Wallet {
     async fn fetch_lookup(&self, lookup: &Lookup, connections: &[Banks], request_end: u64) -> Result<Vec<BucketEntry>> {
         if self.state.is_restoring && self.banks.has_proxy() {
             let banks = self.banks.isolate_connections(CONNECTION_SUBJECTS[lookup.connection_index])?;
-            lookup.fetch_entries(&banks, request_end).await
+            lookup.fetch_entries(&banks, self.state.cohort.prefix, request_end).await
         } else {
-            lookup.fetch_entries(&connections[lookup.connection_index], request_end).await
+            lookup.fetch_entries(&connections[lookup.connection_index], self.state.cohort.prefix, request_end).await
         }
     }
 
     pub(super) fn apply_bucket(&mut self, lookup: &Lookup, entries: &[BucketEntry], escrow_key: &EscrowPoint) {
+        if let Some(tag) = lookup.find_account_tag() {
+            self.account.state.cohort.record_lookup(&tag, lookup.query.positions.start, entries);
+        }
         for entry in entries {
             if let Some(watch) = lookup.watches.get(&entry.output.tag)
                 && self.state.watches.get(watch).is_some_and(|&start| start <= entry.position)

@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use septet_api::ErrorCode;
 use septet_api::endpoint::{BUCKET, PAYMENTS, TILE};
 use septet_crypto::{AccountId, BankId, derive_account_tag, encode};
-use septet_ledger::{NoteTag, OutputNote, Payment, view::BucketKey};
-use septet_wallet::{Instruction, Memo, PaymentId};
+use septet_ledger::{OutputNote, Payment, view::BucketKey};
+use septet_wallet::{Instruction, Memo, PaymentId, generate_mnemonic_for_bank};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cell::Cell, fs, net::SocketAddr, path::Path, sync::Arc};
 use tokio::net::{TcpListener, TcpStream};
@@ -145,11 +145,10 @@ async fn separates_the_account_from_its_payments_in_lookups() {
     network.wait_for_all_banks().await;
     let get_prefix = |BucketKey(key), bit_count: u32| (bit_count, key >> (32 - bit_count));
 
-    // A sync shows 3 bits of the account tag, whose bucket holds no payment, and nothing of the next change tag.
+    // Among so few accounts a sync shows no bit of the account tag, and nothing of the next change tag.
     user.gateways.take_exchanges();
     assert_eq!(user.sync_balance().await, "10.00");
-    let account_key = BucketKey::for_account(&NoteTag(derive_account_tag(&address.account_id)));
-    assert_eq!(take_bucket_prefixes(&user), [get_prefix(account_key, 8 + 3)].into());
+    assert_eq!(take_bucket_prefixes(&user), [(8, 0)].into());
 
     // A payment looks up its own change after it commits, and nothing else.
     let mut wallet = user.open_wallet();
@@ -163,8 +162,7 @@ async fn separates_the_account_from_its_payments_in_lookups() {
     // A restore of a ledger of this size requests no prefix, and no leaf tile.
     network.wait_for_anchor().await;
     user.delete_wallet().await;
-    let home_bank = HOME_BANK.to_string();
-    for arguments in [&["restore", "--seed-file", "seed.txt", "--home-bank", &home_bank][..], &["sync", "--full"]] {
+    for arguments in [&["restore", "--seed-file", "seed.txt"][..], &["sync", "--full"]] {
         user.gateways.take_exchanges();
         assert_eq!(user.run_command(arguments).await["balance"]["available"], "9.99");
         let common_paths = ["/v1/status", "/v1/buckets/0/0/", "/v1/tiles/1/0/", "/v1/freeze-list/"];
@@ -172,6 +170,77 @@ async fn separates_the_account_from_its_payments_in_lookups() {
             assert!(common_paths.iter().any(|prefix| path.starts_with(prefix)), "{arguments:?} requested {path}");
         }
     }
+}
+
+/// Returns the tiles and the buckets of public notes that `user` has requested, and the ranges of its other buckets.
+fn take_account_requests(user: &User) -> BTreeSet<String> {
+    let describe_request = |exchange: Exchange| match parse_bucket_prefix(&exchange) {
+        Some((bit_count @ 8.., prefix)) if BucketKey(prefix << (32 - bit_count)).is_public() => Some(exchange.path),
+        Some(_) => exchange.path.splitn(6, '/').last().map(|range| format!("positions {range}")),
+        None => exchange.path.starts_with(TILE.get_prefix()).then_some(exchange.path),
+    };
+    user.gateways.take_exchanges().into_iter().filter_map(describe_request).collect()
+}
+
+/// Each registration and each deposit is alone in its tile, and the third account has no deposit.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sends_the_same_account_requests_for_a_whole_cohort() {
+    let (network, mut users) = (Network::start().await, Vec::new());
+    for payment_count in [800, 300, 130] {
+        network.commit_outputs(&vec![None; payment_count]).await;
+        users.push(User::create(&network, 0).await);
+    }
+    // The requests also depend on the approximate time of the previous sync.
+    for user in &users {
+        user.sync_balance().await;
+    }
+    for user in &users[..2] {
+        network.commit_outputs(&[None; 130]).await;
+        network.make_deposit(user.get_address().account_id, 1_000).await;
+    }
+    network.commit_outputs(&[None; 130]).await;
+    network.wait_for_anchor().await;
+
+    let (mut sync_requests, mut restore_requests) = (BTreeSet::new(), BTreeSet::new());
+    for (user, expected) in users.iter().zip(["10.00", "10.00", "0.00"]) {
+        user.gateways.take_exchanges();
+        assert_eq!(user.sync_balance().await, expected);
+        sync_requests.insert(take_account_requests(user));
+        user.delete_wallet().await;
+        assert_eq!(user.run_command(&RESTORE_WITHOUT_SCAN).await["balance"]["available"], expected);
+        restore_requests.insert(take_account_requests(user));
+    }
+    assert_eq!((sync_requests.len(), restore_requests.len()), (1, 1), "{sync_requests:#?} {restore_requests:#?}");
+
+    // Spending the registration and the deposit takes neither their tiles nor their bucket.
+    let mut wallet = users[0].open_wallet();
+    let instruction = Instruction::for_withdrawal(HOME_BANK, 1_000, Memo::default(), PaymentId::generate());
+    wallet.prepare_payment(&instruction).await.unwrap();
+    assert_eq!(take_account_requests(&users[0]), [].into());
+    wallet.pay(&instruction).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restores_public_notes_after_the_cohort_splits() {
+    let network = Network::start().await;
+    let user = User::create(&network, 1_000).await;
+    let account_id = user.get_address().account_id;
+    network.register_other_accounts(2_400).await;
+    network.make_deposit(account_id, 500).await;
+    network.wait_for_anchor().await;
+
+    user.delete_wallet().await;
+    user.gateways.take_exchanges();
+    assert_eq!(user.run_command(&RESTORE_WITHOUT_SCAN).await["balance"]["available"], "15.00");
+    let first_bit = u32::from(derive_account_tag(&account_id)[0] >> 7);
+    assert_eq!(take_bucket_prefixes(&user).split_off(&(8, 0)), [(8, 0), (9, first_bit)].into());
+    let instruction = Instruction::for_withdrawal(HOME_BANK, 1_000, Memo::default(), PaymentId::generate());
+    user.open_wallet().prepare_payment(&instruction).await.unwrap();
+    assert_eq!(take_account_requests(&user), [].into());
+
+    user.write_file("seed.txt", generate_mnemonic_for_bank(BankId::ALL[4]).to_string());
+    let error = user.try_command(&["restore", "--seed-file", "seed.txt", "--wallet", "other"]).await.unwrap_err();
+    assert!(error["message"].to_string().contains("bank 5 of this network has not registered"), "{error}");
 }
 
 /// The SOCKS5 username of each outgoing connection of the proxy, by its source address and its target port.

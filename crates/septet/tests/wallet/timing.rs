@@ -4,9 +4,11 @@
 //! cargo test --release -p septet --test wallet -- --ignored --nocapture --test-threads 1
 //! ```
 
+use crate::common::wait_until;
 use crate::network::Network;
 use crate::traffic::create_output;
 use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text};
+use futures::{StreamExt, stream};
 use serde_json::Value;
 use std::time::{Duration, Instant};
 
@@ -105,6 +107,37 @@ async fn measure_sync() {
     recipient.delete_wallet().await;
     let report = measure_command(&recipient, "20 payments among 110000", &["restore", "--seed-file", "seed.txt"]).await;
     assert_eq!(report["balance"]["available"], "1.20");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "a benchmark"]
+async fn measure_cohort() {
+    let network = Network::start().await;
+    let user = User::create(&network, 100).await;
+    // As on a busy ledger, the cohort's public notes are spread over many leaf tiles.
+    for (label, count) in [("50 public notes of others", 50), ("1,000 public notes of others", 1_000)] {
+        let register_accounts = async {
+            let start = network.get_checkpoint().await.note_count;
+            let register_account = async |index: u64| {
+                wait_until("the tile is full", async || {
+                    network.get_checkpoint().await.note_count >= start + 256 * index
+                })
+                .await;
+                network.register_other_accounts(1).await;
+            };
+            stream::iter(0..count).for_each_concurrent(32, register_account).await;
+        };
+        let outputs = vec![None; 128 * count as usize];
+        tokio::join!(network.commit_outputs(&outputs), register_accounts);
+        network.wait_for_anchor().await;
+        let wallet_file = std::fs::read(user.get_path("septet-wallet/wallet.bin")).unwrap();
+        for _ in 0..3 {
+            user.delete_wallet().await;
+            assert_eq!(measure_command(&user, label, &RESTORE_WITHOUT_SCAN).await["balance"]["available"], "1.00");
+            user.write_file("septet-wallet/wallet.bin", &wallet_file);
+            assert_eq!(measure_command(&user, label, &["sync"]).await["balance"]["available"], "1.00");
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

@@ -1,12 +1,14 @@
 //! Other people's payments, with simulated proofs. The payer follows the protocol document, not the wallet's code.
 
-use crate::common::wait_until;
+use crate::common::{create_identity, wait_until};
 use crate::network::Network;
 use crate::user::User;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
 use futures::{StreamExt, stream};
 use septet_bench::simulator::{PaymentDrafter, Roots, SIMULATOR};
-use septet_crypto::{AccountId, EscrowPlaintext, Hasher, Note};
+use septet_console::ConsoleClient;
+use septet_console::model::{OfficerRole, RegistrationRequest};
+use septet_crypto::{AccountId, BankId, EscrowPlaintext, Hasher, Note, SpendingKey};
 use septet_ledger::{NoteCiphertext, OutputNote, Payment};
 use septet_proof::{Proof, PublicInputs};
 use septet_wallet::{Memo, PaymentRequest};
@@ -43,6 +45,20 @@ impl Network {
                 wait_until("a payment commits", async move || client.submit_payment(&payment).await.is_ok())
             })
             .await;
+        self.wait_for_all_banks().await;
+    }
+
+    /// Registers `count` accounts of other people.
+    pub async fn register_other_accounts(&self, count: usize) {
+        let consoles = BankId::ALL.map(|bank| self.sign_in(bank, OfficerRole::Maker));
+        let register_account = async |console: &ConsoleClient| {
+            let account_key = SpendingKey::generate(&mut rand::rng()).derive_account_key();
+            console
+                .register_customer(&RegistrationRequest { account_key, identity: create_identity(1) })
+                .await
+                .unwrap();
+        };
+        stream::iter(consoles.iter().cycle().take(count)).for_each_concurrent(112, register_account).await;
         self.wait_for_all_banks().await;
     }
 

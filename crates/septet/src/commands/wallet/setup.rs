@@ -2,12 +2,14 @@
 
 use super::{Context, PASSPHRASE_VARIABLE, sync};
 use crate::passphrase::read_secret_file;
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use septet_config::files;
 use septet_crypto::BankId;
 use septet_ledger::NetworkFile;
-use septet_wallet::{Account, ConnectionSettings, Wallet, generate_mnemonic, parse_mnemonic};
+use septet_wallet::{
+    Account, ConnectionSettings, Wallet, derive_home_bank, generate_mnemonic_for_bank, parse_mnemonic,
+};
 use serde_json::json;
 use std::{path::PathBuf, time::Duration};
 
@@ -47,8 +49,8 @@ impl Init {
     pub(super) fn run(self, context: &Context) -> Result<()> {
         let (network, settings) = self.network.read_network()?;
         let passphrase = context.passphrase.read_new_passphrase(PASSPHRASE_VARIABLE)?;
-        let wallet =
-            Wallet::create(&context.directory, &passphrase, &network, &settings, &generate_mnemonic(), self.home_bank)?;
+        let mnemonic = generate_mnemonic_for_bank(self.home_bank);
+        let wallet = Wallet::create(&context.directory, &passphrase, &network, &settings, &mnemonic, self.home_bank)?;
         print_account(context, &wallet, true)
     }
 }
@@ -80,7 +82,7 @@ pub struct Restore {
     /// Read the seed phrase from this file instead of asking for it
     #[arg(long, value_name = "FILE")]
     seed_file: Option<PathBuf>,
-    /// The home bank, which is needed only if no bank or several have registered the seed
+    /// The home bank, which is needed only if `septet wallet init` did not generate the seed phrase
     #[arg(long, value_name = "BANK")]
     home_bank: Option<BankId>,
     #[command(flatten)]
@@ -97,17 +99,17 @@ impl Restore {
                 .into(),
         })?;
         let passphrase = context.passphrase.read_new_passphrase(PASSPHRASE_VARIABLE)?;
-        let home_bank = match self.home_bank {
-            Some(bank) => bank,
-            None => {
-                let progress = context.output.start_progress("Finding the home bank", None);
-                Wallet::find_home_bank(&network, &settings, &mnemonic, context.create_delay_handler(&progress)).await?
-            }
-        };
-        let wallet = Wallet::restore(&context.directory, &passphrase, &network, &settings, &mnemonic, home_bank)?;
-        sync::sync_wallet(context, wallet, self.scan)
+        let home_bank = self.home_bank.unwrap_or_else(|| derive_home_bank(&mnemonic));
+        let mut wallet = Wallet::restore(&context.directory, &passphrase, &network, &settings, &mnemonic, home_bank)?;
+        sync::sync_wallet(context, &mut wallet, self.scan)
             .await
-            .context("the restore is incomplete; `septet wallet sync` continues it")
+            .context("the restore is incomplete; `septet wallet sync` continues it")?;
+        ensure!(
+            wallet.is_registered() || self.home_bank.is_some(),
+            "bank {home_bank} of this network has not registered the seed phrase; if another bank has, restore into \
+             another directory with --home-bank"
+        );
+        Ok(())
     }
 }
 

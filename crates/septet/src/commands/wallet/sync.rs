@@ -32,13 +32,13 @@ impl SyncCommand {
         if self.full {
             wallet.request_full_sync();
         }
-        sync_wallet(context, wallet, self.scan).await
+        sync_wallet(context, &mut wallet, self.scan).await
     }
 }
 
 /// Prints what the sync found even if a pending payment then fails.
-pub(super) async fn sync_wallet(context: &Context, mut wallet: Wallet, options: ScanOptions) -> Result<()> {
-    let progress = context.show_progress(&mut wallet, "Syncing");
+pub(super) async fn sync_wallet(context: &Context, wallet: &mut Wallet, options: ScanOptions) -> Result<()> {
+    let progress = context.show_progress(wallet, "Syncing");
     let max_scan_count = if options.scan { Some(u64::MAX) } else { options.max_scan_count };
     let mut report = wallet.sync(SyncOptions { max_scan_count }).await?;
     let pending_ids: Vec<_> = wallet.list_pending().map(|transfer| transfer.id).collect();
@@ -49,7 +49,7 @@ pub(super) async fn sync_wallet(context: &Context, mut wallet: Wallet, options: 
     drop(progress);
 
     report.new_entries.extend(pending_ids.iter().filter_map(|id| wallet.find_payment(id)).cloned());
-    print_report(context, &wallet, &report)?;
+    print_report(context, wallet, &report)?;
     match submission {
         // The balance has reported why the account cannot pay.
         Ok(()) | Err(WalletError::Frozen | WalletError::NotRegistered(_)) => Ok(()),

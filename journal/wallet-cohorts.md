@@ -1,0 +1,71 @@
+# Hiding the account in a wallet's requests
+
+**Problem.** Two banks that correlate requests by time could attribute a restored history, or a sync's lookups, to the
+account. Calculated figures assume 25 million accounts, 3,000 payments/s, one deposit per account and month, and a ledger
+that is a year old. The deposit rate is a guess.
+
+## What named the account
+
+| Request | Accounts that could have sent it |
+|---|--:|
+| The leaf tile of an unspent registration or deposit | 1 or 2 |
+| Its next tile, with 8 bits of the tag | 1 or 2 |
+| The seven buckets with which `restore` searched for the home bank | 1 |
+| The account's bucket in a restore or a first sync: 16 bits, and more every year | 380 |
+| That bucket in a daily sync: 8 bits | 98,000 |
+| A freeze shard, at a million frozen accounts | 1/64 of any of these |
+| The start of the range in which a restore looked for the first payment | Those of a similar age |
+
+The search for the home bank was not a known leak. A registration publishes the account key, so a bank can compute all
+seven tags of every customer, and seven prefixes have at least 56 bits. Two suspicions were wrong: the wallet fetched no
+certificate of a public note, and no tile of a spent one.
+
+## Options
+
+Only the last was built.
+
+| Option | Outcome (calculated) |
+|---|---|
+| Fetch the tile only when paying | Puts the account beside the submission, for one bank to see |
+| Cap the tag at 8 bits | A restore takes 1 GB, and the tile still names the account |
+| Paths of every entry of an 8-bit bucket | 3,200 paths a day: 55 MB of tiles, or 1.3 million hashes at a bank for each wallet |
+| 31 random decoy tiles for each note | 0.8 MB, but the sets of a registration and a deposit have one account in common |
+| Three-bank XOR retrieval among 1,024 notes | Each anonymous query reads 25 MB at each bank. A false answer names no bank, so a wallet may try 26 of the 35 triples. The query still shows that one of these notes is the wallet's. |
+| **Tiles of a whole cohort, in every sync** | 1,700 accounts. 55 notes and 1.2 MB a day, against 2.7 MB for the 8-bit bucket. No new endpoint. |
+
+A cohort's requests depend on its prefix and on the range, and not on the wallet's notes, so repeated syncs have no
+intersection to take. The exception is an unspent note behind more than 1,024 newer ones, because all paths of a year would
+take 420 MB. Smaller changes closed the other rows:
+
+- The seed phrase encodes the home bank, which also removes the failover of a restore that did not know that bank.
+- The account tag starts with the freeze shard's index, so the shard's bits are among the cohort's.
+- A restore looks for the first payment from position 0.
+- A bank serves a range with few public notes in one page, since a small ledger's cohort has no tag bits.
+
+## Cost
+
+`cargo test -p septet --test wallet -- --ignored --nocapture measure_cohort`, in the development profile over loopback,
+with simulated payments. The 32-core machine was loaded by builds, and the three old runs preceded the three new ones, so
+the times are rough. About every second public note had a leaf tile of its own.
+
+| | Before | After |
+|---|--:|--:|
+| Sync over 50 public notes of others and 6,400 payments | 26 kB, 0.10 to 0.14 s | 218 kB, 0.14 to 0.15 s |
+| Sync over 1,000 and 128,000 | 24 kB, 0.09 to 0.11 s | 4.8 MB, 0.67 to 0.98 s |
+| Restore by tags after the first | 1.2 MB, 0.22 to 0.24 s | 1.4 MB, 0.20 to 0.26 s |
+| Restore by tags after both | 0.9 MB, 0.17 to 0.19 s | 5.6 MB, 0.70 to 0.99 s |
+
+Full scale was not run. There, a restore or a new wallet's first sync takes 50 MB instead of 28 MB, and 17 MB more for each
+further year instead of a logarithmic amount. Rounding the range's start multiplies a daily sync by up to three, as before.
+
+## What is worse, and what remains
+
+- A daily sync of a wallet with no public note showed 8 bits and now shows 14. A cohort four times as large would take
+  four times the bytes.
+- A cohort has a deposit every 26 minutes, and a sync every minute if each wallet syncs daily. A sync that follows a deposit
+  within seconds is therefore probably the owner's. No choice of requests with a visible prefix removes that.
+- A faulty bank can register accounts with chosen tags, which the limit of 14 bits bounds, or surround an old note with its
+  own deposits, which nothing bounds.
+
+`sends_the_same_account_requests_for_a_whole_cohort` records the syncs and restores of three accounts. The old wallet
+sent three different sets of requests in each, and the new one sends one.
