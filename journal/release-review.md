@@ -50,3 +50,19 @@ must be settled from the bank's own accounts.
 - Two banks that correlate requests by time can [attribute a wallet's payments](wallet-sync.md#separating-the-account-from-its-payments).
 - The proving key check and the bucket's early exit have no test of their own. The new tests were run only with their fixes.
 - Every review found something, so another probably would too.
+
+## The cryptography, repeated
+
+Another model read the circuit, key generation, ceremony and share proofs of `634fb8c`, and the fixes of the earlier reviews.
+It compared them with the protocol pages, opened no paper and ran nothing. It found no fault in the mathematics, and seven of
+low severity. All are fixed.
+
+| Finding | Fix |
+|---|---|
+| After a halt, the deadlines of two key replacements were clamped to one value, so a faulty leader could apply the older last | No clamp; `resolution approve` already bounds deadlines |
+| From the second rotation on, `key propose` accepted the current key as new | It compares with the ledger's epochs |
+| A power loss while destroying a key could leave a zeroed key file | The directory is synced first (no test) |
+| A read-only key file was never destroyed | Its mode is set first (no test), and `key status` lists unused keys |
+| The docs said that a custodian knows the newest epoch without trusting its validator | Corrected |
+| A contribution's points were decoded before they were counted | Its size is checked first |
+| The ceremony's progress named the relaying bank as the contributor | It names the signer (no test) |

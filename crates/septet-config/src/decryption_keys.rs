@@ -5,8 +5,9 @@ use anyhow::{Context, Result};
 use septet_escrow::DecryptionKey;
 use septet_ledger::Role;
 use std::{
-    fs::{self, File},
+    fs::{self, File, Permissions},
     io::{self, Write},
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
@@ -25,8 +26,10 @@ impl DecryptionKeyFile {
     /// Removes the file and overwrites its content, in this order so that a crash leaves no invalid key file.
     pub fn destroy(&self) -> Result<()> {
         let remove_and_overwrite = || -> io::Result<()> {
+            fs::set_permissions(&self.path, Permissions::from_mode(0o600))?;
             let mut file = File::options().write(true).open(&self.path)?;
             fs::remove_file(&self.path)?;
+            File::open(self.path.with_file_name("."))?.sync_all()?;
             file.write_all(&vec![0; file.metadata()?.len() as usize])?;
             file.sync_all()
         };

@@ -100,9 +100,12 @@ impl<'a> Participant<'a> {
     }
 
     fn report_event(&self, posting_bank: BankId, event: &BoardEvent) {
-        let (number, count) = (self.board.get_ceremony().get_transcript().0.len(), Ceremony::CONTRIBUTION_COUNT);
+        let contributions = &self.board.get_ceremony().get_transcript().0;
+        let (number, count) = (contributions.len(), Ceremony::CONTRIBUTION_COUNT);
         let description = match event {
-            BoardEvent::Extended => format!("Contribution {number} of {count}, from bank {posting_bank}, is valid."),
+            BoardEvent::Extended => {
+                format!("Contribution {number} of {count}, from bank {}, is valid.", contributions[number - 1].bank)
+            }
             BoardEvent::Rejected(error) => format!("Bank {posting_bank} cheated and is ignored from now on: {error}."),
         };
         (self.report_progress)(&(description + &self.describe_turn()));

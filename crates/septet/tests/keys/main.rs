@@ -52,7 +52,8 @@ async fn replace_keys_and_reshare(consortium: &Consortium) {
     let unconfirmed_proposal = "key propose --backup old.backup --output refused.json";
     consortium.assert_command_fails(1, unconfirmed_proposal, "no new decryption key").await;
     for number in 1..=5 {
-        consortium.run_command(number, "key generate").await;
+        let path = consortium.run_command(number, "key generate").await["path"].take();
+        assert_eq!(consortium.run_command(number, "key status").await["unused_decryption_keys"], json!([path]));
         consortium.run_command(number, &format!("key backup --output {number}.backup")).await;
         consortium.run_command(number, &format!("key propose --backup {number}.backup --output {number}.json")).await;
         consortium.commit_resolution(&format!("{number}.json")).await;
@@ -71,6 +72,8 @@ async fn replace_keys_and_reshare(consortium: &Consortium) {
     let key_set = consortium.run_command(1, "key status").await["key_set"].take();
     assert_eq!((&key_set["epoch"], &key_set["public_key"]), (&json!(1), &old_key_set["public_key"]));
     assert!((0..7).all(|index| key_set["public_shares"][index] != old_key_set["public_shares"][index]));
+    let repeated_proposal = "key propose --backup 1.backup --output refused.json";
+    consortium.assert_command_fails(1, repeated_proposal, "no new decryption key").await;
 }
 
 /// Bank 2 loses its ledger and all its keys. Two other custodians then stop, so that every order needs its share.

@@ -1,6 +1,8 @@
 use crate::{assert_configuration_error, assert_fails, create_command, modify_json, run_successfully};
 use septet_config::BankDirectory;
 use septet_devnet::{Cluster, PortReservation, Program};
+use septet_escrow::DecryptionKey;
+use septet_ledger::{Resolution, ResolutionAction, Role};
 use serde_json::{Value, json};
 use std::{collections::BTreeMap, fs, os::unix::fs::PermissionsExt, path::Path, time::Duration};
 use tempfile::TempDir;
@@ -79,12 +81,20 @@ fn refuses_to_approve_unverified_parameters_and_keys_that_their_bank_did_not_req
     for arguments in [
         "resolution propose reshare --output circuit.json",
         "resolution propose approval-key --output approval.json",
-        "key generate",
-        "key backup --output keys.backup",
-        "key propose --backup keys.backup --output decryption.json",
+        "resolution propose reshare --output decryption.json",
     ] {
         run_successfully(path, &format!("{arguments} --directory 7"));
     }
+    // `key propose` would need running banks.
+    modify_json(&path.join("decryption.json"), |file| {
+        let (directory, content) = (BankDirectory::open(&path.join("7")).unwrap(), &mut file["resolution"]["content"]);
+        let (bank, encryption_key) = (directory.get_bank(), DecryptionKey::from_seed(&[7; 32]).get_encryption_key());
+        let deadline_ms = content["approval_deadline_ms"].as_u64().unwrap();
+        let digest =
+            Resolution::compute_owner_digest(&directory.genesis.get_ledger_id(), deadline_ms, bank, &encryption_key);
+        let owner_signature = directory.read_signing_key(Role::Custodian).unwrap().sign(&digest);
+        content["action"] = json!(ResolutionAction::ReplaceEncryptionKey { bank, encryption_key, owner_signature });
+    });
     let circuit = json!({ "circuit_version": 2, "verifying_key": "01", "proving_key_hash": "00".repeat(32) });
     let action = json!({ "kind": "add_circuit", "circuit": circuit, "transcript_hash": "00".repeat(32) });
     modify_json(&path.join("circuit.json"), |file| file["resolution"]["content"]["action"] = action);

@@ -60,9 +60,11 @@ fn propose_key(
     output: Output,
 ) -> Result<()> {
     let directory = options.bank.open()?;
-    let newest = directory.secrets.list_decryption_keys()?.pop().filter(|file| file.generation > 0);
+    let (bank, epochs) = (directory.get_bank(), status::read_key_state(&directory)?.completed);
+    let is_new = |key| epochs.iter().all(|epoch| epoch.context.encryption_keys[bank.to_index()] != key);
+    let newest = directory.secrets.list_decryption_keys()?.pop().filter(|file| is_new(file.key.get_encryption_key()));
     let newest = newest.context("this bank has no new decryption key; `septet key generate` creates one")?;
-    let (bank, encryption_key) = (directory.get_bank(), newest.key.get_encryption_key());
+    let encryption_key = newest.key.get_encryption_key();
     ensure!(
         backup::Backup::read(backup_path, passphrase)?.contains_key(&encryption_key),
         "{} does not contain {}; run `septet key backup` again",

@@ -9,13 +9,19 @@ use septet_process::BankConnection;
 use serde_json::json;
 use std::fmt::Write;
 
-pub fn print_status(directory: &BankDirectory, output: Output) -> Result<()> {
+/// Asks the bank's validator, and verifies the answer.
+pub fn read_key_state(directory: &BankDirectory) -> Result<KeyState> {
     let fetch = async |connection: BankConnection| fetch_key_state(&connection.validator, &directory.genesis).await;
-    let state = BankConnection::run(directory, Role::Custodian, fetch)?.key_state;
+    Ok(BankConnection::run(directory, Role::Custodian, fetch)?.key_state)
+}
+
+pub fn print_status(directory: &BankDirectory, output: Output) -> Result<()> {
+    let state = read_key_state(directory)?;
     let (current, open) = (state.get_current(), state.open.as_ref().map(|open| &open.generation));
     let files = directory.secrets.list_decryption_keys()?;
     let mut text = describe_epochs(&state)?;
     let mut required_keys = Vec::new();
+    let mut unused_paths: Vec<_> = files.iter().map(|file| &file.path).collect();
     for (purpose, description, keys) in [
         ("current_epoch", "the current epoch", current.map(|current| &current.context.encryption_keys)),
         ("open_epoch", "the open epoch", open.map(|open| &open.get_context().encryption_keys)),
@@ -26,12 +32,17 @@ pub fn print_status(directory: &BankDirectory, output: Output) -> Result<()> {
         let location = path.map_or("MISSING; run `septet key restore`".into(), |path| path.display().to_string());
         writeln!(text, "Decryption key of {description}: {location}")?;
         required_keys.push(json!({ "purpose": purpose, "path": path }));
+        unused_paths.retain(|&other| Some(other) != path);
+    }
+    for path in &unused_paths {
+        writeln!(text, "Decryption key that is not in use: {}", path.display())?;
     }
     let value = json!({
         "key_set": current.map(|current| &current.key_set),
         "open_epoch": open.map(|open| json!({ "epoch": open.get_context().epoch, "dealers": open.get_dealers() })),
         "bad_dealers": state.bad_dealers,
         "decryption_keys": required_keys,
+        "unused_decryption_keys": unused_paths,
     });
     output.print(&value, text)
 }
