@@ -1,7 +1,7 @@
 //! The decision to start a payment or to refuse it as excess load.
 //!
 //! Load lengthens two queues: for verification, until five banks have acknowledged a payment, and for execution. The
-//! wait for consensus between them does not depend on load, so refusing payments would not shorten it.
+//! wait for consensus between them grows with load only if blocks are full, so a fixed limit alone bounds it.
 //!
 //! While neither queue is late, a worker admits all payments. Otherwise it limits their number to the recent rate times
 //! a target latency. By Little's law latency then settles at that target, and the bottleneck never runs out of work.
