@@ -59,6 +59,21 @@ periods states that uncertainty directly. `covered_fraction` shows how much the 
 command because the log is complete only after the run. Saving the history costs 1.0 GB for 2.7 million payments, and
 reading seven ledgers again took 171 s.
 
+## A collapse that passed as overload
+
+A [retry storm](admission-control.md) made 122,898 of 320,171 payments miss their deadline without a violation. There
+were two causes. Each `overloaded` answer restarted the interval of `unsettled_payment`. That interval also had to last
+for the stall timeout, 30 s in `run`, so with the usual 10 s deadline the rule could not fire at all.
+
+| Option | Outcome |
+|---|---|
+| Flag goodput far below a rate that the run sustained earlier | Not built. Queues hide a load above capacity for seconds, and the history does not show a slow disk or a busy host, so the rule would need tuned thresholds and still give false alarms |
+| Accept overload only if the workload declares it | Not built. Capacity depends on the machine, so every existing workload would become a speed target |
+| Accept no overload if the workload declares `is_within_capacity` | Chosen. It needs no threshold: a payment that had a quorum from its arrival to its deadline must have a certificate |
+
+A workload without the key still cannot show a collapse. As a control, real banks got a 500 ms deadline at 150 ms round
+trips. The run failed with the key and passed without it. The original collapse was not run again.
+
 ## Evidence that it can fail
 
 `checker/tests.rs` builds one correct run and seeds a violation of each rule. Each case asserts the exact list of broken

@@ -44,6 +44,8 @@ pub struct Assumptions {
     pub payment_deadline: Duration,
     /// How long a quorum may certify nothing before P4 counts as broken.
     pub stall_timeout: Duration,
+    /// Whether the banks can carry the load, so that overload justifies no missed deadline.
+    pub is_within_capacity: bool,
 }
 
 impl Assumptions {
@@ -55,6 +57,7 @@ impl Assumptions {
             first_recorded_sequence,
             payment_deadline: workload.get_deadline(),
             stall_timeout: workload.get_deadline().max(MIN_STALL_TIMEOUT),
+            is_within_capacity: workload.is_within_capacity,
         }
     }
 

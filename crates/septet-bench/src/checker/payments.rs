@@ -96,14 +96,24 @@ impl<'a> PaymentChecker<'a> {
     /// Returns whether a conflicting payment, overload or the lack of a quorum explains why `record` has no certificate.
     fn justifies_no_certificate(&self, record: &PaymentRecord, quorum_periods: &[Range<u64>]) -> bool {
         let is_committed = record.submissions.iter().any(|submission| self.bodies[&submission.body_hash].1.is_some());
-        let deadline_us = record.arrival_us + self.assumptions.payment_deadline.as_micros() as u64;
+        if self.has_spent_nullifier(record) && !is_committed {
+            return true;
+        }
+        let Assumptions { payment_deadline, stall_timeout, is_within_capacity, .. } = *self.assumptions;
+        let deadline_us = record.arrival_us + payment_deadline.as_micros() as u64;
+        if is_within_capacity {
+            return !has_overlap(
+                quorum_periods,
+                &(record.arrival_us..deadline_us),
+                stall_timeout.min(payment_deadline),
+            );
+        }
         let overloads = record
             .submissions
             .iter()
             .filter(|submission| matches!(&submission.response, Response::Refused(code) if **code == *"overloaded"));
         let start_us = overloads.map(|submission| submission.received_us).max().unwrap_or(record.arrival_us);
-        (self.has_spent_nullifier(record) && !is_committed)
-            || !has_overlap(quorum_periods, &(start_us..deadline_us), self.assumptions.stall_timeout)
+        !has_overlap(quorum_periods, &(start_us..deadline_us), stall_timeout)
     }
 
     fn has_spent_nullifier(&self, record: &PaymentRecord) -> bool {

@@ -30,6 +30,9 @@ struct Scenario {
     corrupting_banks: BTreeSet<BankId>,
     /// The number of ledger entries from earlier runs.
     earlier_entry_count: u64,
+    is_within_capacity: bool,
+    /// The default is 60.
+    deadline_s: Option<u64>,
 }
 
 impl Scenario {
@@ -152,8 +155,9 @@ impl Scenario {
             blamable_banks: &self.faulty_banks | &self.corrupting_banks,
             faulty_banks: self.faulty_banks,
             first_recorded_sequence: Some(Sequence(self.earlier_entry_count)),
-            payment_deadline: Duration::from_secs(60),
+            payment_deadline: Duration::from_secs(self.deadline_s.unwrap_or(60)),
             stall_timeout: Duration::from_secs(30),
+            is_within_capacity: self.is_within_capacity,
         };
         let (histories, mut first_pages) = ([self.history], BANKS.map(|bank| (bank, self.rows.clone())));
         edit_ledger(&mut first_pages[0].1);
@@ -369,6 +373,25 @@ fn requires_a_cause_for_a_valid_payment_without_a_certificate() {
         let time_us = run.add_unsettled_payment(Response::Abandoned).arrival_us + 29 * SECOND_US;
         run.history.quorum_changes.push(QuorumChange { time_us, has_quorum: None });
     });
+}
+
+#[test]
+fn accepts_no_overload_within_the_declared_capacity() {
+    for (is_within_capacity, deadline_s, quorum_s, expected) in [
+        (false, 10, 10, &[][..]),
+        (true, 10, 10, &[Rule::UnsettledPayment]),
+        (true, 10, 9, &[]),
+        (false, 60, 30, &[]),
+        (true, 60, 30, &[Rule::UnsettledPayment]),
+    ] {
+        assert_breaks(expected, |run| {
+            (run.is_within_capacity, run.deadline_s) = (is_within_capacity, Some(deadline_s));
+            let record = run.add_unsettled_payment(Response::Refused("overloaded".into()));
+            record.submissions[0].received_us += 8 * SECOND_US;
+            let time_us = record.arrival_us + quorum_s * SECOND_US;
+            run.history.quorum_changes.push(QuorumChange { time_us, has_quorum: None });
+        });
+    }
 }
 
 #[test]

@@ -30,6 +30,8 @@ pub struct Workload {
     pub round_trip_ms: f64,
     pub retry_timeout_ms: f64,
     pub deadline_ms: f64,
+    #[serde(default)]
+    pub is_within_capacity: bool,
     pub traffic: Traffic,
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
