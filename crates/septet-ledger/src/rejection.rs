@@ -58,4 +58,6 @@ pub enum Rejection {
     CeremonyClosed,
     #[error("the bank submitted invalid evidence less than a minute ago")]
     BlameSuspended,
+    #[error("the amount of the deposit is zero")]
+    ZeroDeposit,
 }

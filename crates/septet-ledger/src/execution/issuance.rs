@@ -17,6 +17,10 @@ pub struct Issuance {
 
 impl Issuance {
     pub(super) fn add_deposit(&mut self, amount: u64) -> Result<(), Rejection> {
+        // Wallets count a public note of amount 0 as a registration.
+        if amount == 0 {
+            return Err(Rejection::ZeroDeposit);
+        }
         let deposited = self.deposited + u128::from(amount);
         if deposited > self.withdrawn + u128::from(self.limit) {
             return Err(Rejection::IssuanceLimitExceeded);

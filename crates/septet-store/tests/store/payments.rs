@@ -124,6 +124,7 @@ fn applies_deposit_once_and_computes_its_note() {
 fn limits_deposits_net_of_the_withdrawals_that_the_bank_pays() {
     let mut bank = TestBank::with_escrow_key();
     bank.assert_accepted(&bank.create_registration(1));
+    bank.assert_rejected(&bank.create_deposit(1, 0), Rejection::ZeroDeposit);
     bank.assert_accepted(&bank.create_deposit(1, ISSUANCE_LIMIT));
     bank.assert_rejected(&bank.create_deposit(1, u64::MAX), Rejection::IssuanceLimitExceeded);
     for (index, paying_bank) in [(0, BANK_2), (1, BANK_1)] {
