@@ -18,7 +18,7 @@ const MAX_SCANNED_POSITIONS: u64 = 1 << 14;
 /// One page covers at most this many positions, which bounds the index runs that it reads to about 300.
 const MAX_PAGE_POSITIONS: u64 = 1 << 32;
 /// Registrations and deposits are sparse, so a prefix of theirs that has this length gets the largest page. A
-/// shorter one gets it if the range has few of them.
+/// shorter one gets a page that has few of them.
 const MIN_SPARSE_PREFIX_BITS: u8 = BucketKey::PUBLIC_PREFIX_BITS + 8;
 
 impl Answer for GetStatus {
@@ -54,19 +54,35 @@ impl Answer for GetBucket {
         // Base notes have no tags. A page covers no more positions than uniform tags need to fill it.
         let start = start.max(view.tables.base.get_note_count());
         let first_prefix = u128::from(prefix) << (32 - prefix_bits);
-        let is_sparse = prefix_bits >= BucketKey::PUBLIC_PREFIX_BITS
-            && BucketKey(first_prefix as u32).is_public()
-            && (prefix_bits >= MIN_SPARSE_PREFIX_BITS
-                || view.bound_public_notes(start..end)? >> (prefix_bits - BucketKey::PUBLIC_PREFIX_BITS)
-                    <= MAX_SCANNED_POSITIONS);
-        let page_size = if is_sparse { MAX_PAGE_POSITIONS } else { (MAX_BUCKET_ENTRIES as u64) << prefix_bits };
-        let page_end = end.clamp(start, start + MAX_PAGE_POSITIONS.min(page_size));
+        let is_public = prefix_bits >= BucketKey::PUBLIC_PREFIX_BITS && BucketKey(first_prefix as u32).is_public();
+        let is_sparse = |positions| {
+            Ok(is_public
+                && (prefix_bits >= MIN_SPARSE_PREFIX_BITS
+                    || view.bound_public_notes(positions)? >> (prefix_bits - BucketKey::PUBLIC_PREFIX_BITS)
+                        <= MAX_SCANNED_POSITIONS))
+        };
+        let page_end = find_page_end(start..end, (MAX_BUCKET_ENTRIES as u64) << prefix_bits, is_sparse)?;
         let prefixes = first_prefix..=first_prefix + (1 << (32 - prefix_bits)) - 1;
         let positions = view.find_note_positions(prefixes, start..page_end, MAX_BUCKET_ENTRIES + 1)?;
         let next_position = positions.get(MAX_BUCKET_ENTRIES).copied().or((page_end < end).then_some(page_end));
         let entries = positions.into_iter().take(MAX_BUCKET_ENTRIES).map(|position| view.read_bucket_entry(position));
         Ok(Bucket { entries: entries.collect::<ReadResult<_>>()?, next_position })
     }
+}
+
+/// Returns the end of the first page of `positions`, which is halved until `is_sparse` holds or it has `min_size`.
+///
+/// `is_sparse` must depend only on the notes in its range, so that banks at different heights return the same page.
+fn find_page_end(
+    Range { start, end }: Range<u64>,
+    min_size: u64,
+    is_sparse: impl Fn(Range<u64>) -> ReadResult<bool>,
+) -> ReadResult<u64> {
+    let mut size = end.saturating_sub(start).min(MAX_PAGE_POSITIONS);
+    while size > min_size && !is_sparse(start..start + size)? {
+        size = min_size.max(size / 2);
+    }
+    Ok(start + size)
 }
 
 impl CertifiedView {
@@ -139,5 +155,20 @@ impl Answer for GetWalletOperation {
                 | Operation::Bank(SignedAction { action: BankAction::Register(_) | BankAction::Deposit(_), .. })
         );
         Ok(is_wallet_operation.then_some(committed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn halves_the_page_until_it_is_sparse() {
+        for (note_spacing, expected_size) in [(100_000, 1_000_000_000), (20_000, 250_000_000), (1, 65_536)] {
+            let is_sparse = |range: Range<u64>| Ok((range.end - range.start) / note_spacing <= MAX_SCANNED_POSITIONS);
+            assert_eq!(find_page_end(7..1_000_000_007, 65_536, is_sparse).ok(), Some(7 + expected_size));
+        }
+        assert_eq!(find_page_end(7..100, 65_536, |_| Ok(false)).ok(), Some(100));
+        assert_eq!(find_page_end(0..1 << 40, 1 << 40, |_| Ok(true)).ok(), Some(MAX_PAGE_POSITIONS));
     }
 }
