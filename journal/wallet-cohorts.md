@@ -69,3 +69,21 @@ further year instead of a logarithmic amount. Rounding the range's start multipl
 
 `sends_the_same_account_requests_for_a_whole_cohort` records the syncs and restores of three accounts. The old wallet
 sent three different sets of requests in each, and the new one sends one.
+
+## Review
+
+A model's read-only review of this design found eight defects. The figures are calculated.
+
+| Defect | Change |
+|---|---|
+| One registration counts for every prefix length, so 2,048 reach 14 bits, not 15,000. Deposits of zero counted too. | Execution rejects a deposit of zero, and the docs say 2,048. |
+| Selecting `k` older groups left 1,700 × 0.45^`k` accounts, so a saver was about unique. | Every group from the oldest selected one is fetched, at up to 420 MB for each year. The oldest group includes the remainder. |
+| An account with 100,000 deposits gave its cohort 391 pages, and a timeout restarted them. | The wallet saves after 8 pages, and after 1,024 paths. |
+| The sync inside `pay` left the cohort's paths to a later payment. | It fetches them. |
+| With 50,000 deposits among 10^9 outputs, an 8-bit prefix took about 10,000 nearly empty pages. | A bank halves the page until its public notes are few enough. |
+| The wallet file and the store's tags changed under the same versions. | They are at versions 2 and 3. |
+| A restore for the wrong bank printed a zero balance and left a wallet. | It prints only the error, and deletes the file. |
+| The docs said that a wallet never asks for its own public notes. | They say that `pay` fetches an input's incomplete tiles. |
+
+One busy account can still fill a group, which exposes another account's old unspent note in it. The costs under
+[Cost](#cost) were measured before these changes.

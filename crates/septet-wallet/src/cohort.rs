@@ -7,15 +7,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::PartialNoteTree;
 use septet_ledger::NoteTag;
 use septet_ledger::view::{BucketEntry, BucketKey, GetBucket};
-use std::{collections::BTreeSet, ops::Range};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 /// A cohort with this many registrations is halved by one more bit of the tag.
 const SPLIT_SIZE: u32 = 2048;
-/// This leaves about 1,700 of 25 million accounts, however many a faulty bank registers with chosen tags.
+/// This leaves about 1,500 of 25 million accounts. `SPLIT_SIZE` registrations with chosen tags suffice to reach it.
 const MAX_TAG_BITS: usize = 14;
-/// Number of consecutive public notes whose paths are fetched together. It is near the size of a cohort, so that the
-/// intersection of several groups still has many accounts.
-const GROUP_SIZE: usize = 1024;
+/// Number of consecutive public notes whose paths are fetched together. It is near the size of a cohort, so that many
+/// accounts have a note in each group.
+pub(crate) const GROUP_SIZE: usize = 1024;
 
 /// Returns the length of the common prefix of two account tags.
 fn count_common_bits(tag: &NoteTag, other: &NoteTag) -> usize {
@@ -45,7 +46,7 @@ impl CohortPrefix {
     /// Counts the new registrations among `entries`, which are public notes in order of position.
     pub fn count_registrations(&mut self, tag: &NoteTag, entries: &[BucketEntry]) {
         for BucketEntry { position, output, .. } in entries {
-            // The ciphertext holds only the amount. A faulty bank's deposit of zero counts like its registrations.
+            // The ciphertext holds only the amount, and execution rejects a deposit of zero.
             if *position >= self.next_position && output.ciphertext.0.iter().all(|&byte| byte == 0) {
                 let counts = self.registration_counts.iter_mut().take(count_common_bits(tag, &output.tag) + 1);
                 counts.for_each(|count| *count = count.saturating_add(1));
@@ -59,8 +60,12 @@ impl CohortPrefix {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Cohort {
     pub prefix: CohortPrefix,
-    /// The public notes whose paths remain to be fetched.
-    pub unfetched_positions: BTreeSet<u64>,
+    /// The start of the next page, while a lookup is incomplete.
+    pub next_page_position: Option<u64>,
+    /// The public notes whose paths remain to be fetched, with the length of each tag's common prefix with ours.
+    pub unfetched_positions: BTreeMap<u64, u8>,
+    /// The position from which an incomplete fetch of paths continues.
+    next_path_position: Option<u64>,
     /// The start of the lookups since paths were last fetched. Its path has every new node of an older note's path.
     lookup_start: Option<u64>,
     /// The paths of the wallet's unspent public notes. In the tree of its other notes, they would change which tiles
@@ -73,31 +78,42 @@ impl Cohort {
     pub fn record_lookup(&mut self, tag: &NoteTag, start: u64, entries: &[BucketEntry]) {
         self.prefix.count_registrations(tag, entries);
         let bit_count = self.prefix.count_bits();
-        let members = entries.iter().filter(|entry| count_common_bits(tag, &entry.output.tag) >= bit_count);
-        self.unfetched_positions.extend(members.map(|entry| entry.position));
+        let notes = entries.iter().map(|entry| (entry.position, count_common_bits(tag, &entry.output.tag) as u8));
+        self.unfetched_positions.extend(notes);
+        self.unfetched_positions.retain(|_, common_bits| usize::from(*common_bits) >= bit_count);
         self.lookup_start = Some(self.lookup_start.map_or(start, |other| other.min(start)));
     }
 
     /// Returns the positions below `anchored_count` whose paths are to be fetched: the start of the lookups, the newest
-    /// group of notes, and each older group with a note for which `is_unspent` holds.
+    /// group of notes, and every group from the oldest with a note for which `is_unspent` holds. Omitting a group in
+    /// between would show that the wallet has a note in each selected one.
     pub fn select_positions(&self, anchored_count: u64, is_unspent: impl Fn(&u64) -> bool) -> Vec<u64> {
-        let positions: Vec<_> = self.unfetched_positions.range(..anchored_count).copied().collect();
-        let mut selected: BTreeSet<_> = self.lookup_start.filter(|&start| start < anchored_count).into_iter().collect();
-        for (index, group) in positions.rchunks(GROUP_SIZE).enumerate() {
-            if index == 0 {
-                selected.extend(group);
-            } else if group.iter().any(&is_unspent) {
-                // The oldest group is extended to the full size.
-                selected.extend(if group.len() == GROUP_SIZE { group } else { &positions[..GROUP_SIZE] });
-            }
+        let positions: Vec<_> =
+            self.unfetched_positions.range(..anchored_count).map(|(&position, _)| position).collect();
+        let required_count = positions.iter().position(is_unspent).map_or(1, |index| positions.len() - index);
+        let mut first_index = positions.len().saturating_sub(required_count.next_multiple_of(GROUP_SIZE));
+        // The oldest group includes the remainder, which could otherwise be a single note.
+        if first_index < GROUP_SIZE {
+            first_index = 0;
         }
+        if let Some(next_position) = self.next_path_position {
+            first_index = first_index.min(positions.partition_point(|&position| position < next_position));
+        }
+        let mut selected: BTreeSet<_> = self.lookup_start.filter(|&start| start < anchored_count).into_iter().collect();
+        selected.extend(&positions[first_index..]);
         selected.into_iter().collect()
     }
 
-    /// Records that the paths of [`Self::select_positions`] have been fetched.
+    /// Records that the paths of [`Self::select_positions`] below `next_position` have been fetched.
+    pub fn advance_fetch(&mut self, next_position: u64) {
+        self.finish_fetch(next_position);
+        (self.lookup_start, self.next_path_position) = (Some(next_position), Some(next_position));
+    }
+
+    /// Records that all paths of [`Self::select_positions`] have been fetched.
     pub fn finish_fetch(&mut self, anchored_count: u64) {
         self.unfetched_positions = self.unfetched_positions.split_off(&anchored_count);
-        self.lookup_start = None;
+        (self.lookup_start, self.next_path_position) = (None, None);
     }
 }
 
@@ -142,18 +158,20 @@ mod tests {
     #[test]
     fn limits_the_prefix_under_chosen_tags() {
         let mut prefix = CohortPrefix::default();
-        prefix.count_registrations(&create_tag(7), &create_entries(0..100_000, 0, |_| create_tag(7)));
+        prefix.count_registrations(&create_tag(7), &create_entries(0..2_048, 0, |_| create_tag(7)));
         assert_eq!(prefix.count_bits(), 14);
     }
 
     #[test]
-    fn selects_whole_groups() {
+    fn selects_every_group_from_the_oldest_unspent_note() {
         let mut cohort = Cohort::default();
         cohort.record_lookup(&create_tag(7), 8, &create_entries(10..3_100, 1, create_tag));
-        for (own_position, older_group) in [(0, 0..0), (3_000, 0..0), (2_065, 1_042..2_066), (10, 10..1_034)] {
-            let expected: Vec<_> = [8].into_iter().chain(older_group).chain(2_066..3_090).collect();
+        for (own_position, start) in [(0, 2_066), (2_066, 2_066), (2_065, 1_042), (1_041, 10), (10, 10)] {
+            let expected: Vec<_> = [8].into_iter().chain(start..3_090).collect();
             assert_eq!(cohort.select_positions(3_090, |&position| position == own_position), expected);
         }
+        cohort.advance_fetch(1_033);
+        assert_eq!(cohort.select_positions(3_090, |_| false), Vec::from_iter(1_033..3_090));
         cohort.finish_fetch(3_090);
         assert_eq!(cohort.select_positions(3_092, |_| false), [3_090, 3_091]);
     }

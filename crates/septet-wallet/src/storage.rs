@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use zeroize::Zeroizing;
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const WALLET_FILE_NAME: &str = "wallet.bin";
 const ENCRYPTION_DOMAIN: &str = "septet/wallet-file/v1";
 /// Long enough for another process to finish an ordinary sync or payment.
@@ -80,6 +80,12 @@ impl Storage {
         let lock = acquire_lock(directory, LOCK_TIMEOUT)?;
         let (key, content) = decrypt_file(&path, passphrase)?;
         Ok((Self { directory: directory.to_owned(), key, _lock: lock }, content))
+    }
+
+    /// Deletes the wallet file, and then releases the lock.
+    pub fn delete_file(self) -> Result<()> {
+        let path = self.directory.join(WALLET_FILE_NAME);
+        Ok(std::fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?)
     }
 
     /// Replaces the content durably.

@@ -1,12 +1,12 @@
 //! Which buckets a wallet requests. Each shows a prefix of a tag, and a bank can link simultaneous requests.
 
 use crate::banks::Banks;
-use crate::cohort::CohortPrefix;
+use crate::cohort::{Cohort, CohortPrefix};
 use crate::routing::Subject;
 use crate::state::Watch;
 use crate::{Account, Result};
 use septet_ledger::NoteTag;
-use septet_ledger::view::{BucketEntry, GetBucket};
+use septet_ledger::view::{Bucket, GetBucket};
 use std::{collections::BTreeMap, ops::Range};
 
 /// A bucket of payments is expected to hold between this number of outputs and twice as many.
@@ -16,6 +16,8 @@ const MAX_BUCKET_SIZE: u64 = 256;
 const MAX_PREFIX_BITS: u32 = 32;
 /// Largest number of tags that one step of a sync looks up.
 const MAX_TAGS_PER_STEP: usize = 4096;
+/// Largest number of pages of the cohort's bucket that one step of a sync fetches before it applies and saves them.
+const MAX_COHORT_PAGES_PER_STEP: usize = 8;
 /// The subject of each [`Lookup::connection_index`].
 pub(super) const CONNECTION_SUBJECTS: [Subject; 3] = [Subject::Account, Subject::Payments, Subject::Payments];
 
@@ -54,16 +56,21 @@ fn round_start(Range { start, end }: Range<u64>) -> Range<u64> {
     start.min(end.saturating_sub(MIN_BUCKET_SIZE)) / granularity * granularity..end
 }
 
-/// Returns all pages of a bucket. Three banks must agree on each, since nothing proves that a bucket is complete.
+/// Concatenates the pages of a bucket. Three banks must agree on each, since nothing proves that a bucket is complete.
 ///
-/// If the bucket is that of a `cohort`, later pages can have a longer prefix of its account tag.
+/// If the bucket is that of a `cohort`, later pages can have a longer prefix of its account tag, and the result ends
+/// after [`MAX_COHORT_PAGES_PER_STEP`] pages.
 pub(super) async fn fetch_bucket(
     banks: &Banks,
     mut query: GetBucket,
     mut cohort: Option<(NoteTag, CohortPrefix)>,
-) -> Result<Vec<BucketEntry>> {
-    let mut entries = Vec::new();
+) -> Result<Bucket> {
+    let (mut entries, mut page_count) = (Vec::new(), 0);
     while !query.positions.is_empty() {
+        if cohort.is_some() && page_count == MAX_COHORT_PAGES_PER_STEP {
+            return Ok(Bucket { entries, next_position: Some(query.positions.start) });
+        }
+        page_count += 1;
         let page = banks.request_agreed(&query).await?;
         query.positions.start = page.next_position.unwrap_or(query.positions.end);
         if let Some((tag, prefix)) = &mut cohort {
@@ -72,7 +79,7 @@ pub(super) async fn fetch_bucket(
         }
         entries.extend(page.entries);
     }
-    Ok(entries)
+    Ok(Bucket { entries, next_position: None })
 }
 
 impl Lookup {
@@ -82,16 +89,12 @@ impl Lookup {
     }
 
     /// Returns the bucket's entries. The request ends at `request_end`, which may exceed the end of the bucket.
-    pub async fn fetch_entries(
-        &self,
-        banks: &Banks,
-        prefix: CohortPrefix,
-        request_end: u64,
-    ) -> Result<Vec<BucketEntry>> {
+    pub async fn fetch_entries(&self, banks: &Banks, prefix: CohortPrefix, request_end: u64) -> Result<Bucket> {
         let query = GetBucket { positions: self.query.positions.start..request_end, ..self.query };
-        let mut entries = fetch_bucket(banks, query, self.find_account_tag().map(|tag| (tag, prefix))).await?;
-        entries.retain(|entry| entry.position < self.query.positions.end);
-        Ok(entries)
+        let mut bucket = fetch_bucket(banks, query, self.find_account_tag().map(|tag| (tag, prefix))).await?;
+        bucket.entries.retain(|entry| entry.position < self.query.positions.end);
+        bucket.next_position = bucket.next_position.filter(|&position| position < self.query.positions.end);
+        Ok(bucket)
     }
 }
 
@@ -111,7 +114,15 @@ impl Account {
         for (watch, start, max_prefix_bits) in due_watches.take(MAX_TAGS_PER_STEP) {
             let (tag, positions) = (self.derive_tag(watch), start..note_count);
             let (connection_index, query) = match watch {
-                Watch::Account => (0, self.state.cohort.prefix.select_bucket(&tag, round_start(positions))),
+                Watch::Account => {
+                    let Cohort { prefix, next_page_position, .. } = &self.state.cohort;
+                    // An incomplete lookup continues alone: a change tag would show which step had the registration.
+                    if let Some(position) = *next_page_position {
+                        let query = prefix.select_bucket(&tag, position.min(start)..note_count);
+                        return vec![Lookup { connection_index: 0, query, watches: [(tag, watch)].into() }];
+                    }
+                    (0, prefix.select_bucket(&tag, round_start(positions)))
+                }
                 // A range that starts near the registration would show the age of the account.
                 Watch::Change(position) if self.state.is_restoring && self.is_public_note(position) => {
                     (2, select_bucket(&tag, 0..note_count, max_prefix_bits))

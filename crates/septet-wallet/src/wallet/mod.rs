@@ -98,6 +98,11 @@ impl Wallet {
         Ok(Self::from_parts(account, storage, banks))
     }
 
+    /// Deletes the wallet file, so that the directory can take another wallet. Only the seed phrase restores this one.
+    pub fn delete_file(self) -> Result<()> {
+        self.storage.delete_file()
+    }
+
     /// Sets the function that receives the progress of long operations.
     pub fn set_progress_handler(&mut self, handler: ProgressHandler) {
         self.progress_handler = handler;

@@ -3,6 +3,7 @@
 use super::Wallet;
 use crate::Result;
 use crate::banks::reject_response;
+use crate::cohort::GROUP_SIZE;
 use crate::routing::Subject;
 use crate::state::Watch;
 use futures::future::try_join_all;
@@ -23,7 +24,7 @@ impl Wallet {
     ///
     /// It waits for an anchor over the cohort's newest note, whoever owns it. On a stalled ledger that path stays due.
     pub(super) async fn sync_cohort_paths(&mut self, status: &LedgerStatus, tree: PartialNoteTree) -> Result<()> {
-        let note_count = self.state.cohort.unfetched_positions.last().map_or(0, |position| position + 1);
+        let note_count = self.state.cohort.unfetched_positions.last_key_value().map_or(0, |(position, _)| position + 1);
         let timeout = COHORT_ANCHOR_TIMEOUT + self.banks.get_failover_delay();
         let anchor = match tokio::time::timeout(timeout, self.wait_for_anchor(status.clone(), note_count)).await {
             Ok(Ok(newer_status)) => newer_status.certified_checkpoint.checkpoint.anchor,
@@ -34,7 +35,7 @@ impl Wallet {
 
     /// Adds the paths of the public notes among `positions` to the tree from which payments are proved.
     pub(super) async fn import_public_paths(&mut self, anchor: &Anchor, positions: &[u64]) -> Result<()> {
-        if positions.iter().any(|position| self.state.cohort.unfetched_positions.contains(position)) {
+        if positions.iter().any(|position| self.state.cohort.unfetched_positions.contains_key(position)) {
             self.fetch_cohort_paths(anchor, PartialNoteTree::default()).await?;
         }
         let nodes = self.state.cohort.note_tree.extract_paths(positions, anchor.note_count);
@@ -46,14 +47,22 @@ impl Wallet {
     async fn fetch_cohort_paths(&mut self, anchor: &Anchor, tree: PartialNoteTree) -> Result<()> {
         let positions =
             self.state.cohort.select_positions(anchor.note_count, |position| self.state.notes.contains_key(position));
-        let nodes = self.fetch_paths(Subject::Account, tree, anchor, &positions).await?;
         let (public_positions, _) = self.partition_notes(anchor.note_count);
-        let state = &mut self.account.state;
-        state.cohort.note_tree.merge_nodes(nodes);
-        state.cohort.note_tree = state.cohort.note_tree.extract_paths(&public_positions, anchor.note_count);
-        state.cohort.finish_fetch(anchor.note_count);
         // The next lookup must cover every note whose path is incomplete below the nodes of that lookup's start.
-        state.watches.entry(Watch::Account).and_modify(|start| *start = anchor.note_count.min(*start));
+        self.account.state.watches.entry(Watch::Account).and_modify(|start| *start = anchor.note_count.min(*start));
+        let mut groups = positions.chunks(GROUP_SIZE).peekable();
+        while let Some(group) = groups.next() {
+            let known_nodes = tree.extract_paths(group, anchor.note_count);
+            let nodes = self.fetch_paths(Subject::Account, known_nodes, anchor, group).await?;
+            let cohort = &mut self.account.state.cohort;
+            cohort.note_tree.merge_nodes(nodes);
+            cohort.note_tree = cohort.note_tree.extract_paths(&public_positions, anchor.note_count);
+            if let Some(next_group) = groups.peek() {
+                cohort.advance_fetch(next_group[0]);
+                self.save_state()?;
+            }
+        }
+        self.account.state.cohort.finish_fetch(anchor.note_count);
         Ok(())
     }
 

@@ -9,6 +9,7 @@ use crate::request::get_ledger_prefix;
 use crate::routing::Subject;
 use crate::{Destination, Instruction, PaymentId, Result, Transfer, WalletError};
 use septet_api::ApiClient;
+use septet_crypto::PartialNoteTree;
 use septet_ledger::view::{CommittedOperation, GetWalletOperation, LedgerStatus};
 use septet_ledger::{Checkpoint, CommitCertificate, Operation, Payment, PaymentBody, PaymentReference};
 use std::collections::{BTreeMap, BTreeSet};
@@ -50,7 +51,7 @@ impl Wallet {
     pub async fn pay_batch(&mut self, instructions: &[Instruction]) -> Result<usize> {
         // An old copy of the wallet file learns here which ids were paid since.
         let status = self.fetch_status().await?;
-        self.find_outputs(&status, Scope::AllChange).await?;
+        self.find_outputs_and_paths(&status, Scope::AllChange).await?;
         self.save_state()?;
         let unpaid_count = self.list_unpaid_indexes(instructions)?.len();
         self.settle_instructions(instructions).await.map(|_| unpaid_count)
@@ -167,15 +168,26 @@ impl Wallet {
         {
             return Ok(plan);
         }
-        self.find_outputs(status, Scope::PendingChange).await?;
+        self.find_outputs_and_paths(status, Scope::PendingChange).await?;
         let plan = self.plan_with_known_notes(instructions, checkpoint);
         if !matches!(plan, Err(WalletError::InsufficientFunds { .. } | WalletError::NotRegistered(_))) {
             return plan;
         }
-        self.find_outputs(status, Scope::Sync).await?;
+        self.find_outputs_and_paths(status, Scope::Sync).await?;
         self.scan_outputs(checkpoint.note_count, SyncOptions::default()).await?;
         self.save_state()?;
         self.plan_with_known_notes(instructions, checkpoint)
+    }
+
+    /// Looks up the tags of `scope`. If they include the account tag, it also fetches the cohort's paths, which a later
+    /// payment would otherwise fetch right before its submission.
+    async fn find_outputs_and_paths(&mut self, status: &LedgerStatus, scope: Scope) -> Result<()> {
+        let includes_account = scope == Scope::Sync || self.state.is_restoring;
+        self.find_outputs(status, scope).await?;
+        if includes_account {
+            self.sync_cohort_paths(status, PartialNoteTree::default()).await?;
+        }
+        Ok(())
     }
 
     fn plan_with_known_notes(

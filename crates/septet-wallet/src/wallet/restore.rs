@@ -75,11 +75,11 @@ impl Wallet {
         {
             for lookup in &lookups {
                 if lookup.find_account_tag().is_some() {
-                    self.apply_bucket(lookup, &public_entries, &escrow_key);
+                    self.apply_bucket(lookup, &public_entries, None, &escrow_key);
                     continue;
                 }
                 let matches = lookup.watches.keys().filter_map(|tag| entries_by_tag.get(tag)).flatten();
-                self.apply_bucket(lookup, &matches.map(|&&entry| entry).collect::<Vec<_>>(), &escrow_key);
+                self.apply_bucket(lookup, &matches.map(|&&entry| entry).collect::<Vec<_>>(), None, &escrow_key);
             }
         }
         while let Some(page) = self.find_expected_page() {

@@ -9,7 +9,7 @@ use crate::{HistoryEntry, Result, Transfer};
 use futures::future::try_join_all;
 use septet_crypto::{EscrowPoint, PartialNoteTree};
 use septet_ledger::Sequence;
-use septet_ledger::view::{BucketEntry, GetBucket, LedgerStatus};
+use septet_ledger::view::{Bucket, BucketEntry, GetBucket, LedgerStatus};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -114,10 +114,15 @@ impl Wallet {
                 }
                 let fetch = |lookup| self.fetch_lookup(lookup, &connections, request_end);
                 let requests: Vec<_> = lookups.iter().map(fetch).collect();
-                for (entries, lookup) in try_join_all(requests).await?.iter().zip(lookups) {
-                    self.apply_bucket(lookup, entries, escrow_key);
+                let buckets = try_join_all(requests).await?;
+                for (bucket, lookup) in buckets.iter().zip(lookups) {
+                    self.apply_bucket(lookup, &bucket.entries, bucket.next_position, escrow_key);
                 }
-                self.save_periodically(&mut last_save)?;
+                if buckets.iter().any(|bucket| bucket.next_position.is_some()) {
+                    self.save_state()?;
+                } else {
+                    self.save_periodically(&mut last_save)?;
+                }
                 completed += lookups.len() as u64;
                 if scope == Scope::Sync {
                     self.report_progress("Syncing", completed, total);
@@ -138,7 +143,7 @@ impl Wallet {
     }
 
     /// A restore looks up the wallet's whole history, so each of its lookups gets proxy circuits of its own.
-    async fn fetch_lookup(&self, lookup: &Lookup, connections: &[Banks], request_end: u64) -> Result<Vec<BucketEntry>> {
+    async fn fetch_lookup(&self, lookup: &Lookup, connections: &[Banks], request_end: u64) -> Result<Bucket> {
         if self.state.is_restoring && self.banks.has_proxy() {
             let banks = self.banks.isolate_connections(CONNECTION_SUBJECTS[lookup.connection_index])?;
             lookup.fetch_entries(&banks, self.state.cohort.prefix, request_end).await
@@ -147,9 +152,17 @@ impl Wallet {
         }
     }
 
-    pub(super) fn apply_bucket(&mut self, lookup: &Lookup, entries: &[BucketEntry], escrow_key: &EscrowPoint) {
+    /// Applies the `entries` of `lookup`, which cover its range up to `next_position`, or all of it.
+    pub(super) fn apply_bucket(
+        &mut self,
+        lookup: &Lookup,
+        entries: &[BucketEntry],
+        next_position: Option<u64>,
+        escrow_key: &EscrowPoint,
+    ) {
         if let Some(tag) = lookup.find_account_tag() {
             self.account.state.cohort.record_lookup(&tag, lookup.query.positions.start, entries);
+            self.account.state.cohort.next_page_position = next_position;
         }
         for entry in entries {
             if let Some(watch) = lookup.watches.get(&entry.output.tag)
@@ -158,8 +171,9 @@ impl Wallet {
                 self.account.apply_tagged_entry(*watch, entry, escrow_key);
             }
         }
+        let end = next_position.unwrap_or(lookup.query.positions.end);
         for watch in lookup.watches.values() {
-            self.account.state.watches.entry(*watch).and_modify(|start| *start = lookup.query.positions.end);
+            self.account.state.watches.entry(*watch).and_modify(|start| *start = end);
         }
     }
 
@@ -199,7 +213,7 @@ impl Wallet {
             fetch_bucket(&banks, GetBucket { prefix: 0, prefix_bits: 0, positions }, None)
         };
         let pages = positions.start / PAGE_SIZE..positions.end.div_ceil(PAGE_SIZE);
-        Ok(try_join_all(pages.map(fetch_page)).await?.concat())
+        Ok(try_join_all(pages.map(fetch_page)).await?.into_iter().flat_map(|page| page.entries).collect())
     }
 
     fn save_periodically(&self, last_save: &mut Instant) -> Result<()> {

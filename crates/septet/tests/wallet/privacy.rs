@@ -11,7 +11,7 @@ use septet_api::ErrorCode;
 use septet_api::endpoint::{BUCKET, PAYMENTS, TILE};
 use septet_crypto::{AccountId, BankId, derive_account_tag, encode};
 use septet_ledger::{OutputNote, Payment, view::BucketKey};
-use septet_wallet::{Instruction, Memo, PaymentId, generate_mnemonic_for_bank};
+use septet_wallet::{Instruction, Memo, PaymentId, WalletError, generate_mnemonic_for_bank};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cell::Cell, fs, net::SocketAddr, path::Path, sync::Arc};
 use tokio::net::{TcpListener, TcpStream};
@@ -218,6 +218,16 @@ async fn sends_the_same_account_requests_for_a_whole_cohort() {
     wallet.prepare_payment(&instruction).await.unwrap();
     assert_eq!(take_account_requests(&users[0]), [].into());
     wallet.pay(&instruction).await.unwrap();
+
+    // The sync inside a payment fetches the paths too, although that payment spends nothing.
+    network.make_deposit(users[2].get_address().account_id, 1_000).await;
+    network.wait_for_anchor().await;
+    let mut wallet = users[2].open_wallet();
+    let excessive = Instruction::for_withdrawal(HOME_BANK, 1_001, Memo::default(), PaymentId::generate());
+    assert!(matches!(wallet.pay(&excessive).await, Err(WalletError::InsufficientFunds { .. })));
+    users[2].gateways.take_exchanges();
+    wallet.prepare_payment(&instruction).await.unwrap();
+    assert_eq!(take_account_requests(&users[2]), [].into());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -238,9 +248,19 @@ async fn restores_public_notes_after_the_cohort_splits() {
     user.open_wallet().prepare_payment(&instruction).await.unwrap();
     assert_eq!(take_account_requests(&user), [].into());
 
+    // The prefix grows after the eighth page, which has been saved by then.
+    user.delete_wallet().await;
+    let is_split = move |exchange: &Exchange| parse_bucket_prefix(exchange) == Some((9, first_bit));
+    assert!(user.interrupt_command(&RESTORE_WITHOUT_SCAN, is_split).await);
+    user.gateways.take_exchanges();
+    assert_eq!(user.run_command(&["sync", "--max-scan-count", "0"]).await["balance"]["available"], "15.00");
+    let (requests, first_page) = (take_account_requests(&user), format!("{}8/0/0/", BUCKET.get_prefix()));
+    assert!(!requests.iter().any(|path| path.starts_with(&first_page)), "{requests:#?}");
+
     user.write_file("seed.txt", generate_mnemonic_for_bank(BankId::ALL[4]).to_string());
     let error = user.try_command(&["restore", "--seed-file", "seed.txt", "--wallet", "other"]).await.unwrap_err();
     assert!(error["message"].to_string().contains("bank 5 of this network has not registered"), "{error}");
+    assert!(!user.get_path("other/wallet.bin").exists());
 }
 
 /// The SOCKS5 username of each outgoing connection of the proxy, by its source address and its target port.

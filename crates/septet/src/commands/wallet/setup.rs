@@ -2,7 +2,7 @@
 
 use super::{Context, PASSPHRASE_VARIABLE, sync};
 use crate::passphrase::read_secret_file;
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail};
 use clap::Args;
 use septet_config::files;
 use septet_crypto::BankId;
@@ -101,15 +101,16 @@ impl Restore {
         let passphrase = context.passphrase.read_new_passphrase(PASSPHRASE_VARIABLE)?;
         let home_bank = self.home_bank.unwrap_or_else(|| derive_home_bank(&mnemonic));
         let mut wallet = Wallet::restore(&context.directory, &passphrase, &network, &settings, &mnemonic, home_bank)?;
-        sync::sync_wallet(context, &mut wallet, self.scan)
-            .await
-            .context("the restore is incomplete; `septet wallet sync` continues it")?;
-        ensure!(
-            wallet.is_registered() || self.home_bank.is_some(),
-            "bank {home_bank} of this network has not registered the seed phrase; if another bank has, restore into \
-             another directory with --home-bank"
-        );
-        Ok(())
+        let incomplete_message = "the restore is incomplete; `septet wallet sync` continues it";
+        let report = sync::sync_wallet(context, &mut wallet, self.scan).await.context(incomplete_message)?;
+        if !wallet.is_registered() && self.home_bank.is_none() {
+            wallet.delete_file()?;
+            bail!(
+                "bank {home_bank} of this network has not registered the seed phrase, so no wallet was created; if \
+                 another bank has, or the registration is still to come, name the bank with --home-bank"
+            );
+        }
+        sync::finish_sync(context, &mut wallet, report).await.context(incomplete_message)
     }
 }
 

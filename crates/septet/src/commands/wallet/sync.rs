@@ -32,15 +32,20 @@ impl SyncCommand {
         if self.full {
             wallet.request_full_sync();
         }
-        sync_wallet(context, &mut wallet, self.scan).await
+        let report = sync_wallet(context, &mut wallet, self.scan).await?;
+        finish_sync(context, &mut wallet, report).await
     }
 }
 
-/// Prints what the sync found even if a pending payment then fails.
-pub(super) async fn sync_wallet(context: &Context, wallet: &mut Wallet, options: ScanOptions) -> Result<()> {
-    let progress = context.show_progress(wallet, "Syncing");
+pub(super) async fn sync_wallet(context: &Context, wallet: &mut Wallet, options: ScanOptions) -> Result<SyncReport> {
+    let _progress = context.show_progress(wallet, "Syncing");
     let max_scan_count = if options.scan { Some(u64::MAX) } else { options.max_scan_count };
-    let mut report = wallet.sync(SyncOptions { max_scan_count }).await?;
+    Ok(wallet.sync(SyncOptions { max_scan_count }).await?)
+}
+
+/// Submits the pending payments, and prints `report` even if one fails.
+pub(super) async fn finish_sync(context: &Context, wallet: &mut Wallet, mut report: SyncReport) -> Result<()> {
+    let progress = context.show_progress(wallet, "Syncing");
     let pending_ids: Vec<_> = wallet.list_pending().map(|transfer| transfer.id).collect();
     let submission = match wallet.submit_pending_payments().await {
         Ok(_) => wallet.record_untagged_notes().await,
