@@ -1,10 +1,6 @@
 //! The chain of signed contributions.
 
-use crate::{
-    circuit_key::{CircuitKey, DeltaPoints},
-    powers::Powers,
-    update_proof::UpdateProof,
-};
+use crate::{circuit_key::CircuitKey, powers::Powers, update_proof::UpdateProof};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand_core::CryptoRng;
 use septet_crypto::{BankId, DecodeError, Digest, QUORUM, Signature, SigningKey, decode, encode, encoding, hash_value};
@@ -62,6 +58,17 @@ pub struct Contribution {
 
 fn hash_contribution(bank: BankId, parent_hash: &Digest, payload: &[u8]) -> Digest {
     hash_value("septet/ceremony-contribution/v1", &(bank, parent_hash, payload))
+}
+
+/// Decodes a successor of `current`. An oversized `payload` is refused before its points' costly subgroup checks.
+fn decode_update<T: BorshSerialize + BorshDeserialize>(
+    payload: &[u8],
+    current: &T,
+) -> Result<(UpdateProof, T), CeremonyError> {
+    if payload.len() > UpdateProof::MAX_SIZE + encode(current).len() {
+        return Err(CeremonyError::WrongPointCount);
+    }
+    Ok(decode(payload)?)
 }
 
 impl Contribution {
@@ -188,12 +195,12 @@ impl Ceremony {
         let context = self.compute_proof_context(*bank);
         match &mut self.state {
             State::Powers(powers) => {
-                let update: (UpdateProof, Powers) = decode(payload)?;
+                let update = decode_update(payload, &**powers)?;
                 powers.verify_update(&context, &update, rng)?;
                 **powers = update.1;
             }
             State::Circuit(key) => {
-                let update: (UpdateProof, DeltaPoints) = decode(payload)?;
+                let update = decode_update(payload, &key.delta_points)?;
                 key.delta_points.verify_update(&context, &update, rng)?;
                 key.delta_points = update.1;
             }

@@ -101,6 +101,8 @@ fn rejects_each_modified_point_of_phase_one() {
     }
     let truncate = |powers: &mut Powers| powers.tau_g1.0.truncate(1);
     assert_eq!(append_modified(&ceremony, truncate), CeremonyError::WrongPointCount);
+    let append_identity = |powers: &mut Powers| powers.tau_g1.0.push(Group::identity());
+    assert_eq!(append_modified(&ceremony, append_identity), CeremonyError::WrongPointCount);
     let set_identity = |powers: &mut Powers| powers.alpha_g1.0.fill(Group::identity());
     assert!(matches!(append_modified(&ceremony, set_identity), CeremonyError::Malformed(_)));
 }

@@ -1,7 +1,7 @@
 //! The proof that a contributor knows the secret by which it multiplied the previous parameters.
 
 use crate::points::{Points, has_same_ratio};
-use blstrs::{G1Projective, G2Projective};
+use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective};
 use borsh::{BorshDeserialize, BorshSerialize};
 use group::Group;
 use septet_crypto::{Digest, Scalar, encode};
@@ -21,6 +21,9 @@ fn derive_challenges(context: &Digest, commitments: &Points<G1Projective>) -> im
 }
 
 impl UpdateProof {
+    /// The encoded size for three secrets.
+    pub const MAX_SIZE: usize = 2 * size_of::<u32>() + 3 * (G1Affine::compressed_size() + G2Affine::compressed_size());
+
     /// `context` binds the ledger, the circuit, every earlier contribution and the contributor.
     pub fn new(context: &Digest, secrets: &[Scalar]) -> Self {
         let commitments = Points(secrets.iter().map(|secret| G1Projective::generator() * secret).collect());
