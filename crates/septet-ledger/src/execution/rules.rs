@@ -143,23 +143,18 @@ impl LedgerState {
     fn apply_resolution(&mut self, genesis: &Genesis, resolution: &Resolution) -> Result<Outcome, Rejection> {
         self.check_approval_scope(resolution.ledger_id, resolution.approval_deadline_ms)?;
         require(resolution.verify_owner_signature(genesis), Rejection::InvalidSignature)?;
+        let deadline_ms = resolution.approval_deadline_ms;
         // A faulty bank could withhold an approved replacement until its key has been superseded and destroyed.
-        let deadline_ms = resolution.approval_deadline_ms.min(self.checkpoint.time_ms + Resolution::APPROVAL_PERIOD_MS);
+        let require_newest = |min_deadline_ms| require(deadline_ms >= min_deadline_ms, Rejection::InvalidResolution);
         match &resolution.action {
             ResolutionAction::SetIssuanceLimit { bank, limit } => self.issuance[bank.to_index()].limit = *limit,
             ResolutionAction::ReplaceApprovalKey { bank, approval_key } => {
-                require(
-                    deadline_ms >= self.min_approval_key_deadlines_ms[bank.to_index()],
-                    Rejection::InvalidResolution,
-                )?;
+                require_newest(self.min_approval_key_deadlines_ms[bank.to_index()])?;
                 self.replace_approval_key(genesis, *bank, approval_key)?;
                 self.min_approval_key_deadlines_ms[bank.to_index()] = deadline_ms;
             }
             ResolutionAction::ReplaceEncryptionKey { bank, encryption_key, .. } => {
-                require(
-                    deadline_ms >= self.min_encryption_key_deadlines_ms[bank.to_index()],
-                    Rejection::InvalidResolution,
-                )?;
+                require_newest(self.min_encryption_key_deadlines_ms[bank.to_index()])?;
                 self.update_keys(|keys| keys.replace_encryption_key(*bank, *encryption_key))?;
                 self.min_encryption_key_deadlines_ms[bank.to_index()] = deadline_ms;
             }

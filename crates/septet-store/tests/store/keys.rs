@@ -29,7 +29,8 @@ fn recover_share(bank: &TestBank, owner: BankId, key: &DecryptionKey) -> KeyShar
 /// Returns a resolution that replaces the key of bank 1, with an owner's signature by the custodian of `signer`.
 fn create_key_replacement(bank: &TestBank, key: &DecryptionKey, signer: BankId) -> Resolution {
     let (ledger_id, encryption_key) = (bank.genesis.get_ledger_id(), key.get_encryption_key());
-    let approval_deadline_ms = bank.store.get_checkpoint().time_ms + Resolution::APPROVAL_PERIOD_MS;
+    // After a halt, block time is behind the clock from which the proposer derives the deadline.
+    let approval_deadline_ms = bank.store.get_checkpoint().time_ms + 60_000 + Resolution::APPROVAL_PERIOD_MS;
     let digest = Resolution::compute_owner_digest(&ledger_id, approval_deadline_ms, BANK_1, &encryption_key);
     let owner_signature = derive_signing_key("custodian", signer).sign(&digest);
     let action = ResolutionAction::ReplaceEncryptionKey { bank: BANK_1, encryption_key, owner_signature };
