@@ -44,6 +44,17 @@ pub async fn run_with_timeout<T>(clock: &impl Clock, timeout: Duration, future: 
     }
 }
 
+/// The runtime's storage errors omit the operating system's error, so a full disk would show only as `write failed`.
+fn add_disk_context(error: anyhow::Error, directory: &Path) -> anyhow::Error {
+    const MIN_FREE_MIB: u64 = 64;
+    match rustix::fs::statvfs(directory).map(|status| (status.f_bavail * status.f_frsize) >> 20) {
+        Ok(free_mib @ ..MIN_FREE_MIB) => {
+            error.context(format!("the disk of {} has only {free_mib} MiB free", directory.display()))
+        }
+        _ => error,
+    }
+}
+
 /// Runs `main` on the production runtime until it returns or the process receives SIGTERM or SIGINT.
 ///
 /// `storage_directory` is the root of [`Storage`] and must be used by one process only. `thread_count` is the number
@@ -63,7 +74,7 @@ where
         let mut terminate = signal(SignalKind::terminate()).context("cannot install the SIGTERM handler")?;
         let mut interrupt = signal(SignalKind::interrupt()).context("cannot install the SIGINT handler")?;
         let signal_name = tokio::select! {
-            result = main(context) => return result,
+            result = main(context) => return result.map_err(|error| add_disk_context(error, storage_directory)),
             _ = terminate.recv() => "SIGTERM",
             _ = interrupt.recv() => "SIGINT",
         };
