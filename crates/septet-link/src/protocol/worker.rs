@@ -55,7 +55,8 @@ pub enum WorkerResponse {
     InvalidBatch(BatchError),
     /// The concatenated encodings of the batch's operations.
     Bodies(Vec<u8>),
-    /// The operation is committed. If an earlier submission had other signatures, the certificate is for that one.
+    /// The operation is committed. The certificate can be that of an earlier submission with other signatures, or of
+    /// another bank's evidence for the same blame.
     Committed(Box<CommitCertificate>),
     /// Execution rejected the operation.
     Rejected(Rejection),

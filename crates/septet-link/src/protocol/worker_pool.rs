@@ -100,7 +100,7 @@ impl WorkerPool {
     /// Commits `operation` through the caller's own bank, retrying for at most `timeout`.
     ///
     /// An operation applies at most once. If it was first committed with other signatures, such as another set of
-    /// approvals, the certificate's operation hash is that of the committed version.
+    /// approvals or another bank's evidence, the certificate's operation hash is that of the committed version.
     pub async fn submit_operation(
         &self,
         operation: Operation,
