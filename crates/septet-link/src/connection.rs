@@ -8,8 +8,9 @@ use commonware_stream::{Receiver, Sender};
 use crate::{
     Protocol,
     frame::{Message, Reassembler},
-    limits::{CallerLimits, RateLimiter},
+    limits::CallerLimits,
     outbox::Outbox,
+    pacing::RateLimiter,
     run_with_timeout,
 };
 

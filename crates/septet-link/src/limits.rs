@@ -1,9 +1,5 @@
 //! Limits on what a server reads from one caller key, and on what a client decodes.
 
-use std::time::{Duration, SystemTime};
-
-use commonware_runtime::Clock;
-use parking_lot::Mutex;
 use septet_crypto::PublicKey;
 
 /// The responses that a client decodes.
@@ -32,9 +28,6 @@ impl ResponseLimit {
     }
 }
 
-/// A caller may send at once what its rates permit in this time.
-const BURST_DURATION: Duration = Duration::from_millis(250);
-
 /// A key whose holders may call a server.
 #[derive(Clone, Copy, Debug)]
 pub struct AllowedCaller {
@@ -59,36 +52,4 @@ pub struct CallerLimits {
     pub bytes_per_s: u32,
     /// The same for small records. Each request has at least one record.
     pub records_per_s: u32,
-}
-
-/// A leaky bucket. It delays reading, so the transport's flow control slows the caller and no request is lost.
-pub(crate) struct RateLimiter {
-    pub limits: CallerLimits,
-    /// The time that the records read so far still take at the permitted rates, and when that was computed.
-    backlog: Mutex<(Duration, SystemTime)>,
-}
-
-impl RateLimiter {
-    pub fn new(limits: CallerLimits) -> Self {
-        Self { limits, backlog: Mutex::new((Duration::ZERO, SystemTime::UNIX_EPOCH)) }
-    }
-
-    /// Counts a record of `size` bytes, and waits until it may be processed.
-    pub async fn charge_record(&self, clock: &impl Clock, size: usize) {
-        let delay = self.add_to_backlog(clock, size).saturating_sub(BURST_DURATION);
-        if !delay.is_zero() {
-            metrics::counter!("septet_link_delayed_records_total").increment(1);
-            clock.sleep(delay).await;
-        }
-    }
-
-    /// A backward step of the clock counts as no elapsed time.
-    fn add_to_backlog(&self, clock: &impl Clock, size: usize) -> Duration {
-        let cost = Duration::from_secs(size as u64) / self.limits.bytes_per_s
-            + Duration::from_secs(1) / self.limits.records_per_s;
-        let (backlog, time) = &mut *self.backlog.lock();
-        let now = clock.current();
-        *backlog = backlog.saturating_sub(now.duration_since(std::mem::replace(time, now)).unwrap_or_default()) + cost;
-        *backlog
-    }
 }

@@ -23,8 +23,8 @@ use crate::{
     convert_public_key, encode_message,
     frame::{MAX_RECORD_SIZE, Message, MessageKind, Reassembler},
     handshake::{HANDSHAKE_TIMEOUT, Handshake, create_handshake, format_namespace},
-    limits::RateLimiter,
     outbox::{ByteBudget, Outbox},
+    pacing::RateLimiter,
 };
 
 /// Beyond this many unauthenticated connections the oldest is closed, so idle sockets cannot exclude a peer.

@@ -1,28 +1,21 @@
 //! Retrieval of certified batches, for the own validator and for other workers.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use septet_crypto::{BANK_COUNT, BankId, Digest};
 use septet_ledger::batch::BatchCertificate;
 use septet_link::{
-    EncodedRequest, Environment, find_first_success,
+    EncodedRequest, Environment, ReadLimiter, find_first_success,
     protocol::worker::{WorkerRequest, WorkerResponse},
 };
-use tokio::sync::Mutex;
 
 use super::Worker;
 
 /// A bank that withholds a batch delays its retrieval by this much.
 const HEDGE_DELAY: Duration = Duration::from_millis(50);
 
-/// A short request can cause a large response, so each bank's reads are serial and limited to this rate.
-const READ_BYTES_PER_SECOND: u32 = 128 << 20;
-/// A bank may be ahead of its rate by this much before it waits.
-const READ_BURST: Duration = Duration::from_millis(50);
-
-/// For each bank, the time at which its earlier reads would end at the limited rate.
-#[derive(Default)]
-pub struct ReadLimits([Mutex<Option<SystemTime>>; BANK_COUNT]);
+/// Limits the bodies that each bank fetches.
+pub type ReadLimits = [ReadLimiter<{ 128 << 20 }>; BANK_COUNT];
 
 /// Lists the own bank, the signers in an order that varies by batch, the origin and then all others.
 ///
@@ -40,16 +33,8 @@ fn list_sources(certificate: &BatchCertificate, own_bank: BankId) -> impl Iterat
 impl<E: Environment> Worker<E> {
     /// Returns the stored bodies of a batch to a worker of `bank`.
     pub(super) async fn serve_bodies(&self, bank: BankId, digest: &Digest) -> Option<Vec<u8>> {
-        let mut end_time = self.read_limits.0[bank.to_index()].lock().await;
-        let now = self.context.current();
-        // The upper bound matters only after the clock is set back.
-        let backlog = end_time.and_then(|time| time.duration_since(now).ok()).unwrap_or_default().min(2 * READ_BURST);
-        if backlog > READ_BURST {
-            self.context.sleep(backlog).await;
-        }
-        let bodies = self.log.read_bodies(digest).await?;
-        *end_time = Some(now + backlog + Duration::from_secs(bodies.len() as u64) / READ_BYTES_PER_SECOND);
-        Some(bodies)
+        let read = async { self.log.read_bodies(digest).await.ok_or(()) };
+        self.read_limits[bank.to_index()].run_read(&self.context, read).await.ok()
     }
 
     /// Returns the bodies that match `certificate`, from the own log or from any other worker.

@@ -14,7 +14,6 @@ use septet_link::protocol::console::{
 use super::{
     decisions::{insert_statement, normalize_reason},
     download::{charge_quota, check_quota, needs_download, request_download},
-    read_limiter::ReadLimiter,
     records::find_order,
 };
 use crate::{
@@ -33,6 +32,9 @@ const MAX_PENDING_DOWNLOADS: usize = 2 * MAX_FEED_PAGE_SIZE;
 const BYTES_CHARGED_PER_STATEMENT: usize = 1 << 10;
 /// The bank that gives the fifth approval submits at once. The others wait, which usually saves six submissions.
 const BACKUP_SUBMISSION_DELAY: Duration = Duration::from_millis(100);
+
+/// Limits the proposals and documents that one bank downloads.
+type ReadLimiter = septet_link::ReadLimiter<{ 32 << 20 }>;
 
 impl Console {
     /// Records a statement of this bank and appends it to the feed. Notify `feed_extended` after the commit.
@@ -70,7 +72,7 @@ impl Console {
             ConsoleRequest::GetProposal(order_id) | ConsoleRequest::GetDocument(order_id) => order_id,
         };
         let order = self.storage.records.read(|connection| find_order(connection, order_id))?;
-        let read_content = || {
+        let read_content = async {
             Ok(match order.filter(|order| order.own_decision == Some(Decision::Approved)) {
                 None => ConsoleResponse::NotFound,
                 Some(order) if matches!(request, ConsoleRequest::GetDocument(_)) => {
@@ -81,7 +83,7 @@ impl Console {
                 }
             })
         };
-        limiter.run_read(read_content).await
+        limiter.run_read(&self.context, read_content).await
     }
 
     async fn wait_for_page(&self, cursor: Option<FeedCursor>) -> Result<FeedPage> {

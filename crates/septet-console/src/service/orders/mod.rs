@@ -7,7 +7,6 @@ mod feed;
 mod intake;
 mod overlap;
 mod queue;
-mod read_limiter;
 mod records;
 mod targets;
 
