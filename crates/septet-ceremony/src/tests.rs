@@ -145,7 +145,7 @@ fn completes_with_one_silent_and_one_cheating_bank() {
     let oversized = sign_payload(board.get_ceremony(), 2, vec![7; 3 << 20]);
     assert!(matches!(
         post_contribution(&mut board, oversized),
-        Some(BoardEvent::Rejected(CeremonyError::Malformed(_)))
+        Some(BoardEvent::Rejected(CeremonyError::WrongPointCount))
     ));
     assert_eq!([1, 2, 3].map(|number| board.count_earlier_turns(get_bank(number).0)), [Some(0), None, Some(1)]);
 
