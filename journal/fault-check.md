@@ -1,34 +1,37 @@
 # The fault check
 
-Five models made this check, one after the other. None of the checks is an audit. The last three wrote no product code
-and changed no rule of the checker. The third made runs 6 and 7, the fourth [run 8](#run-8-the-readiness-fix), and the
-fifth [run 9](#run-9-the-return-to-idle).
+Six models made this check, one after the other. None of the checks is an audit. The last four wrote no product code.
+The third made runs 6 and 7, the fourth [run 8](#run-8-the-readiness-fix), and the fifth
+[run 9](#run-9-the-return-to-idle), all with an unchanged checker. The sixth made one rule
+[stricter](history-checker.md#a-collapse-that-passed-as-overload), and then made [run 10](#run-10-admission-and-timeouts).
 [The second check](#the-second-check) has runs 3 to 5, and [the first check](#the-first-check) runs 1 and 2.
 
 ## The promises, and what judged each
 
-| Promise | Judged by | Run 7, with the numbers of its endurance part |
-|---|---|---|
-| P1: an acknowledged payment has five signatures, survives any crash, and is spent once | The checker, against every honest bank's ledger | Held, through 15 power losses of all banks; 26,883 double spends refused |
-| P2: one order, and one cutoff for each freeze | The checker, with frozen wallets that keep submitting. The probe compares the banks' checkpoints | Held; 6,664 payments of frozen wallets refused; one checkpoint for each of 29,076 observed heights |
-| P3: no effect and no plaintext without five approvals | Two freezes and two reveals with four approvals | None committed; no console gave a row |
-| P3: reveals are correct, and bad shares name their sender | The checker, for 100,000 rows, with banks 2 and 6 corrupting 1% of their shares | Held. Both, and no other bank, were named in all 20 reveals |
-| P4: five connected honest banks complete payments and orders | `unsettled_payment`, `unfinished_order`, and `stall` at 10 s | Held |
-| P4: fewer banks commit nothing | `commit_without_quorum` | Held |
-| P5: no plaintext on the ledger, five dealers | The checker. This finds literal leaks only | Held |
-| P5: two banks cannot stall key generation | Six new ledgers with custodians and validators killed in their first 5 s, three of them with two banks absent | Held. Every running custodian had its share of one key at 9 s, and the absent ones 3 s after their start |
-| P5: two Byzantine banks cannot stall or fork the ledger | The checker, with all 16 validator and worker behaviors | Held |
-| No honest bank is accused | `honest_bank_blamed`, and the protocol violations in the banks' logs | Held |
-| Money is conserved | The balances of three real wallets | Held |
-| No process exits without cause | The banks' logs | 48 exits for 48 injected SIGKILLs; all others had a full disk |
-| A restarted, outdated or replaced bank catches up before it answers | `stale_answer`; no honest bank's served height may decrease | Held |
-| A bank that is cut off, lags or was paused is not ready and rejects no valid payment | The responses, and its worker's `/ready` | No `unknown_anchor`. **Readiness was wrong** once after a pause, and with a slow clock. Run 8 checked the fix |
-| A full disk or a corrupt file stops a process, and the documented action repairs it | The logs and the checker. Both logs, the store's indexes, its manifest and a console database were corrupted | Held |
-| With up to four lost disks, the all-bank restart loses nothing | The checker, after three and then four disks were erased under load. All validators were killed during the second restart | Held |
-| Resharing under load keeps old payments revealable | Later reveals sample all earlier payments | Held for two, one with two Byzantine banks |
-| Logs have no secret and no wallet's address | A search for each bank's key seeds in five encodings, its officers' credentials, and the generator's IP address | None found, at the default log level |
-| Slow disks and networks slow the ledger without halting it; clocks affect only progress | The checker and the timeline | Held |
-| Work resumes within 3 s of the quorum's return | The served heights | **Missed twice**: once in the endurance part's 29, and once with `twins` |
+| Promise | Judged by | Run 7, with the numbers of its endurance part | Run 10 |
+|---|---|---|---|
+| P1: an acknowledged payment has five signatures, survives any crash, and is spent once | The checker, against every honest bank's ledger | Held, through 15 power losses of all banks; 26,883 double spends refused | Held, through 3 power losses of all banks; 14,072 double spends refused |
+| P2: one order, and one cutoff for each freeze | The checker, with frozen wallets that keep submitting. The probe compares the banks' checkpoints | Held; 6,664 payments of frozen wallets refused; one checkpoint for each of 29,076 observed heights | Held; 7,783 refused; one checkpoint for each of 12,551 heights |
+| P3: no effect and no plaintext without five approvals | Two freezes and two reveals with four approvals | None committed; no console gave a row | None of four committed |
+| P3: reveals are correct, and bad shares name their sender | The checker, for 100,000 rows, with banks 2 and 6 corrupting 1% of their shares | Held. Both, and no other bank, were named in all 20 reveals | Held for 50,000 rows. Both, and no other, were named in all 10 reveals |
+| P4: five connected honest banks complete payments and orders | `unsettled_payment`, `unfinished_order`, and `stall` at 10 s | Held | Held at 1,500/s. **151 payments missed a 10 s deadline** at 8,000/s |
+| P4: fewer banks commit nothing | `commit_without_quorum` | Held | Held |
+| P5: no plaintext on the ledger, five dealers | The checker. This finds literal leaks only | Held | Held |
+| P5: two banks cannot stall key generation | Six new ledgers with custodians and validators killed in their first 5 s, three of them with two banks absent | Held. Every running custodian had its share of one key at 9 s, and the absent ones 3 s after their start | Only a key generation with two `twins` banks |
+| P5: two Byzantine banks cannot stall or fork the ledger | The checker, with all 16 validator and worker behaviors | Held | Held, with all 16 |
+| No honest bank is accused | `honest_bank_blamed`, and the protocol violations in the banks' logs | Held | Held |
+| Money is conserved | The balances of three real wallets | Held | Held |
+| No process exits without cause | The banks' logs | 48 exits for 48 injected SIGKILLs; all others had a full disk | 15 exits for 15 SIGKILLs; the 20 others had a full disk |
+| A restarted, outdated or replaced bank catches up before it answers | `stale_answer`; no honest bank's served height may decrease | Held | Held |
+| A bank that is cut off, lags or was paused is not ready and rejects no valid payment | The responses, and its worker's `/ready` | No `unknown_anchor`. **Readiness was wrong** once after a pause, and with a slow clock. Run 8 checked the fix | No `unknown_anchor`. Readiness was wrong in 3 of 89,959 samples, at the end of a pause |
+| A full disk or a corrupt file stops a process, and the documented action repairs it | The logs and the checker. Both logs, the store's indexes, its manifest and a console database were corrupted | Held | Held for a full disk, which each error now names. No file was corrupted |
+| With up to four lost disks, the all-bank restart loses nothing | The checker, after three and then four disks were erased under load. All validators were killed during the second restart | Held | Held for three |
+| Resharing under load keeps old payments revealable | Later reveals sample all earlier payments | Held for two, one with two Byzantine banks | Held for two, one followed by SIGKILLs and one by a power loss of all banks |
+| Logs have no secret and no wallet's address | A search for each bank's key seeds in five encodings, its officers' credentials, and the generator's IP address | None found, at the default log level | None found |
+| Slow disks and networks slow the ledger without halting it; clocks affect only progress | The checker and the timeline | Held | Held |
+| Work resumes within 3 s of the quorum's return | The served heights | **Missed twice**: once in the endurance part's 29, and once with `twins` | **Missed three times**: 8.6 and 8.8 s with `twins`, and 3.4 s on a slow network |
+| Goodput and latency recover after an outage with fast retries | The timeline | Not checked | Held, after 12 and 17 s |
+| Slow consensus causes no refusals | The timeline | Not checked | Held for uneven and random delays. At 500 ms round trips there were about 2,500 `pending` answers or refusals |
 
 ## Method
 
@@ -68,14 +71,52 @@ and run 9's from run 8's only in the fix for duplicate evidence.
 | | | Twins | 252,755 | 6 | 83% | 0 |
 | 8 | `6e5d3a9` | Endurance, 18 minutes | 1,614,250 | 36 | 98% | 0 |
 | 9 | `2c7a784` | Endurance, 6 minutes | 537,297 | 12 | 98% | 0 |
+| 10 | `2028915` | Endurance, 10 minutes | 893,758 | 21 | 98% | 0 |
+| | | Byzantine | 401,486 | 9 | 72% | 0 |
+| | | Retry storm | **688,459 of 718,374** | None | 96% | **151** |
 
 Of run 7's payments, 1,680 had real proofs. Its endurance part had about 3.5 minutes without a fault, besides the few
-seconds between faults. [Recovery](../docs/recovery.md#measured-recovery-times) has run 7's times. With two flooding banks, the
+seconds between faults. Its times are [below](#run-7s-times). With two flooding banks, the
 median of the per-second p99 was 264 ms in run 6 and 323 ms in run 7, and the worst second's was 2.0 s and 539 ms.
 
 Two parts of run 7 were started twice, both through the tester's errors. The first endurance attempt got no fault schedule
 for 11 minutes, and was stopped without being judged. The first series of key generations began 27 s late, so that three of
 its six rounds overlapped and two of those were erased before they had a result. Its other three rounds passed.
+
+### Run 7's times
+
+| Fault | The ledger | All banks are current after |
+|---|---|--:|
+| SIGKILL of a validator or worker, with up to 1 s until its restart | Pauses for up to 0.3 s | 0.6 to 2.4 s |
+| One bank without power for 10 s | Pauses for up to 0.3 s | 1.8 to 8.1 s |
+| One bank paused for 10 s | Pauses for up to 0.2 s | 3.3 to 4.9 s |
+| Two banks cut off for 10 to 16 s, in one direction or both | Pauses for up to 0.3 s | 1.9 to 5.5 s |
+| One bank cut off for 200 s | Pauses for 0.2 s | 5.1 s |
+| One clock off by 5 s, a minute or an hour | Pauses for up to 0.6 s at a time | 0.1 to 0.3 s |
+| One disk full for 20 s | Continues | 1.7 to 2.1 s |
+| A corrupt store or log, then deleted; 160,000 to 250,000 payments | Continues | 5.9 to 8.8 s |
+| A disk that is outdated by 610,000 payments | Continues | 11 s |
+| A lost disk; 440,000 or 2.2 million payments | Continues | 10 or 56 s |
+| The same for 950,000 payments, while one peer sends false state and one none | Continues | 55 s |
+| No quorum (3:4 or 2:2:3) for 10 to 40 s | Resumes within 1.0 s | 0.2 to 0.7 s |
+| All banks paused for 5 s | Resumes within 0.4 s | 0.3 s |
+| All banks without power, 13 times | Resumes in 0.9 to 2.0 s | 1.0 to 5.0 s |
+| All disks full for 12 s | Resumes within 2.1 s | 2.2 s |
+| Three or four lost disks, and the all-bank restart 20 s later | Resumes in 1.3 or 2.7 s | 1.4 or 2.8 s |
+| The quorum depends on a bank that restarts 12 s behind the others | Resumes in 3.3 s | 3.4 s |
+| Five honest banks split 3:2 for 24 s, while two banks with [`twins`](byzantine-banks.md) reach both sides | Resumes in 7.2 s | 7.3 s |
+
+| Condition, for 25 to 65 s | p50 | p99 | Payments/s |
+|---|--:|--:|--:|
+| None | 160 to 180 ms | 200 to 240 ms | 1,470 to 1,490 |
+| All disks limited to 80 operations per second | 1.6 s | 2.0 s | 1,480 |
+| 500 ms round trips between banks, and 235 ms to wallets | 2.3 s | 3.0 s | 1,520 |
+| One bank limited to 6 Mbit/s, and one delayed by 900 ms | 265 ms | 3.2 s | 1,500 |
+| Two banks with `validator_flood` and `worker_flood` | 214 ms | 323 ms | 1,490 |
+| Two with `future_time` | 285 ms | 455 ms | 1,500 |
+| Two with `twins` and `withheld_batches` | 395 ms | 1.0 s | 1,480 |
+| Two with `censoring_leader` and `false_answers` | 197 ms | 2.0 s | 1,490 |
+| Two with `silent_leader` and `single_recipient` | 277 ms | 4.3 s | 1,500 |
 
 ## Run 8: the readiness fix
 
@@ -122,20 +163,60 @@ the bad shares.
 
 The cause follows from the code and this comparison. The blocks were not inspected.
 
+## Run 10: admission and timeouts
+
+Run 10 checked the code with [queue-based admission](admission-control.md) and the halved timeout margin. Each part ran
+once, on a new ledger, with one new seed and an 8-core generator. [Recovery](../docs/recovery.md#measured-recovery-times)
+has its times. Of its payments, 460 had real proofs.
+
+| Part | Faults |
+|---|---|
+| Endurance, 600 s | Power losses of one, two and all banks; partitions 2:5, 3:4 and one-way; pauses; clock steps; slow, full, old and lost disks; the all-bank restart; 15 SIGKILLs; two resharings; uneven, random and 500 ms round trips. The schedule was fixed |
+| Byzantine, 270 s | Three 3:2 splits with `twins`, which the fault log omits; then six other sets of behaviors, and a lost disk |
+| Retry storm, 90 s | `retry-storm.toml` at 8,000/s on the endurance base state. Three honest banks paused for 3 s, and later only their validators for 10 s |
+
+**The retry storm ended, but its part failed the checker.** The ledger resumed 1.4 s after each pause. After the first, p99
+was at most 8.4 s. After the second, goodput was about 12,000/s until the backlog had drained. In all, 29,915
+payments missed their 10 s deadline, as many must after a 10 s outage. But 151 of them had a quorum throughout, which is
+`unsettled_payment`. The banks gave 1.3 million `overloaded` answers, and admission ignores a payment's age, so probably a
+few payments lost every attempt until it was too late. The generator also ran 1.3 s late at p99, and the run does not
+separate the two causes. The test was neither changed nor repeated.
+
+**The slow resumption with `twins` now has a recorded cause.** In the two slow cases, the view timeout rose from 0.2 s to
+4.2 and 3.5 s during the split. After it, two more views were nullified with timeouts of 3.5 to 6 s, before short views reset
+the factor. Their leaders were not recorded. Two consecutive Byzantine leaders at the 6 s maximum could exceed the
+checker's 10 s stall timeout; these were banks 2 and 6.
+
+### Review of the changes
+
+Moving the emulated network to its own threads leaves the test as strict for what a workload declares: the delay, the
+partitions, the seeds, the deadlines and the rules are unchanged. It removes undeclared delay. Run 10 used no emulator.
+
+The review of admission, the wait for a peer's batch and the margin found no fault in safety, censorship or memory bounds.
+These limits follow from the code and were not reproduced:
+
+- Above 3 s of latency, each copy of a payment is verified again, at up to seven banks.
+- A leader's false block time can hide an execution backlog for 2 s. A queue for full blocks is never seen as late.
+- Waiting copies hold submission permits for 3 s, and so can displace new payments above about 22,000/s per worker.
+- The proposal timeout is 1.35 times the third longest view, so two distant banks can lose every turn.
+
+A notarization does not end a view for the timeout factor. With five running banks, a restarted one might therefore nullify
+every view after its notarize vote, and prevent finalization for ever. Ten local runs tried that, with round trips of 200
+to 245 ms, and all recovered. The backlog cleared 3 to 5 s after the restart with the old margin, and 4 to 7 s with the new
+one. The second five had a development build, so this is no clean comparison.
+
 ## What remains
 
 None of these was fixed.
 
-- **With two Byzantine banks, the ledger resumed 7.2 s after a partition healed.** The honest banks had been split 3:2
-  for 24 s, in which the twins let four blocks through. The probable cause is that these slow views raised the timeouts, and
-  that a Byzantine leader then held a view for one long timeout. This is inferred: the timeouts were not recorded.
+- **While a backlog drains, a payment can miss a 10 s deadline despite a quorum** (run 10).
+- **With two Byzantine banks, the ledger resumed up to 8.8 s after a partition healed** (run 10; 7.2 s in run 7).
 - **The ledger resumed after 3.3 s** when the quorum depended on a bank that restarted 12 s behind. Run 4 took 4.4 s.
 - `/ready` can be wrong for one 50 ms update interval after a pause or a clock step.
 - A bank that is cut off keeps serving its last checkpoint with status 200. The checkpoint is valid and has its time, but
   the client must notice the age.
 - One peer with false state and one with none made a state transfer about 2.3 times slower per payment.
-- The step from 30 ms to 500 ms round trips paused the ledger for 3.9 s.
-- On a full disk, a worker's error can be only `cannot write the batch log: write failed`.
+- The step from 30 ms to 500 ms round trips paused the ledger for 3.9 s, in runs 7 and 10.
 
 The runs do not check these:
 
@@ -144,7 +225,7 @@ The runs do not check these:
 - Invalid dealings, `identify` orders, withdrawals, more than one worker per bank, and unlinkability.
 - A request for shares that goes directly to a custodian without a committed order.
 - The operator's set-up. The benchmark's banks share seed-derived keys and use no ceremony.
-- The last 80 s of the log of bank 7's first machine, which was lost with it.
+- The last 80 s of the log of bank 7's first machine in run 7, which was lost with it.
 
 ## The second check
 
