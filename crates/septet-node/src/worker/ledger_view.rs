@@ -40,7 +40,12 @@ impl LedgerView {
 
     /// Returns whether the bank has no quorum or lags behind it, so that wallets should use another bank.
     pub fn is_outdated(&self, now_ms: u64) -> bool {
-        self.is_lagging || now_ms > self.received_at_ms + MAX_LAG_MS
+        self.is_lagging || self.is_stalled(now_ms)
+    }
+
+    /// Returns whether the next checkpoint is overdue.
+    pub fn is_stalled(&self, now_ms: u64) -> bool {
+        now_ms > self.received_at_ms + MAX_LAG_MS
     }
 
     /// Returns whether `/ready` succeeds.

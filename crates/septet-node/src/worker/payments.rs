@@ -35,21 +35,23 @@ impl<E: Environment> Worker<E> {
         if payment.body.ledger_id != self.config.genesis.get_ledger_id() {
             return Err(Rejection::WrongLedger.into());
         }
-        if self.refusals.prevents_quorum(self.get_time_ms()) || self.ledger.get_current_view().is_none() {
+        if self.refusals.prevents_quorum(self.get_time_ms()) {
             return Err(ErrorCode::Unavailable.into());
         }
+        let was_stalled = self.ledger.get_current_view().ok_or(ErrorCode::Unavailable)?.is_stalled(self.get_time_ms());
         let (body_hash, mut timeout) = (payment.body.compute_hash(), pin!(self.context.sleep(RESPONSE_TIMEOUT)));
         let has_timed_out = tokio::select! {
             biased;
             () = self.wait_for_peer_batch(&body_hash) => false,
             () = &mut timeout => true,
         };
-        // The payment starts even after the timeout, so that another bank's batch cannot censor it.
         let (view, now_ms) = (self.ledger.get_current_view().ok_or(ErrorCode::Unavailable)?, self.get_time_ms());
-        let (refusal, execution_delay_ms) = match view.is_outdated(now_ms) {
-            true => (ErrorCode::Unavailable, u64::MAX),
-            false => (ErrorCode::Overloaded, view.execution_delay_ms),
-        };
+        // Unless a stall explains the timeout, the payment starts, so that another bank's batch cannot censor it.
+        if has_timed_out && (was_stalled || view.is_stalled(now_ms)) {
+            return Err(ErrorCode::Pending.into());
+        }
+        let refusal = if view.is_outdated(now_ms) { ErrorCode::Unavailable } else { ErrorCode::Overloaded };
+        let execution_delay_ms = if view.is_lagging { u64::MAX } else { view.execution_delay_ms };
         let result = self.submissions.admit_payment(payment, body_hash, execution_delay_ms, now_ms).ok_or(refusal)?;
         if !has_timed_out && let Either::Left((Ok(result), _)) = select(result, timeout).await {
             return result;

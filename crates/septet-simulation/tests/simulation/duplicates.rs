@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use commonware_runtime::Clock as _;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use septet_crypto::BankId;
+use septet_api::ErrorCode;
+use septet_crypto::{BankId, Digest};
 use septet_fixtures::derive_link_key;
 use septet_ledger::{
     Operation, Role,
@@ -16,28 +17,40 @@ use septet_link::protocol::{
     worker::{WorkerRequest, WorkerResponse},
 };
 use septet_node::validator::Hooks;
-use septet_simulation::{CrashKind, ProcessId};
+use septet_simulation::{Cluster, CrashKind, ProcessId};
 
 use crate::{BANKS, assert_within, run_scenario, settle_payments};
 
 #[derive(Default)]
-struct ProposedOrigins(Mutex<BTreeSet<BankId>>);
+struct ProposedOrigins(Mutex<BTreeSet<(BankId, Digest)>>);
+
+impl ProposedOrigins {
+    /// Lists the origin of each distinct batch.
+    fn list_origins(&self) -> Vec<BankId> {
+        self.0.lock().iter().map(|(origin, _)| *origin).collect()
+    }
+}
 
 impl Hooks for ProposedOrigins {
     fn edit_proposal<'a>(&'a self, block: &'a mut Block) -> BoxFuture<'a, ()> {
-        self.0.lock().extend(block.batches.iter().map(|batch| batch.header.origin));
+        self.0.lock().extend(block.batches.iter().map(|batch| (batch.header.origin, batch.get_digest())));
         Box::pin(async {})
     }
+}
+
+async fn record_proposed_origins(cluster: &Arc<Cluster>) -> anyhow::Result<Arc<ProposedOrigins>> {
+    let origins = Arc::new(ProposedOrigins::default());
+    BANKS.into_iter().for_each(|bank| cluster.set_hooks(bank, origins.clone()));
+    cluster.crash_banks(&BANKS, CrashKind::Kill);
+    cluster.start_banks(&BANKS);
+    cluster.wait_until_ready(&BANKS).await?;
+    Ok(origins)
 }
 
 #[test]
 fn orders_one_copy_when_consensus_takes_seconds() {
     run_scenario(0, async |cluster, clients| {
-        let origins = Arc::new(ProposedOrigins::default());
-        BANKS.into_iter().for_each(|bank| cluster.set_hooks(bank, origins.clone()));
-        cluster.crash_banks(&BANKS, CrashKind::Kill);
-        cluster.start_banks(&BANKS);
-        cluster.wait_until_ready(&BANKS).await?;
+        let origins = record_proposed_origins(cluster).await?;
         cluster.set_round_trip(Duration::from_millis(500));
         clients.select_banks(&BANKS[6..]);
         settle_payments(clients, 4).await?;
@@ -52,7 +65,29 @@ fn orders_one_copy_when_consensus_takes_seconds() {
         let (first_entry, second_entry) = futures::join!(submit_payment(BANKS[5], 0), submit_payment(BANKS[6], 400));
         assert_eq!(first_entry, second_entry);
         cluster.context.sleep(Duration::from_secs(3)).await;
-        assert_eq!(*origins.0.lock(), [BANKS[5]].into());
+        assert_eq!(origins.list_origins(), [BANKS[5]]);
+        Ok(())
+    });
+}
+
+#[test]
+fn orders_one_copy_after_a_stall() {
+    run_scenario(0, async |cluster, clients| {
+        let origins = record_proposed_origins(cluster).await?;
+        let (payment, other_payment) = (clients.create_payment().await, clients.create_payment().await);
+        cluster.context.sleep(Duration::from_secs(1)).await;
+        BANKS[..3].iter().for_each(|&bank| cluster.crash_process(ProcessId::Validator(bank), CrashKind::Kill));
+        origins.0.lock().clear();
+
+        // `other_payment` shows bank 7 that batches are slow.
+        for (bank, payment) in [(BANKS[6], other_payment), (BANKS[5], payment.clone()), (BANKS[6], payment)] {
+            let worker = cluster.find_worker(ProcessId::Worker(bank, 0)).unwrap();
+            assert_eq!(worker.submit_payment(payment).await.err(), Some(ErrorCode::Pending.into()));
+        }
+        cluster.start_banks(&BANKS[..3]);
+        cluster.wait_until_ready(&BANKS).await?;
+        cluster.context.sleep(Duration::from_secs(3)).await;
+        assert_eq!(origins.list_origins(), BANKS[5..]);
         Ok(())
     });
 }
