@@ -250,3 +250,16 @@ async fn sustains_throughput_with_invalid_proofs() {
     let report = run.check_history().await;
     assert!(report.responses["invalid_proof"] >= 10 && report.orders[0].is_committed);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn serves_only_certified_proving_keys() {
+    let run = start_run(create_workload(1, 0, &[])).await;
+    wait_for_block_time(&run, &BANKS[..1], 0).await;
+    let parameters = run.generator.client.get_status(BANKS[0]).await.unwrap().parameters;
+    let uncertified_hash = Digest([7; 32]);
+    std::fs::write(run.devnet.get_bank(BANKS[0]).get_proving_key_path(&uncertified_hash), "key").unwrap();
+    for (hash, expected_status) in [(parameters.circuits[0].proving_key_hash, 200), (uncertified_hash, 404)] {
+        let url = format!("{}{}{hash}", run.devnet.network.wallet_urls[0][0], endpoint::PROVING_KEY.get_prefix());
+        assert_eq!(create_http_client().get(url).send().await.unwrap().status(), expected_status);
+    }
+}

@@ -35,6 +35,18 @@ fn finds_every_key_in_partitioned_levels() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn reads_no_run_after_a_complete_page() -> Result<()> {
+    let entries: Vec<_> = (0..400).map(|value| IndexEntry { key: 7, value }).collect();
+    let index = build_index(KeyKind::Repeated, &entries, 100, 0)?;
+    let second_run = index.list_runs().into_iter().find(|run| run.value_range.start == 100).unwrap();
+    // Every read of the truncated run fails.
+    index.directory.open_file(&second_run.file_name)?.set_size(0)?;
+    assert_eq!(index.scan_values(7..=7, 0..400, 100)?, Vec::from_iter(0..100));
+    assert!(index.scan_values(7..=7, 0..400, 101).is_err());
+    Ok(())
+}
+
 fn generate_skewed_key() -> impl Strategy<Value = Key> {
     prop_oneof![any::<Key>(), 0..2_000u128, Key::MAX - 2_000..=Key::MAX]
 }
