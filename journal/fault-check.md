@@ -1,9 +1,10 @@
 # The fault check
 
-Six models made this check, one after the other. None of the checks is an audit. The last four wrote no product code.
+Seven models made this check, one after the other. None of the checks is an audit. The last five wrote no product code.
 The third made runs 6 and 7, the fourth [run 8](#run-8-the-readiness-fix), and the fifth
 [run 9](#run-9-the-return-to-idle), all with an unchanged checker. The sixth made one rule
 [stricter](history-checker.md#a-collapse-that-passed-as-overload), and then made [run 10](#run-10-admission-and-timeouts).
+The seventh made [run 11](#run-11-admission-during-a-stall), whose retry storm part also failed.
 [The second check](#the-second-check) has runs 3 to 5, and [the first check](#the-first-check) runs 1 and 2.
 
 ## The promises, and what judged each
@@ -74,6 +75,8 @@ and run 9's from run 8's only in the fix for duplicate evidence.
 | 10 | `2028915` | Endurance, 10 minutes | 893,758 | 21 | 98% | 0 |
 | | | Byzantine | 401,486 | 9 | 72% | 0 |
 | | | Retry storm | **688,459 of 718,374** | None | 96% | **151** |
+| 11 | `f9d4783` | Retry storm | **689,911 of 718,369** | None | 96% | **9** |
+| | | Endurance, 330 s | 490,546 | 12 | 98% | 0 |
 
 Of run 7's payments, 1,680 had real proofs. Its endurance part had about 3.5 minutes without a fault, besides the few
 seconds between faults. Its times are [below](#run-7s-times). With two flooding banks, the
@@ -205,11 +208,57 @@ every view after its notarize vote, and prevent finalization for ever. Ten local
 to 245 ms, and all recovered. The backlog cleared 3 to 5 s after the restart with the old margin, and 4 to 7 s with the new
 one. The second five had a development build, so this is no clean comparison.
 
+## Run 11: admission during a stall
+
+Since `f9d4783`, workers keep admitting and verifying payments while consensus is stalled. Run 11 checked that with run
+10's seed and machine sizes, on new machines. Each part ran once.
+
+**The retry storm part failed again, with 9 `unsettled_payment`.** Its workload, schedule and limits were run 10's.
+
+| Retry storm | Run 10 | Run 11 |
+|---|--:|--:|
+| Payments that missed the 10 s deadline | 29,915 | 28,458 |
+| Those with a quorum throughout | 151 | 9 |
+| `overloaded` answers | 1.3 million | 1.4 million |
+| Requests whose connection failed | 0 | 18,386 |
+| Resumption after the 3 s and the 10 s pause | 1.4 and 1.4 s | 0.3 and 2.0 s |
+| p99 is back at its earlier level after | 12 and 17 s | 13 and 17 s |
+| The generator's send lag, p99 | 1.3 s | 1.7 s |
+
+The payments that were verified during the 10 s pause now commit together: 38,000 in one second. But goodput in the next
+8 s was only 9,700/s, with about 80,000 refusals per second, so the backlog lasted as long as before. The connections
+failed within 3 s of that pause's end, and no process exited. The cause is unknown.
+
+The history shows what happened to the nine. They arrived 1.6 to 3.7 s after the quorum's return, and the generator first
+sent them 0.3 to 2.0 s late. Each then got 23 to 29 `overloaded` answers, from all seven banks. Seven got no other answer,
+and had requests open only in their last 1.6 s. Two first got `pending` from three banks. Those two may have committed,
+because a worker refuses a retry before it looks for the payment in the ledger. Admission that ignores a payment's age is
+therefore the main cause.
+
+**The endurance part passed.** It had a power loss of one bank and two of all, a 3:4 partition for 40 s, three validators
+paused for 40 s, and one bank's traffic to and from validator ports dropped for 40 s. The second power loss of all banks came 14 s into
+another pause of three validators. Each 40 s fault outlasted the 30 s lifetime of a batch, and orders were due during each.
+Neither order with four approvals committed, and all four reveals named banks 2 and 6. No process exited, and no log had a
+secret or the generator's address.
+
+After the 40 s pause **the ledger resumed in 4.8 s**, against a target of 3 s. Six views were nullified in the first 2.4 s,
+and the first new block was served at 3.9 s. The other three resumptions took 0.6 to 1.4 s. No earlier run had this fault,
+so the effect of the change on it is unknown.
+
+The review of the change found no fault in safety. These limits follow from the code and were not reproduced:
+
+- A worker learns of lag and execution delay only with a new checkpoint. If execution alone stops, it sees a stall, and
+  admits up to the bank's limit of 49,152 payments.
+- During a stall, a copy whose wait for another bank's batch times out is answered `pending` but not admitted. If that
+  batch never commits, the payment depends on the wallet's retry. The batch can delay it by 1.5 times the worker's
+  latency, which is up to 45 s, but only while each attempt begins or ends in a stall.
+
 ## What remains
 
 None of these was fixed.
 
-- **While a backlog drains, a payment can miss a 10 s deadline despite a quorum** (run 10).
+- **While a backlog drains, a payment can miss a 10 s deadline despite a quorum** (151 in run 10, and 9 in run 11).
+- **The ledger resumed 4.8 s after a 40 s pause of three validators** (run 11).
 - **With two Byzantine banks, the ledger resumed up to 8.8 s after a partition healed** (run 10; 7.2 s in run 7).
 - **The ledger resumed after 3.3 s** when the quorum depended on a bank that restarted 12 s behind. Run 4 took 4.4 s.
 - `/ready` can be wrong for one 50 ms update interval after a pause or a clock step.
