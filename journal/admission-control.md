@@ -132,3 +132,21 @@ Changes 1 and 2 were measured only together.
 
 The third row is worse than the second in `retry-storm`: refusals had been limiting the size of the blocks, and so hiding
 fault 3. In the last row, refusals end with the pause, and latency is back at its earlier level four seconds later.
+
+## Verifying during a stall
+
+Run 10 of the [fault check](fault-check.md) paused three validators for 10 s, and 151 payments that arrived afterwards missed
+their deadline. Workers had stopped admitting after 3 s without a checkpoint, so their verifiers idled for 7 s and then had
+the whole backlog. A stalled worker now keeps admitting, up to the fixed limit. That alone would verify each payment at every
+bank, since a duplicate is admitted after 3 s, so a duplicate whose wait began or ended in a stall gets `pending` instead.
+
+Priority for old payments, by their anchor, was not built: under lasting overload it would serve those that are about to miss
+their deadline. The fix does not help when workers are down too, since batches then get no certificate. Its price is that a
+bank whose validator alone is cut off from its peers answers `pending` after 3 s, where it answered `unavailable` at once.
+
+One run each on one machine, with the load of `retry-storm.toml` and that pause. The generator lagged by 2.6 to 3 s at p99.
+
+| | Before | After |
+|---|--:|--:|
+| Missed deadlines; all arrived before the quorum returned | 26,542 | 19,390 |
+| Seconds of arrivals with a p99 over 1 s | 19 | 15 |

@@ -86,3 +86,8 @@ first pass. These runs say nothing about resharing at thousands of payments per 
 its backup passphrase and its officers' credentials, as bytes, hexadecimal, Base64 and decimal lists. There was no match. As
 a control, the same search matched all eight key files and a credentials file. It cannot cover escrow shares and
 contribution secrets, which exist only in memory. No log had a wallet machine's address.
+
+**A third pass**, with the package of `2028915`, found no fault. Bank 2 posted altered bytes and was named after 22 s. Bank 5
+approved other parameters: while the fifth honest bank was paused, the other four kept waiting, so that approval did not count.
+Hard links showed that all seven old decryption keys were overwritten. A withdrawal and an identify order also completed, and
+the search for secrets again had no match. Two silent banks were not repeated.
