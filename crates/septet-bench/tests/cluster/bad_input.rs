@@ -125,7 +125,7 @@ async fn closes_connection_that_reads_no_result() {
     let run = start_run(create_workload(1, 0, &[])).await;
     let url = &run.devnet.network.wallet_urls[0][0];
     let (tasks, _responses): (Vec<_>, Vec<_>) =
-        join_all((0..4).map(|_| open_unread_connection(url))).await.into_iter().unzip();
+        join_all((0..6).map(|_| open_unread_connection(url))).await.into_iter().unzip();
     _ = tokio::time::timeout_at(create_deadline(), select_all(tasks)).await.expect("every connection is still open");
     wait_for_block_time(&run, &BANKS[..1], 0).await;
 }

@@ -27,8 +27,9 @@ use super::Worker;
 
 /// Limits the submissions that await a result, over all connections.
 const MAX_OPEN_SUBMISSIONS: usize = 1 << 16;
-/// Limits the incomplete submissions and the responses that wait for slow clients.
-const MAX_BUFFERED_BYTES: usize = 256 << 20;
+/// Limits the incomplete submissions and the responses that wait for slow clients. After a stall, one block can
+/// answer every open submission with a certificate of up to 2 KiB.
+const MAX_BUFFERED_BYTES: usize = MAX_OPEN_SUBMISSIONS * (REQUEST_OVERHEAD_BYTES + (2 << 10));
 /// What each of them counts beyond its body, for the state of its stream and its task.
 const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
 const UNCACHEABLE: &str = "no-store";

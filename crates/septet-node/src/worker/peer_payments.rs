@@ -5,7 +5,12 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use septet_crypto::Digest;
+use futures::FutureExt as _;
+use septet_crypto::{Digest, Nullifier};
+use septet_ledger::{
+    CommitCertificate,
+    view::{FindPayment, NullifierStatus},
+};
 use septet_link::{Environment, run_with_timeout};
 
 use super::{Worker, credit::CreditRelease};
@@ -44,6 +49,22 @@ impl PeerPayments {
 }
 
 impl<E: Environment> Worker<E> {
+    /// Returns the certificate of a payment that another bank's batch has committed. It needs no admission.
+    pub(super) async fn find_peer_certificate(
+        &self,
+        body_hash: &Digest,
+        nullifier: Nullifier,
+    ) -> Option<CommitCertificate> {
+        self.peer_payments
+            .lock()
+            .find_first_batch(body_hash)
+            .filter(|batch| batch.release.clone().now_or_never().is_some())?;
+        let NullifierStatus::Spent(spender) = self.answer_query(FindPayment(nullifier)).await.ok()? else {
+            return None;
+        };
+        Some(spender.certificate).filter(|certificate| certificate.entry.operation_hash == *body_hash)
+    }
+
     /// Waits for the execution of another bank's batch with the payment, so that the ledger check finds it committed.
     ///
     /// That bank may never certify its batch. The wait therefore ends when the batch has taken 1.5 times as long as
