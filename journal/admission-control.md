@@ -150,3 +150,9 @@ One run each on one machine, with the load of `retry-storm.toml` and that pause.
 |---|--:|--:|
 | Missed deadlines; all arrived before the quorum returned | 26,542 | 19,390 |
 | Seconds of arrivals with a p99 over 1 s | 19 | 15 |
+
+On separate machines that left 9 late payments of the 151, and the backlog lasted as long as before. The history showed two more
+faults. A full window refused the retries of payments that had already committed, so their wallets kept retrying. A worker now
+looks up a refused payment if it has seen that payment's batch executed. And 18,386 requests lost their connection. By
+calculation, certificates for all 65,536 open submissions exceeded the buffer budget, which closes the largest connection. With
+a budget that holds them, one local run had no such failure, against 33,606 before. Neither fix has a test of its own.
