@@ -1,10 +1,11 @@
 # The fault check
 
-Seven models made this check, one after the other. None of the checks is an audit. The last five wrote no product code.
+Eight models made this check, one after the other. None of the checks is an audit. The last six wrote no product code.
 The third made runs 6 and 7, the fourth [run 8](#run-8-the-readiness-fix), and the fifth
 [run 9](#run-9-the-return-to-idle), all with an unchanged checker. The sixth made one rule
 [stricter](history-checker.md#a-collapse-that-passed-as-overload), and then made [run 10](#run-10-admission-and-timeouts).
 The seventh made [run 11](#run-11-admission-during-a-stall), whose retry storm part also failed.
+The eighth made [run 12](#run-12-retries-of-committed-payments), which passed.
 [The second check](#the-second-check) has runs 3 to 5, and [the first check](#the-first-check) runs 1 and 2.
 
 ## The promises, and what judged each
@@ -77,6 +78,8 @@ and run 9's from run 8's only in the fix for duplicate evidence.
 | | | Retry storm | **688,459 of 718,374** | None | 96% | **151** |
 | 11 | `f9d4783` | Retry storm | **689,911 of 718,369** | None | 96% | **9** |
 | | | Endurance, 330 s | 490,546 | 12 | 98% | 0 |
+| 12 | `b7af184` | Retry storm | **683,365 of 718,374** | None | 97% | 0 |
+| | | Endurance, 330 s | 490,562 | 12 | 98% | 0 |
 
 Of run 7's payments, 1,680 had real proofs. Its endurance part had about 3.5 minutes without a fault, besides the few
 seconds between faults. Its times are [below](#run-7s-times). With two flooding banks, the
@@ -253,12 +256,55 @@ The review of the change found no fault in safety. These limits follow from the 
   batch never commits, the payment depends on the wallet's retry. The batch can delay it by 1.5 times the worker's
   latency, which is up to 45 s, but only while each attempt begins or ends in a stall.
 
+## Run 12: retries of committed payments
+
+Since `b7af184`, a worker with a full window looks up a payment that was in another bank's batch before it refuses it, and
+its buffer budget is 384 MiB. Run 12 repeated both parts of run 11 once, with the same seed, schedules, limits and machine
+sizes, on new machines. **Both passed.**
+
+| Retry storm | Run 11 | Run 12 |
+|---|--:|--:|
+| Payments that missed the 10 s deadline | 28,458 | **35,009** |
+| Those with a quorum throughout | 9 | 0 |
+| Worst second's p99.9, for arrivals after the 10 s pause | 9.7 s | 7.9 s |
+| `overloaded` answers | 1.4 million | 0.52 million |
+| Requests whose connection failed | 18,386 | 0 |
+| Resumption after the 3 s and the 10 s pause | 0.3 and 2.0 s | 0.4 and 2.4 s |
+| p99 is back at its earlier level after | 13 and 17 s | 10 and 15 s |
+| The generator's send lag, p99 | 1.7 s | 1.7 s |
+
+More payments missed the deadline than in run 10 or 11. All of them arrived at least 4 s before the quorum's return, so the
+checker permits it. The first large commit was acknowledged about 1 s later after the pause than in run 11, for an unknown
+reason. The pauses count from the banks' start, and fell 1.2 s earlier in the load.
+
+One run does not show that the part always passes, or which of the two changes removed the failed connections. These
+machines may also have been faster: the endurance part's p50 before its first fault was 159 ms, against 178 ms.
+
+In the endurance part, **the ledger resumed 3.6 s after the 40 s pause** of three validators, against a target of 3 s. The
+other three resumptions took 0.3 to 1.6 s. Neither order with four approvals committed, and all four reveals named banks 2
+and 6. No process exited, and no log had a secret or the generator's address.
+
+`closes_connection_that_reads_no_result` is as strict for the new budget as it was for the old one. Each connection holds
+64 MiB plus its response bodies, so six exceed 384 MiB by the same fraction as four exceeded 256 MiB. The assertion and the
+120 s deadline are unchanged, and no server timeout closes such a connection that early. The test was read and not run.
+
+The review of the change found no fault in safety: the worker returns a certificate only for the submitted body's hash. The
+change adds no test of the lookup. These limits follow from the code and were not reproduced:
+
+- The lookup's 5 s timeout starts after the wait for the other bank's batch. If the validator stops answering, a submission
+  can therefore take 8 s, although the API promises an answer after 3 s.
+- Lookups share the queue of 8,192 wallet queries, so retries can cause `overloaded` answers to queries.
+- A committed payment is still refused if it was only in the worker's own batch, or after 50,000 to 100,000 later ones.
+- A submission releases its permit before its response is sent, and refusals also count against the buffer budget. A burst
+  can therefore still close a connection whose client reads slowly.
+
 ## What remains
 
 None of these was fixed.
 
-- **While a backlog drains, a payment can miss a 10 s deadline despite a quorum** (151 in run 10, and 9 in run 11).
-- **The ledger resumed 4.8 s after a 40 s pause of three validators** (run 11).
+- **While a backlog drains, a payment can take 8 s or more despite a quorum**, because admission ignores its age. In run 10,
+  151 missed a 10 s deadline; in run 11, 9; and in run 12, none.
+- **The ledger resumed 3.6 s after a 40 s pause of three validators** (run 12; 4.8 s in run 11).
 - **With two Byzantine banks, the ledger resumed up to 8.8 s after a partition healed** (run 10; 7.2 s in run 7).
 - **The ledger resumed after 3.3 s** when the quorum depended on a bank that restarted 12 s behind. Run 4 took 4.4 s.
 - `/ready` can be wrong for one 50 ms update interval after a pause or a clock step.
