@@ -156,3 +156,4 @@ faults. A full window refused the retries of payments that had already committed
 looks up a refused payment if it has seen that payment's batch executed. And 18,386 requests lost their connection. By
 calculation, certificates for all 65,536 open submissions exceeded the buffer budget, which closes the largest connection. With
 a budget that holds them, one local run had no such failure, against 33,606 before. Neither fix has a test of its own.
+Run 12 then passed, with no failed connection and 0.5 million refusals instead of 1.4 million.
