@@ -26,13 +26,23 @@ at 20,000/s. Spare CPU buys latency, and load makes batches larger by itself.
 
 ## Builds behind the published figures
 
-Every published figure is of `b663ebc`. The exception is `retry-storm`. Two product changes followed:
+| Section of the performance page | Build | Later changes to the code that it measures |
+|---|---|---|
+| Seven banks on one 32-core machine | `b7af184` | None |
+| Wallet | `f9d4783` | `b7af184`: a lookup before a refusal, and a larger buffer budget |
+| Both sections on separate machines | `2028915` | The same, and `f9d4783`: admission after 3 s without a checkpoint |
+| Cryptography | `b663ebc` | None |
+| Console | `b663ebc` | Downloads between consoles may run 50 ms ahead of their rate limit |
+| The store | `b663ebc` | The tags and the page size of public notes |
 
-- `6e5d3a9` adds a clock check to the worker's `/ready`, on which the times until `septet bank status` succeeds depend.
-- Consoles no longer resubmit evidence that another bank has recorded. That needless work is in every figure taken after a
-  reveal with bad shares: `peak`, the reveals and the recovery times.
+The two builds before `b7af184` also ran on one machine. Their p99, in ms:
 
-Several one-machine figures were worse than those of `b772d44`: `wasted-turns` had been 908 to 970 ms, and `peak` 222 to
+| | `peak` | `outage`, whole run | `wasted-turns` | `capacity` | `invalid-proofs` | Query flood |
+|---|--:|--:|--:|--:|--:|--:|
+| `2028915` | 235, 227 | 507, 496 | 670, 664 | 223, 265 | 203, 219 | 201 |
+| `f9d4783` | 228 | 502 | 674 | 182 | 224 | 214 |
+
+Several one-machine figures of `b663ebc` were worse than those of `b772d44`: `wasted-turns` had been 908 to 970 ms, and `peak` 222 to
 231 ms. The two builds therefore ran alternately, with `wasted-turns.toml --duration-scale 0.4 --preload-scale 0.01`.
 
 | | p99, ms | Worker CPU per payment and bank, us |
