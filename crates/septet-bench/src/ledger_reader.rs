@@ -11,7 +11,8 @@ use futures::future::try_join_all;
 use septet_crypto::BankId;
 use septet_devnet::Devnet;
 use septet_ledger::{Role, Sequence, view::ListEntries};
-use septet_link::{TokioContext, protocol::validator::ValidatorClient};
+use septet_link::TokioContext;
+use septet_messages::validator::ValidatorClient;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 

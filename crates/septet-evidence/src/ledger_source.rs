@@ -7,7 +7,7 @@ use septet_ledger::view::{
     ProvenEntries, ProvenEntry, ReferenceError, ResolveReferences, TypedQuery,
 };
 use septet_ledger::{DisclosureTarget, Genesis, Operation, ResolutionAction, Sequence, TargetLabel};
-use septet_link::protocol::validator::ValidatorClient;
+use septet_messages::validator::ValidatorClient;
 use std::time::Duration;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(30);

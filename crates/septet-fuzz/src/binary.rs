@@ -14,10 +14,8 @@ use septet_ledger::{
     batch::{Batch, BatchBuilder, BatchKind},
     view::{GetStatus, Query, QueryResult},
 };
-use septet_link::{
-    Protocol,
-    protocol::{custodian::CustodianProtocol, validator::ValidatorProtocol, worker::WorkerProtocol},
-};
+use septet_link::Protocol;
+use septet_messages::{custodian::CustodianProtocol, validator::ValidatorProtocol, worker::WorkerProtocol};
 use septet_node::worker::BatchEvidence;
 use septet_proof::{PublicInputs, VerifyingKey};
 use septet_wallet::{Receipt, fuzzing::WalletContent};

@@ -103,8 +103,18 @@ mod tests {
         Client,
         frame::{MAX_RECORD_SIZE, MessageKind},
         handshake::{create_handshake, format_namespace},
-        protocol::validator::ValidatorProtocol,
     };
+
+    struct MockProtocol;
+
+    impl Protocol for MockProtocol {
+        const NAME: &'static str = "mock";
+        const VERSION: u16 = 1;
+        const MAX_MESSAGE_SIZE: usize = 1 << 20;
+
+        type Request = ();
+        type Response = ();
+    }
 
     /// Returns how long a client takes to read `records` from a mock server, up to an invalid record after them.
     fn measure_reading(records: Vec<IoBufs>) -> Duration {
@@ -112,9 +122,9 @@ mod tests {
             let (key, address) = (SigningKey::from_seed(&[0; 32]), ([127, 0, 0, 1], 3000).into());
             let (mut listener, client_key) = (context.bind(address).await.unwrap(), SigningKey::from_seed(&[1; 32]));
             let client =
-                Client::<ValidatorProtocol>::new(context.child("client"), client_key, address, key.get_public_key());
+                Client::<MockProtocol>::new(context.child("client"), client_key, address, key.get_public_key());
             let (_, sink, stream) = listener.accept().await.unwrap();
-            let (namespace, is_allowed) = (format_namespace::<ValidatorProtocol>(), |_| async { true });
+            let (namespace, is_allowed) = (format_namespace::<MockProtocol>(), |_| async { true });
             let handshake = create_handshake(&key);
             let connection =
                 handshake.listen(context.child("server"), &namespace, MAX_RECORD_SIZE, is_allowed, stream, sink);

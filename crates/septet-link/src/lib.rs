@@ -17,7 +17,6 @@ mod hedge;
 mod limits;
 mod outbox;
 mod pacing;
-pub mod protocol;
 mod runtime;
 mod server;
 mod watched;

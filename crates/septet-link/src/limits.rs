@@ -22,7 +22,7 @@ impl ResponseLimit {
         Self { max_size, prefix: Vec::new() }
     }
 
-    pub(crate) fn accepts(&self, response: &[u8]) -> bool {
+    pub fn accepts(&self, response: &[u8]) -> bool {
         response.len() <= Self::UNCONDITIONAL_SIZE
             || (response.len() <= self.max_size && response.starts_with(&self.prefix))
     }

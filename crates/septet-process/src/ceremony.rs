@@ -9,7 +9,7 @@ use septet_ledger::{
     Approvable, Approved, BankAction, Operation, Rejection, Role, Sequence, SignedAction,
     view::{GetStatus, ListEntries, PublicParameters, TypedQuery},
 };
-use septet_link::protocol::worker::SubmitError;
+use septet_messages::worker::SubmitError;
 use septet_proof::circuit::ConstraintSystem;
 use std::time::{Duration, Instant};
 

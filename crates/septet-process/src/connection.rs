@@ -4,10 +4,8 @@ use anyhow::{Context, Result};
 use commonware_runtime::Supervisor;
 use septet_config::BankDirectory;
 use septet_ledger::Role;
-use septet_link::{
-    protocol::{validator::ValidatorClient, worker::WorkerPool},
-    run_process,
-};
+use septet_link::run_process;
+use septet_messages::{validator::ValidatorClient, worker::WorkerPool};
 
 /// Clients of one bank's processes.
 pub struct BankConnection {

@@ -10,10 +10,8 @@ use septet_ledger::{
     Disclosure, DisclosureTarget, LedgerEntry, Operation, OrderAction, OrderKind, Recipients, Role, Sequence,
     view::{GetKeyState, ListEntries},
 };
-use septet_link::{
-    Client,
-    protocol::custodian::{CustodianProtocol, ShareRecipient, ShareRefusal, ShareRequest},
-};
+use septet_link::Client;
+use septet_messages::custodian::{CustodianProtocol, ShareRecipient, ShareRefusal, ShareRequest};
 use septet_store::MemoryDisk;
 
 use crate::{Clients, Cluster, ProcessId, clients::Acknowledgement, cluster::QUERY_TIMEOUT, genesis::GENESIS};

@@ -16,7 +16,8 @@ use septet_ledger::{
     Approvable as _, Approved, CaseReference, CommitCertificate, Operation, Order, OrderAction, Payment, Rejection,
     Role, view::GetStatus,
 };
-use septet_link::{protocol::worker::WorkerPool, run_with_timeout};
+use septet_link::run_with_timeout;
+use septet_messages::worker::WorkerPool;
 use septet_store::MemoryDisk;
 
 use crate::{

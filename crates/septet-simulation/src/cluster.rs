@@ -14,10 +14,8 @@ use rand::RngExt as _;
 use septet_crypto::{BANK_COUNT, BankId};
 use septet_fixtures::derive_link_key;
 use septet_ledger::Role;
-use septet_link::{
-    protocol::validator::{ValidatorClient, ValidatorStatus},
-    run_with_timeout,
-};
+use septet_link::run_with_timeout;
+use septet_messages::validator::{ValidatorClient, ValidatorStatus};
 use septet_node::{validator::Hooks, worker::Worker};
 use septet_store::{Disk as _, MemoryDisk};
 

@@ -14,7 +14,7 @@ use commonware_cryptography::sha256;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use septet_crypto::{BankId, Digest, Signature};
-use septet_link::protocol::validator::{Block, EngineChannel, PeerMessage, Response};
+use septet_messages::validator::{Block, EngineChannel, PeerMessage, Response};
 use septet_node::validator::Hooks;
 
 /// What one bank has signed in one view.

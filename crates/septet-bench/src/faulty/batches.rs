@@ -11,12 +11,10 @@ use septet_ledger::{
     Operation, Payment,
     batch::{Batch, BatchBuilder, BatchCertificate, BatchKind},
 };
-use septet_link::{
-    Client, TokioContext,
-    protocol::{
-        validator::{self, ValidatorProtocol},
-        worker::{WorkerProtocol, WorkerRequest, WorkerResponse},
-    },
+use septet_link::{Client, TokioContext};
+use septet_messages::{
+    validator::{self, ValidatorProtocol},
+    worker::{WorkerProtocol, WorkerRequest, WorkerResponse},
 };
 use septet_node::worker::{Worker, WorkerConfig, create_router, run_with_services};
 use std::{

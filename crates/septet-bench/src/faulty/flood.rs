@@ -11,13 +11,10 @@ use septet_ledger::{
     batch::{Batch, BatchBuilder, BatchCertificate, BatchHeader, BatchKind},
     view::GetBlocks,
 };
-use septet_link::{
-    Client, EncodedRequest, Protocol, TokioContext,
-    protocol::{
-        validator::{EngineChannel, PeerMessage, Request, ValidatorProtocol},
-        worker::WorkerRequest,
-    },
-    run_process,
+use septet_link::{Client, EncodedRequest, Protocol, TokioContext, run_process};
+use septet_messages::{
+    validator::{EngineChannel, PeerMessage, Request, ValidatorProtocol},
+    worker::WorkerRequest,
 };
 use septet_node::{
     validator,

@@ -5,7 +5,8 @@ use anyhow::{Context, Result};
 use septet_config::BankDirectory;
 use septet_crypto::{BANK_COUNT, BankId, decode};
 use septet_ledger::{Genesis, Role};
-use septet_link::{protocol::validator::PeerMessage, run_process};
+use septet_link::run_process;
+use septet_messages::validator::PeerMessage;
 use septet_node::validator::{self, Hooks};
 use std::{net::SocketAddr, sync::Arc};
 use tokio::{

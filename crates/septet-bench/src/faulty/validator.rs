@@ -5,7 +5,7 @@ use futures::future::BoxFuture;
 use rand::RngExt;
 use septet_crypto::BankId;
 use septet_ledger::{batch::BatchCertificate, view::QueryResult};
-use septet_link::protocol::validator::{Block, PeerMessage, Response};
+use septet_messages::validator::{Block, PeerMessage, Response};
 use septet_node::validator::Hooks;
 use std::sync::{Arc, OnceLock};
 

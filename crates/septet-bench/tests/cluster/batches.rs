@@ -11,7 +11,7 @@ use septet_ledger::{
     execution::Outcome,
     view::{FindPayment, NullifierStatus},
 };
-use septet_link::protocol::worker::{WorkerRequest, WorkerResponse};
+use septet_messages::worker::{WorkerRequest, WorkerResponse};
 use septet_node::worker::BatchEvidence;
 use serde_json::Value;
 use std::{path::Path, process::Command};

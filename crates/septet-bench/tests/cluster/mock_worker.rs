@@ -11,12 +11,10 @@ use septet_ledger::{
     batch::{Batch, BatchBuilder, BatchCertificate, BatchKind},
     execution::Outcome,
 };
-use septet_link::{
-    TokioContext,
-    protocol::{
-        validator::ValidatorClient,
-        worker::{WorkerPool, WorkerProtocol, WorkerRequest, WorkerResponse},
-    },
+use septet_link::TokioContext;
+use septet_messages::{
+    validator::ValidatorClient,
+    worker::{WorkerPool, WorkerProtocol, WorkerRequest, WorkerResponse},
 };
 use septet_node::worker::WorkerConfig;
 use tokio::sync::oneshot;

@@ -31,11 +31,9 @@ pub(crate) use permissions::{Officer, Permission};
 use septet_config::BankDirectory;
 use septet_crypto::{BANK_COUNT, BankId, PublicKey, SigningKey};
 use septet_ledger::{Genesis, Role, view::TypedQuery};
-use septet_link::{
-    Client, TokioContext,
-    protocol::{
-        console::ConsoleProtocol, custodian::CustodianProtocol, validator::ValidatorClient, worker::WorkerPool,
-    },
+use septet_link::{Client, TokioContext};
+use septet_messages::{
+    console::ConsoleProtocol, custodian::CustodianProtocol, validator::ValidatorClient, worker::WorkerPool,
 };
 use tokio::sync::Notify;
 

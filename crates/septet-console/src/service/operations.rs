@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use rusqlite::Connection;
 use septet_crypto::{Digest, encode};
 use septet_ledger::{BankAction, Operation, Rejection, Sequence, SignedAction};
-use septet_link::protocol::worker::SubmitError;
+use septet_messages::worker::SubmitError;
 
 use super::{Console, jobs::Job};
 use crate::{ErrorCode, Result, storage::RowExt as _};

@@ -11,8 +11,8 @@ use anyhow::Result;
 use septet_crypto::{BANK_COUNT, OrderId};
 use septet_escrow::{BadShareEvidence, ResultSecretKey};
 use septet_ledger::{Genesis, TargetLabel};
-use septet_link::protocol::custodian::CustodianProtocol;
 use septet_link::{Client, Environment};
+use septet_messages::custodian::CustodianProtocol;
 use std::path::Path;
 
 /// For whom a collector fetches shares.

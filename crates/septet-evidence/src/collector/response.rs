@@ -9,7 +9,7 @@ use anyhow::Result;
 use septet_crypto::BankId;
 use septet_escrow::{ChunkTargets, EscrowKeySet, SealedChunk};
 use septet_link::Environment;
-use septet_link::protocol::custodian::{ShareRecipient, ShareRequest};
+use septet_messages::custodian::{ShareRecipient, ShareRequest};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;

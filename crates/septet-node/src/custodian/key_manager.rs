@@ -10,9 +10,9 @@ use septet_escrow::{Dealing, DealingContext, DecryptionKey, KeyShare};
 use septet_evidence::{ApprovedKeys, LedgerSource, fetch_key_state_update, fetch_resolutions};
 use septet_ledger::view::{CertifiedKeyState, CompletedEpoch, GetEntries, KeyState};
 use septet_ledger::{BankAction, Operation, Rejection, SignedAction};
-use septet_link::protocol::validator::ValidatorClient;
-use septet_link::protocol::worker::{SubmitError, WorkerPool};
 use septet_link::{Environment, run_blocking};
+use septet_messages::validator::ValidatorClient;
+use septet_messages::worker::{SubmitError, WorkerPool};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);

@@ -17,8 +17,8 @@ use septet_config::BankDirectory;
 use septet_crypto::{BankId, SigningKey};
 use septet_escrow::{KeyShare, ShareChunk};
 use septet_ledger::{Genesis, Role};
-use septet_link::protocol::{custodian::CustodianProtocol, validator::ValidatorClient, worker::WorkerPool};
 use septet_link::{Environment, run_process, serve};
+use septet_messages::{custodian::CustodianProtocol, validator::ValidatorClient, worker::WorkerPool};
 use share_service::ShareService;
 use std::{net::SocketAddr, sync::Arc};
 

@@ -8,9 +8,9 @@ use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId, KeyEpoch, OrderId, PublicKey};
 use septet_escrow::{KeyShare, ResultPublicKey, SealedChunk, ShareChunk, SignedShareChunk};
 use septet_evidence::{VerifiedOrder, fetch_order_proof};
-use septet_link::protocol::custodian::{ShareRecipient, ShareRefusal, ShareRequest};
-use septet_link::protocol::validator::ValidatorClient;
 use septet_link::{Environment, run_blocking};
+use septet_messages::custodian::{ShareRecipient, ShareRefusal, ShareRequest};
+use septet_messages::validator::ValidatorClient;
 use std::{num::NonZeroUsize, sync::Arc};
 use tokio::sync::OnceCell;
 

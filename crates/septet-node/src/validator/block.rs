@@ -7,10 +7,8 @@ use septet_ledger::{
     batch::{BatchCertificate, BatchHeader, BatchKind, MAX_BATCH_BYTES},
     view::RESULT_SIZE_TARGET,
 };
-use septet_link::{
-    Protocol as _,
-    protocol::validator::{Block, ValidatorProtocol},
-};
+use septet_link::Protocol as _;
+use septet_messages::validator::{Block, ValidatorProtocol};
 
 /// A block may list a batch that was created at most this long after the block's time.
 pub const MAX_BATCH_LEAD_MS: u64 = 15_000;

@@ -3,11 +3,8 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use septet_crypto::{BankId, Digest};
-use septet_link::{
-    Environment,
-    protocol::validator::{Block, MAX_BATCHES_PER_RESPONSE, Request, Response},
-    run_with_timeout,
-};
+use septet_link::{Environment, run_with_timeout};
+use septet_messages::validator::{Block, MAX_BATCHES_PER_RESPONSE, Request, Response};
 
 use super::{
     Validator,

@@ -8,11 +8,8 @@ use anyhow::Context as _;
 use futures::StreamExt as _;
 use septet_crypto::{BANK_COUNT, BankId, QUORUM, Signature, encoding::encode_hex};
 use septet_ledger::{BankSignatures, CertifiedCheckpoint, Checkpoint};
-use septet_link::{
-    Environment,
-    protocol::validator::{PeerMessage, Request, Response},
-    run_blocking, run_with_timeout,
-};
+use septet_link::{Environment, run_blocking, run_with_timeout};
+use septet_messages::validator::{PeerMessage, Request, Response};
 
 use super::Validator;
 

@@ -163,7 +163,7 @@ impl Chain {
 mod tests {
     use septet_crypto::BankId;
     use septet_ledger::batch::{BatchCertificate, BatchKind};
-    use septet_link::protocol::validator::Block;
+    use septet_messages::validator::Block;
 
     use super::*;
 

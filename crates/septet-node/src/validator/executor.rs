@@ -11,7 +11,8 @@ use commonware_runtime::AbortOnDrop;
 use futures::{StreamExt as _, stream};
 use septet_crypto::Digest;
 use septet_ledger::{Operation, batch::BatchCertificate, execution};
-use septet_link::{Environment, protocol::worker::WorkerPool, run_blocking, run_with_timeout};
+use septet_link::{Environment, run_blocking, run_with_timeout};
+use septet_messages::worker::WorkerPool;
 use septet_store::{ExecutedBlock, Store};
 use tokio::sync::oneshot;
 

@@ -2,7 +2,7 @@
 
 use futures::future::BoxFuture;
 use septet_crypto::BankId;
-use septet_link::protocol::validator::{Block, PeerMessage, Response};
+use septet_messages::validator::{Block, PeerMessage, Response};
 
 /// Callbacks on a validator's output. Every default does nothing, and `()` has only the defaults.
 pub trait Hooks: Send + Sync {

@@ -30,12 +30,10 @@ use futures::FutureExt as _;
 use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId, Digest, SigningKey};
 use septet_ledger::{Genesis, Role};
-use septet_link::{
-    AllowedCaller, Environment, Watched,
-    protocol::{
-        validator::{Block, SignedRestart, ValidatorProtocol},
-        worker::WorkerPool,
-    },
+use septet_link::{AllowedCaller, Environment, Watched};
+use septet_messages::{
+    validator::{Block, SignedRestart, ValidatorProtocol},
+    worker::WorkerPool,
 };
 use septet_store::{BaseDownload, Disk, Reader, Store, StoreError, StoreOptions};
 use tokio::sync::Semaphore;

@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use septet_crypto::{BankId, Digest};
 use septet_ledger::{batch::BatchCertificate, execution::ANCHOR_INTERVAL_MS};
-use septet_link::{Environment, protocol::validator::Block, run_blocking, run_with_timeout};
+use septet_link::{Environment, run_blocking, run_with_timeout};
+use septet_messages::validator::Block;
 
 use super::{
     Validator,

@@ -12,10 +12,8 @@ use std::{
 use commonware_runtime::Clock;
 use futures::{Stream, StreamExt as _};
 use septet_crypto::BankId;
-use septet_link::{
-    Client, Environment, find_first_success,
-    protocol::validator::{MAX_REQUEST_ITEMS, PeerMessage, Request, Response, ValidatorProtocol},
-};
+use septet_link::{Client, Environment, find_first_success};
+use septet_messages::validator::{MAX_REQUEST_ITEMS, PeerMessage, Request, Response, ValidatorProtocol};
 
 use super::{Hooks, ValidatorConfig};
 

@@ -7,7 +7,8 @@ use commonware_runtime::{Runner as _, tokio as runtime};
 use septet_config::BankDirectory;
 use septet_crypto::BankId;
 use septet_ledger::Role;
-use septet_link::{Environment, TokioContext, protocol::validator::RestartConsent, run_process};
+use septet_link::{Environment, TokioContext, run_process};
+use septet_messages::validator::RestartConsent;
 use septet_store::{LocalDisk, StoreOptions};
 
 use super::{

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use septet_crypto::Digest;
 use septet_ledger::{CertifiedCheckpoint, LedgerEntry, execution::Outcome, merkle_log::Frontier};
-use septet_link::protocol::validator::{CertifiedResults, MAX_LAG_MS, VotingMode};
+use septet_messages::validator::{CertifiedResults, MAX_LAG_MS, VotingMode};
 
 const MAX_RETAINED_BLOCKS: usize = 1_024;
 /// About 30 MB.

@@ -1,6 +1,7 @@
 //! Decides when a validator may answer its own bank's queries.
 
-use septet_link::{Environment, protocol::validator::VotingMode};
+use septet_link::Environment;
+use septet_messages::validator::VotingMode;
 
 use super::{Validator, progress::MAX_LAG_BLOCKS};
 

@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 use anyhow::ensure;
 use futures::{Stream, StreamExt as _};
 use septet_crypto::{BANK_COUNT, BankId, Digest, Signature};
-use septet_link::{
-    Environment,
-    protocol::validator::{Request, Response, RestartConsent, RestartPlan, SignedRestart, VoteReport, VotingMode},
+use septet_link::Environment;
+use septet_messages::validator::{
+    Request, Response, RestartConsent, RestartPlan, SignedRestart, VoteReport, VotingMode,
 };
 
 use super::{

@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use septet_crypto::{BANK_COUNT, BankId, PublicKey};
 use septet_ledger::{Role, view::Query};
-use septet_link::{
-    Environment,
-    protocol::validator::{EngineChannel, PeerMessage, RESULTS_POLL_TIMEOUT, Request, Response, ValidatorStatus},
-    run_blocking, run_with_timeout,
+use septet_link::{Environment, run_blocking, run_with_timeout};
+use septet_messages::validator::{
+    EngineChannel, PeerMessage, RESULTS_POLL_TIMEOUT, Request, Response, ValidatorStatus,
 };
 use tokio::sync::Semaphore;
 

@@ -15,10 +15,9 @@ use std::{
 
 use futures::{FutureExt as _, StreamExt as _};
 use septet_crypto::{BANK_COUNT, BankId, QUORUM};
-use septet_link::{
-    Environment,
-    protocol::validator::{EngineChannel, PeerMessage, Request, Response, SignedRestart, VoteReport, VotingMode},
-    run_with_timeout,
+use septet_link::{Environment, run_with_timeout};
+use septet_messages::validator::{
+    EngineChannel, PeerMessage, Request, Response, SignedRestart, VoteReport, VotingMode,
 };
 
 use super::{

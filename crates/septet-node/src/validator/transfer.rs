@@ -7,11 +7,8 @@ use futures::{StreamExt as _, TryStreamExt as _, stream};
 use parking_lot::Mutex;
 use septet_crypto::BankId;
 use septet_ledger::view::{BlockChunk, GetBaseChunk, GetBlocks, TypedQuery};
-use septet_link::{
-    Environment,
-    protocol::validator::{Request, Response},
-    run_blocking,
-};
+use septet_link::{Environment, run_blocking};
+use septet_messages::validator::{Request, Response};
 use septet_store::{BaseDownload, ImportError, Store};
 
 use super::{Validator, peers::Peers};

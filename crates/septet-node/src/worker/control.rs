@@ -11,7 +11,8 @@ use septet_ledger::{
     execution::Outcome,
     view::{FindOperations, GetEntries, OperationStatus, ProvenEntry},
 };
-use septet_link::{Environment, Watched, protocol::worker::WorkerResponse, run_with_timeout};
+use septet_link::{Environment, Watched, run_with_timeout};
+use septet_messages::worker::WorkerResponse;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::{

@@ -15,10 +15,8 @@ use septet_ledger::{
     BankSignatures,
     batch::{BATCH_LIFETIME_MS, Batch, BatchBuilder, BatchCertificate, BatchHeader},
 };
-use septet_link::{
-    EncodedRequest, Environment,
-    protocol::worker::{WorkerProtocol, WorkerRequest, WorkerResponse, select_worker_index},
-};
+use septet_link::{EncodedRequest, Environment};
+use septet_messages::worker::{WorkerProtocol, WorkerRequest, WorkerResponse, select_worker_index};
 
 use super::{Worker, WorkerConfig, results::BatchResult};
 

@@ -4,10 +4,8 @@ use std::time::Duration;
 
 use septet_crypto::{BANK_COUNT, BankId, Digest};
 use septet_ledger::batch::BatchCertificate;
-use septet_link::{
-    EncodedRequest, Environment, ReadLimiter, find_first_success,
-    protocol::worker::{WorkerRequest, WorkerResponse},
-};
+use septet_link::{EncodedRequest, Environment, ReadLimiter, find_first_success};
+use septet_messages::worker::{WorkerRequest, WorkerResponse};
 
 use super::Worker;
 

@@ -7,7 +7,7 @@ use septet_ledger::{
     Checkpoint, PaymentBody, Rejection, batch::MAX_BATCH_CLOCK_SKEW_MS, execution::ANCHOR_INTERVAL_MS,
     view::LedgerStatus,
 };
-use septet_link::protocol::validator::MAX_LAG_MS;
+use septet_messages::validator::MAX_LAG_MS;
 
 use super::proof_keys::ProofKeys;
 

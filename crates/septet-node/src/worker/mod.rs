@@ -30,12 +30,10 @@ use anyhow::{Context as _, Result};
 use commonware_utils::SystemTimeExt as _;
 use septet_crypto::{BANK_COUNT, BankId, PublicKey, SigningKey};
 use septet_ledger::{Genesis, Role};
-use septet_link::{
-    AllowedCaller, Environment,
-    protocol::{
-        validator::ValidatorClient,
-        worker::{WorkerPool, WorkerProtocol, WorkerRequest, WorkerResponse},
-    },
+use septet_link::{AllowedCaller, Environment};
+use septet_messages::{
+    validator::ValidatorClient,
+    worker::{WorkerPool, WorkerProtocol, WorkerRequest, WorkerResponse},
 };
 
 pub use self::{

@@ -4,7 +4,8 @@ use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration}
 
 use septet_api::{ApiError, ErrorCode, WalletQuery};
 use septet_ledger::view::{Query, QueryError, QueryResult};
-use septet_link::{Environment, Watched, protocol::validator::MAX_REQUEST_ITEMS, run_with_timeout};
+use septet_link::{Environment, Watched, run_with_timeout};
+use septet_messages::validator::MAX_REQUEST_ITEMS;
 use tokio::sync::{Semaphore, oneshot};
 
 use super::Worker;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use metrics::counter;
 use septet_crypto::Digest;
 use septet_ledger::batch::{Batch, BatchError, BatchHeader, BatchKind, MAX_BATCH_CLOCK_SKEW_MS};
-use septet_link::{Environment, protocol::worker::WorkerResponse, run_blocking};
+use septet_link::{Environment, run_blocking};
+use septet_messages::worker::WorkerResponse;
 
 use super::{
     Worker,

@@ -10,11 +10,8 @@ use septet_ledger::{
     merkle_log::Extension,
     view::{GetStatus, LedgerStatus},
 };
-use septet_link::{
-    Environment,
-    protocol::validator::{CertifiedResults, ValidatorError},
-    run_blocking,
-};
+use septet_link::{Environment, run_blocking};
+use septet_messages::validator::{CertifiedResults, ValidatorError};
 use tokio::sync::oneshot;
 
 use super::{Worker, ledger_view::LedgerView, proof_keys::ProofKeys, queries::QUERY_TIMEOUT};

@@ -6,7 +6,7 @@ use septet_crypto::{KeyEpoch, SigningKey};
 use septet_escrow::ResultSecretKey;
 use septet_ledger::view::*;
 use septet_ledger::*;
-use septet_link::protocol::custodian::{ShareRecipient, ShareRefusal, ShareRequest};
+use septet_messages::custodian::{ShareRecipient, ShareRefusal, ShareRequest};
 
 /// Makes every validator answer any order query with `order`, under a checkpoint that `signer_count` banks signed.
 fn forge_commit(network: &Network, order: ApprovedOrder, signer_count: u8) {

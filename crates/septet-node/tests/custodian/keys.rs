@@ -7,7 +7,7 @@ use septet_escrow::{CHUNK_SIZE, Dealing, DealingContext, DecryptionKey, KeyGener
 use septet_ledger::execution::Outcome;
 use septet_ledger::view::*;
 use septet_ledger::*;
-use septet_link::protocol::custodian::{ShareRefusal, ShareRequest};
+use septet_messages::custodian::{ShareRefusal, ShareRequest};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 

@@ -11,10 +11,10 @@ use septet_ledger::view::{Query, QueryError, QueryResult};
 use septet_ledger::{
     CircuitParameters, DisclosureTarget, Operation, Recipients, Rejection, Role, TargetLabel, TestNetwork,
 };
-use septet_link::protocol::custodian::{CustodianProtocol, ShareRecipient, ShareRefusal, ShareRequest};
-use septet_link::protocol::validator::{Request, Response, ValidatorClient, ValidatorProtocol};
-use septet_link::protocol::worker::{WorkerProtocol, WorkerRequest, WorkerResponse};
 use septet_link::{Client, TokioContext, serve};
+use septet_messages::custodian::{CustodianProtocol, ShareRecipient, ShareRefusal, ShareRequest};
+use septet_messages::validator::{Request, Response, ValidatorClient, ValidatorProtocol};
+use septet_messages::worker::{WorkerProtocol, WorkerRequest, WorkerResponse};
 use septet_node::custodian::{self, CustodianSettings};
 use std::{collections::BTreeMap, future::ready, path::PathBuf, sync::Arc, time::Duration};
 

@@ -12,7 +12,7 @@ use septet_ledger::{
     Role,
     batch::{BatchBuilder, BatchKind},
 };
-use septet_link::protocol::{
+use septet_messages::{
     validator::Response,
     worker::{WorkerRequest, WorkerResponse},
 };

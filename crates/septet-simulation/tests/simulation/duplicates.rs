@@ -12,7 +12,7 @@ use septet_ledger::{
     Operation, Role,
     batch::{BatchBuilder, BatchKind},
 };
-use septet_link::protocol::{
+use septet_messages::{
     validator::Block,
     worker::{WorkerRequest, WorkerResponse},
 };

@@ -6,7 +6,7 @@ use commonware_runtime::Clock as _;
 use septet_api::ErrorCode;
 use septet_crypto::BankId;
 use septet_ledger::{Sequence, view::GetWalletOperation};
-use septet_link::protocol::validator::{PeerMessage, VotingMode};
+use septet_messages::validator::{PeerMessage, VotingMode};
 use septet_node::validator;
 use septet_simulation::{Cluster, CrashKind, DiskImages, ProcessId};
 

@@ -6,7 +6,7 @@ use septet_config::BankDirectory;
 use septet_console::{ErrorCode, model::*, time::get_time_ms};
 use septet_crypto::{AccountId, Digest, OrderId};
 use septet_ledger::{CaseReference, Order, OrderAction, Role, TargetLabel};
-use septet_link::protocol::console::*;
+use septet_messages::console::*;
 use sha2::{Digest as _, Sha256};
 
 use crate::consoles::*;

@@ -9,7 +9,7 @@ use septet_ledger::{
     ApprovedOrder, Operation, Rejection,
     view::{CommittedOrder, FindOperations, GetOrder, GetStatus, ListBlames, ListOrders, OperationStatus},
 };
-use septet_link::protocol::{
+use septet_messages::{
     console::{Statement, StatementKind},
     worker::SubmitError,
 };

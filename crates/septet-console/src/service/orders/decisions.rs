@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rusqlite::Connection;
 use septet_crypto::{BankId, OrderId, SigningKey};
 use septet_ledger::Order;
-use septet_link::protocol::console::{Statement, StatementKind};
+use septet_messages::console::{Statement, StatementKind};
 
 use super::{intake::check_approval_deadline, load_order, records::find_order};
 use crate::{

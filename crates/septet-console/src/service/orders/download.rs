@@ -6,7 +6,7 @@ use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::{BankId, OrderId};
 use septet_evidence::resolve_targets;
 use septet_ledger::{Order, OrderAction, OrderKind, TargetLabel, view::GetOrder};
-use septet_link::protocol::console::{ConsoleRequest, ConsoleResponse, SignedProposal};
+use septet_messages::console::{ConsoleRequest, ConsoleResponse, SignedProposal};
 
 use super::{
     intake::{hash_document, normalize_proposal},

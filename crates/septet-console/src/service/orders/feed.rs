@@ -6,7 +6,7 @@ use commonware_runtime::Supervisor as _;
 use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::{BankId, OrderId, Signature, encode};
 use septet_ledger::Order;
-use septet_link::protocol::console::{
+use septet_messages::console::{
     ConsoleProtocol, ConsoleRequest, ConsoleResponse, FEED_POLL_TIMEOUT, FeedCursor, FeedPage, MAX_FEED_PAGE_SIZE,
     Statement, StatementKind,
 };

@@ -8,7 +8,7 @@ use septet_ledger::{
     CaseReference, MAX_CASE_TEXT_BYTES, MAX_DISCLOSURE_TARGETS, MAX_FREEZE_ACCOUNTS, MIN_RECIPIENT_BANKS, Order,
     OrderAction, OrderKind, Recipients,
 };
-use septet_link::protocol::console::{IntakeDetails, Proposal, SignedProposal};
+use septet_messages::console::{IntakeDetails, Proposal, SignedProposal};
 use sha2::{Digest as _, Sha256};
 use tokio::task::block_in_place;
 

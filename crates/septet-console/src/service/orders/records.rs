@@ -4,7 +4,7 @@ use borsh::BorshDeserialize;
 use rusqlite::{Connection, OptionalExtension as _, Row, named_params};
 use septet_crypto::{Digest, OrderId, encode};
 use septet_ledger::{Order, OrderAction, TargetLabel};
-use septet_link::protocol::console::{IntakeDetails, Proposal, SignedProposal};
+use septet_messages::console::{IntakeDetails, Proposal, SignedProposal};
 use tokio::task::block_in_place;
 
 use crate::{

@@ -3,7 +3,7 @@
 use axum::Extension;
 use maud::{Markup, html};
 use septet_ledger::OrderKind;
-use septet_link::protocol::console::Proposal;
+use septet_messages::console::Proposal;
 use septet_table::{Cell, write_csv};
 
 use super::{Store, form_page::render_lifted_freeze, store::Intake};

@@ -15,7 +15,8 @@ use commonware_consensus::{
 };
 use commonware_cryptography::{ed25519::PublicKey, sha256};
 use septet_crypto::Digest;
-use septet_link::{Environment, protocol::validator::PeerMessage};
+use septet_link::Environment;
+use septet_messages::validator::PeerMessage;
 use tokio::sync::oneshot;
 
 use super::{

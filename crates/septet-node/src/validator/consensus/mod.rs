@@ -19,7 +19,8 @@ use commonware_cryptography::{certificate::Verifier as _, sha256};
 use commonware_runtime::{Supervisor as _, buffer::paged::CacheRef};
 use commonware_storage::journal::segmented::variable::{self, Journal};
 use commonware_utils::{NZU16, NZUsize, NonZeroDuration};
-use septet_link::{Environment, protocol::validator::EngineChannel};
+use septet_link::Environment;
+use septet_messages::validator::EngineChannel;
 
 pub use self::{artifact::Committee, clock::EngineClock, network::Inbox};
 use self::{artifact::EngineArtifact, backoff::MIN_VIEW_TIMEOUT, context::EngineContext, network::ChannelSender};

@@ -13,10 +13,8 @@ use commonware_runtime::IoBufs;
 use commonware_utils::channel::ring;
 use futures::{StreamExt as _, channel::mpsc, stream::SelectAll};
 use septet_crypto::{BANK_COUNT, BankId};
-use septet_link::{
-    Environment,
-    protocol::validator::{EngineChannel, PeerMessage},
-};
+use septet_link::Environment;
+use septet_messages::validator::{EngineChannel, PeerMessage};
 
 use super::{Adapter, Committee};
 use crate::validator::log::Effect;

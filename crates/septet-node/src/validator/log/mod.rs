@@ -14,10 +14,8 @@ use bytes::Bytes;
 use commonware_runtime::Handle;
 use futures::FutureExt as _;
 use septet_crypto::{BANK_COUNT, BankId, Digest};
-use septet_link::{
-    Environment, Watched,
-    protocol::validator::{Block, PeerMessage},
-};
+use septet_link::{Environment, Watched};
+use septet_messages::validator::{Block, PeerMessage};
 use tokio::sync::oneshot;
 
 use self::segments::SegmentWriter;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_crypto::{BANK_COUNT, BankId, Digest};
-use septet_link::protocol::validator::{RestartConsent, SignedRestart};
+use septet_messages::validator::{RestartConsent, SignedRestart};
 
 /// Own votes of this many views are kept after finalization, for comparison with the votes that peers show.
 const RETAINED_VOTE_VIEW_COUNT: u64 = 8;

@@ -9,7 +9,7 @@ use septet_config::files;
 use septet_crypto::{BankId, Digest};
 use septet_evidence::{LedgerSource, format_time};
 use septet_ledger::{Genesis, Role, batch::Batch, view::GetStatus};
-use septet_link::protocol::worker::{WorkerPool, WorkerRequest, WorkerResponse};
+use septet_messages::worker::{WorkerPool, WorkerRequest, WorkerResponse};
 use septet_node::worker::BatchEvidence;
 use septet_process::BankConnection;
 use serde::Serialize;

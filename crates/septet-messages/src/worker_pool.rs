@@ -10,7 +10,7 @@ use septet_ledger::{
 };
 
 use super::worker::{WorkerProtocol, WorkerRequest, WorkerResponse};
-use crate::{Client, EncodedRequest, Environment, find_first_success};
+use septet_link::{Client, EncodedRequest, Environment, find_first_success};
 
 /// Exceeds the time for which a worker holds any request. The link detects a dead worker much sooner.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);

@@ -8,7 +8,7 @@ use septet_ledger::{
 };
 
 pub use super::worker_pool::{SubmitError, WorkerPool, select_worker_index};
-use crate::{CallerLimits, Protocol};
+use septet_link::{CallerLimits, Protocol};
 
 /// The protocol that workers serve.
 pub struct WorkerProtocol;

@@ -1,9 +1,9 @@
 //! Calls from any bank's console to a custodian.
 
-use crate::Protocol;
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{KeyEpoch, OrderId};
 use septet_escrow::{CHUNK_SIZE, ChunkTargets, DecryptionShare, SealedChunk};
+use septet_link::Protocol;
 
 /// The custodian's only interface.
 pub struct CustodianProtocol;

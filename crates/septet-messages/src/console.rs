@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Digest, OrderId, Signature, hash_value};
 use septet_ledger::{Order, TargetLabel};
 
-use crate::Protocol;
+use septet_link::Protocol;
 
 /// A console answers [`ConsoleRequest::ReadFeed`] within this time even if it has no new statement.
 pub const FEED_POLL_TIMEOUT: Duration = Duration::from_secs(10);

@@ -13,7 +13,7 @@ use septet_ledger::{
 };
 
 pub use super::consensus::{Block, EngineChannel, PeerMessage, RestartConsent, RestartPlan, SignedRestart, VoteReport};
-use crate::{CallerLimits, Client, Environment, LinkError, Protocol, ResponseLimit};
+use septet_link::{CallerLimits, Client, Environment, LinkError, Protocol, ResponseLimit};
 
 /// A validator answers [`Request::GetResults`] within this time even if no checkpoint is certified.
 pub const RESULTS_POLL_TIMEOUT: Duration = Duration::from_millis(1_500);

@@ -1,0 +1,8 @@
+//! The requests and responses of each bank process, and their typed clients. `septet-link` carries them.
+
+mod consensus;
+pub mod console;
+pub mod custodian;
+pub mod validator;
+pub mod worker;
+mod worker_pool;
