@@ -55,7 +55,7 @@ impl Ledger {
     fn commit_block(&mut self, operations: Vec<Operation>, store: &mut Store) {
         let height = store.get_checkpoint().height + 1;
         let block =
-            Block { height, time_ms: 1_000 * height, consensus_data: Vec::new(), operations: operations.clone() };
+            Block { height, time_ms: 1_000 * height.0, consensus_data: Vec::new(), operations: operations.clone() };
         let executed = store.execute_blocks(vec![block]).expect("the disk does not fail").remove(0);
         assert_eq!(executed.entries.len(), operations.len(), "outcomes are {:?}", executed.outcomes);
         self.reader.record_certified(certify_checkpoint(executed.checkpoint)).expect("the checkpoint is executed");

@@ -5,7 +5,7 @@ use std::{io, sync::LazyLock};
 use rand::RngExt as _;
 use septet_crypto::{TileId, decode, encode};
 use septet_ledger::{
-    Operation,
+    Height, Operation,
     view::{FindPayment, GetBlocks, GetBucket, GetEntries, GetTile, Query, QueryError, QueryResult},
 };
 use septet_store::{Disk as _, MemoryDisk};
@@ -33,7 +33,7 @@ static ANSWERS: LazyLock<Vec<(Query, QueryResult)>> = LazyLock::new(|| {
         GetEntries { sequences, certified_checkpoint: None }.into(),
         GetBucket { prefix: 0, prefix_bits: 0, positions: 0..note_count }.into(),
         GetTile(TileId { level: 0, index: 0, width: note_count as u16 }).into(),
-        GetBlocks { first_height: 2 }.into(),
+        GetBlocks { first_height: Height(2) }.into(),
     ];
     for (_, operation) in &LEDGER.entries {
         if let Operation::Payment(body) = operation {

@@ -1,6 +1,6 @@
 //! The state commitment that validators sign after each block.
 
-use crate::{BankSignatures, CertificateError, Genesis};
+use crate::{BankSignatures, CertificateError, Genesis, Height};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Digest, FreezeRoot, LedgerId, NoteRoot, hash_value};
 use serde::{Deserialize, Serialize};
@@ -22,7 +22,7 @@ pub struct Checkpoint {
     /// The ledger that the checkpoint describes.
     pub ledger_id: LedgerId,
     /// Height of the block.
-    pub height: u64,
+    pub height: Height,
     /// Block time in Unix milliseconds.
     pub time_ms: u64,
     /// Hash of the checkpoint at `height - 1`.

@@ -7,6 +7,7 @@ mod currency;
 mod disclosure;
 pub mod execution;
 mod genesis;
+mod height;
 mod key_replacement;
 pub mod merkle_log;
 mod operation;
@@ -26,6 +27,7 @@ pub use disclosure::{DisclosureTarget, TargetLabel};
 pub use genesis::{
     BankDescriptor, CircuitParameters, Genesis, GenesisContent, GenesisError, NetworkFile, Role, TestNetwork,
 };
+pub use height::Height;
 pub use operation::{BankAction, Deposit, Operation, Registration, SignedAction};
 pub use order::{
     CaseReference, Disclosure, MAX_CASE_TEXT_BYTES, MAX_DISCLOSURE_TARGETS, MAX_FREEZE_ACCOUNTS, MIN_RECIPIENT_BANKS,

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_crypto::{BANK_COUNT, BankId, Digest, Signature, hash_value};
-use septet_ledger::{Genesis, batch::BatchCertificate};
+use septet_ledger::{Genesis, Height, batch::BatchCertificate};
 
 /// The unit of consensus: a list of batches and a time.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Block {
     /// The parent's height plus one. Executing the block yields the checkpoint of the same height.
-    pub height: u64,
+    pub height: Height,
     /// Digest of the parent block.
     pub parent: Digest,
     /// Block time in Unix milliseconds.
@@ -25,7 +25,13 @@ pub struct Block {
 impl Block {
     /// Returns the block of height 0.
     pub fn create_genesis(genesis: &Genesis) -> Self {
-        Self { height: 0, parent: genesis.get_ledger_id().0, time_ms: 0, nonces: Vec::new(), batches: Vec::new() }
+        Self {
+            height: Height::ZERO,
+            parent: genesis.get_ledger_id().0,
+            time_ms: 0,
+            nonces: Vec::new(),
+            batches: Vec::new(),
+        }
     }
 
     /// Returns the digest on which validators vote.
@@ -64,7 +70,7 @@ pub enum PeerMessage {
     /// The sender has executed and synced the block at `height`.
     CheckpointSignature {
         /// Height of the checkpoint.
-        height: u64,
+        height: Height,
         /// Signature of the checkpoint's hash.
         signature: Signature,
     },

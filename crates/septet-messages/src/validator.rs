@@ -5,7 +5,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Digest, PublicKey, SigningKey, encode, encoding::deserialize_bounded_list};
 use septet_ledger::{
-    CertifiedCheckpoint, LedgerEntry,
+    CertifiedCheckpoint, Height, LedgerEntry,
     batch::BatchCertificate,
     execution::Outcome,
     merkle_log::Frontier,
@@ -76,7 +76,7 @@ pub enum Request {
     /// The own bank: waits for a certified checkpoint above `after_height`. `None` returns the latest one.
     GetResults {
         /// Height of the last checkpoint that the caller has received.
-        after_height: Option<u64>,
+        after_height: Option<Height>,
     },
     /// The own bank: any query. Other validators: the queries of state transfer.
     Query(Box<Query>),
@@ -135,7 +135,7 @@ pub const MAX_LAG_MS: u64 = 3_000;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct CertifiedResults {
     /// Height of the first block. If it exceeds `after_height + 1`, the results in between are available only by query.
-    pub first_height: u64,
+    pub first_height: Height,
     /// The checkpoint of the last block.
     pub checkpoint: CertifiedCheckpoint,
     /// The ledger's Merkle frontier before `entries`. It is empty if there are no blocks.
@@ -170,11 +170,11 @@ pub struct ValidatorStatus {
     /// Its part in consensus.
     pub mode: VotingMode,
     /// Height of its highest finalized block.
-    pub finalized_height: u64,
+    pub finalized_height: Height,
     /// Height of its highest executed block.
-    pub executed_height: u64,
+    pub executed_height: Height,
     /// Height of its highest certified checkpoint.
-    pub certified_height: u64,
+    pub certified_height: Height,
     /// Block time of that checkpoint, in Unix milliseconds.
     pub certified_time_ms: u64,
     /// Number of operations under that checkpoint.
@@ -221,7 +221,7 @@ impl ValidatorClient {
     }
 
     /// Calls [`Request::GetResults`].
-    pub async fn get_results(&self, after_height: Option<u64>) -> Result<Option<CertifiedResults>, ValidatorError> {
+    pub async fn get_results(&self, after_height: Option<Height>) -> Result<Option<CertifiedResults>, ValidatorError> {
         match self.call(Request::GetResults { after_height }, 4 * RESULTS_POLL_TIMEOUT).await? {
             Response::Results(results) => Ok(results.map(|results| *results)),
             _ => Err(ValidatorError::Refused),
@@ -275,7 +275,7 @@ mod tests {
         let is_accepted =
             |query: Query| ValidatorProtocol::get_response_limit(&Request::Query(query.into())).accepts(&response);
         assert!(is_accepted(GetBaseChunk::Manifest.into()));
-        assert!(!is_accepted(GetBlocks { first_height: 1 }.into()));
+        assert!(!is_accepted(GetBlocks { first_height: Height(1) }.into()));
     }
 
     #[test]

@@ -14,6 +14,7 @@ use commonware_cryptography::sha256;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use septet_crypto::{BankId, Digest, Signature};
+use septet_ledger::Height;
 use septet_messages::validator::{Block, EngineChannel, PeerMessage, Response};
 use septet_node::validator::Hooks;
 
@@ -35,7 +36,7 @@ pub struct Monitor {
     /// The proposed blocks that list each batch.
     batch_blocks: BTreeMap<Digest, Vec<Digest>>,
     /// The highest checkpoint that any validator has served to its own bank.
-    pub served_height: u64,
+    pub served_height: Height,
     /// Banks whose output a test alters.
     pub faulty_banks: BTreeSet<BankId>,
     pub accused_banks: BTreeSet<BankId>,
@@ -72,7 +73,7 @@ impl Monitor {
                 );
             }
             PeerMessage::CheckpointSignature { height, signature }
-                if *self.checkpoint_signatures.entry((bank, height)).or_insert(signature) != signature =>
+                if *self.checkpoint_signatures.entry((bank, height.0)).or_insert(signature) != signature =>
             {
                 self.violations.push(format!("bank {bank} signed two checkpoints at height {height}"));
             }
@@ -80,7 +81,7 @@ impl Monitor {
         }
     }
 
-    fn record_response(&mut self, bank: BankId, min_height: u64, response: &Response) {
+    fn record_response(&mut self, bank: BankId, min_height: Height, response: &Response) {
         let height = match response {
             Response::Results(Some(results)) => results.checkpoint.checkpoint.height,
             Response::Status(status) if status.is_ready => status.certified_height,
@@ -111,7 +112,7 @@ pub struct MonitoringHooks {
     pub resources: Arc<crate::environment::ProcessResources>,
     pub bank: BankId,
     /// [`Monitor::served_height`] when the process started.
-    pub min_served_height: u64,
+    pub min_served_height: Height,
     pub monitor: Arc<Mutex<Monitor>>,
     pub inner: Arc<dyn Hooks>,
 }

@@ -13,7 +13,7 @@ use nix::sys::{
 };
 use septet_crypto::{TileId, decode, encode};
 use septet_ledger::{
-    Genesis, MAX_FREEZE_ACCOUNTS, Operation, OrderAction, Sequence,
+    Genesis, Height, MAX_FREEZE_ACCOUNTS, Operation, OrderAction, Sequence,
     execution::{Block, LedgerState},
     view::*,
 };
@@ -92,7 +92,7 @@ fn main() -> Result<()> {
 
 fn generate_escrow_key(store: &mut Store) -> Result<()> {
     let operations = create_initial_dealings(store.get_state());
-    store.execute_blocks(vec![Block { height: 1, time_ms: 1_000, consensus_data: Vec::new(), operations }])?;
+    store.execute_blocks(vec![Block { height: Height(1), time_ms: 1_000, consensus_data: Vec::new(), operations }])?;
     Ok(())
 }
 
@@ -104,7 +104,12 @@ fn create_block(state: &LedgerState, base: &SyntheticBase, block_index: u64, blo
     let indexes = (first_index..first_index + block_size).chain([first_index / 2]);
     let bodies = indexes.map(|index| create_payment_body(state, index)).chain([double_spend]);
     let (height, time_ms) = (2 + block_index, 2_000 + block_index * BLOCK_INTERVAL_MS);
-    Block { height, time_ms, consensus_data: Vec::new(), operations: bodies.map(Operation::Payment).collect() }
+    Block {
+        height: Height(height),
+        time_ms,
+        consensus_data: Vec::new(),
+        operations: bodies.map(Operation::Payment).collect(),
+    }
 }
 
 /// Latency runs from a block's scheduled time until it is durable. CPU time excludes the generator thread.

@@ -1,6 +1,6 @@
 //! Storage failures. Each one is fatal to the process that owns the store.
 
-use septet_ledger::{execution::BlockError, view::AnswerError};
+use septet_ledger::{Height, execution::BlockError, view::AnswerError};
 use std::{io, sync::Arc};
 
 /// A failure after which the store must not be used.
@@ -29,7 +29,7 @@ pub enum StoreError {
     InvalidInput(String),
     /// Five banks certified a checkpoint that differs from the result of local execution.
     #[error("the certified checkpoint at height {height} conflicts with the one that this bank executed")]
-    ConflictingCheckpoint { height: u64 },
+    ConflictingCheckpoint { height: Height },
 }
 
 pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;

@@ -125,7 +125,8 @@ impl SharedState {
         let mut manifest = self.manifest.lock();
         manifest.snapshot = snapshot;
         self.commit_changes(&mut manifest, changes)?;
-        metrics::gauge!("septet_store_snapshot_height").set(manifest.snapshot.executor.state.checkpoint.height as f64);
+        metrics::gauge!("septet_store_snapshot_height")
+            .set(manifest.snapshot.executor.state.checkpoint.height.0 as f64);
         Ok(())
     }
 

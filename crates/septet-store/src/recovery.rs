@@ -3,6 +3,7 @@
 //! The manifest's runs hold exactly the keys up to the snapshot, so each block meets the same index as the first time.
 
 use crate::{Store, block_log::LoggedBlock, error::Result, store::BlockSource};
+use septet_ledger::Height;
 
 /// Replay reads and decodes this many bytes of log while it executes the previous ones.
 const REPLAY_BATCH_SIZE: u64 = 8 << 20;
@@ -24,7 +25,7 @@ impl Store {
         // A block is synced before it is certified here, so a bad frame at or below that height is not a torn write.
         let (height, log_size) = (self.get_checkpoint().height, self.batch.get_log_size());
         let certified = reader.read_saved_certificate()?;
-        let certified_height = certified.as_ref().map_or(0, |certified| certified.checkpoint.height);
+        let certified_height = certified.as_ref().map_or(Height::ZERO, |certified| certified.checkpoint.height);
         if certified_height > height {
             let cause = format!("its last valid block is {height}, but block {certified_height} was synced");
             return Err(tables.log.file.report_corruption(log_size, cause));
@@ -32,7 +33,7 @@ impl Store {
         tables.log.file.truncate(log_size)?;
         // A killed process may have left complete frames that were never synced.
         tables.log.file.sync_data()?;
-        tracing::info!(height, replayed_block_count = height - snapshot_height, "opened the store");
+        tracing::info!(%height, replayed_block_count = height - snapshot_height, "opened the store");
         certified.map_or(Ok(()), |certified| reader.record_certified(certified))
     }
 
@@ -42,7 +43,7 @@ impl Store {
         for (executed, logged_hash) in self.apply_blocks(blocks, BlockSource::Log)?.iter().zip(logged_hashes) {
             if executed.checkpoint.compute_hash() != logged_hash {
                 let height = executed.checkpoint.height;
-                let offset = self.tables.blocks.read_record(height)?.log_range.start;
+                let offset = self.tables.blocks.read_record(height.0)?.log_range.start;
                 let cause = format!("block {height} no longer executes to its logged checkpoint");
                 return Err(self.tables.log.file.report_corruption(offset, cause));
             }

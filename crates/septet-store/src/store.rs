@@ -12,7 +12,7 @@ use crate::{
     write_batch::WriteBatch,
 };
 use septet_ledger::{
-    Checkpoint, Genesis, LedgerEntry,
+    Checkpoint, Genesis, Height, LedgerEntry,
     execution::{Block, BlockResult, Executor, LedgerState, Outcome, Verification},
     merkle_log::Frontier,
     view::{BlockChunk, GetBlocks},
@@ -73,9 +73,9 @@ pub struct ExecutedBlock {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TransferProgress {
     /// The store's height.
-    pub height: u64,
+    pub height: Height,
     /// The height of the certified checkpoint in the last chunk.
-    pub target_height: u64,
+    pub target_height: Height,
     /// Whether `height` has reached `target_height`. A faulty bank may have sent an old checkpoint.
     pub is_complete: bool,
 }
@@ -250,6 +250,6 @@ impl Store {
 
     /// Returns the work of replaying the whole log, in bytes.
     fn get_replay_cost(&self) -> u64 {
-        self.batch.get_log_size() + self.get_checkpoint().height * BLOCK_COST_BYTES
+        self.batch.get_log_size() + self.get_checkpoint().height.0 * BLOCK_COST_BYTES
     }
 }

@@ -16,7 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use septet_crypto::Digest;
 use septet_ledger::{
-    Checkpoint, LedgerEntry, Operation, Sequence,
+    Checkpoint, Height, LedgerEntry, Operation, Sequence,
     execution::{BlockResult, IndexKey, KeyOrigin, LedgerIndex},
     view::BucketKey,
 };
@@ -103,7 +103,8 @@ pub(crate) fn get_node_index(level: u32, index: u64) -> u64 {
 impl Tables {
     /// Opens the derived tables as they were at the snapshot in `manifest`, and the whole log.
     pub fn open(directory: Directory, base: Base, manifest: &Manifest, max_filtered_level: u8) -> Result<Self> {
-        let Checkpoint { height, entry_count, note_count, .. } = manifest.snapshot.executor.state.checkpoint;
+        let Checkpoint { height: Height(height), entry_count, note_count, .. } =
+            manifest.snapshot.executor.state.checkpoint;
         let open_index =
             |name, key_kind, runs: &[_]| Index::open(&directory, name, key_kind, runs.to_vec(), max_filtered_level);
         let tables = Self {

@@ -6,7 +6,7 @@ use crate::keys::Salt;
 use crate::{Instruction, Memo, PaymentId, Transfer};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BankId, LedgerId, Note, PartialNoteTree, TILE_WIDTH};
-use septet_ledger::{NoteTag, Payment, PaymentReference, Sequence};
+use septet_ledger::{Height, NoteTag, Payment, PaymentReference, Sequence};
 use std::collections::{BTreeMap, BTreeSet};
 use zeroize::ZeroizeOnDrop;
 
@@ -98,7 +98,7 @@ pub(crate) struct Requests {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct State {
     /// The highest certified height seen. The wallet accepts no older state.
-    pub height: u64,
+    pub height: Height,
     /// The note count of the last completed sync.
     pub synced_note_count: u64,
     /// The ledger time up to which deposits and paid requests have been looked up.

@@ -10,7 +10,7 @@ use septet_crypto::{
     AccountId, Digest, EscrowCiphertext, EscrowPlaintext, FreezeRoot, LedgerId, NoteCommitment, NoteRoot, Nullifier,
     OrderId, Signature, get_escrow_generator, hash_value,
 };
-use septet_ledger::{merkle_log::Frontier, *};
+use septet_ledger::{Height, merkle_log::Frontier, *};
 
 const BANKS: [BankId; 7] = BankId::ALL;
 const LEDGER_ID: LedgerId = LedgerId(Digest([1; 32]));
@@ -73,7 +73,7 @@ impl Scenario {
         self.history.end_us += SECOND_US;
         self.history.checkpoints.push(Checkpoint {
             ledger_id: LEDGER_ID,
-            height: index,
+            height: Height(index),
             time_ms: index,
             previous_hash: Digest::default(),
             entry_count: index + 1,
@@ -227,7 +227,7 @@ fn detects_violations_of_p2() {
     assert_eq!(Scenario::new().list_broken_rules(|rows| rows.swap(0, 1)), [Rule::DivergentLedgers]);
     assert_breaks(&[Rule::MalformedLedger], |run| run.rows[9].1 = Operation::Payment(create_body(9)));
     assert_breaks(&[Rule::CheckpointMismatch], |run| run.rows[9].0.time_ms += 1);
-    assert_breaks(&[Rule::ConflictingCheckpoints], |run| run.history.checkpoints[3].height = 2);
+    assert_breaks(&[Rule::ConflictingCheckpoints], |run| run.history.checkpoints[3].height = Height(2));
     assert_breaks(&[Rule::RealTimeOrder], |run| {
         let submission = &mut run.history.payments[1].submissions[0];
         (submission.sent_us, submission.received_us) = (0, 1);

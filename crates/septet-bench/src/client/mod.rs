@@ -101,7 +101,7 @@ impl LedgerClient {
     /// Verifies the signatures of `certified`, unless each of them has been verified for that checkpoint before.
     fn verify_checkpoint(&self, sender: BankId, certified: &CertifiedCheckpoint) -> Result<(), CertificateError> {
         let CertifiedCheckpoint { checkpoint, signatures } = certified;
-        if let Some(verified) = self.verified_checkpoints.read().get(&checkpoint.height) {
+        if let Some(verified) = self.verified_checkpoints.read().get(&checkpoint.height.0) {
             let equal = verified.iter().filter(|other| other.checkpoint == *checkpoint);
             let is_verified =
                 |(bank, signature)| equal.clone().any(|other| other.signatures.0.get(bank) == Some(signature));
@@ -110,7 +110,7 @@ impl LedgerClient {
             }
         }
         certified.verify(&self.genesis)?;
-        self.verified_checkpoints.write().entry(checkpoint.height).or_default().push(certified.clone());
+        self.verified_checkpoints.write().entry(checkpoint.height.0).or_default().push(certified.clone());
         self.newest_checkpoint.send_if_modified(|newest| {
             let is_newer = newest.as_ref().is_none_or(|(other, _)| other.height < checkpoint.height);
             if is_newer {

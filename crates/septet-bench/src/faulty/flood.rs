@@ -7,7 +7,7 @@ use futures::future::join_all;
 use septet_config::BankDirectory;
 use septet_crypto::{BankId, Digest, Signature};
 use septet_ledger::{
-    BankAction, Operation, Role, SignedAction,
+    BankAction, Height, Operation, Role, SignedAction,
     batch::{Batch, BatchBuilder, BatchCertificate, BatchHeader, BatchKind},
     view::GetBlocks,
 };
@@ -99,13 +99,13 @@ async fn flood_peers<P: Protocol>(clients: &[Client<P>], request: &P::Request) -
 fn list_validator_requests() -> Vec<Request> {
     let create_message = |index: u64| match index % 3 {
         0 => PeerMessage::Nonce(Digest(rand::random())),
-        1 => PeerMessage::CheckpointSignature { height: index, signature: Signature([1; 64]) },
+        1 => PeerMessage::CheckpointSignature { height: Height(index), signature: Signature([1; 64]) },
         _ => {
             PeerMessage::Engine { epoch: 0, channel: EngineChannel::Votes, bytes: index.to_le_bytes().to_vec().into() }
         }
     };
     let deliveries = LIST_LENGTHS.map(|length| Request::Deliver((0..length).map(create_message).collect()));
-    let transfer_query = Request::Query(Box::new(GetBlocks { first_height: 1 }.into()));
+    let transfer_query = Request::Query(Box::new(GetBlocks { first_height: Height(1) }.into()));
     deliveries.into_iter().chain([transfer_query, Request::GetVoteReport, Request::GetCertifiedCheckpoint]).collect()
 }
 

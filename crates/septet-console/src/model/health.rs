@@ -1,6 +1,7 @@
 //! The consortium's health as one console sees it.
 
 use septet_crypto::BankId;
+use septet_ledger::Height;
 use serde::{Deserialize, Serialize};
 
 /// The state of the ledger and of the seven banks.
@@ -35,7 +36,7 @@ pub struct ValidatorHealth {
     /// Whether it has caught up with the ledger.
     pub is_ready: bool,
     /// The height of its newest certified checkpoint.
-    pub height: u64,
+    pub height: Height,
     /// Number of operations under that checkpoint.
     pub entry_count: u64,
     /// The duration of the request for this report.

@@ -1,7 +1,7 @@
 //! The input and the output of executing one block.
 
 use super::IndexKey;
-use crate::{Checkpoint, LedgerEntry, NoteTag, Operation, Rejection, Sequence};
+use crate::{Checkpoint, Height, LedgerEntry, NoteTag, Operation, Rejection, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Digest, encoding::deserialize_bounded_list, hash_value};
 
@@ -9,7 +9,7 @@ use septet_crypto::{Digest, encoding::deserialize_bounded_list, hash_value};
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Block {
     /// One more than the previous block's height. Genesis has height 0.
-    pub height: u64,
+    pub height: Height,
     /// Unix milliseconds, later than the previous block's time.
     pub time_ms: u64,
     /// Bytes that execution commits to without interpreting them.
@@ -35,7 +35,7 @@ impl Block {
 pub enum BlockError {
     /// A block was skipped or repeated.
     #[error("block height is {actual}, expected {expected}")]
-    WrongHeight { actual: u64, expected: u64 },
+    WrongHeight { actual: Height, expected: Height },
     /// Block time did not advance.
     #[error("block time_ms is {actual}, expected more than {previous}")]
     TimeNotIncreasing { actual: u64, previous: u64 },

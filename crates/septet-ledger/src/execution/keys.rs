@@ -1,6 +1,6 @@
 //! The public state of key generation and resharing.
 
-use crate::{Genesis, Rejection, Sequence};
+use crate::{Genesis, Height, Rejection, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BANK_COUNT, BankId, Digest, KeyEpoch, LedgerId, hash_value};
 use septet_escrow::{DealingContext, EncryptionKey, EscrowKeySet, KeyGeneration};
@@ -34,7 +34,7 @@ pub struct BadDealer {
     /// The epoch of the dealing.
     pub epoch: KeyEpoch,
     /// The recorded block that holds the signed dealing as evidence.
-    pub height: u64,
+    pub height: Height,
 }
 
 /// Every key epoch of a ledger.
@@ -77,7 +77,7 @@ impl KeyState {
     pub(super) fn add_dealing(
         &mut self,
         (bank, epoch, dealing): (BankId, KeyEpoch, &[u8]),
-        height: u64,
+        height: Height,
         sequence: Sequence,
     ) -> Result<(), Rejection> {
         let open = self.open.as_mut().ok_or(Rejection::UnexpectedDealing)?;

@@ -2,7 +2,8 @@
 
 use super::{Block, BlockError, FreezeState, Issuance, KeyState, anchors::Anchors};
 use crate::{
-    Anchor, Checkpoint, CircuitParameters, Genesis, OrderKind, PaymentBody, Rejection, Sequence, merkle_log::Frontier,
+    Anchor, Checkpoint, CircuitParameters, Genesis, Height, OrderKind, PaymentBody, Rejection, Sequence,
+    merkle_log::Frontier,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
@@ -136,7 +137,7 @@ impl LedgerState {
         };
         let checkpoint = Checkpoint {
             ledger_id: genesis.get_ledger_id(),
-            height: 0,
+            height: Height::ZERO,
             time_ms: 0,
             previous_hash: Digest::default(),
             entry_count: 0,

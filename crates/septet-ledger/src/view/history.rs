@@ -2,7 +2,7 @@
 
 use super::{AnswerError, MAX_QUERY_ITEMS, RESULT_SIZE_TARGET};
 use crate::{
-    CertificateError, CertifiedCheckpoint, Checkpoint, Genesis, LedgerEntry, Operation, Sequence,
+    CertificateError, CertifiedCheckpoint, Checkpoint, Genesis, Height, LedgerEntry, Operation, Sequence,
     execution::{Block, LedgerState},
     merkle_log::compute_path_root,
 };
@@ -65,7 +65,7 @@ pub struct ListEntries {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ListCheckpoints {
     /// The first height, from 0.
-    pub first_height: u64,
+    pub first_height: Height,
     /// The largest number of checkpoints to return.
     pub max_count: u32,
 }
@@ -74,7 +74,7 @@ pub struct ListCheckpoints {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GetBlocks {
     /// The first height, from 1.
-    pub first_height: u64,
+    pub first_height: Height,
 }
 
 /// Consecutive recorded blocks under the history root of a certified checkpoint.
@@ -118,9 +118,9 @@ impl BlockChunk {
         let is_committed = match self.blocks.len() as u64 {
             0 => height <= state.checkpoint.height,
             block_count => {
-                let leaf_index = state.checkpoint.height + block_count - 1;
+                let leaf_index = state.checkpoint.height.0 + block_count - 1;
                 let leaf_hash = self.compute_last_hash(state.block_hash);
-                compute_path_root(leaf_hash, leaf_index, height, &self.path) == Some(history_root)
+                compute_path_root(leaf_hash, leaf_index, height.0, &self.path) == Some(history_root)
             }
         };
         if is_committed { Ok(()) } else { Err(AnswerError::NotCommitted("blocks")) }

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 use anyhow::Context as _;
 use futures::StreamExt as _;
 use septet_crypto::{BANK_COUNT, BankId, QUORUM, Signature, encoding::encode_hex};
-use septet_ledger::{BankSignatures, CertifiedCheckpoint, Checkpoint};
+use septet_ledger::{BankSignatures, CertifiedCheckpoint, Checkpoint, Height};
 use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_messages::validator::{PeerMessage, Request, Response};
 
@@ -21,12 +21,12 @@ const PEER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// This validator's uncertified checkpoints, and the unverified signatures of all banks.
 #[derive(Default)]
 pub struct PendingSignatures {
-    checkpoints: BTreeMap<u64, Checkpoint>,
+    checkpoints: BTreeMap<Height, Checkpoint>,
     /// `None` replaces an invalid signature, so that a bank causes one verification per height at most.
-    signatures: [BTreeMap<u64, Option<Signature>>; BANK_COUNT],
+    signatures: [BTreeMap<Height, Option<Signature>>; BANK_COUNT],
 }
 
-fn insert_bounded<T>(map: &mut BTreeMap<u64, T>, height: u64, value: T) {
+fn insert_bounded<T>(map: &mut BTreeMap<Height, T>, height: Height, value: T) {
     map.entry(height).or_insert(value);
     if map.len() > MAX_PENDING_HEIGHTS {
         map.pop_first();
@@ -34,11 +34,11 @@ fn insert_bounded<T>(map: &mut BTreeMap<u64, T>, height: u64, value: T) {
 }
 
 impl PendingSignatures {
-    pub fn add_signature(&mut self, bank: BankId, height: u64, signature: Signature) {
+    pub fn add_signature(&mut self, bank: BankId, height: Height, signature: Signature) {
         insert_bounded(&mut self.signatures[bank.to_index()], height, Some(signature));
     }
 
-    fn list_signatures(&self, height: u64) -> impl Iterator<Item = (BankId, Signature)> {
+    fn list_signatures(&self, height: Height) -> impl Iterator<Item = (BankId, Signature)> {
         BankId::ALL.into_iter().filter_map(move |bank| Some((bank, (*self.signatures[bank.to_index()].get(&height)?)?)))
     }
 
@@ -49,7 +49,7 @@ impl PendingSignatures {
         Some((*checkpoint, self.list_signatures(height).collect()))
     }
 
-    fn remove_certified(&mut self, certified_height: u64) {
+    fn remove_certified(&mut self, certified_height: Height) {
         self.checkpoints = self.checkpoints.split_off(&(certified_height + 1));
         for signatures in &mut self.signatures {
             *signatures = signatures.split_off(&(certified_height + 1));

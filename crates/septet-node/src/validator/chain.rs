@@ -6,7 +6,10 @@ use std::{
 };
 
 use septet_crypto::Digest;
-use septet_ledger::batch::{BATCH_LIFETIME_MS, BatchHeader};
+use septet_ledger::{
+    Height,
+    batch::{BATCH_LIFETIME_MS, BatchHeader},
+};
 
 use super::block::{HashedBlock, MAX_BATCH_LEAD_MS};
 
@@ -23,24 +26,24 @@ pub struct Ancestry {
     /// The batch digests and nonces of the unfinalized ancestors.
     pub unfinalized_content: HashSet<Digest>,
     /// Height of the highest finalized ancestor.
-    finalized_height: u64,
+    finalized_height: Height,
 }
 
 /// Two different blocks were finalized at `height`.
 #[derive(Debug)]
 pub struct ForkError {
-    pub height: u64,
+    pub height: Height,
 }
 
 #[derive(Default)]
 pub struct Chain {
     blocks: BTreeMap<Digest, Arc<HashedBlock>>,
     /// May have gaps below `contiguous_height`.
-    finalized: BTreeMap<u64, Arc<HashedBlock>>,
+    finalized: BTreeMap<Height, Arc<HashedBlock>>,
     /// The lowest height from which `finalized` has no gap.
-    contiguous_height: u64,
-    lowest_retained_height: u64,
-    batch_heights: HashMap<Digest, u64>,
+    contiguous_height: Height,
+    lowest_retained_height: Height,
+    batch_heights: HashMap<Digest, Height>,
     /// The digest of the last finalization whose block was missing.
     missing_tip: Option<Digest>,
 }
@@ -50,12 +53,12 @@ impl Chain {
         self.blocks.get(digest)
     }
 
-    pub fn get_finalized_block(&self, height: u64) -> Option<&Arc<HashedBlock>> {
+    pub fn get_finalized_block(&self, height: Height) -> Option<&Arc<HashedBlock>> {
         self.finalized.get(&height)
     }
 
-    pub fn get_finalized_height(&self) -> u64 {
-        self.finalized.last_key_value().map_or(0, |(&height, _)| height)
+    pub fn get_finalized_height(&self) -> Height {
+        self.finalized.last_key_value().map_or(Height::ZERO, |(&height, _)| height)
     }
 
     pub fn get_finalized_time_ms(&self) -> u64 {
@@ -94,8 +97,8 @@ impl Chain {
             next_block = self.blocks.get(&block.parent).cloned();
             new_blocks.push(block);
         }
-        while self.contiguous_height > 0 && self.finalized.contains_key(&(self.contiguous_height - 1)) {
-            self.contiguous_height -= 1;
+        while self.contiguous_height > Height::ZERO && self.finalized.contains_key(&(self.contiguous_height - 1)) {
+            self.contiguous_height = self.contiguous_height - 1;
         }
         Ok(new_blocks)
     }
@@ -107,7 +110,7 @@ impl Chain {
 
     /// Returns the highest missing finalized block that execution or the duplicate check needs, and the number of
     /// blocks that are missing from there down.
-    pub fn find_missing_blocks(&self, executed_height: u64) -> Option<(Digest, u64)> {
+    pub fn find_missing_blocks(&self, executed_height: Height) -> Option<(Digest, u64)> {
         if let Some(digest) = self.missing_tip {
             return Some((digest, 1));
         }
@@ -115,7 +118,8 @@ impl Chain {
         let is_in_window = oldest.time_ms + DUPLICATE_WINDOW_MS >= self.get_finalized_time_ms();
         let is_needed =
             oldest.height > self.lowest_retained_height && (is_in_window || oldest.height > executed_height + 1);
-        let gap_start = self.finalized.range(..oldest.height).next_back().map_or(0, |(height, _)| height + 1);
+        let gap_start =
+            self.finalized.range(..oldest.height).next_back().map_or(Height::ZERO, |(&height, _)| height + 1);
         is_needed.then_some((oldest.parent, oldest.height - gap_start))
     }
 
@@ -137,14 +141,14 @@ impl Chain {
             return Some(true);
         }
         let oldest = self.finalized.get(&self.contiguous_height)?;
-        let is_covered = oldest.height == 0 || oldest.time_ms + MAX_BATCH_LEAD_MS < header.created_at_ms;
+        let is_covered = oldest.height == Height::ZERO || oldest.time_ms + MAX_BATCH_LEAD_MS < header.created_at_ms;
         (is_covered && oldest.height <= ancestry.finalized_height).then_some(false)
     }
 
     /// Removes the blocks that neither the duplicate check nor a peer needs, and returns the lowest retained height.
     ///
     /// A validator that has not executed them reaches `certified_height` by state transfer.
-    pub fn prune_blocks(&mut self, certified_height: u64) -> u64 {
+    pub fn prune_blocks(&mut self, certified_height: Height) -> Height {
         let mut candidates = self.finalized.range(..=certified_height.saturating_sub(RETENTION_BLOCK_COUNT)).rev();
         let cutoff_ms = candidates.next().map_or(0, |(_, block)| block.time_ms.saturating_sub(RETENTION_MS));
         if let Some((&height, _)) = candidates.find(|(_, block)| block.time_ms < cutoff_ms) {
@@ -182,8 +186,8 @@ mod tests {
 
     /// Returns one block per second, each with a batch that was created at its time.
     fn create_blocks(count: u64) -> Vec<Arc<HashedBlock>> {
-        let create_child = |parent: &mut Digest, height: u64| {
-            let time_ms = 1_000 * height;
+        let create_child = |parent: &mut Digest, height: Height| {
+            let time_ms = 1_000 * height.0;
             let batches =
                 vec![BatchCertificate { header: create_header(time_ms), acknowledgements: Default::default() }];
             let block =
@@ -191,7 +195,7 @@ mod tests {
             *parent = block.digest;
             Some(block)
         };
-        (0..count).scan(Digest::default(), create_child).collect()
+        (0..count).map(Height).scan(Digest::default(), create_child).collect()
     }
 
     fn finalize_blocks(chain: &mut Chain, blocks: &[Arc<HashedBlock>]) {
@@ -210,24 +214,24 @@ mod tests {
         finalize_blocks(&mut chain, &blocks[..=10]);
         finalize_blocks(&mut chain, &blocks[190..]);
         assert_eq!(is_ordered(&chain, &blocks[200], 180_000), None);
-        assert_eq!(chain.find_missing_blocks(200), Some((blocks[189].digest, 179)));
+        assert_eq!(chain.find_missing_blocks(Height(200)), Some((blocks[189].digest, 179)));
 
         finalize_blocks(&mut chain, &blocks[154..190]);
         assert_eq!(is_ordered(&chain, &blocks[200], 180_000), Some(true));
         assert_eq!(is_ordered(&chain, &blocks[200], 170_001), Some(false));
-        assert_eq!(chain.find_missing_blocks(200), None);
-        assert_eq!(chain.find_missing_blocks(10), Some((blocks[153].digest, 143)));
+        assert_eq!(chain.find_missing_blocks(Height(200)), None);
+        assert_eq!(chain.find_missing_blocks(Height(10)), Some((blocks[153].digest, 143)));
     }
 
     #[test]
     fn prunes_only_below_certified_height_and_window() {
         let (mut chain, blocks) = (Chain::default(), create_blocks(201));
         finalize_blocks(&mut chain, &blocks);
-        assert_eq!(chain.prune_blocks(50), 0);
-        assert_eq!(chain.prune_blocks(200), 107);
+        assert_eq!(chain.prune_blocks(Height(50)), Height::ZERO);
+        assert_eq!(chain.prune_blocks(Height(200)), Height(107));
         assert_eq!([chain.blocks.len(), chain.finalized.len(), chain.batch_heights.len()], [94; 3]);
         assert_eq!(is_ordered(&chain, &blocks[200], 170_001), Some(false));
-        assert_eq!(chain.find_missing_blocks(0), None);
+        assert_eq!(chain.find_missing_blocks(Height::ZERO), None);
     }
 
     #[test]
@@ -236,6 +240,6 @@ mod tests {
         finalize_blocks(&mut chain, &blocks);
         let sibling = HashedBlock::new(Arc::new(Block { time_ms: 2_001, ..Block::clone(&blocks[2]) }));
         chain.insert_block(sibling.clone());
-        assert!(matches!(chain.finalize_block(sibling.digest), Err(ForkError { height: 2 })));
+        assert!(matches!(chain.finalize_block(sibling.digest), Err(ForkError { height: Height(2) })));
     }
 }

@@ -10,7 +10,7 @@ use std::{
 use commonware_runtime::AbortOnDrop;
 use futures::{StreamExt as _, stream};
 use septet_crypto::Digest;
-use septet_ledger::{Operation, batch::BatchCertificate, execution};
+use septet_ledger::{Height, Operation, batch::BatchCertificate, execution};
 use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_messages::worker::WorkerPool;
 use septet_store::{ExecutedBlock, Store};
@@ -37,7 +37,7 @@ pub struct OperationFetch {
 }
 
 /// Downloads for blocks that are proposed but not yet in the executor's pipeline, by height and digest.
-pub type Prefetches = BTreeMap<(u64, Digest), OperationFetch>;
+pub type Prefetches = BTreeMap<(Height, Digest), OperationFetch>;
 
 impl<E: Environment> Validator<E> {
     /// Starts to download the operations of a proposed block, so that they are present when it is finalized.
@@ -63,7 +63,7 @@ impl<E: Environment> Validator<E> {
         let (mut pipeline, mut stalled_poll_count) = (VecDeque::new(), 0);
         loop {
             let executed_height = store.get_checkpoint().height;
-            let lag = self.progress.lock().get_highest_certified_height().saturating_sub(executed_height);
+            let lag = self.progress.lock().get_highest_certified_height().count_blocks_above(executed_height);
             if lag > MAX_EXECUTION_LAG || stalled_poll_count >= MAX_STALLED_POLL_COUNT {
                 pipeline.clear();
                 stalled_poll_count = 0;
@@ -85,13 +85,13 @@ impl<E: Environment> Validator<E> {
     async fn receive_blocks(
         &self,
         pipeline: &mut VecDeque<OperationFetch>,
-        executed_height: u64,
+        executed_height: Height,
     ) -> anyhow::Result<Vec<(Arc<HashedBlock>, Vec<Operation>)>> {
-        let heights = executed_height + 1 + pipeline.len() as u64..=executed_height + PIPELINE_DEPTH;
+        let heights = executed_height.0 + 1 + pipeline.len() as u64..=executed_height.0 + PIPELINE_DEPTH;
         let find_blocks = |chain: &mut super::Chain| {
             let blocks: Vec<_> =
-                heights.clone().map_while(|height| chain.get_finalized_block(height).cloned()).collect();
-            (!blocks.is_empty() || *heights.start() > executed_height + 1).then_some(blocks)
+                heights.clone().map_while(|height| chain.get_finalized_block(Height(height)).cloned()).collect();
+            (!blocks.is_empty() || *heights.start() > executed_height.0 + 1).then_some(blocks)
         };
         for block in self.chain.wait_until(find_blocks).await {
             let mut prefetches = self.prefetches.lock();
@@ -114,7 +114,7 @@ impl<E: Environment> Validator<E> {
         blocks: Vec<(Arc<HashedBlock>, Vec<Operation>)>,
     ) -> anyhow::Result<Store> {
         if let Some((first, _)) =
-            blocks.first().filter(|(first, _)| first.height > 1 && first.parent.0 != store.get_consensus_data())
+            blocks.first().filter(|(first, _)| first.height > Height(1) && first.parent.0 != store.get_consensus_data())
         {
             self.halt_bank(format!(
                 "the finalized block at height {} does not extend the executed ledger",

@@ -245,9 +245,9 @@ impl<E: Environment> Validator<E> {
             self.log.prune_blocks(lowest_retained_height);
             let status = self.get_status();
             septet_config::set_ready(status.is_ready);
-            metrics::gauge!("septet_finalized_height").set(status.finalized_height as f64);
-            metrics::gauge!("septet_executed_height").set(status.executed_height as f64);
-            metrics::gauge!("septet_certified_height").set(status.certified_height as f64);
+            metrics::gauge!("septet_finalized_height").set(status.finalized_height.0 as f64);
+            metrics::gauge!("septet_executed_height").set(status.executed_height.0 as f64);
+            metrics::gauge!("septet_certified_height").set(status.certified_height.0 as f64);
             metrics::gauge!("septet_certified_time_seconds").set(status.certified_time_ms as f64 / 1_000.0);
             metrics::gauge!("septet_connected_validators").set(status.connected_peer_count);
             metrics::counter!("septet_ledger_entries_total").absolute(status.entry_count);

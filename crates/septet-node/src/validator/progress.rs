@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use septet_crypto::Digest;
-use septet_ledger::{CertifiedCheckpoint, LedgerEntry, execution::Outcome, merkle_log::Frontier};
+use septet_ledger::{CertifiedCheckpoint, Height, LedgerEntry, execution::Outcome, merkle_log::Frontier};
 use septet_messages::validator::{CertifiedResults, MAX_LAG_MS, VotingMode};
 
 const MAX_RETAINED_BLOCKS: usize = 1_024;
@@ -14,7 +14,7 @@ pub const MAX_LAG_BLOCKS: u64 = 8;
 
 /// The result of executing one block.
 pub struct BlockResult {
-    pub height: u64,
+    pub height: Height,
     pub frontier_before: Frontier,
     pub entries: Vec<LedgerEntry>,
     pub batches: Vec<(Digest, Vec<Outcome>)>,
@@ -26,34 +26,34 @@ pub struct Progress {
     pub mode: VotingMode,
     /// Whether the validator answers queries.
     pub is_ready: bool,
-    pub executed_height: u64,
+    pub executed_height: Height,
     /// The highest certified checkpoint that this validator has executed.
     pub certified: Option<Arc<CertifiedCheckpoint>>,
     /// The highest certified checkpoint that a peer has shown.
     pub peer_certified: Option<Arc<CertifiedCheckpoint>>,
     /// Height of the finalized block that holds this process's startup nonce.
-    pub nonce_height: Option<u64>,
+    pub nonce_height: Option<Height>,
     /// Consecutive blocks.
     results: VecDeque<Arc<BlockResult>>,
     retained_operation_count: usize,
 }
 
-fn get_height(certified: &Option<Arc<CertifiedCheckpoint>>) -> u64 {
-    certified.as_ref().map_or(0, |certified| certified.checkpoint.height)
+fn get_height(certified: &Option<Arc<CertifiedCheckpoint>>) -> Height {
+    certified.as_ref().map_or(Height::ZERO, |certified| certified.checkpoint.height)
 }
 
 impl Progress {
-    pub fn get_certified_height(&self) -> u64 {
+    pub fn get_certified_height(&self) -> Height {
         get_height(&self.certified)
     }
 
     /// Returns the highest height that is known to be certified, whether or not this validator has executed it.
-    pub fn get_highest_certified_height(&self) -> u64 {
+    pub fn get_highest_certified_height(&self) -> Height {
         get_height(&self.certified).max(get_height(&self.peer_certified))
     }
 
     /// Returns the highest height that this validator or a quorum has executed.
-    pub fn get_highest_executed_height(&self) -> u64 {
+    pub fn get_highest_executed_height(&self) -> Height {
         self.executed_height.max(get_height(&self.peer_certified))
     }
 
@@ -83,7 +83,7 @@ impl Progress {
     }
 
     /// Returns the certified checkpoint if it is above `after_height`, with the retained blocks that lead to it.
-    pub fn find_results(&self, after_height: Option<u64>) -> Option<ResultRange> {
+    pub fn find_results(&self, after_height: Option<Height>) -> Option<ResultRange> {
         let checkpoint = self.certified.clone().filter(|certified| Some(certified.checkpoint.height) > after_height)?;
         let last_height = checkpoint.checkpoint.height;
         let find_end = |height| self.results.partition_point(|result| result.height <= height);
@@ -130,7 +130,8 @@ mod tests {
             Some(Arc::new(septet_fixtures::certify_checkpoint(Checkpoint { height, time_ms, ..initial })))
         };
         for (height, time_ms, expected) in [(9, 3_001, true), (8, 60_000, false), (200, 3_000, false)] {
-            let (certified, peer_certified) = (create_certified(0, 0), create_certified(height, time_ms));
+            let (certified, peer_certified) =
+                (create_certified(Height::ZERO, 0), create_certified(Height(height), time_ms));
             let progress = Progress { certified, peer_certified, ..Progress::default() };
             let results = progress.find_results(None).unwrap().into_results(700);
             assert_eq!(results.execution_delay_ms, 700);

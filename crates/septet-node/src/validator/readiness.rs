@@ -19,7 +19,7 @@ impl<E: Environment> Validator<E> {
             && progress.get_highest_certified_height() <= height + MAX_LAG_BLOCKS;
         drop(progress);
         if becomes_ready {
-            tracing::info!(height, "caught up with the ledger");
+            tracing::info!(%height, "caught up with the ledger");
             self.progress.update(|progress| progress.is_ready = true);
         }
     }

@@ -6,7 +6,10 @@ use commonware_runtime::AbortOnDrop;
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use parking_lot::Mutex;
 use septet_crypto::BankId;
-use septet_ledger::view::{BlockChunk, GetBaseChunk, GetBlocks, TypedQuery};
+use septet_ledger::{
+    Height,
+    view::{BlockChunk, GetBaseChunk, GetBlocks, TypedQuery},
+};
 use septet_link::{Environment, run_blocking};
 use septet_messages::validator::{Request, Response};
 use septet_store::{BaseDownload, ImportError, Store};
@@ -84,8 +87,8 @@ async fn fetch_chunk<Q: TypedQuery>(
 ///
 /// A chunk's length is known only when it arrives, so each is expected to have `block_count` blocks too, and to overlap
 /// the next by an eighth. Heights in `downloads` are kept where they leave no gap.
-fn plan_prefetches<T>(downloads: &BTreeMap<u64, T>, first_height: u64, block_count: u64) -> Vec<u64> {
-    let get_next_height = |&height: &u64| {
+fn plan_prefetches<T>(downloads: &BTreeMap<Height, T>, first_height: Height, block_count: u64) -> Vec<Height> {
+    let get_next_height = |&height: &Height| {
         let started_height = downloads.range(height + 1..=height + block_count).next_back().map(|(height, _)| *height);
         Some(started_height.unwrap_or(height + block_count - block_count / 8))
     };
@@ -96,7 +99,7 @@ fn plan_prefetches<T>(downloads: &BTreeMap<u64, T>, first_height: u64, block_cou
 impl<E: Environment> Validator<E> {
     /// Imports chunks until `store` has caught up or no peer supplies one.
     pub(super) async fn transfer_state(self: &Arc<Self>, mut store: Store) -> anyhow::Result<Store> {
-        tracing::info!(height = store.get_checkpoint().height, "starting state transfer");
+        tracing::info!(height = %store.get_checkpoint().height, "starting state transfer");
         let (mut faulty_banks, mut downloads) = (Vec::new(), BTreeMap::new());
         loop {
             let next_height = store.get_transfer_query().first_height;
@@ -127,18 +130,18 @@ impl<E: Environment> Validator<E> {
                 }
             }
         }
-        tracing::info!(height = store.get_checkpoint().height, "ending state transfer");
+        tracing::info!(height = %store.get_checkpoint().height, "ending state transfer");
         Ok(store)
     }
 
     /// Returns the downloads that [`plan_prefetches`] selects, by first height, and cancels the other `downloads`.
     fn prefetch_chunks(
         self: &Arc<Self>,
-        mut downloads: BTreeMap<u64, ChunkDownload>,
-        first_height: u64,
+        mut downloads: BTreeMap<Height, ChunkDownload>,
+        first_height: Height,
         block_count: u64,
         faulty_banks: &[BankId],
-    ) -> BTreeMap<u64, ChunkDownload> {
+    ) -> BTreeMap<Height, ChunkDownload> {
         let certified_height = self.progress.lock().get_highest_certified_height();
         let heights = plan_prefetches(&downloads, first_height, block_count);
         let take_download = |(height, queue_index)| {
@@ -151,7 +154,12 @@ impl<E: Environment> Validator<E> {
     }
 
     /// The download shares the link with `queue_index` earlier ones, so it is hedged that much later.
-    fn start_download(self: &Arc<Self>, first_height: u64, queue_index: u32, faulty_banks: &[BankId]) -> ChunkDownload {
+    fn start_download(
+        self: &Arc<Self>,
+        first_height: Height,
+        queue_index: u32,
+        faulty_banks: &[BankId],
+    ) -> ChunkDownload {
         let (validator, faulty_banks) = (self.clone(), faulty_banks.to_vec());
         let (query, hedge_delay) = (GetBlocks { first_height }, HEDGE_DELAY * (queue_index + 1));
         let download = move |context: E| async move {
@@ -160,8 +168,8 @@ impl<E: Environment> Validator<E> {
         self.context.child("download").spawn(download).abort_on_drop()
     }
 
-    fn can_resume_execution(&self, executed_height: u64) -> bool {
-        let lag = self.progress.lock().get_highest_certified_height().saturating_sub(executed_height);
+    fn can_resume_execution(&self, executed_height: Height) -> bool {
+        let lag = self.progress.lock().get_highest_certified_height().count_blocks_above(executed_height);
         lag == 0 || (lag <= HANDOVER_LAG && self.chain.lock().get_finalized_block(executed_height + 1).is_some())
     }
 
@@ -187,13 +195,13 @@ mod tests {
 
     #[test]
     fn plans_overlapping_chunks_and_adapts_to_their_length() {
-        let heights = plan_prefetches(&BTreeMap::<_, ()>::new(), 1, 80);
-        assert_eq!(heights, [71, 141, 211, 281, 351]);
+        let heights = plan_prefetches(&BTreeMap::<_, ()>::new(), Height(1), 80);
+        assert_eq!(heights, [71, 141, 211, 281, 351].map(Height));
         let downloads = heights.into_iter().map(|height| (height, ())).collect();
-        assert_eq!(plan_prefetches(&downloads, 71, 72), [141, 211, 281, 351, 414]);
-        assert_eq!(plan_prefetches(&downloads, 71, 40), [106, 141, 176, 211, 246]);
-        assert_eq!(plan_prefetches(&downloads, 71, 160), [211, 351, 491, 631, 771]);
-        assert_eq!(plan_prefetches(&downloads, 71, 1), [72, 73, 74, 75, 76]);
-        assert!(plan_prefetches(&downloads, 71, 0).is_empty());
+        assert_eq!(plan_prefetches(&downloads, Height(71), 72), [141, 211, 281, 351, 414].map(Height));
+        assert_eq!(plan_prefetches(&downloads, Height(71), 40), [106, 141, 176, 211, 246].map(Height));
+        assert_eq!(plan_prefetches(&downloads, Height(71), 160), [211, 351, 491, 631, 771].map(Height));
+        assert_eq!(plan_prefetches(&downloads, Height(71), 1), [72, 73, 74, 75, 76].map(Height));
+        assert!(plan_prefetches(&downloads, Height(71), 0).is_empty());
     }
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 use parking_lot::Mutex;
 use septet_crypto::Digest;
 use septet_ledger::{
-    CertifiedCheckpoint, CommitCertificate, LedgerEntry, Sequence,
+    CertifiedCheckpoint, CommitCertificate, Height, LedgerEntry, Sequence,
     execution::Outcome,
     merkle_log::Extension,
     view::{GetStatus, LedgerStatus},
@@ -112,7 +112,7 @@ impl<E: Environment> Worker<E> {
     }
 
     /// Applies the results that follow `height`, and advances it.
-    async fn poll_results(&self, height: &mut Option<u64>) -> Result<(), ValidatorError> {
+    async fn poll_results(&self, height: &mut Option<Height>) -> Result<(), ValidatorError> {
         let Some(results) = self.get_own_validator().get_results(*height).await? else { return Ok(()) };
         self.update_view(&results).await?;
         let checkpoint = results.checkpoint.checkpoint;

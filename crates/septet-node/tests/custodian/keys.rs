@@ -4,9 +4,9 @@ use crate::network::*;
 use septet_config::SecretStore;
 use septet_crypto::KeyEpoch;
 use septet_escrow::{CHUNK_SIZE, Dealing, DealingContext, DecryptionKey, KeyGeneration};
-use septet_ledger::execution::Outcome;
 use septet_ledger::view::*;
 use septet_ledger::*;
+use septet_ledger::{Height, execution::Outcome};
 use septet_messages::custodian::{ShareRefusal, ShareRequest};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -166,7 +166,7 @@ fn refuses_resharing_that_only_validators_signed() {
         let key_state = KeyState { open, ..(*state.keys).clone() };
         let parameters = PublicParameters { key_state_hash: key_state.compute_hash(), ..(*state.parameters).clone() };
         let checkpoint =
-            Checkpoint { height: u64::MAX, parameters_hash: parameters.compute_hash(), ..state.checkpoint };
+            Checkpoint { height: Height(u64::MAX), parameters_hash: parameters.compute_hash(), ..state.checkpoint };
         let status = LedgerStatus { certified_checkpoint: network.ledger.certify_checkpoint(checkpoint), parameters };
         let forged = CertifiedKeyState { key_state, status };
         forged.verify(&network.ledger.genesis).unwrap();

@@ -56,7 +56,7 @@ impl MockLedger {
     pub fn execute_block(&self, operations: Vec<Operation>) -> (u64, Vec<Outcome>) {
         let mut store = self.store.lock();
         let height = store.get_checkpoint().height + 1;
-        let block = Block { height, time_ms: 1_000 * height, consensus_data: Vec::new(), operations };
+        let block = Block { height, time_ms: 1_000 * height.0, consensus_data: Vec::new(), operations };
         let executed = store.execute_blocks(vec![block]).unwrap().remove(0);
         self.reader.record_certified(self.certify_checkpoint(executed.checkpoint)).unwrap();
         (executed.checkpoint.time_ms, executed.outcomes)

@@ -186,7 +186,7 @@ fn serves_no_older_checkpoint_after_all_banks_lose_power() {
             cluster.crash_banks(&BANKS, CrashKind::PowerLoss);
             cluster.start_banks(&BANKS);
             cluster.wait_until_ready(&BANKS).await?;
-            if status.mode == VotingMode::Voting && (1..min_height).contains(&status.certified_height) {
+            if status.mode == VotingMode::Voting && (1..min_height.0).contains(&status.certified_height.0) {
                 return Ok(());
             }
         }

@@ -5,7 +5,7 @@ use super::view::{
 };
 use crate::tables::{EntryRecord, StoredEntry};
 use septet_ledger::{
-    Sequence,
+    Height, Sequence,
     merkle_log::Frontier,
     view::{
         BlockChunk, GetBaseChunk, GetBlocks, GetEntries, ListCheckpoints, ListEntries, MAX_QUERY_ITEMS, ProvenEntries,
@@ -21,7 +21,7 @@ impl Answer for GetEntries {
             self.certified_checkpoint.map_or_else(|| view.certified_checkpoint.clone(), |own| *own);
         let checkpoint = certified_checkpoint.checkpoint;
         require_certified(checkpoint.height <= view.state.checkpoint.height)?;
-        let is_own_checkpoint = view.tables.blocks.read_record(checkpoint.height)?.checkpoint == checkpoint;
+        let is_own_checkpoint = view.tables.blocks.read_record(checkpoint.height.0)?.checkpoint == checkpoint;
         require_valid(is_own_checkpoint, || {
             format!("the ledger has another checkpoint at height {}", checkpoint.height)
         })?;
@@ -50,20 +50,20 @@ impl Answer for ListEntries {
 
 impl Answer for ListCheckpoints {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<Self::Output> {
-        let heights = select_page(self.first_height, self.max_count, view.state.checkpoint.height + 1);
+        let heights = select_page(self.first_height.0, self.max_count, view.state.checkpoint.height.0 + 1);
         Ok(view.tables.blocks.read_records(heights)?.into_iter().map(|record| record.checkpoint).collect())
     }
 }
 
 impl Answer for GetBlocks {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<BlockChunk> {
-        require_valid(self.first_height > 0, || "first_height is 0, expected at least 1".into())?;
-        let heights = select_page(self.first_height, u32::MAX, view.state.checkpoint.height + 1);
+        require_valid(self.first_height > Height::ZERO, || "first_height is 0, expected at least 1".into())?;
+        let heights = select_page(self.first_height.0, u32::MAX, view.state.checkpoint.height.0 + 1);
         let mut records = view.tables.blocks.read_records(heights)?;
         truncate_to_result_size(&mut records, |record| record.log_range.end - record.log_range.start);
         let get_node = create_node_reader(&view.tables.history_nodes);
         let path = match records.last() {
-            Some(last) => view.state.history.to_path_builder().build_path(last.checkpoint.height - 1, get_node)?,
+            Some(last) => view.state.history.to_path_builder().build_path(last.checkpoint.height.0 - 1, get_node)?,
             None => Vec::new(),
         };
         let blocks = records.into_iter().map(|record| Ok(view.tables.log.read_block(record.log_range)?.block));

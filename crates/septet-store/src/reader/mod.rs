@@ -13,7 +13,7 @@ use crate::{
 };
 use parking_lot::{Mutex, RwLock};
 use septet_ledger::{
-    CertifiedCheckpoint, Checkpoint,
+    CertifiedCheckpoint, Checkpoint, Height,
     execution::LedgerState,
     view::{Query, QueryError, QueryResult, TypedQuery},
 };
@@ -38,7 +38,7 @@ impl RecentStates {
     }
 
     /// Discards the states below `height`, and returns the one at `height`.
-    fn advance_to(&mut self, height: u64) -> Option<LedgerState> {
+    fn advance_to(&mut self, height: Height) -> Option<LedgerState> {
         self.0.drain(..self.0.partition_point(|state| state.checkpoint.height < height));
         self.0.front().filter(|state| state.checkpoint.height == height).cloned()
     }
@@ -84,14 +84,14 @@ impl Reader {
     }
 
     /// Returns the height of the last durable block.
-    pub fn get_executed_height(&self) -> u64 {
-        self.0.executed.lock().0.back().map_or(0, |state| state.checkpoint.height)
+    pub fn get_executed_height(&self) -> Height {
+        self.0.executed.lock().0.back().map_or(Height::ZERO, |state| state.checkpoint.height)
     }
 
     /// Returns this bank's own checkpoint at `height`, if that block is durable.
-    pub fn get_checkpoint(&self, height: u64) -> Result<Option<Checkpoint>> {
+    pub fn get_checkpoint(&self, height: Height) -> Result<Option<Checkpoint>> {
         let is_executed = height <= self.get_executed_height();
-        is_executed.then(|| Ok(self.0.tables.blocks.read_record(height)?.checkpoint)).transpose()
+        is_executed.then(|| Ok(self.0.tables.blocks.read_record(height.0)?.checkpoint)).transpose()
     }
 
     /// Returns the checkpoint from which queries are answered. A restart can lose it until the next is recorded.

@@ -6,7 +6,7 @@ use septet_crypto::{BankId, Digest, KeyEpoch, encode};
 use septet_escrow::{BadShareEvidence, ChunkTargets, DecryptionKey, KeyShare};
 use septet_evidence::VerifiedOrder;
 use septet_ledger::{
-    Approvable, BankAction, CircuitParameters, Disclosure, GenesisContent, Operation, OrderAction, Recipients,
+    Approvable, BankAction, CircuitParameters, Disclosure, GenesisContent, Height, Operation, OrderAction, Recipients,
     Rejection, Resolution, ResolutionAction, SignedAction,
     execution::Outcome,
     view::{BadDealer, Blame, GetEntries, GetKeyState, ListBlames, ListResolutions},
@@ -63,7 +63,8 @@ fn completes_key_generation_and_names_two_bad_dealers() {
     let mut certified = bank.run_query(GetKeyState);
     certified.verify(&bank.genesis).unwrap();
     assert!(certified.status.parameters.escrow_key.is_some());
-    let expected = [(BANK_1, 1), (BANK_2, 2)].map(|(bank, height)| BadDealer { bank, epoch: KeyEpoch(0), height });
+    let expected =
+        [(BANK_1, 1), (BANK_2, 2)].map(|(bank, height)| BadDealer { bank, epoch: KeyEpoch(0), height: Height(height) });
     assert_eq!(certified.key_state.bad_dealers, expected);
     certified.key_state.bad_dealers.pop();
     assert!(certified.verify(&bank.genesis).is_err());

@@ -4,7 +4,7 @@ use crate::{consortium::*, test_bank::*};
 use proptest::{collection::vec, prelude::*};
 use septet_crypto::{AccountId, FreezeRoot, FreezeTree, OrderId};
 use septet_ledger::{
-    BankAction, Operation, OrderAction, Sequence, SignedAction,
+    BankAction, Height, Operation, OrderAction, Sequence, SignedAction,
     execution::{Executor, LedgerState, Verification},
     view::{GetBlocks, ListEntries},
 };
@@ -77,7 +77,7 @@ fn check_entries(bank: &TestBank, trees: &BTreeMap<FreezeRoot, &FreezeTree>) {
 /// Executes the recorded blocks, which lack the rejected operations, without a store and without restarts.
 fn check_recorded_blocks(bank: &TestBank) {
     let (mut executor, mut index) = (Executor::new(bank.genesis.clone(), Default::default()), BTreeMap::new());
-    for block in bank.run_query(GetBlocks { first_height: 1 }).blocks {
+    for block in bank.run_query(GetBlocks { first_height: Height(1) }).blocks {
         let keys = executor.execute_block(block, &index, Verification::Full).unwrap().keys;
         index.extend(keys);
     }
@@ -100,7 +100,7 @@ proptest! {
             bank.commit_block(delay_ms, steps.iter().map(|step| create_operation(&bank, &states, step)).collect());
             states.push(bank.store.get_state().clone());
         }
-        prop_assert_eq!(bank.store.get_checkpoint().height, states.len() as u64);
+        prop_assert_eq!(bank.store.get_checkpoint().height.0, states.len() as u64);
         check_entries(&bank, &states.iter().map(|state| (state.checkpoint.freeze_root, state.freezes.get_tree())).collect());
         check_recorded_blocks(&bank);
     }

@@ -3,7 +3,7 @@
 use crate::{consortium::*, test_bank::*};
 use septet_crypto::{AccountKey, Digest, FieldElement, LedgerId, Note, NoteFrontier};
 use septet_ledger::{
-    BankAction, Operation, PaymentBody, Registration, Rejection, ResolutionAction, Withdrawal,
+    BankAction, Height, Operation, PaymentBody, Registration, Rejection, ResolutionAction, Withdrawal,
     execution::{Block, Outcome, PaymentProbe},
     view::{CheckPayments, GetIssuance, PaymentCheck},
 };
@@ -144,7 +144,7 @@ fn limits_deposits_net_of_the_withdrawals_that_the_bank_pays() {
 #[test]
 fn refuses_block_with_wrong_height_or_time() {
     let bank = TestBank::with_escrow_key();
-    for block in [bank.create_block(0, Vec::new()), Block { height: 3, ..bank.create_block(1, Vec::new()) }] {
+    for block in [bank.create_block(0, Vec::new()), Block { height: Height(3), ..bank.create_block(1, Vec::new()) }] {
         assert!(matches!(bank.restart_copy().store.execute_blocks(vec![block]), Err(StoreError::InvalidInput(_))));
     }
 }

@@ -2,7 +2,9 @@
 
 use crate::{consortium::*, test_bank::*};
 use septet_crypto::{Nullifier, PartialNoteTree, TREE_ARITY, TileId, derive_account_tag, poseidon::Domain};
-use septet_ledger::{NoteTag, Operation, OutputNote, PaymentReference, Sequence, execution::list_outputs, view::*};
+use septet_ledger::{
+    Height, NoteTag, Operation, OutputNote, PaymentReference, Sequence, execution::list_outputs, view::*,
+};
 
 fn read_all_pages(bank: &TestBank, mut query: GetBucket) -> Vec<(u64, OutputNote)> {
     let mut notes = Vec::new();
@@ -61,8 +63,8 @@ fn answers_only_from_certified_blocks() {
         FindAccounts(vec![derive_account(1)]).into(),
         GetEntries { sequences: vec![Sequence(5)], certified_checkpoint: None }.into(),
         ListEntries { first_sequence: Sequence(5), max_count: 1 }.into(),
-        ListCheckpoints { first_height: 0, max_count: 10 }.into(),
-        GetBlocks { first_height: 2 }.into(),
+        ListCheckpoints { first_height: Height::ZERO, max_count: 10 }.into(),
+        GetBlocks { first_height: Height(2) }.into(),
     ];
     let answer_all = || queries.clone().map(|query| reader.answer(query));
     let before = answer_all();
@@ -71,7 +73,7 @@ fn answers_only_from_certified_blocks() {
     let checkpoint = bank.store.execute_blocks(vec![block]).unwrap()[0].checkpoint;
     assert_eq!(answer_all(), before);
     reader.record_certified(certify_checkpoint(checkpoint)).unwrap();
-    reader.record_certified(certify_checkpoint(reader.get_checkpoint(1).unwrap().unwrap())).unwrap();
+    reader.record_certified(certify_checkpoint(reader.get_checkpoint(Height(1)).unwrap().unwrap())).unwrap();
     answer_all().iter().zip(&before).for_each(|(after, before)| assert_ne!(after, before));
     let NullifierStatus::Spent(committed) = bank.run_query(FindPayment(body.nullifiers[1])) else {
         panic!("expected Spent")
@@ -140,7 +142,7 @@ fn proves_pages_of_entries_under_one_checkpoint() {
     let proven = bank.run_query(GetEntries { sequences, certified_checkpoint: Some(certified.into()) });
     assert!(proven.entries.iter().map(|proven| &proven.entry).eq(executed.entries.iter().rev()));
     proven.entries.iter().for_each(|proven| proven.verify_inclusion(&executed.checkpoint).unwrap());
-    let checkpoints = bank.run_query(ListCheckpoints { first_height: 0, max_count: u32::MAX });
+    let checkpoints = bank.run_query(ListCheckpoints { first_height: Height::ZERO, max_count: u32::MAX });
     assert_eq!(checkpoints.len(), 4);
     assert!(checkpoints.windows(2).all(|pair| pair[1].previous_hash == pair[0].compute_hash()));
 }
@@ -170,7 +172,7 @@ fn refuses_out_of_range_queries_without_failing_the_store() {
         GetBucket { prefix: 4, prefix_bits: 2, positions: 0..0 }.into(),
         GetBucket { prefix: 0, prefix_bits: 0, positions: std::ops::Range { start: u64::MAX, end: 0 } }.into(),
         FindAccounts(vec![derive_account(0); MAX_QUERY_ITEMS + 1]).into(),
-        GetBlocks { first_height: 0 }.into(),
+        GetBlocks { first_height: Height::ZERO }.into(),
         GetBaseChunk::Chunk(0).into(),
     ];
     for query in invalid_queries {
@@ -183,6 +185,6 @@ fn refuses_out_of_range_queries_without_failing_the_store() {
     assert_eq!(bank.run_query(GetWalletOperation(Sequence(u64::MAX))), None);
     assert_eq!(bank.run_query(ListEntries { first_sequence: Sequence(u64::MAX), max_count: u32::MAX }), []);
     assert_eq!(bank.run_query(ListOrders { first_index: u64::MAX }), []);
-    assert_eq!(bank.run_query(GetBlocks { first_height: u64::MAX }).blocks, []);
+    assert_eq!(bank.run_query(GetBlocks { first_height: Height(u64::MAX) }).blocks, []);
     bank.assert_accepted(&bank.create_payment(0));
 }

@@ -4,7 +4,7 @@ use crate::{consortium::*, test_bank::*};
 use rayon::prelude::*;
 use septet_crypto::{Digest, TileId};
 use septet_ledger::{
-    Checkpoint, GenesisContent, Operation, Sequence,
+    Checkpoint, GenesisContent, Height, Operation, Sequence,
     execution::{Block, Outcome},
     view::*,
 };
@@ -33,7 +33,7 @@ pub fn read_all_tables(bank: &TestBank) -> Vec<Result<QueryResult, QueryError>> 
         GetEntries { sequences: (5..entry_count).map(Sequence).collect(), certified_checkpoint: None }.into(),
         GetBucket { prefix: 0, prefix_bits: 0, positions: 0..note_count }.into(),
         GetTile(TileId { level: 0, index: 0, width: note_count as u16 }).into(),
-        GetBlocks { first_height: 1 }.into(),
+        GetBlocks { first_height: Height(1) }.into(),
         ListFreezes.into(),
     ];
     let nullifier_queries = bodies.flat_map(|body| body.nullifiers).map(|nullifier| FindPayment(nullifier).into());
@@ -49,7 +49,7 @@ fn resume_history(bank: &mut TestBank, blocks: &[Block]) -> u64 {
     {
         durable_height = block.height;
     }
-    durable_height
+    durable_height.0
 }
 
 #[test]
@@ -70,10 +70,10 @@ fn keeps_every_durable_block_after_power_loss_at_every_write() {
         for (disk, minimum_height) in [
             (bank.disk.copy_after_power_loss(), durable_height),
             (bank.disk.copy_after_torn_writes(write_count), durable_height),
-            (restarted.disk.copy_after_power_loss(), durable_height.max(restarted.store.get_checkpoint().height)),
+            (restarted.disk.copy_after_power_loss(), durable_height.max(restarted.store.get_checkpoint().height.0)),
         ] {
             let mut recovered = TestBank::open(disk, &bank.genesis).unwrap();
-            assert!(recovered.store.get_checkpoint().height >= minimum_height, "write_count is {write_count}");
+            assert!(recovered.store.get_checkpoint().height >= Height(minimum_height), "write_count is {write_count}");
             resume_history(&mut recovered, &blocks);
             assert!(read_all_tables(&recovered) == expected, "write_count is {write_count}");
         }
@@ -148,7 +148,10 @@ fn stops_at_a_conflicting_certificate() {
     let mut bank = TestBank::with_escrow_key();
     let conflicting = certify_checkpoint(Checkpoint { ledger_root: Digest::default(), ..bank.store.get_checkpoint() });
     assert!(bank.store.get_reader().record_certified(conflicting).is_err());
-    assert!(matches!(bank.store.execute_blocks(Vec::new()), Err(StoreError::ConflictingCheckpoint { height: 1 })));
+    assert!(matches!(
+        bank.store.execute_blocks(Vec::new()),
+        Err(StoreError::ConflictingCheckpoint { height: Height(1) })
+    ));
 }
 
 #[test]
@@ -171,7 +174,8 @@ fn locks_directory_and_reopens_it_during_background_maintenance() {
             let payments =
                 (0..5 * (height - 1)).map(|index| Operation::Payment(create_payment_body(store.get_state(), index)));
             let operations = if height == 1 { create_initial_dealings(store.get_state()) } else { payments.collect() };
-            let block = Block { height, time_ms: 1_000 + height, consensus_data: Vec::new(), operations };
+            let block =
+                Block { height: Height(height), time_ms: 1_000 + height, consensus_data: Vec::new(), operations };
             let outcomes = store.execute_blocks(vec![block]).unwrap().remove(0).outcomes;
             let accepted = outcomes.into_iter().filter(|outcome| matches!(outcome, Outcome::Accepted { .. }));
             assert!(accepted.eq((5 * (height - 1)..5 * height).map(to_accepted)));

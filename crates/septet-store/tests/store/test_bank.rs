@@ -54,7 +54,7 @@ impl TestBank {
     pub fn create_block(&self, delay_ms: u64, operations: Vec<Operation>) -> Block {
         let (height, time_ms) =
             (self.store.get_checkpoint().height + 1, self.store.get_checkpoint().time_ms + delay_ms);
-        Block { height, time_ms, consensus_data: height.to_le_bytes().into(), operations }
+        Block { height, time_ms, consensus_data: height.0.to_le_bytes().into(), operations }
     }
 
     /// Executes and certifies a block, `delay_ms` after the previous one.
@@ -108,7 +108,7 @@ impl TestBank {
         let (escrow_key, ledger_id) =
             (self.store.get_state().parameters.escrow_key.unwrap(), self.genesis.get_ledger_id());
         let (record, mut rng) =
-            (IdentityRecord::default(), rand_chacha::ChaCha20Rng::seed_from_u64(self.store.get_checkpoint().height));
+            (IdentityRecord::default(), rand_chacha::ChaCha20Rng::seed_from_u64(self.store.get_checkpoint().height.0));
         IdentityCiphertext::encrypt(&record, &escrow_key, ledger_id, derive_account(account_index), &mut rng).unwrap()
     }
 
@@ -138,7 +138,7 @@ impl TestBank {
 
     /// The deadline differs at each height, which gives equal actions different ids.
     pub fn create_resolution(&self, action: ResolutionAction) -> Operation {
-        let approval_deadline_ms = APPROVAL_DEADLINE_MS - self.store.get_checkpoint().height;
+        let approval_deadline_ms = APPROVAL_DEADLINE_MS - self.store.get_checkpoint().height.0;
         Operation::Resolution(add_approvals(Resolution {
             ledger_id: self.genesis.get_ledger_id(),
             approval_deadline_ms,

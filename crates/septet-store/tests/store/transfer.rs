@@ -5,7 +5,7 @@ use crate::{
     recovery::{create_history, read_all_tables},
     test_bank::*,
 };
-use septet_ledger::{Operation, view::BlockChunk};
+use septet_ledger::{Height, Operation, view::BlockChunk};
 use septet_store::ImportError;
 
 #[test]
@@ -58,9 +58,9 @@ fn resumes_transfer_after_power_loss_while_the_ledger_grows() {
         bank = TestBank::open(bank.disk.copy_after_power_loss(), &bank.genesis).unwrap();
         heights.push(bank.store.import_chunk(peer.run_query(bank.store.get_transfer_query())).unwrap().height);
     }
-    assert_eq!(heights, [7, 13, 19]);
+    assert_eq!(heights, [7, 13, 19].map(Height));
 
     let progress = bank.store.import_chunk(outdated_peer.run_query(bank.store.get_transfer_query())).unwrap();
-    assert_eq!((progress.height, progress.target_height), (19, 1));
+    assert_eq!((progress.height, progress.target_height), (Height(19), Height(1)));
     assert_eq!(bank.store.get_reader().get_certified(), Some(certify_checkpoint(peer.store.get_checkpoint())));
 }

@@ -13,8 +13,11 @@ use rand::seq::SliceRandom;
 use schedule::{Attempt, HEDGE_DELAY, RequestKind};
 use septet_api::{ApiClient, ApiError, ClientError, ClientOptions, WalletQuery};
 use septet_crypto::{BANK_COUNT, BankId, QUORUM};
-use septet_ledger::view::{GetStatus, LedgerStatus};
 use septet_ledger::{CommitCertificate, NetworkFile, Payment};
+use septet_ledger::{
+    Height,
+    view::{GetStatus, LedgerStatus},
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -183,7 +186,7 @@ impl Banks {
     ///
     /// With `requires_quorum`, an outdated state is returned only if five banks have answered. One of any five is
     /// honest and has signed the newest checkpoint.
-    pub async fn fetch_status(&self, min_height: u64, requires_quorum: bool) -> Result<LedgerStatus> {
+    pub async fn fetch_status(&self, min_height: Height, requires_quorum: bool) -> Result<LedgerStatus> {
         let get_height = |status: &LedgerStatus| status.certified_checkpoint.checkpoint.height;
         let request = |client: ApiClient| async move {
             let status = client.send_query(&GetStatus).await?;

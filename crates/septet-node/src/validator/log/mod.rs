@@ -14,6 +14,7 @@ use bytes::Bytes;
 use commonware_runtime::Handle;
 use futures::FutureExt as _;
 use septet_crypto::{BANK_COUNT, BankId, Digest};
+use septet_ledger::Height;
 use septet_link::{Environment, Watched};
 use septet_messages::validator::{Block, PeerMessage};
 use tokio::sync::oneshot;
@@ -71,7 +72,7 @@ struct Queue {
     /// Whether `records` must be durable before `effects` are released.
     needs_sync: bool,
     effects: Vec<Effect>,
-    lowest_retained_height: u64,
+    lowest_retained_height: Height,
 }
 
 impl Queue {
@@ -152,7 +153,7 @@ impl ConsensusLog {
     }
 
     /// Permits the removal of blocks below `height`.
-    pub fn prune_blocks(&self, height: u64) {
+    pub fn prune_blocks(&self, height: Height) {
         self.0.lock().lowest_retained_height = height;
     }
 }
@@ -163,7 +164,7 @@ pub struct LogWriter<E: Environment> {
     log: Arc<ConsensusLog>,
     segments: SegmentWriter<E>,
     /// The highest block in each segment that has a frame.
-    segment_heights: BTreeMap<u64, u64>,
+    segment_heights: BTreeMap<u64, Height>,
     removal: Option<Handle<Result<(), commonware_runtime::Error>>>,
 }
 
@@ -246,7 +247,7 @@ impl<E: Environment> LogWriter<E> {
     }
 }
 
-fn raise_height(height: &mut u64, records: &[Record]) {
+fn raise_height(height: &mut Height, records: &[Record]) {
     for record in records {
         if let Record::Block(block) = record {
             *height = block.height.max(*height);
@@ -266,12 +267,12 @@ mod tests {
             let (mut writer, _) = LogWriter::open(context.child("log")).await.unwrap();
             let log = writer.get_log();
             log.change_state(|state| state.status = LogStatus::Complete { after_view: 7 });
-            log.prune_blocks(10);
+            log.prune_blocks(Height(10));
             for height in 0..20 {
                 // Four of these blocks fill a segment.
                 let nonces = vec![Digest::default(); 8_192];
                 log.append_block(Arc::new(Block {
-                    height,
+                    height: Height(height),
                     parent: Digest::default(),
                     time_ms: 0,
                     nonces,
@@ -283,7 +284,7 @@ mod tests {
             drop(writer);
 
             let (writer, blocks) = LogWriter::open(context.child("log")).await.unwrap();
-            assert_eq!(blocks.iter().map(|block| block.height).collect::<Vec<_>>(), Vec::from_iter(8..20));
+            assert_eq!(blocks.iter().map(|block| block.height.0).collect::<Vec<_>>(), Vec::from_iter(8..20));
             assert_eq!(
                 writer.get_log().read_state(|state| state.status.clone()),
                 LogStatus::Complete { after_view: 7 }

@@ -63,7 +63,7 @@ async fn replay_blocks(
         audited_height <= target_height,
         "the bank is at height {target_height}, below the audited {audited_height}"
     );
-    let progress = output.start_progress("Executing blocks", Some(target_height));
+    let progress = output.start_progress("Executing blocks", Some(target_height.0));
     while store.get_checkpoint().height < target_height {
         let mut chunk = ledger.query(store.get_transfer_query()).await?;
         chunk.verify(genesis, store.get_state())?;
@@ -77,7 +77,7 @@ async fn replay_blocks(
                 bail!("certified block {} contains an invalid operation: {cause}", block.checkpoint.height);
             }
         }
-        progress.set_position(store.get_checkpoint().height);
+        progress.set_position(store.get_checkpoint().height.0);
     }
     ensure!(
         store.get_checkpoint() == target.checkpoint,
