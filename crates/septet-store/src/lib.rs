@@ -8,6 +8,7 @@
 
 mod base;
 mod block_log;
+mod certificates;
 mod disk;
 mod error;
 mod frame;

@@ -64,11 +64,13 @@ impl Maintenance {
         }
     }
 
-    /// Syncs the arrays as they grow, so that a snapshot finds little to sync.
+    /// Syncs the arrays as they grow, so that a snapshot finds little to sync, and the newest certificate when it is due.
     pub fn start_writeback_if_needed(&mut self) {
-        if !is_running(&self.writeback_thread) && self.shared.list_writeback_files().next().is_some() {
+        let is_due =
+            self.shared.list_writeback_files().next().is_some() || self.shared.tables.certificates.needs_sync();
+        if is_due && !is_running(&self.writeback_thread) {
             join_thread(&mut self.writeback_thread);
-            self.writeback_thread = self.start_task(|shared| shared.sync_arrays(shared.list_writeback_files()));
+            self.writeback_thread = self.start_task(SharedState::write_back);
         }
     }
 
@@ -116,6 +118,11 @@ impl SharedState {
         let _guard = self.array_sync_lock.lock();
         self.tables.check_failure()?;
         files.try_for_each(SegmentedFile::sync_data).inspect_err(|error| self.tables.record_failure(error))
+    }
+
+    fn write_back(&self) -> Result<()> {
+        self.sync_arrays(self.list_writeback_files())?;
+        if self.tables.certificates.needs_sync() { self.tables.certificates.sync_newest() } else { Ok(()) }
     }
 
     fn write_snapshot(&self, snapshot: Snapshot) -> Result<()> {

@@ -24,14 +24,17 @@ impl Store {
 
         // A block is synced before it is certified here, so a bad frame at or below that height is not a torn write.
         let (height, log_size) = (self.get_checkpoint().height, self.batch.get_log_size());
-        let certified = reader.read_saved_certificate()?;
+        let certified = reader.get_certified();
         let certified_height = certified.as_ref().map_or(Height::ZERO, |certified| certified.checkpoint.height);
         if certified_height > height {
             let cause = format!("its last valid block is {height}, but block {certified_height} was synced");
             return Err(tables.log.file.report_corruption(log_size, cause));
         }
         tables.log.file.truncate(log_size)?;
-        // A killed process may have left complete frames that were never synced.
+        // A killed process may have left complete frames that were never synced. After a failed sync, Linux keeps such
+        // frames readable but never writes them, so they are written again.
+        let synced_size = tables.blocks.read_record(certified_height.max(snapshot_height).0)?.log_range.end;
+        tables.log.file.rewrite_tail(synced_size)?;
         tables.log.file.sync_data()?;
         tracing::info!(%height, replayed_block_count = height - snapshot_height, "opened the store");
         certified.map_or(Ok(()), |certified| reader.record_certified(certified))

@@ -1,7 +1,7 @@
 //! An append-only byte stream, split into files of a fixed size so that none reaches a file system's limit.
 
 use crate::{
-    disk::{Directory, File},
+    disk::{BACKGROUND_SYNC_SIZE, Directory, File},
     error::{Result, StoreError},
 };
 use parking_lot::RwLock;
@@ -85,6 +85,17 @@ impl SegmentedFile {
             self.get_segment(offset).write_at(offset % SEGMENT_SIZE, part)?;
             self.size.store(offset + part.len() as u64, Ordering::Release);
             bytes = remainder;
+        }
+        Ok(())
+    }
+
+    /// Writes the bytes from `offset` on again, so that the next sync covers them.
+    pub fn rewrite_tail(&self, mut offset: u64) -> Result<()> {
+        self.synced_size.fetch_min(offset, Ordering::AcqRel);
+        while offset < self.get_size() {
+            let size = limit_to_segment(offset, (self.get_size() - offset).min(BACKGROUND_SYNC_SIZE as u64) as usize);
+            self.get_segment(offset).write_at(offset % SEGMENT_SIZE, &self.read_bytes(offset, size)?)?;
+            offset += size as u64;
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 use crate::{
     base::Base,
     block_log::BlockLog,
+    certificates::Certificates,
     disk::Directory,
     error::{Result, StoreError},
     frame::compute_checksum,
@@ -87,6 +88,7 @@ pub(crate) struct Tables {
     pub keys: Index,
     /// From tag prefix to note position.
     pub tags: Index,
+    pub certificates: Certificates,
     first_failure: OnceLock<StoreError>,
 }
 
@@ -117,6 +119,7 @@ impl Tables {
             tiles: Tiles::open(&directory, "tiles", base.get_note_count()..note_count)?,
             keys: open_index("keys", KeyKind::Unique, &manifest.key_runs)?,
             tags: open_index("tags", KeyKind::Repeated, &manifest.tag_runs)?,
+            certificates: Certificates::open(&directory)?,
             first_failure: OnceLock::new(),
             base,
             directory,

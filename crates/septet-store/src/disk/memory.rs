@@ -19,6 +19,7 @@ struct DiskState {
     synced_files: BTreeMap<String, SharedContent>,
     write_count: u64,
     failure: Option<(u64, io::ErrorKind)>,
+    is_writeback_failing: bool,
 }
 
 type SharedContent = Arc<Mutex<Content>>;
@@ -27,7 +28,7 @@ type SharedContent = Arc<Mutex<Content>>;
 struct Content {
     current: Vec<u8>,
     synced: Vec<u8>,
-    /// `current` and `synced` are equal below this offset.
+    /// A sync writes nothing below this offset.
     first_unsynced_offset: usize,
 }
 
@@ -45,6 +46,11 @@ impl MemoryDisk {
     /// Makes every write, sync and directory change fail with `kind` once the write count is `write_count`.
     pub fn fail_writes_from(&self, write_count: u64, kind: io::ErrorKind) {
         self.0.lock().failure = Some((write_count, kind));
+    }
+
+    /// Makes every file sync fail as on Linux: the unsynced bytes stay readable, but no later sync writes them.
+    pub fn fail_writeback(&self) {
+        self.0.lock().is_writeback_failing = true;
     }
 
     /// Returns an independent disk as a killed process leaves it: every write is visible, and no more are durable.
@@ -190,8 +196,13 @@ impl DiskFile for MemoryFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
+        let is_writeback_failing = self.disk.0.lock().is_writeback_failing;
         let Content { current, synced, first_unsynced_offset } = &mut *self.begin_write(usize::MAX)?;
-        synced.truncate(*first_unsynced_offset);
+        if is_writeback_failing {
+            *first_unsynced_offset = current.len();
+            return Err(io::Error::other("writeback failed"));
+        }
+        synced.resize(*first_unsynced_offset, 0);
         synced.extend_from_slice(&current[*first_unsynced_offset..]);
         *first_unsynced_offset = current.len();
         Ok(())

@@ -3,7 +3,7 @@
 use super::view::{
     Answer, CertifiedView, ReadResult, check_item_count, create_node_reader, require_certified, require_valid,
 };
-use crate::tables::{EntryRecord, StoredEntry};
+use crate::tables::{EntryRecord, StoredEntry, Tables};
 use septet_ledger::{
     Height, Sequence,
     merkle_log::Frontier,
@@ -57,19 +57,23 @@ impl Answer for ListCheckpoints {
 
 impl Answer for GetBlocks {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<BlockChunk> {
-        require_valid(self.first_height > Height::ZERO, || "first_height is 0, expected at least 1".into())?;
-        let heights = select_page(self.first_height.0, u32::MAX, view.state.checkpoint.height.0 + 1);
-        let mut records = view.tables.blocks.read_records(heights)?;
-        truncate_to_result_size(&mut records, |record| record.log_range.end - record.log_range.start);
-        let get_node = create_node_reader(&view.tables.history_nodes);
-        let path = match records.last() {
-            Some(last) => view.state.history.to_path_builder().build_path(last.checkpoint.height.0 - 1, get_node)?,
-            None => Vec::new(),
-        };
-        let blocks = records.into_iter().map(|record| Ok(view.tables.log.read_block(record.log_range)?.block));
-        let blocks = blocks.collect::<ReadResult<_>>()?;
-        Ok(BlockChunk { certified_checkpoint: view.certified_checkpoint.clone(), blocks, path })
+        read_block_chunk(&view.tables, self)
     }
+}
+
+/// Answers under the newest certificate. It needs no state in memory.
+pub(super) fn read_block_chunk(tables: &Tables, GetBlocks { first_height }: GetBlocks) -> ReadResult<BlockChunk> {
+    require_valid(first_height > Height::ZERO, || "first_height is 0, expected at least 1".into())?;
+    let certified_checkpoint = tables.certificates.get_newest().ok_or(QueryError::NotCertified)?;
+    let height = certified_checkpoint.checkpoint.height.0;
+    let mut records = tables.blocks.read_records(select_page(first_height.0, u32::MAX, height + 1))?;
+    truncate_to_result_size(&mut records, |record| record.log_range.end - record.log_range.start);
+    let mut get_node = create_node_reader(&tables.history_nodes);
+    let path_builder = Frontier::from_nodes(height, &mut get_node)?.to_path_builder();
+    let path =
+        records.last().map(|last| path_builder.build_path(last.checkpoint.height.0 - 1, get_node)).transpose()?;
+    let blocks = records.into_iter().map(|record| Ok(tables.log.read_block(record.log_range)?.block));
+    Ok(BlockChunk { certified_checkpoint, blocks: blocks.collect::<ReadResult<_>>()?, path: path.unwrap_or_default() })
 }
 
 impl Answer for GetBaseChunk {

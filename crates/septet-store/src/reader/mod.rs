@@ -6,22 +6,18 @@ mod view;
 mod wallet;
 
 use crate::{
-    disk::File,
     error::{Result, StoreError},
-    frame::{encode_frame, read_frame_file},
     tables::Tables,
 };
 use parking_lot::{Mutex, RwLock};
 use septet_ledger::{
     CertifiedCheckpoint, Checkpoint, Height,
     execution::LedgerState,
-    view::{Query, QueryError, QueryResult, TypedQuery},
+    view::{GetBlocks, Query, QueryError, QueryResult, TypedQuery},
 };
 use std::{collections::VecDeque, sync::Arc};
 use view::{CertifiedView, ReadError};
 
-/// The newest certified checkpoint. It is overwritten without a sync, since other banks can supply it again.
-const CERTIFICATE_FILE_NAME: &str = "certificate";
 /// The farthest that execution can be ahead of a certificate from which queries are then answered.
 const MAX_RECENT_STATES: usize = 1_024;
 
@@ -53,14 +49,12 @@ struct SharedState {
     /// Always ends with the last durable block.
     executed: Mutex<RecentStates>,
     certified: RwLock<Option<Arc<CertifiedView>>>,
-    certificate_file: Mutex<File>,
 }
 
 impl Reader {
     pub(crate) fn new(tables: Arc<Tables>, state: LedgerState) -> Result<Self> {
-        let certificate_file = Mutex::new(tables.directory.open_or_create_file(CERTIFICATE_FILE_NAME)?);
         let executed = Mutex::new(RecentStates([state].into()));
-        Ok(Self(Arc::new(SharedState { tables, executed, certified: RwLock::default(), certificate_file })))
+        Ok(Self(Arc::new(SharedState { tables, executed, certified: RwLock::default() })))
     }
 
     /// Answers `query` as of the newest certified checkpoint. It blocks on disk reads.
@@ -68,8 +62,15 @@ impl Reader {
     /// After [`QueryError::StorageFailure`], the store's next write returns the cause.
     pub fn answer(&self, query: Query) -> Result<QueryResult, QueryError> {
         self.0.tables.check_failure().map_err(|_| QueryError::StorageFailure)?;
-        let view = self.0.certified.read().clone().ok_or(QueryError::NotCertified)?;
-        view.answer_query(query).map_err(|error| match error {
+        let result = match query {
+            // The saved certificate can be older than every state in memory, and other banks may depend on it.
+            Query::GetBlocks(query) => history::read_block_chunk(&self.0.tables, query).map(GetBlocks::wrap_output),
+            query => {
+                let view = self.0.certified.read().clone();
+                view.ok_or(QueryError::NotCertified)?.answer_query(query)
+            }
+        };
+        result.map_err(|error| match error {
             ReadError::Query(error) => error,
             ReadError::Store(error) => {
                 self.0.tables.record_failure(&error);
@@ -94,9 +95,14 @@ impl Reader {
         is_executed.then(|| Ok(self.0.tables.blocks.read_record(height.0)?.checkpoint)).transpose()
     }
 
-    /// Returns the checkpoint from which queries are answered. A restart can lose it until the next is recorded.
+    /// Returns the newest certified checkpoint. A power loss can revert it to that of [`Self::get_durable_time_ms`].
     pub fn get_certified(&self) -> Option<CertifiedCheckpoint> {
-        self.0.certified.read().as_ref().map(|view| view.certified_checkpoint.clone())
+        self.0.tables.certificates.get_newest()
+    }
+
+    /// Returns the block time up to which this bank can serve certified blocks to others, even after a power loss.
+    pub fn get_durable_time_ms(&self) -> u64 {
+        self.0.tables.certificates.get_durable_time_ms()
     }
 
     /// Compares `certified_checkpoint` with this bank's own, and answers queries from it unless a newer one is known.
@@ -112,28 +118,17 @@ impl Reader {
         if self.get_checkpoint(height)?.ok_or_else(not_executed)? != certified_checkpoint.checkpoint {
             return Err(StoreError::ConflictingCheckpoint { height });
         }
-        let certificate_file = self.0.certificate_file.lock();
-        let Some(state) = self.0.executed.lock().advance_to(height) else { return Ok(()) };
-        let frame = encode_frame(&certified_checkpoint);
+        self.0.tables.certificates.save_newest(&certified_checkpoint)?;
+        let mut executed = self.0.executed.lock();
+        let Some(state) = executed.advance_to(height) else { return Ok(()) };
         let view = CertifiedView { tables: self.0.tables.clone(), certified_checkpoint, state };
         let _replaced = self.0.certified.write().replace(Arc::new(view));
-        certificate_file.write_at(0, &frame)?;
-        if certificate_file.get_size()? != frame.len() as u64 {
-            certificate_file.set_size(frame.len() as u64)?;
-        }
+        drop(executed);
         Ok(())
     }
 
     pub(crate) fn add_executed_states(&self, states: RecentStates) {
         let mut executed = self.0.executed.lock();
         states.0.into_iter().for_each(|state| executed.push(state));
-    }
-
-    /// Returns `None` if the file is empty or torn.
-    pub(crate) fn read_saved_certificate(&self) -> Result<Option<CertifiedCheckpoint>> {
-        match read_frame_file(&self.0.certificate_file.lock()) {
-            Err(StoreError::Corrupt { .. }) => Ok(None),
-            result => result.map(Some),
-        }
     }
 }

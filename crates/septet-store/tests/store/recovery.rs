@@ -81,6 +81,33 @@ fn keeps_every_durable_block_after_power_loss_at_every_write() {
 }
 
 #[test]
+fn makes_a_recovered_block_durable_after_its_sync_failed() {
+    let mut bank = TestBank::with_escrow_key();
+    bank.disk.fail_writeback();
+    assert!(bank.store.execute_blocks(vec![bank.create_block(1, bank.create_payments(0..1))]).is_err());
+    let restarted = bank.restart_copy();
+    assert_eq!(restarted.store.get_checkpoint().height, Height(2));
+    let recovered = TestBank::open(restarted.disk.copy_after_power_loss(), &bank.genesis).unwrap();
+    assert_eq!(recovered.store.get_checkpoint(), restarted.store.get_checkpoint());
+}
+
+#[test]
+fn serves_blocks_up_to_the_durable_time_after_power_loss() {
+    let mut bank = TestBank::with_escrow_key();
+    for index in 0..30 {
+        bank.commit_block(1_000, bank.create_payments(3 * index..3 * index + 3));
+        let durable_time_ms = bank.store.get_reader().get_durable_time_ms();
+        assert!(durable_time_ms + 6_000 >= bank.store.get_checkpoint().time_ms);
+        for disk in [bank.disk.copy_after_power_loss(), bank.disk.copy_after_torn_writes(index)] {
+            let reader = TestBank::open(disk, &bank.genesis).unwrap().store.get_reader();
+            let served_blocks = reader.run_query(GetBlocks { first_height: Height(1) }).map(|chunk| chunk.blocks);
+            let served_time_ms = served_blocks.map_or(0, |blocks| blocks.last().unwrap().time_ms);
+            assert!(served_time_ms >= durable_time_ms, "served {served_time_ms} ms, expected {durable_time_ms} ms");
+        }
+    }
+}
+
+#[test]
 fn opens_after_power_loss_at_every_write_of_the_first_start() {
     let reference = TestBank::at_genesis();
     for write_count in 0..reference.disk.get_write_count() {
@@ -97,7 +124,7 @@ fn names_corrupt_file_and_never_gives_wrong_answer() {
     let (_, reference) = create_history();
     let expected = read_all_tables(&reference);
     let names = reference.disk.list_files().unwrap();
-    names.par_iter().filter(|name| *name != "certificate" && !name.starts_with("tags")).for_each(|name| {
+    names.par_iter().filter(|name| !name.ends_with("certificate") && !name.starts_with("tags")).for_each(|name| {
         let size = reference.disk.open_file(name).unwrap().get_size().unwrap();
         let errors = (0..=8).filter_map(|eighth| {
             let disk = reference.disk.copy_after_process_crash();
@@ -128,7 +155,7 @@ fn refuses_to_open_without_any_synced_file() {
         let disk = reference.disk.copy_after_process_crash();
         disk.remove_file(&name).unwrap();
         let is_corrupt = matches!(TestBank::open(disk, &reference.genesis), Err(StoreError::Corrupt { .. }));
-        assert_eq!(is_corrupt, name != "certificate", "{name}");
+        assert_eq!(is_corrupt, !name.ends_with("certificate"), "{name}");
     }
 }
 

@@ -1,0 +1,84 @@
+//! The newest certified checkpoint, and an older one that survives a power loss.
+
+use crate::{
+    disk::{Directory, File},
+    error::{Result, StoreError},
+    frame::{encode_frame, read_frame_file},
+};
+use parking_lot::Mutex;
+use septet_ledger::CertifiedCheckpoint;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+/// Overwritten for each certificate, without a sync.
+const NEWEST_FILE_NAME: &str = "certificate";
+/// Replaced atomically in the background.
+const DURABLE_FILE_NAME: &str = "durable-certificate";
+/// Block time between two versions of the durable file.
+const SYNC_INTERVAL_MS: u64 = 5_000;
+
+/// Certificates of blocks that are synced in the block log.
+pub(crate) struct Certificates {
+    directory: Directory,
+    newest: Mutex<(File, Option<CertifiedCheckpoint>)>,
+    durable_time_ms: AtomicU64,
+}
+
+impl Certificates {
+    pub fn open(directory: &Directory) -> Result<Self> {
+        let newest_file = directory.open_or_create_file(NEWEST_FILE_NAME)?;
+        let durable_file = directory.open_file_if_exists(DURABLE_FILE_NAME)?;
+        let durable = durable_file.as_ref().map(read_certificate).transpose()?.flatten();
+        let durable_time_ms = durable.as_ref().map_or(0, |certified| certified.checkpoint.time_ms);
+        let candidates = read_certificate(&newest_file)?.into_iter().chain(durable);
+        let newest = candidates.max_by_key(|certified| certified.checkpoint.height);
+        Ok(Self {
+            directory: directory.clone(),
+            newest: Mutex::new((newest_file, newest)),
+            durable_time_ms: durable_time_ms.into(),
+        })
+    }
+
+    pub fn get_newest(&self) -> Option<CertifiedCheckpoint> {
+        self.newest.lock().1.clone()
+    }
+
+    pub fn get_durable_time_ms(&self) -> u64 {
+        self.durable_time_ms.load(Ordering::Acquire)
+    }
+
+    /// Saves `certified` unless it is not higher than the newest.
+    pub fn save_newest(&self, certified: &CertifiedCheckpoint) -> Result<()> {
+        let (file, newest) = &mut *self.newest.lock();
+        if newest.as_ref().is_some_and(|newest| newest.checkpoint.height >= certified.checkpoint.height) {
+            return Ok(());
+        }
+        *newest = Some(certified.clone());
+        let frame = encode_frame(certified);
+        file.write_at(0, &frame)?;
+        if file.get_size()? != frame.len() as u64 {
+            file.set_size(frame.len() as u64)?;
+        }
+        Ok(())
+    }
+
+    pub fn needs_sync(&self) -> bool {
+        let due_time_ms = self.get_durable_time_ms() + SYNC_INTERVAL_MS;
+        self.newest.lock().1.as_ref().is_some_and(|newest| newest.checkpoint.time_ms >= due_time_ms)
+    }
+
+    /// Makes the newest certificate durable. Only one thread may call it at a time.
+    pub fn sync_newest(&self) -> Result<()> {
+        let Some(certified) = self.get_newest() else { return Ok(()) };
+        self.directory.replace_file(DURABLE_FILE_NAME, &encode_frame(&certified))?;
+        self.durable_time_ms.store(certified.checkpoint.time_ms, Ordering::Release);
+        Ok(())
+    }
+}
+
+/// Returns `None` if `file` is empty, torn or damaged, since other banks can supply a certificate again.
+fn read_certificate(file: &File) -> Result<Option<CertifiedCheckpoint>> {
+    match read_frame_file(file) {
+        Err(StoreError::Corrupt { .. }) => Ok(None),
+        result => result.map(Some),
+    }
+}
