@@ -1,5 +1,7 @@
 //! Shared state whose changes tasks can wait for.
 
+use std::ops::Deref;
+
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
@@ -18,8 +20,13 @@ impl<T> Watched<T> {
         Self { value: Mutex::new(value), changed: Notify::new() }
     }
 
-    /// Locks the value. A change through the guard wakes no waiter.
-    pub fn lock(&self) -> MutexGuard<'_, T> {
+    /// Locks the value for reading.
+    pub fn lock(&self) -> impl Deref<Target = T> {
+        self.value.lock()
+    }
+
+    /// Locks the value for a change that wakes no waiter, and so must not satisfy any waiter's condition.
+    pub fn lock_silently(&self) -> MutexGuard<'_, T> {
         self.value.lock()
     }
 

@@ -8,10 +8,11 @@ use anyhow::Context as _;
 use futures::StreamExt as _;
 use septet_crypto::{BANK_COUNT, BankId, QUORUM, Signature, encoding::encode_hex};
 use septet_ledger::{BankSignatures, CertifiedCheckpoint, Checkpoint, Height};
-use septet_link::{Environment, run_blocking, run_with_timeout};
+use septet_link::{Environment, Watched, run_blocking, run_with_timeout};
 use septet_messages::validator::{PeerMessage, Request, Response};
+use septet_store::{Reader, Store};
 
-use super::Validator;
+use super::Services;
 
 /// Number of uncertified heights for which checkpoints, and each bank's signatures, are kept.
 const MAX_PENDING_HEIGHTS: usize = 512;
@@ -20,7 +21,7 @@ const PEER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// This validator's uncertified checkpoints, and the unverified signatures of all banks.
 #[derive(Default)]
-pub struct PendingSignatures {
+struct PendingSignatures {
     checkpoints: BTreeMap<Height, Checkpoint>,
     /// `None` replaces an invalid signature, so that a bank causes one verification per height at most.
     signatures: [BTreeMap<Height, Option<Signature>>; BANK_COUNT],
@@ -34,7 +35,7 @@ fn insert_bounded<T>(map: &mut BTreeMap<Height, T>, height: Height, value: T) {
 }
 
 impl PendingSignatures {
-    pub fn add_signature(&mut self, bank: BankId, height: Height, signature: Signature) {
+    fn add_signature(&mut self, bank: BankId, height: Height, signature: Signature) {
         insert_bounded(&mut self.signatures[bank.to_index()], height, Some(signature));
     }
 
@@ -57,27 +58,55 @@ impl PendingSignatures {
     }
 }
 
-impl<E: Environment> Validator<E> {
+pub(super) struct Certifier<E> {
+    context: E,
+    services: Services<E>,
+    reader: Reader,
+    pending_signatures: Watched<PendingSignatures>,
+}
+
+impl<E: Environment> Certifier<E> {
+    pub fn new(context: E, services: Services<E>, reader: Reader) -> Self {
+        Self { context, services, reader, pending_signatures: Default::default() }
+    }
+
+    pub fn receive_signature(&self, bank: BankId, height: Height, signature: Signature) {
+        self.pending_signatures.update(|pending| pending.add_signature(bank, height, signature));
+    }
+
+    /// Publishes a state that did not come from execution in this process: at startup and after an import.
+    pub fn publish_store_state(&self, store: &Store) {
+        let checkpoint = store.get_checkpoint();
+        let progress = &self.services.progress;
+        progress.set_executed_height(checkpoint.height);
+        if let Some(certified) = self.reader.get_certified() {
+            progress.raise_certified(Arc::new(certified));
+        }
+        if progress.read().get_certified_height() != checkpoint.height {
+            self.sign_checkpoints(vec![checkpoint]);
+        }
+    }
+
     /// Signs `checkpoints`, whose blocks are finalized, executed and durable. Execution is deterministic, so these
     /// signatures never conflict, whatever the state of the consensus log.
-    pub(super) fn sign_checkpoints(&self, checkpoints: Vec<Checkpoint>) {
+    pub fn sign_checkpoints(&self, checkpoints: Vec<Checkpoint>) {
         let sign = |checkpoint: Checkpoint| {
-            (checkpoint.height, self.config.signing_key.sign(&checkpoint.compute_hash()), checkpoint)
+            (checkpoint.height, self.services.config.signing_key.sign(&checkpoint.compute_hash()), checkpoint)
         };
         let signed: Vec<_> = checkpoints.into_iter().map(sign).collect();
-        self.peers.broadcast_messages(
+        self.services.peers.broadcast_messages(
             signed.iter().map(|&(height, signature, _)| PeerMessage::CheckpointSignature { height, signature }),
         );
         self.pending_signatures.update(|pending| {
             for (height, signature, checkpoint) in signed {
                 insert_bounded(&mut pending.checkpoints, height, checkpoint);
-                pending.add_signature(self.config.bank, height, signature);
+                pending.add_signature(self.services.config.bank, height, signature);
             }
         });
     }
 
     /// Certifies checkpoints as their signatures arrive, and repeats the last own signature while it is uncertified.
-    pub(super) async fn certify_checkpoints(self: Arc<Self>) -> anyhow::Result<Infallible> {
+    pub async fn certify_checkpoints(self: Arc<Self>) -> anyhow::Result<Infallible> {
         loop {
             let candidate = self.pending_signatures.wait_until(|pending| pending.find_candidate());
             let Some((checkpoint, claims)) = run_with_timeout(&self.context, RESEND_INTERVAL, candidate).await else {
@@ -93,8 +122,10 @@ impl<E: Environment> Validator<E> {
 
     fn resend_last_signature(&self) {
         let pending = self.pending_signatures.lock();
-        if let Some((&height, &Some(signature))) = pending.signatures[self.config.bank.to_index()].last_key_value() {
-            self.peers.broadcast_messages([PeerMessage::CheckpointSignature { height, signature }]);
+        if let Some((&height, &Some(signature))) =
+            pending.signatures[self.services.config.bank.to_index()].last_key_value()
+        {
+            self.services.peers.broadcast_messages([PeerMessage::CheckpointSignature { height, signature }]);
         }
     }
 
@@ -102,11 +133,12 @@ impl<E: Environment> Validator<E> {
     fn verify_signatures(&self, checkpoint: &Checkpoint, claims: Vec<(BankId, Signature)>) -> BankSignatures {
         let hash = checkpoint.compute_hash();
         let is_valid = |&(bank, signature): &(BankId, Signature)| {
-            let is_valid =
-                bank == self.config.bank || self.config.genesis.get_bank(bank).consensus_key.verify(&hash, &signature);
+            let is_valid = bank == self.services.config.bank
+                || self.services.config.genesis.get_bank(bank).consensus_key.verify(&hash, &signature);
             if !is_valid {
-                self.pending_signatures.lock().signatures[bank.to_index()].insert(checkpoint.height, None);
-                self.report_misbehavior(bank, "its signature does not match this bank's checkpoint");
+                self.pending_signatures
+                    .update(|pending| pending.signatures[bank.to_index()].insert(checkpoint.height, None));
+                self.services.faults.report_misbehavior(bank, "its signature does not match this bank's checkpoint");
             }
             is_valid
         };
@@ -118,15 +150,15 @@ impl<E: Environment> Validator<E> {
         let (reader, copy) = (self.reader.clone(), CertifiedCheckpoint::clone(&certified));
         let result = run_blocking(&self.context, move || reader.record_certified(copy)).await;
         result.with_context(|| format!("cannot record the certified checkpoint {}", encode_hex(&certified)))?;
-        self.pending_signatures.lock().remove_certified(certified.checkpoint.height);
-        self.progress.update(|progress| progress.raise_certified(certified));
-        self.update_readiness();
+        self.pending_signatures.lock_silently().remove_certified(certified.checkpoint.height);
+        self.services.progress.raise_certified(certified);
         Ok(())
     }
 
     /// Compares the peers' certified checkpoints with this validator's, to detect lag, lost signatures and forks.
-    pub(super) async fn poll_peer_checkpoints(self: Arc<Self>) -> anyhow::Result<Infallible> {
-        let mut responses = self.peers.poll_peers(&self.context, Request::GetCertifiedCheckpoint, PEER_POLL_INTERVAL);
+    pub async fn poll_peer_checkpoints(self: Arc<Self>) -> anyhow::Result<Infallible> {
+        let mut responses =
+            self.services.peers.poll_peers(&self.context, Request::GetCertifiedCheckpoint, PEER_POLL_INTERVAL);
         loop {
             let Some((bank, Response::CertifiedCheckpoint(Some(certified)))) = responses.next().await else { continue };
             let height = certified.checkpoint.height;
@@ -134,19 +166,19 @@ impl<E: Environment> Validator<E> {
                 known.as_ref().is_some_and(|known| known.checkpoint == certified.checkpoint)
             };
             let (is_executed, is_known) = {
-                let progress = self.progress.lock();
+                let progress = self.services.progress.read();
                 let is_executed = height <= progress.executed_height;
                 (is_executed, is_same(if is_executed { &progress.certified } else { &progress.peer_certified }))
             };
             if is_known {
                 continue;
             }
-            if certified.verify(&self.config.genesis).is_err() {
-                self.report_misbehavior(bank, "its certified checkpoint is invalid");
+            if certified.verify(&self.services.config.genesis).is_err() {
+                self.services.faults.report_misbehavior(bank, "its certified checkpoint is invalid");
             } else if is_executed {
                 self.record_certified(certified).await?;
-            } else if height > self.progress.lock().get_highest_certified_height() {
-                self.progress.update(|progress| progress.peer_certified = Some(certified));
+            } else {
+                self.services.progress.raise_peer_certified(certified);
             }
         }
     }

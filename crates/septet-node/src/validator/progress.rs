@@ -1,31 +1,23 @@
-//! How far this validator has executed and certified the ledger, and the recent results that workers poll for.
+//! How far this validator has finalized, executed and certified the ledger, and whether it may answer queries.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{ops::Deref, sync::Arc};
 
-use septet_crypto::Digest;
-use septet_ledger::{CertifiedCheckpoint, Height, LedgerEntry, execution::Outcome, merkle_log::Frontier};
-use septet_messages::validator::{CertifiedResults, MAX_LAG_MS, VotingMode};
+use septet_ledger::{CertifiedCheckpoint, Height};
+use septet_link::Watched;
+use septet_messages::validator::{MAX_LAG_MS, VotingMode};
 
-const MAX_RETAINED_BLOCKS: usize = 1_024;
-/// About 30 MB.
-const MAX_RETAINED_OPERATIONS: usize = 1 << 19;
 /// A validator that is behind by at most this many blocks is current, however old they are.
-pub const MAX_LAG_BLOCKS: u64 = 8;
+const MAX_LAG_BLOCKS: u64 = 8;
 
-/// The result of executing one block.
-pub struct BlockResult {
-    pub height: Height,
-    pub frontier_before: Frontier,
-    pub entries: Vec<LedgerEntry>,
-    pub batches: Vec<(Digest, Vec<Outcome>)>,
-    pub operation_count: usize,
-}
-
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Progress {
     pub mode: VotingMode,
     /// Whether the validator answers queries.
     pub is_ready: bool,
+    is_transferring: bool,
+    pub finalized_height: Height,
+    /// Time of the block at `finalized_height`.
+    pub finalized_time_ms: u64,
     pub executed_height: Height,
     /// The highest certified checkpoint that this validator has executed.
     pub certified: Option<Arc<CertifiedCheckpoint>>,
@@ -33,9 +25,6 @@ pub struct Progress {
     pub peer_certified: Option<Arc<CertifiedCheckpoint>>,
     /// Height of the finalized block that holds this process's startup nonce.
     pub nonce_height: Option<Height>,
-    /// Consecutive blocks.
-    results: VecDeque<Arc<BlockResult>>,
-    retained_operation_count: usize,
 }
 
 fn get_height(certified: &Option<Arc<CertifiedCheckpoint>>) -> Height {
@@ -64,56 +53,82 @@ impl Progress {
             && peer.checkpoint.time_ms > own.checkpoint.time_ms + MAX_LAG_MS
     }
 
-    pub fn raise_certified(&mut self, certified: Arc<CertifiedCheckpoint>) {
-        if certified.checkpoint.height > self.get_certified_height() {
-            self.certified = Some(certified);
-        }
-    }
-
-    pub fn add_result(&mut self, result: BlockResult) {
-        if self.results.back().is_some_and(|last| last.height + 1 != result.height) {
-            (self.results, self.retained_operation_count) = Default::default();
-        }
-        while self.results.len() >= MAX_RETAINED_BLOCKS || self.retained_operation_count > MAX_RETAINED_OPERATIONS {
-            self.retained_operation_count -= self.results.pop_front().map_or(0, |oldest| oldest.operation_count);
-        }
-        self.executed_height = result.height;
-        self.retained_operation_count += result.operation_count;
-        self.results.push_back(Arc::new(result));
-    }
-
-    /// Returns the certified checkpoint if it is above `after_height`, with the retained blocks that lead to it.
-    pub fn find_results(&self, after_height: Option<Height>) -> Option<ResultRange> {
-        let checkpoint = self.certified.clone().filter(|certified| Some(certified.checkpoint.height) > after_height)?;
-        let last_height = checkpoint.checkpoint.height;
-        let find_end = |height| self.results.partition_point(|result| result.height <= height);
-        let range = self.results.range(find_end(after_height.unwrap_or(last_height))..find_end(last_height));
-        let reaches_checkpoint = range.clone().next_back().is_some_and(|result| result.height == last_height);
-        let blocks = range.filter(|_| reaches_checkpoint).cloned().collect();
-        Some(ResultRange { checkpoint, blocks, is_lagging: self.is_lagging() })
+    /// Queries are answered from the certified checkpoint, whose saved copy can be arbitrarily old. The block with the
+    /// startup nonce is above every checkpoint that any bank served before this process started.
+    fn has_caught_up(&self) -> bool {
+        let height = self.get_certified_height();
+        self.mode == VotingMode::Voting
+            && self.nonce_height.is_some_and(|nonce_height| height >= nonce_height)
+            && self.finalized_height <= self.executed_height + MAX_LAG_BLOCKS
+            && self.get_highest_certified_height() <= height + MAX_LAG_BLOCKS
     }
 }
 
-/// Consecutive blocks that end at `checkpoint`. There are none if this process has not executed its block.
-pub struct ResultRange {
-    checkpoint: Arc<CertifiedCheckpoint>,
-    blocks: Vec<Arc<BlockResult>>,
-    is_lagging: bool,
-}
+/// Where the components publish their [`Progress`]. It calls no component while it is locked.
+#[derive(Default)]
+pub struct ProgressTracker(Watched<Progress>);
 
-impl ResultRange {
-    /// `finalized_time_ms` is the time of the newest finalized block.
-    pub fn into_results(self, finalized_time_ms: u64) -> CertifiedResults {
-        let Self { checkpoint, blocks, is_lagging } = self;
-        CertifiedResults {
-            execution_delay_ms: finalized_time_ms.saturating_sub(checkpoint.checkpoint.time_ms),
-            first_height: checkpoint.checkpoint.height + 1 - blocks.len() as u64,
-            checkpoint: Arc::unwrap_or_clone(checkpoint),
-            frontier: blocks.first().map(|block| block.frontier_before.clone()).unwrap_or_default(),
-            entries: blocks.iter().flat_map(|block| &block.entries).copied().collect(),
-            batches: blocks.iter().flat_map(|block| &block.batches).cloned().collect(),
-            is_lagging,
-        }
+impl ProgressTracker {
+    pub fn read(&self) -> impl Deref<Target = Progress> {
+        self.0.lock()
+    }
+
+    /// Evaluates `condition` now and after every change, until it returns a value.
+    pub async fn wait_until<R>(&self, mut condition: impl FnMut(&Progress) -> Option<R>) -> R {
+        self.0.wait_until(|progress| condition(progress)).await
+    }
+
+    pub fn set_mode(&self, mode: VotingMode) {
+        self.update(|progress| progress.mode = mode);
+    }
+
+    /// Only the first `height` counts.
+    pub fn set_nonce_height(&self, height: Height) {
+        self.update(|progress| _ = progress.nonce_height.get_or_insert(height));
+    }
+
+    pub fn raise_finalized(&self, height: Height, time_ms: u64) {
+        self.update(|progress| {
+            progress.finalized_height = progress.finalized_height.max(height);
+            progress.finalized_time_ms = progress.finalized_time_ms.max(time_ms);
+        });
+    }
+
+    pub fn set_executed_height(&self, height: Height) {
+        self.update(|progress| progress.executed_height = height);
+    }
+
+    /// The validator answers no queries while `is_transferring` is true.
+    pub fn set_transferring(&self, is_transferring: bool) {
+        self.update(|progress| progress.is_transferring = is_transferring);
+    }
+
+    pub fn raise_certified(&self, certified: Arc<CertifiedCheckpoint>) {
+        self.update(|progress| {
+            if certified.checkpoint.height > progress.get_certified_height() {
+                progress.certified = Some(certified);
+            }
+        });
+    }
+
+    pub fn raise_peer_certified(&self, certified: Arc<CertifiedCheckpoint>) {
+        self.update(|progress| {
+            if certified.checkpoint.height > progress.get_highest_certified_height() {
+                progress.peer_certified = Some(certified);
+            }
+        });
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Progress)) {
+        self.0.update(|progress| {
+            change(progress);
+            if progress.is_transferring {
+                progress.is_ready = false;
+            } else if !progress.is_ready && progress.has_caught_up() {
+                tracing::info!(height = %progress.get_certified_height(), "caught up with the ledger");
+                progress.is_ready = true;
+            }
+        });
     }
 }
 
@@ -133,9 +148,7 @@ mod tests {
             let (certified, peer_certified) =
                 (create_certified(Height::ZERO, 0), create_certified(Height(height), time_ms));
             let progress = Progress { certified, peer_certified, ..Progress::default() };
-            let results = progress.find_results(None).unwrap().into_results(700);
-            assert_eq!(results.execution_delay_ms, 700);
-            assert_eq!(results.is_lagging, expected, "height {height}, time_ms {time_ms}");
+            assert_eq!(progress.is_lagging(), expected, "height {height}, time_ms {time_ms}");
         }
     }
 }

@@ -14,7 +14,7 @@ use septet_link::{Environment, run_blocking};
 use septet_messages::validator::{Request, Response};
 use septet_store::{BaseDownload, ImportError, Store};
 
-use super::{Validator, peers::Peers};
+use super::{Services, certifier::Certifier, ordering::FinalizedChain, peers::Peers};
 
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -96,9 +96,17 @@ fn plan_prefetches<T>(downloads: &BTreeMap<Height, T>, first_height: Height, blo
     heights.skip(1).take(PREFETCH_COUNT).collect()
 }
 
-impl<E: Environment> Validator<E> {
+/// Brings a store that is far behind up to the certified checkpoint of the peers.
+pub(super) struct StateTransfer<'a, E> {
+    pub context: &'a E,
+    pub services: &'a Services<E>,
+    pub chain: &'a FinalizedChain,
+    pub certifier: &'a Certifier<E>,
+}
+
+impl<E: Environment> StateTransfer<'_, E> {
     /// Imports chunks until `store` has caught up or no peer supplies one.
-    pub(super) async fn transfer_state(self: &Arc<Self>, mut store: Store) -> anyhow::Result<Store> {
+    pub async fn transfer_state(&self, mut store: Store) -> anyhow::Result<Store> {
         tracing::info!(height = %store.get_checkpoint().height, "starting state transfer");
         let (mut faulty_banks, mut downloads) = (Vec::new(), BTreeMap::new());
         loop {
@@ -114,17 +122,19 @@ impl<E: Environment> Validator<E> {
             chunk.blocks.drain(..imported_count as usize);
             downloads = self.prefetch_chunks(downloads, first_height, block_count, &faulty_banks);
             let result;
-            (result, store) = run_blocking(&self.context, move || (store.import_chunk(chunk), store)).await;
+            (result, store) = run_blocking(self.context, move || (store.import_chunk(chunk), store)).await;
             match result {
                 Ok(_) => {
-                    self.publish_store_state(&store);
+                    self.certifier.publish_store_state(&store);
                     if self.can_resume_execution(store.get_checkpoint().height) {
                         break;
                     }
                 }
                 Err(ImportError::Store(error)) => return Err(error.into()),
                 Err(error) => {
-                    self.report_misbehavior(bank, &format!("its state transfer chunk is invalid: {error}"));
+                    self.services
+                        .faults
+                        .report_misbehavior(bank, &format!("its state transfer chunk is invalid: {error}"));
                     faulty_banks.push(bank);
                     downloads.clear();
                 }
@@ -136,13 +146,13 @@ impl<E: Environment> Validator<E> {
 
     /// Returns the downloads that [`plan_prefetches`] selects, by first height, and cancels the other `downloads`.
     fn prefetch_chunks(
-        self: &Arc<Self>,
+        &self,
         mut downloads: BTreeMap<Height, ChunkDownload>,
         first_height: Height,
         block_count: u64,
         faulty_banks: &[BankId],
     ) -> BTreeMap<Height, ChunkDownload> {
-        let certified_height = self.progress.lock().get_highest_certified_height();
+        let certified_height = self.services.progress.read().get_highest_certified_height();
         let heights = plan_prefetches(&downloads, first_height, block_count);
         let take_download = |(height, queue_index)| {
             (
@@ -154,38 +164,18 @@ impl<E: Environment> Validator<E> {
     }
 
     /// The download shares the link with `queue_index` earlier ones, so it is hedged that much later.
-    fn start_download(
-        self: &Arc<Self>,
-        first_height: Height,
-        queue_index: u32,
-        faulty_banks: &[BankId],
-    ) -> ChunkDownload {
-        let (validator, faulty_banks) = (self.clone(), faulty_banks.to_vec());
+    fn start_download(&self, first_height: Height, queue_index: u32, faulty_banks: &[BankId]) -> ChunkDownload {
+        let peers = self.services.peers.clone();
+        let faulty_banks = faulty_banks.to_vec();
         let (query, hedge_delay) = (GetBlocks { first_height }, HEDGE_DELAY * (queue_index + 1));
-        let download = move |context: E| async move {
-            fetch_chunk(&context, &validator.peers, query, hedge_delay, &faulty_banks).await
-        };
+        let download =
+            move |context: E| async move { fetch_chunk(&context, &peers, query, hedge_delay, &faulty_banks).await };
         self.context.child("download").spawn(download).abort_on_drop()
     }
 
     fn can_resume_execution(&self, executed_height: Height) -> bool {
-        let lag = self.progress.lock().get_highest_certified_height().count_blocks_above(executed_height);
-        lag == 0 || (lag <= HANDOVER_LAG && self.chain.lock().get_finalized_block(executed_height + 1).is_some())
-    }
-
-    /// Publishes a state that did not come from execution in this process: at startup and after an import.
-    pub(super) fn publish_store_state(&self, store: &Store) {
-        let checkpoint = store.get_checkpoint();
-        let is_certified = self.progress.update(|progress| {
-            progress.executed_height = checkpoint.height;
-            if let Some(certified) = self.reader.get_certified() {
-                progress.raise_certified(Arc::new(certified));
-            }
-            progress.get_certified_height() == checkpoint.height
-        });
-        if !is_certified {
-            self.sign_checkpoints(vec![checkpoint]);
-        }
+        let lag = self.services.progress.read().get_highest_certified_height().count_blocks_above(executed_height);
+        lag == 0 || (lag <= HANDOVER_LAG && self.chain.has_block(executed_height + 1))
     }
 }
 

@@ -55,7 +55,8 @@ impl<E: Environment> Worker<E> {
             if self.queries.wait_until(can_grow).await {
                 self.context.sleep(GROUP_DELAY).await;
             }
-            let (queries, senders): (Vec<_>, Vec<_>) = take_group(&mut self.queries.lock()).into_iter().unzip();
+            let (queries, senders): (Vec<_>, Vec<_>) =
+                take_group(&mut self.queries.lock_silently()).into_iter().unzip();
             if queries.is_empty() {
                 continue;
             }

@@ -91,22 +91,22 @@ impl Submissions {
     }
 
     pub fn take_group(&self) -> Option<Group> {
-        self.0.lock().queued_groups.pop_front()
+        self.0.lock_silently().queued_groups.pop_front()
     }
 
     pub fn acknowledge_group(&self, id: GroupId, payment_count: usize, now_ms: u64) {
-        self.0.lock().window.acknowledge_group(id, payment_count, now_ms);
+        self.0.lock_silently().window.acknowledge_group(id, payment_count, now_ms);
     }
 
     pub fn finish_group(&self, id: GroupId, is_executed: bool, now_ms: u64) {
         let gauge = metrics::gauge!("septet_worker_payments_in_flight");
-        let mut state = self.0.lock();
+        let mut state = self.0.lock_silently();
         state.window.finish_group(id, is_executed, now_ms);
         gauge.set(state.results.len() as f64);
     }
 
     pub fn complete_payment(&self, submission: Submission, result: PaymentResult) {
-        self.0.lock().results.remove(&submission.key);
+        self.0.lock_silently().results.remove(&submission.key);
         let _ = submission.result_sender.send(result);
     }
 

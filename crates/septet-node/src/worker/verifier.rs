@@ -78,7 +78,7 @@ impl Verifier {
             wait_for_proofs(1).await;
             run_with_timeout(context, MERGE_DELAY, wait_for_proofs(MERGE_PROOF_COUNT)).await;
             let permit = self.thread_permits.clone().acquire_owned().await;
-            let (jobs, mut rng) = (self.jobs.lock().pop_items(TARGET_PROOF_COUNT), self.fork_rng());
+            let (jobs, mut rng) = (self.jobs.lock_silently().pop_items(TARGET_PROOF_COUNT), self.fork_rng());
             drop(run_blocking(context, move || {
                 verify_jobs(jobs, &mut rng);
                 drop(permit);

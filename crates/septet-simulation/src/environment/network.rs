@@ -57,14 +57,14 @@ impl SimulatedNetwork {
     }
 
     fn find_binding(&self, dialer_index: usize, address: SocketAddr) -> Option<Binding> {
-        let mut state = self.state.lock();
+        let mut state = self.state.lock_silently();
         let bindings = state.listeners.get_mut(&address)?;
         bindings.retain(|(_, connections)| !connections.is_closed());
         Some(bindings[dialer_index.checked_rem(bindings.len())?].clone())
     }
 
     fn draw_arrival_time(&self, route: (usize, usize)) -> SystemTime {
-        let state = &mut *self.state.lock();
+        let state = &mut *self.state.lock_silently();
         let delay =
             if route.0 == route.1 { LOCAL_DELAY } else { state.delay + state.jitter.mul_f64(state.rng.random()) };
         self.clock.current() + delay
@@ -158,7 +158,7 @@ impl Network for SimulatedContext {
 
     async fn bind(&self, address: SocketAddr) -> Result<SimulatedListener, Error> {
         let (sender, connections) = mpsc::unbounded_channel();
-        let mut state = self.resources.network.state.lock();
+        let mut state = self.resources.network.state.lock_silently();
         state.listeners.entry(address).or_default().push((Arc::downgrade(&self.resources), sender));
         Ok(SimulatedListener { address, connections })
     }

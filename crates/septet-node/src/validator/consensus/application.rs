@@ -25,13 +25,13 @@ use super::{
     leaders::get_leader,
 };
 use crate::validator::{
-    Validator,
     log::{ArtifactKind, Effect},
+    ordering::Orderer,
 };
 
 impl<E: Environment> Adapter<E> {
     /// Runs `task` until it completes or the engine drops the receiver.
-    fn spawn_request<T, Fut>(&self, task: impl FnOnce(Arc<Validator<E>>) -> Fut) -> oneshot::Receiver<T>
+    fn spawn_request<T, Fut>(&self, task: impl FnOnce(Arc<Orderer<E>>) -> Fut) -> oneshot::Receiver<T>
     where
         T: Send + 'static,
         Fut: Future<Output = T> + Send + 'static,
@@ -109,7 +109,7 @@ impl<E: Environment> Reporter for Adapter<E> {
         };
         let is_nullification = artifact.kind == ArtifactKind::Nullification;
         metrics::counter!("septet_consensus_nullified_views_total").increment(is_nullification.into());
-        let Validator { engine_clock, peers, .. } = &*self.validator;
+        let Orderer { engine_clock, peers, .. } = &*self.validator;
         let view = (artifact.epoch, artifact.view);
         if artifact.kind != ArtifactKind::Notarization
             && engine_clock.record_view_end(view, !is_nullification)

@@ -87,7 +87,7 @@ impl<E: Clock> EngineClock<E> {
     }
 
     fn read_state<T>(&self, read: impl FnOnce(&ClockState) -> T) -> T {
-        let mut state = self.state.lock();
+        let mut state = self.state.lock_silently();
         state.advance_to(self.real_clock.current());
         read(&state)
     }

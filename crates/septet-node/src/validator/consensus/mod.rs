@@ -24,7 +24,7 @@ use septet_messages::validator::EngineChannel;
 
 pub use self::{artifact::Committee, clock::EngineClock, network::Inbox};
 use self::{artifact::EngineArtifact, backoff::MIN_VIEW_TIMEOUT, context::EngineContext, network::ChannelSender};
-use super::{Validator, log::VoteState};
+use super::{log::VoteState, ordering::Orderer};
 
 // These durations are in the time of `EngineClock`.
 const LEADER_TIMEOUT: Duration = Duration::from_millis(135);
@@ -39,7 +39,7 @@ const JOURNAL_BUFFER_SIZE: NonZeroUsize = NZUsize!(4_096);
 
 /// The validator as one engine instance sees it.
 struct Adapter<E: Environment> {
-    validator: Arc<Validator<E>>,
+    validator: Arc<Orderer<E>>,
     committee: Arc<Committee>,
     is_signer: bool,
 }
@@ -51,13 +51,13 @@ impl<E: Environment> Clone for Adapter<E> {
 }
 
 /// Reports each new connection to a peer to the timeout backoff.
-pub async fn watch_connections<E: Environment>(validator: Arc<Validator<E>>) -> anyhow::Result<Infallible> {
+pub async fn watch_connections<E: Environment>(validator: Arc<Orderer<E>>) -> anyhow::Result<Infallible> {
     let record_reconnection = |bank| validator.engine_clock.update_backoff(|backoff| backoff.record_reconnection(bank));
     Ok(validator.peers.watch_connections(record_reconnection).await)
 }
 
 /// Runs an engine from the state in the log until the future is dropped. Unless `is_signer` is true, it only observes.
-pub async fn run_engine<E: Environment>(validator: Arc<Validator<E>>, is_signer: bool) -> anyhow::Result<Infallible> {
+pub async fn run_engine<E: Environment>(validator: Arc<Orderer<E>>, is_signer: bool) -> anyhow::Result<Infallible> {
     let state = validator.log.read_state(VoteState::clone);
     let committee = Arc::new(Committee::new(&validator.config.genesis, state.get_epoch()));
     let scheme = match is_signer {

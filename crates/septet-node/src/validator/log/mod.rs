@@ -133,7 +133,7 @@ impl ConsensusLog {
 
     /// Keeps `vote` as evidence that `bank` can request after a restart.
     pub fn append_peer_vote(&self, bank: BankId, vote: &Bytes) {
-        let mut queue = self.0.lock();
+        let mut queue = self.0.lock_silently();
         if vote.len() <= MAX_VOTE_SIZE && queue.state.add_peer_vote(bank, vote) {
             queue.unwritten_peer_vote_counts[bank.to_index()] += 1;
         }
@@ -154,7 +154,7 @@ impl ConsensusLog {
 
     /// Permits the removal of blocks below `height`.
     pub fn prune_blocks(&self, height: Height) {
-        self.0.lock().lowest_retained_height = height;
+        self.0.lock_silently().lowest_retained_height = height;
     }
 }
 
@@ -199,7 +199,7 @@ impl<E: Environment> LogWriter<E> {
                 () = self.log.0.wait_until(|queue| (queue.needs_sync || !queue.effects.is_empty()).then_some(())) => false,
             };
             let (effects, needs_write) = {
-                let mut queue = self.log.0.lock();
+                let mut queue = self.log.0.lock_silently();
                 (
                     std::mem::take(&mut queue.effects),
                     queue.needs_sync || (is_write_due && queue.has_unwritten_records()),
@@ -218,7 +218,7 @@ impl<E: Environment> LogWriter<E> {
     /// Writes and syncs all queued records.
     pub async fn write_records(&mut self) -> anyhow::Result<()> {
         let is_at_segment_start = self.segments.is_at_segment_start();
-        let records = self.log.0.lock().take_records(is_at_segment_start);
+        let records = self.log.0.lock_silently().take_records(is_at_segment_start);
         raise_height(self.segment_heights.entry(self.segments.get_segment_index()).or_default(), &records);
         let start_time = self.context.current();
         self.segments.append_frame(&septet_crypto::encode(&records)).await.context("cannot write the consensus log")?;

@@ -186,7 +186,7 @@ impl<E: Environment> BatchLog<E> {
                 size += frame.len();
                 blob.write_at(offset, frame, WriteOptions::SYNC).await?;
                 metrics::counter!("septet_worker_log_syncs_total").increment(1);
-                self.index.lock().add_records(segment_index, &blob, records);
+                self.index.lock_silently().add_records(segment_index, &blob, records);
                 for (_, sender) in queued {
                     let _ = sender.send(());
                 }

@@ -20,8 +20,8 @@ use septet_messages::validator::{
     EngineChannel, PeerMessage, Request, Response, SignedRestart, VoteReport, VotingMode,
 };
 
-use super::{
-    Validator,
+use super::Orderer;
+use crate::validator::{
     consensus::{Committee, run_engine},
     log::{LogStatus, RETAINED_PEER_VOTE_COUNT, VoteState},
 };
@@ -39,9 +39,9 @@ enum Transition {
     NewEpoch(Box<SignedRestart>),
 }
 
-impl<E: Environment> Validator<E> {
+impl<E: Environment> Orderer<E> {
     /// Runs the consensus engine, first as an observer and then as a signer.
-    pub(super) async fn run_consensus(self: Arc<Self>) -> anyhow::Result<Infallible> {
+    pub async fn run_consensus(self: Arc<Self>) -> anyhow::Result<Infallible> {
         loop {
             if let LogStatus::Sealed(consent) = self.log.read_state(|state| state.status.clone()) {
                 self.agree_on_restart(consent).await?;
@@ -50,7 +50,7 @@ impl<E: Environment> Validator<E> {
                 let finalized_digest = state.finalization.as_ref().and_then(|finalization| finalization.block_digest);
                 finalized_digest.unwrap_or_else(|| self.get_root_digest(state.restart.as_ref()))
             }));
-            self.progress.update(|progress| progress.mode = VotingMode::Observing);
+            self.progress.set_mode(VotingMode::Observing);
             let transition = tokio::select! {
                 biased;
                 result = run_engine(self.clone(), false) => return result,
@@ -70,7 +70,7 @@ impl<E: Environment> Validator<E> {
                 }
                 Transition::LogConfirmed => tracing::info!("voting, because four peers confirm the consensus log"),
             }
-            self.progress.update(|progress| progress.mode = VotingMode::Voting);
+            self.progress.set_mode(VotingMode::Voting);
             // Readiness needs the nonce under either condition.
             let finalize_nonce = self.wait_for_nonce().map(Ok);
             return Ok(futures::future::try_join(run_engine(self.clone(), true), finalize_nonce).await?.0);
@@ -78,7 +78,7 @@ impl<E: Environment> Validator<E> {
     }
 
     async fn wait_for_nonce(&self) {
-        while self.progress.lock().nonce_height.is_none() {
+        while self.progress.read().nonce_height.is_none() {
             self.peers.broadcast_messages([PeerMessage::Nonce(self.startup_nonce)]);
             let finalization = self.progress.wait_until(|progress| progress.nonce_height);
             run_with_timeout(&self.context, NONCE_RESEND_INTERVAL, finalization).await;
@@ -147,8 +147,8 @@ impl<E: Environment> Validator<E> {
     }
 
     /// Returns the durable consensus state, with the last votes of `caller`.
-    pub(super) async fn create_vote_report(&self, caller: BankId) -> VoteReport {
-        let is_voting = self.progress.lock().mode == VotingMode::Voting;
+    pub async fn create_vote_report(&self, caller: BankId) -> VoteReport {
+        let is_voting = self.progress.read().mode == VotingMode::Voting;
         let view_timeout_ms = self.engine_clock.get_view_timeout().as_millis() as u64;
         let report = self.log.read_state(|state| VoteReport {
             is_voting,

@@ -8,7 +8,7 @@ use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_messages::validator::Block;
 
 use super::{
-    Validator,
+    Orderer,
     block::{HashedBlock, is_batch_live},
     chain::{Ancestry, Chain},
     pool::Pool,
@@ -23,7 +23,7 @@ const MAX_UNEXECUTED_BLOCK_COUNT: u64 = 64;
 /// After an invalid certificate, nothing from its origin is verified for this time.
 const INVALID_BATCH_PENALTY: Duration = Duration::from_secs(1);
 
-impl<E: Environment> Validator<E> {
+impl<E: Environment> Orderer<E> {
     pub(super) fn update_pool(&self, change: impl FnOnce(&mut Pool)) {
         self.pool.update(|pool| {
             change(pool);
@@ -32,7 +32,7 @@ impl<E: Environment> Validator<E> {
     }
 
     /// Adds the new, live and valid certificates among those that a worker of `origin` sent to the pool.
-    pub(super) async fn admit_batches(&self, origin: BankId, certificates: Vec<BatchCertificate>) {
+    pub async fn admit_batches(&self, origin: BankId, certificates: Vec<BatchCertificate>) {
         // One permit per origin bounds the CPU time that an origin can consume, and no certificate is verified twice.
         let _permit = self.admission_permits[origin.to_index()].acquire().await;
         let mut batches: Vec<_> = certificates.into_iter().map(|batch| (batch.get_digest(), batch)).collect();
@@ -74,7 +74,7 @@ impl<E: Environment> Validator<E> {
     }
 
     /// Builds and stores a child of `parent_digest` as soon as there is content, or when an empty block is due.
-    pub(super) async fn propose_block(&self, parent_digest: Digest) -> Digest {
+    pub async fn propose_block(&self, parent_digest: Digest) -> Digest {
         let ancestry = self.obtain_ancestry(parent_digest).await;
         let delay_ms = (ancestry.parent.time_ms + MIN_BLOCK_INTERVAL_MS).saturating_sub(self.get_time_ms());
         if delay_ms > 0 {
@@ -97,7 +97,7 @@ impl<E: Environment> Validator<E> {
         };
         self.config.hooks.edit_proposal(&mut block).await;
         let block = HashedBlock::new(Arc::new(block));
-        self.prefetch_operations(&block);
+        self.fetcher.prefetch_operations(&block);
         self.store_block(&block);
         block.digest
     }
@@ -109,7 +109,7 @@ impl<E: Environment> Validator<E> {
         let is_new =
             |digest, batch: &BatchCertificate| chain.is_batch_ordered(ancestry, digest, &batch.header) == Some(false);
         let has_backlog =
-            parent.height > self.progress.lock().get_highest_executed_height() + MAX_UNEXECUTED_BLOCK_COUNT;
+            parent.height > self.progress.read().get_highest_executed_height() + MAX_UNEXECUTED_BLOCK_COUNT;
         Block {
             height: parent.height + 1,
             parent: parent.digest,
@@ -120,7 +120,7 @@ impl<E: Environment> Validator<E> {
     }
 
     /// Checks the proposed block `digest` and stores it if it is valid. Waits while its time is too far ahead.
-    pub(super) async fn verify_block(&self, parent_digest: Digest, digest: Digest) -> Result<(), &'static str> {
+    pub async fn verify_block(&self, parent_digest: Digest, digest: Digest) -> Result<(), &'static str> {
         let (blocks, ancestry) = futures::join!(self.obtain_blocks(digest, 1), self.obtain_ancestry(parent_digest));
         let block = &blocks[0];
         block.check_structure(&ancestry.parent)?;
@@ -145,7 +145,7 @@ impl<E: Environment> Validator<E> {
         while self.get_time_ms() < earliest_vote_time_ms {
             self.context.sleep(Duration::from_millis(MIN_BLOCK_INTERVAL_MS)).await;
         }
-        self.prefetch_operations(block);
+        self.fetcher.prefetch_operations(block);
         self.store_block(block);
         Ok(())
     }

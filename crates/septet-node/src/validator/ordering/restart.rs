@@ -14,11 +14,10 @@ use septet_messages::validator::{
     Request, Response, RestartConsent, RestartPlan, SignedRestart, VoteReport, VotingMode,
 };
 
-use super::{
-    Validator,
+use super::{Orderer, startup::REPORT_POLL_INTERVAL};
+use crate::validator::{
     consensus::Committee,
     log::{LogStatus, VoteState},
-    startup::REPORT_POLL_INTERVAL,
 };
 
 /// A notarized block, ordered by recency.
@@ -29,11 +28,11 @@ struct RootCandidate {
     digest: Digest,
 }
 
-impl<E: Environment> Validator<E> {
+impl<E: Environment> Orderer<E> {
     /// Waits until all seven banks have signed one plan for `consent.epoch`, and begins that epoch in the log.
     pub(super) async fn agree_on_restart(&self, consent: RestartConsent) -> anyhow::Result<()> {
         tracing::info!(epoch = consent.epoch, "waiting until all seven banks agree to restart");
-        self.progress.update(|progress| progress.mode = VotingMode::Restarting);
+        self.progress.set_mode(VotingMode::Restarting);
         let mut reports = self.peers.poll_peers(&self.context, Request::GetVoteReport, REPORT_POLL_INTERVAL);
         let (root_digest, signature) = match consent.signed_root {
             Some(signed_root) => signed_root,
@@ -99,7 +98,7 @@ impl<E: Environment> Validator<E> {
 
     async fn sign_root(&self, epoch: u64, root_digest: Digest) -> anyhow::Result<(Digest, Signature)> {
         let root = self.obtain_blocks(root_digest, 1).await.remove(0);
-        let executed_height = self.progress.lock().get_highest_executed_height();
+        let executed_height = self.progress.read().get_highest_executed_height();
         ensure!(
             root.height >= executed_height,
             "cannot restart: the highest block in any consensus log has height {}, but height {executed_height} has been executed",

@@ -7,7 +7,7 @@ use septet_link::{Environment, run_with_timeout};
 use septet_messages::validator::{Block, MAX_BATCHES_PER_RESPONSE, Request, Response};
 
 use super::{
-    Validator,
+    Orderer,
     block::{HashedBlock, is_within_size_limit},
     chain::{Ancestry, ForkError},
 };
@@ -21,9 +21,9 @@ const FETCH_HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// Silent peers delay the next round of requests by at most this time.
 const FETCH_ROUND_TIMEOUT: Duration = Duration::from_secs(3);
 
-impl<E: Environment> Validator<E> {
+impl<E: Environment> Orderer<E> {
     /// Keeps a block that `bank` sent until the engine asks for it.
-    pub(super) fn cache_proposal(&self, bank: BankId, block: Arc<Block>) {
+    pub fn cache_proposal(&self, bank: BankId, block: Arc<Block>) {
         if !is_within_size_limit(&block) {
             return self.report_misbehavior(bank, "it proposed an oversized block");
         }
@@ -36,7 +36,7 @@ impl<E: Environment> Validator<E> {
     }
 
     /// Adds a valid or notarized block to the chain and the log. Any later vote makes it durable.
-    pub(super) fn store_block(&self, block: &Arc<HashedBlock>) {
+    pub fn store_block(&self, block: &Arc<HashedBlock>) {
         self.chain.update(|chain| {
             if chain.insert_block(block.clone()) {
                 self.log.append_block(block.block.clone());
@@ -49,17 +49,20 @@ impl<E: Environment> Validator<E> {
         let blocks = match self.chain.update(|chain| chain.finalize_block(digest)) {
             Ok(blocks) => blocks,
             Err(ForkError { height }) => {
-                return self.halt_bank(format!("two blocks were finalized at height {height}"));
+                return self.faults.halt_bank(format!("two blocks were finalized at height {height}"));
             }
         };
         self.update_pool(|pool| blocks.iter().for_each(|block| pool.remove_finalized(block)));
+        if let Some(newest) = blocks.first() {
+            self.progress.raise_finalized(newest.height, newest.time_ms);
+        }
         if let Some(block) = blocks.iter().find(|block| block.nonces.contains(&self.startup_nonce)) {
-            self.progress.update(|progress| _ = progress.nonce_height.get_or_insert(block.height));
+            self.progress.set_nonce_height(block.height);
         }
     }
 
     /// Returns the block `digest`, from a peer if necessary, followed by up to `count - 1` of its ancestors.
-    pub(super) async fn obtain_blocks(&self, digest: Digest, count: u64) -> Vec<Arc<HashedBlock>> {
+    pub async fn obtain_blocks(&self, digest: Digest, count: u64) -> Vec<Arc<HashedBlock>> {
         let find_proposal =
             |caches: &mut super::ProposalCaches| caches.iter().flatten().find(|block| block.digest == digest).cloned();
         let fetch = async {
@@ -96,9 +99,9 @@ impl<E: Environment> Validator<E> {
     }
 
     /// Returns the block `digest` and its ancestors, as far as they are known and fit in one response.
-    pub(super) async fn list_blocks(&self, caller: BankId, digest: Digest, count: u64) -> Vec<Arc<Block>> {
+    pub async fn list_blocks(&self, caller: BankId, digest: Digest, count: u64) -> Vec<Arc<Block>> {
         if count > 1 {
-            let _permit = self.query_permits.peers[caller.to_index()].acquire().await;
+            let _permit = self.bulk_response_permits[caller.to_index()].acquire().await;
             self.context.sleep(BULK_RESPONSE_INTERVAL).await;
         }
         let chain = self.chain.lock();
@@ -130,10 +133,10 @@ impl<E: Environment> Validator<E> {
     }
 
     /// Fetches missing finalized blocks, newest first.
-    pub(super) async fn backfill_blocks(self: Arc<Self>) -> anyhow::Result<Infallible> {
+    pub async fn backfill_blocks(self: Arc<Self>) -> anyhow::Result<Infallible> {
         loop {
             let find_missing =
-                |chain: &mut super::Chain| chain.find_missing_blocks(self.progress.lock().executed_height);
+                |chain: &mut super::Chain| chain.find_missing_blocks(self.progress.read().executed_height);
             let (digest, count) = self.chain.wait_until(find_missing).await;
             // The timeout abandons blocks that every peer has pruned, once they are no longer needed.
             if let Some(blocks) =

@@ -1,0 +1,48 @@
+//! Reports the violations of other banks, and halts this validator when the ledger can no longer be trusted.
+
+use std::sync::Arc;
+
+use commonware_runtime::Clock;
+use commonware_utils::SystemTimeExt as _;
+use parking_lot::Mutex;
+use septet_crypto::{BANK_COUNT, BankId};
+use septet_link::Watched;
+
+use super::Hooks;
+
+/// Each bank's violations are logged at most once in this time.
+const MISBEHAVIOR_LOG_INTERVAL_MS: u64 = 10_000;
+
+pub struct FaultReporter<E> {
+    clock: E,
+    hooks: Arc<dyn Hooks>,
+    misbehavior_log_times_ms: Mutex<[u64; BANK_COUNT]>,
+    halt_reason: Watched<Option<String>>,
+}
+
+impl<E: Clock> FaultReporter<E> {
+    pub fn new(clock: E, hooks: Arc<dyn Hooks>) -> Self {
+        Self { clock, hooks, misbehavior_log_times_ms: Default::default(), halt_reason: Default::default() }
+    }
+
+    pub fn report_misbehavior(&self, bank: BankId, cause: &str) {
+        metrics::counter!("septet_validator_violations_total", "bank" => bank.to_string()).increment(1);
+        self.hooks.record_misbehavior(bank, cause);
+        let time_ms = self.clock.current().epoch_millis();
+        let last_time_ms = &mut self.misbehavior_log_times_ms.lock()[bank.to_index()];
+        if time_ms.abs_diff(*last_time_ms) >= MISBEHAVIOR_LOG_INTERVAL_MS {
+            *last_time_ms = time_ms;
+            tracing::warn!(%bank, cause, "a bank violated the protocol");
+        }
+    }
+
+    /// Stops the validator permanently, because more than two banks are faulty or this bank's state is wrong.
+    pub fn halt_bank(&self, reason: String) {
+        self.halt_reason.update(|halt_reason| _ = halt_reason.get_or_insert(reason));
+    }
+
+    /// Returns the first `reason` passed to [`Self::halt_bank`].
+    pub async fn wait_for_halt(&self) -> String {
+        self.halt_reason.wait_until(|reason| reason.clone()).await
+    }
+}

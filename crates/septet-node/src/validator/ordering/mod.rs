@@ -1,0 +1,171 @@
+//! Ordering: admits batch certificates, runs consensus on blocks of them, and keeps the recent chain.
+//!
+//! `docs/protocol/ordering.md` specifies the rules. Locks are taken in the order in which [`Orderer`] declares them.
+
+mod block;
+mod blocks;
+mod chain;
+mod pool;
+mod proposals;
+mod restart;
+mod startup;
+
+use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
+
+use bytes::Bytes;
+use commonware_utils::SystemTimeExt as _;
+use parking_lot::Mutex;
+use septet_crypto::{BANK_COUNT, BankId, Digest};
+use septet_ledger::Height;
+use septet_link::{Environment, Watched};
+use septet_messages::validator::{Block, EngineChannel, SignedRestart};
+use tokio::sync::Semaphore;
+
+pub use self::block::HashedBlock;
+use self::{chain::Chain, pool::Pool};
+use super::{
+    Services, ValidatorConfig,
+    consensus::{EngineClock, Inbox},
+    execution::Fetcher,
+    faults::FaultReporter,
+    log::{ConsensusLog, Effect, VoteState},
+    peers::Peers,
+    progress::ProgressTracker,
+};
+
+/// The last unverified blocks from each bank.
+type ProposalCaches = [VecDeque<Arc<HashedBlock>>; BANK_COUNT];
+
+/// The state of ordering. The visible fields are for the consensus engine's adapter.
+pub struct Orderer<E: Environment> {
+    pub(super) context: E,
+    pub(super) config: Arc<ValidatorConfig>,
+    pub(super) peers: Arc<Peers>,
+    faults: Arc<FaultReporter<E>>,
+    startup_nonce: Digest,
+    admission_permits: [Semaphore; BANK_COUNT],
+    bulk_response_permits: [Semaphore; BANK_COUNT],
+    pool: Watched<Pool>,
+    pub(super) chain: Arc<Watched<Chain>>,
+    progress: Arc<ProgressTracker>,
+    pub(super) log: Arc<ConsensusLog>,
+    pub(super) engine_clock: Arc<EngineClock<E>>,
+    pub(super) inbox: Mutex<Inbox>,
+    proposals: Watched<ProposalCaches>,
+    fetcher: Arc<Fetcher<E>>,
+}
+
+impl<E: Environment> Orderer<E> {
+    /// `logged_blocks` are the blocks that `log` held when it was opened.
+    pub(super) fn new(
+        mut context: E,
+        services: &Services<E>,
+        log: Arc<ConsensusLog>,
+        logged_blocks: Vec<Arc<Block>>,
+        fetcher: Arc<Fetcher<E>>,
+    ) -> Self {
+        let mut startup_nonce = Digest::default();
+        context.fill_bytes(&mut startup_nonce.0);
+        let mut chain = Chain::default();
+        for block in logged_blocks.into_iter().chain([Arc::new(Block::create_genesis(&services.config.genesis))]) {
+            chain.insert_block(HashedBlock::new(block));
+        }
+        Self {
+            engine_clock: EngineClock::new(context.child("clock")),
+            context,
+            config: services.config.clone(),
+            peers: services.peers.clone(),
+            faults: services.faults.clone(),
+            startup_nonce,
+            admission_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
+            bulk_response_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
+            pool: Default::default(),
+            chain: Arc::new(Watched::new(chain)),
+            progress: services.progress.clone(),
+            log,
+            inbox: Default::default(),
+            proposals: Default::default(),
+            fetcher,
+        }
+    }
+
+    pub fn get_finalized_chain(&self) -> FinalizedChain {
+        FinalizedChain(self.chain.clone())
+    }
+
+    /// Passes a message of `bank` to the engine, unless it belongs to another epoch.
+    pub fn receive_engine_message(&self, bank: BankId, epoch: u64, channel: EngineChannel, bytes: Bytes) {
+        if epoch != self.log.read_state(VoteState::get_epoch) {
+            return;
+        }
+        if channel == EngineChannel::Votes {
+            self.log.append_peer_vote(bank, &bytes);
+        }
+        self.inbox.lock().deliver_message(self.context.current(), bank, channel, bytes);
+    }
+
+    pub fn receive_nonce(&self, bank: BankId, nonce: Digest) {
+        self.update_pool(|pool| pool.set_nonce(bank, nonce));
+    }
+
+    /// Performs `effects`, whose preceding votes are durable.
+    pub fn release_effects(&self, effects: Vec<Effect>) {
+        let mut messages = Vec::new();
+        for effect in effects {
+            match effect {
+                Effect::Send { recipient, message } => messages.push((recipient, message)),
+                Effect::Finalize(digest) => {
+                    self.chain.lock_silently().clear_missing_tip();
+                    self.finalize_block(digest);
+                }
+                Effect::Wake(waiter) => _ = waiter.send(()),
+            }
+        }
+        self.peers.send_messages(&messages);
+    }
+
+    /// Removes the blocks that are no longer needed from the chain and the log.
+    pub fn prune_blocks(&self) {
+        let certified_height = self.progress.read().get_highest_certified_height();
+        let lowest_retained_height = self.chain.lock_silently().prune_blocks(certified_height);
+        self.log.prune_blocks(lowest_retained_height);
+    }
+
+    pub(super) fn report_misbehavior(&self, bank: BankId, cause: &str) {
+        self.faults.report_misbehavior(bank, cause);
+    }
+
+    fn get_time_ms(&self) -> u64 {
+        self.context.current().epoch_millis()
+    }
+
+    /// Returns the digest of the block that the epoch after `restart` extends.
+    pub(super) fn get_root_digest(&self, restart: Option<&SignedRestart>) -> Digest {
+        restart.map_or_else(
+            || Block::create_genesis(&self.config.genesis).compute_digest(),
+            |restart| restart.plan.root_digest,
+        )
+    }
+}
+
+/// Read access to the finalized blocks.
+#[derive(Clone)]
+pub struct FinalizedChain(Arc<Watched<Chain>>);
+
+impl FinalizedChain {
+    pub fn has_block(&self, height: Height) -> bool {
+        self.0.lock().get_finalized_block(height).is_some()
+    }
+
+    /// Returns the blocks of `heights` up to the first missing one.
+    pub fn list_blocks(&self, heights: RangeInclusive<Height>) -> Vec<Arc<HashedBlock>> {
+        let chain = self.0.lock();
+        (heights.start().0..=heights.end().0)
+            .map_while(|height| chain.get_finalized_block(Height(height)).cloned())
+            .collect()
+    }
+
+    pub async fn wait_for_block(&self, height: Height) {
+        self.0.wait_until(|chain| chain.get_finalized_block(height).map(|_| ())).await;
+    }
+}
