@@ -4,6 +4,7 @@
 
 mod devnet;
 mod ports;
+mod upgrade;
 
 pub use devnet::{Devnet, DevnetOptions};
 pub use ports::{PortReservation, create_loopback_layouts};

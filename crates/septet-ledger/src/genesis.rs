@@ -1,6 +1,6 @@
-//! The genesis file: the seven banks' public keys and the ledger's fixed rules.
+//! The genesis file: the seven banks' public keys and the ledger's settings.
 
-use crate::Currency;
+use crate::{Currency, RuleVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BANK_COUNT, BankId, Digest, LedgerId, PublicKey, encode, hash_value};
 use septet_escrow::{EncryptionKey, ResultPublicKey};
@@ -120,8 +120,8 @@ pub struct TestNetwork {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GenesisContent {
-    /// Always [`GenesisContent::FORMAT_VERSION`].
-    pub format_version: u8,
+    /// The version of this format, which is also the rule version of the first block.
+    pub format_version: RuleVersion,
     /// The name that wallets and consoles show.
     pub network_name: String,
     /// The currency of all amounts.
@@ -141,9 +141,6 @@ pub struct GenesisContent {
 }
 
 impl GenesisContent {
-    /// The version of the genesis format and of the execution rules.
-    pub const FORMAT_VERSION: u8 = 1;
-
     /// Returns a production genesis with the default time limits and one `issuance_limit` for every bank.
     pub fn new(
         network_name: String,
@@ -152,7 +149,7 @@ impl GenesisContent {
         banks: [BankDescriptor; BANK_COUNT],
     ) -> Self {
         Self {
-            format_version: Self::FORMAT_VERSION,
+            format_version: RuleVersion::LATEST,
             network_name,
             currency,
             anchor_lifetime_ms: 3_600_000,
@@ -172,7 +169,7 @@ impl GenesisContent {
                 Err(GenesisError::InvalidField { field, value: format!("{value:?}"), expected })
             }
         };
-        check(self.format_version == Self::FORMAT_VERSION, "format_version", &self.format_version, "1")?;
+        check(self.format_version.is_supported(), "format_version", &self.format_version.0, "1 or 2")?;
         let bank_names = self.banks.iter().map(|descriptor| ("bank name", &descriptor.name));
         for (field, name) in bank_names.chain([("network_name", &self.network_name)]) {
             let is_valid = !name.trim().is_empty() && name.len() <= MAX_NAME_BYTES && !name.contains(char::is_control);

@@ -17,6 +17,7 @@ mod quorum;
 mod reference;
 mod rejection;
 mod resolution;
+mod rule_version;
 pub mod view;
 mod withdrawal_claim;
 
@@ -38,6 +39,7 @@ pub use quorum::{Approvable, Approved, BankSignatures, QuorumError};
 pub use reference::PaymentReference;
 pub use rejection::Rejection;
 pub use resolution::{Resolution, ResolutionAction};
+pub use rule_version::{RuleActivation, RuleSchedule, RuleVersion};
 pub use withdrawal_claim::WithdrawalClaim;
 
 /// A court order with the approvals that commit it.

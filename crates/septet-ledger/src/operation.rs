@@ -1,6 +1,6 @@
 //! The operations that the ledger orders.
 
-use crate::{ApprovedOrder, ApprovedResolution, Genesis, PaymentBody, Sequence};
+use crate::{ApprovedOrder, ApprovedResolution, Genesis, PaymentBody, ResolutionAction, RuleVersion, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
     AccountId, AccountKey, BANK_COUNT, BankId, Digest, KeyEpoch, LedgerId, PublicKey, Signature, SigningKey, hash_value,
@@ -107,6 +107,29 @@ impl Operation {
     /// Returns the hash of every encoded byte, signatures included.
     pub fn compute_hash(&self) -> Digest {
         hash_value(OPERATION_DOMAIN, self)
+    }
+
+    /// Returns the first rule version under which execution can accept the operation.
+    pub fn get_min_rule_version(&self) -> RuleVersion {
+        match self {
+            Self::Payment(_) | Self::Order(_) => RuleVersion::V1,
+            Self::Bank(signed_action) => match signed_action.action {
+                BankAction::Register(_)
+                | BankAction::Deposit(_)
+                | BankAction::Deal { .. }
+                | BankAction::Blame(_)
+                | BankAction::PostCeremonyPart(_)
+                | BankAction::RecordPayout(_) => RuleVersion::V1,
+            },
+            Self::Resolution(resolution) => match resolution.content.action {
+                ResolutionAction::SetIssuanceLimit { .. }
+                | ResolutionAction::ReplaceApprovalKey { .. }
+                | ResolutionAction::ReplaceEncryptionKey { .. }
+                | ResolutionAction::Reshare
+                | ResolutionAction::AddCircuit { .. }
+                | ResolutionAction::ActivateRules { .. } => RuleVersion::V1,
+            },
+        }
     }
 
     /// Returns the identity under which the operation applies at most once. It excludes signatures.

@@ -158,7 +158,11 @@ impl Order {
             }
         }
         let count = self.count_targets();
-        let limit = if self.get_kind() == OrderKind::Freeze { MAX_FREEZE_ACCOUNTS } else { MAX_DISCLOSURE_TARGETS };
+        let limit = match self.get_kind() {
+            OrderKind::Freeze => MAX_FREEZE_ACCOUNTS,
+            OrderKind::Unfreeze => 1,
+            OrderKind::Reveal | OrderKind::Identify => MAX_DISCLOSURE_TARGETS,
+        };
         if !(1..=limit).contains(&count) {
             return Err(OrderError::TargetCount { count, limit });
         }

@@ -60,4 +60,8 @@ pub enum Rejection {
     BlameSuspended,
     #[error("the amount of the deposit is zero")]
     ZeroDeposit,
+    #[error("rule_version is not the one that follows the ledger's current version")]
+    WrongRuleVersion,
+    #[error("the operation needs a rule version that the banks have not activated")]
+    InactiveRule,
 }

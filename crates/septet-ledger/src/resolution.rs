@@ -1,6 +1,6 @@
 //! Changes to the consortium's settings, which take five banks.
 
-use crate::{Approvable, CircuitParameters};
+use crate::{Approvable, CircuitParameters, Height, RuleVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BankId, Digest, LedgerId, PublicKey, Signature, hash_value};
 use septet_escrow::EncryptionKey;
@@ -20,6 +20,8 @@ pub enum ResolutionAction {
     Reshare,
     /// Adds the proof parameters that the ceremony with `transcript_hash` produced.
     AddCircuit { circuit: CircuitParameters, transcript_hash: Digest },
+    /// Executes blocks under `rule_version` from `height`, or from the next block if that height has passed.
+    ActivateRules { rule_version: RuleVersion, height: Height },
 }
 
 /// A proposed change. It applies at most once.

@@ -30,6 +30,9 @@ pub enum StoreError {
     /// Five banks certified a checkpoint that differs from the result of local execution.
     #[error("the certified checkpoint at height {height} conflicts with the one that this bank executed")]
     ConflictingCheckpoint { height: Height },
+    /// The next block needs a newer release. The store is intact.
+    #[error(transparent)]
+    UnsupportedRules(BlockError),
 }
 
 pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;
@@ -49,7 +52,12 @@ impl StoreError {
 
 impl From<BlockError> for StoreError {
     fn from(error: BlockError) -> Self {
-        Self::InvalidInput(error.to_string())
+        match error {
+            BlockError::UnsupportedRules { .. } => Self::UnsupportedRules(error),
+            BlockError::WrongHeight { .. } | BlockError::TimeNotIncreasing { .. } => {
+                Self::InvalidInput(error.to_string())
+            }
+        }
     }
 }
 

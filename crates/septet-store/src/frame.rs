@@ -11,7 +11,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::ops::Range;
 
 /// The version of every file format of the store.
-const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
+/// The version of the first release. Only its manifest has another payload.
+pub(crate) const FIRST_FORMAT_VERSION: u8 = 4;
 pub(crate) const HEADER_SIZE: usize = 9;
 
 /// Returns the CRC-32C of `bytes`.
@@ -58,13 +60,27 @@ pub(crate) fn get_frame_size(header: &[u8]) -> u64 {
     HEADER_SIZE as u64 + u64::from(u32::from_le_bytes(header.as_chunks().0[1]))
 }
 
-/// Decodes `frame`, which was read from the file at `path`.
-pub(crate) fn decode_frame<T: BorshDeserialize>(frame: &[u8], path: &str) -> Result<T> {
+/// Returns the format version and the payload of `frame`, which was read from the file at `path`.
+pub(crate) fn split_frame<'a>(frame: &'a [u8], path: &str) -> Result<(u8, &'a [u8])> {
     if frame.len() < HEADER_SIZE || !has_valid_checksum(frame) {
         return Err(StoreError::Corrupt { file: path.to_owned(), cause: "a frame fails its checksum".into() });
     }
-    septet_crypto::encoding::decode_versioned(FORMAT_VERSION, &frame[HEADER_SIZE - 1..])
+    let version = frame[HEADER_SIZE - 1];
+    if !(FIRST_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {
+        let cause = format!("format version is {version}, expected {FIRST_FORMAT_VERSION} to {FORMAT_VERSION}");
+        return Err(StoreError::Incompatible { file: path.to_owned(), cause });
+    }
+    Ok((version, &frame[HEADER_SIZE..]))
+}
+
+pub(crate) fn decode_payload<T: BorshDeserialize>(payload: &[u8], path: &str) -> Result<T> {
+    septet_crypto::decode(payload)
         .map_err(|error| StoreError::Incompatible { file: path.to_owned(), cause: error.to_string() })
+}
+
+/// Decodes `frame`, which was read from the file at `path`.
+pub(crate) fn decode_frame<T: BorshDeserialize>(frame: &[u8], path: &str) -> Result<T> {
+    decode_payload(split_frame(frame, path)?.1, path)
 }
 
 /// Reads the frame that occupies `byte_range` of `file`.

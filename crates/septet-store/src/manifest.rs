@@ -2,16 +2,16 @@
 
 use crate::{
     block_log::BlockLog,
-    disk::Directory,
+    disk::{Directory, File},
     error::{Result, StoreError},
-    frame::{encode_frame, read_frame_file},
+    frame::{FIRST_FORMAT_VERSION, decode_payload, encode_frame, split_frame},
     index::RunDescriptor,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::NoteFrontier;
 use septet_ledger::{
-    Genesis,
-    execution::{Executor, ExecutorSnapshot},
+    Genesis, RuleVersion,
+    execution::{Executor, ExecutorSnapshot, StateExtension},
 };
 
 const FILE_NAME: &str = "manifest";
@@ -42,13 +42,23 @@ impl Manifest {
             manifest.write_file(directory)?;
             return Ok(manifest);
         }
-        let manifest: Self = read_frame_file(&directory.open_file(FILE_NAME)?)?;
+        let manifest = Self::read_file(&directory.open_file(FILE_NAME)?)?;
         let (actual, expected) = (manifest.snapshot.executor.state.checkpoint.ledger_id, genesis.get_ledger_id());
         if actual != expected {
             let cause = format!("it is of ledger {actual}, but the genesis is of ledger {expected}");
             return Err(StoreError::Incompatible { file: directory.get_path(FILE_NAME), cause });
         }
         Ok(manifest)
+    }
+
+    fn read_file(file: &File) -> Result<Self> {
+        let frame = file.read_bytes(0, file.get_size()? as usize)?;
+        let (version, payload) = split_frame(&frame, file.get_path())?;
+        if version == FIRST_FORMAT_VERSION {
+            let extension = septet_crypto::encode(&StateExtension::new(RuleVersion::V1));
+            return decode_payload(&[&extension, payload].concat(), file.get_path());
+        }
+        decode_payload(payload, file.get_path())
     }
 
     pub fn write_file(&self, directory: &Directory) -> Result<()> {

@@ -1,7 +1,7 @@
 //! The input and the output of executing one block.
 
 use super::IndexKey;
-use crate::{Checkpoint, Height, LedgerEntry, NoteTag, Operation, Rejection, Sequence};
+use crate::{Checkpoint, Height, LedgerEntry, NoteTag, Operation, Rejection, RuleVersion, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Digest, encoding::deserialize_bounded_list, hash_value};
 
@@ -30,7 +30,7 @@ impl Block {
     }
 }
 
-/// The reason why a block does not follow the last executed one.
+/// The reason why a block cannot be executed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BlockError {
     /// A block was skipped or repeated.
@@ -39,6 +39,13 @@ pub enum BlockError {
     /// Block time did not advance.
     #[error("block time_ms is {actual}, expected more than {previous}")]
     TimeNotIncreasing { actual: u64, previous: u64 },
+    /// Five banks have activated rules that this software lacks.
+    #[error(
+        "the banks activated rule version {rule_version} at height {height}, but this software has only versions up \
+         to {}; install a newer release and start it again",
+        RuleVersion::LATEST
+    )]
+    UnsupportedRules { rule_version: RuleVersion, height: Height },
 }
 
 /// What execution did with one operation of a block.

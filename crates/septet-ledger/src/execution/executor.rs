@@ -112,6 +112,7 @@ impl Executor {
 
     /// Advances height and time, and sequences the queued orders if their interval has ended.
     fn begin_block(&mut self, block: Block, operation_count: usize) -> BlockResult {
+        self.state.extension.rules.advance_to(block.height);
         let checkpoint = &mut self.state.checkpoint;
         checkpoint.previous_hash = checkpoint.compute_hash();
         (checkpoint.height, checkpoint.time_ms) = (block.height, block.time_ms);

@@ -3,7 +3,7 @@
 //! Invariant: every account that an active freeze covers is frozen under every accepted root. A freeze that adds an
 //! account keeps it by discarding all accepted roots. An unfreeze keeps it without discarding any.
 
-use crate::{ApprovedOrder, OrderAction, Rejection, Sequence};
+use crate::{ApprovedOrder, Order, OrderAction, OrderKind, Rejection, RuleVersion, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{AccountId, FREEZE_TREE_CAPACITY, FreezeChange, FreezeRoot, FreezeTree, OrderId};
 use serde::Serialize;
@@ -91,7 +91,12 @@ impl FreezeState {
     ///
     /// A freeze that adds an account is queued during the interval after another did. An unfreeze is queued behind
     /// its own freeze. A queued freeze reserves capacity for all its accounts, so it cannot fail later.
-    pub(super) fn check_action(&self, action: &OrderAction, time_ms: u64) -> Result<bool, Rejection> {
+    pub(super) fn check_action(
+        &self,
+        action: &OrderAction,
+        time_ms: u64,
+        rule_version: RuleVersion,
+    ) -> Result<bool, Rejection> {
         let orders = &self.orders;
         match action {
             OrderAction::Freeze { accounts } => {
@@ -103,20 +108,23 @@ impl FreezeState {
                 has_capacity.then_some(must_queue).ok_or(Rejection::FreezeListFull)
             }
             OrderAction::Unfreeze { freeze_order_id: id } if orders.active.contains_key(id) => Ok(false),
-            OrderAction::Unfreeze { freeze_order_id: id } => (self.is_queued(id)
-                && !orders.lifted_in_queue.contains(id))
-            .then_some(true)
-            .ok_or(Rejection::UnknownFreeze),
+            OrderAction::Unfreeze { freeze_order_id: id } => {
+                // Version 1 also queues an unfreeze that names a queued unfreeze. It lifts nothing.
+                let is_liftable =
+                    |order: &Order| order.get_kind() == OrderKind::Freeze || rule_version == RuleVersion::V1;
+                let is_queued = orders.queue.get(id).is_some_and(|(_, order)| is_liftable(&order.content));
+                (is_queued && !orders.lifted_in_queue.contains(id)).then_some(true).ok_or(Rejection::UnknownFreeze)
+            }
             OrderAction::Reveal(_) | OrderAction::Identify(_) => Ok(false),
         }
     }
 
     pub(super) fn enqueue_order(&mut self, order_id: OrderId, order: &ApprovedOrder) {
         let orders = &mut self.orders;
-        if let OrderAction::Unfreeze { freeze_order_id } = order.content.action {
-            orders.lifted_in_queue.insert(freeze_order_id);
-        } else {
-            orders.queued_account_count += order.content.count_targets() as u64;
+        match &order.content.action {
+            OrderAction::Freeze { accounts } => orders.queued_account_count += accounts.len() as u64,
+            OrderAction::Unfreeze { freeze_order_id } => _ = orders.lifted_in_queue.insert(*freeze_order_id),
+            OrderAction::Reveal(_) | OrderAction::Identify(_) => {}
         }
         orders.queue.insert(order_id, (orders.queue.len() as u64, Arc::new(order.clone())));
     }
@@ -146,7 +154,7 @@ impl FreezeState {
     }
 
     pub(super) fn lift_freeze(&mut self, id: &OrderId) {
-        let (_, accounts) = self.orders.active.remove(id).expect("check_action has found the freeze");
+        let Some((_, accounts)) = self.orders.active.remove(id) else { return };
         let still_covered = self.find_coverage(&accounts).map(|(account, _)| account).collect();
         accounts.difference(&still_covered).for_each(|account| self.invert_account(account));
     }

@@ -6,6 +6,7 @@
 mod anchors;
 mod block;
 mod executor;
+mod extension;
 mod freezes;
 mod index;
 mod issuance;
@@ -18,6 +19,7 @@ mod state;
 pub use anchors::ANCHOR_INTERVAL_MS;
 pub use block::{Block, BlockError, BlockResult, OperationSource, Outcome, SequencedOperation};
 pub use executor::{Executor, ExecutorSnapshot};
+pub use extension::StateExtension;
 pub use freezes::{ActiveFreeze, FreezeState};
 pub use index::{IndexKey, KeyOrigin, LedgerIndex};
 pub use issuance::Issuance;

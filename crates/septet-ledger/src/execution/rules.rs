@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{
     ApprovedOrder, BankAction, CircuitParameters, Genesis, Operation, Order, OrderAction, PaymentBody, Rejection,
-    Resolution, ResolutionAction, SignedAction,
+    Resolution, ResolutionAction, RuleActivation, SignedAction,
 };
 use septet_crypto::{BankId, Digest, LedgerId, OrderId, PublicKey};
 use septet_escrow::BadShareEvidence;
@@ -36,6 +36,7 @@ impl LedgerState {
         {
             return Ok(Outcome::Duplicate { sequence });
         }
+        require(operation.get_min_rule_version() <= self.get_rule_version(), Rejection::InactiveRule)?;
         prepared.authorization?;
         let has_present_key = origins.iter().any(Option::is_some);
         match operation {
@@ -132,7 +133,7 @@ impl LedgerState {
     fn submit_order(&mut self, order_id: OrderId, order: &ApprovedOrder) -> Result<Outcome, Rejection> {
         self.check_approval_scope(order.content.ledger_id, order.content.approval_deadline_ms)?;
         order.content.validate().map_err(|_| Rejection::InvalidOrder)?;
-        if self.freezes.check_action(&order.content.action, self.checkpoint.time_ms)? {
+        if self.freezes.check_action(&order.content.action, self.checkpoint.time_ms, self.get_rule_version())? {
             Arc::make_mut(&mut self.freezes).enqueue_order(order_id, order);
             return Ok(Outcome::Queued);
         }
@@ -169,6 +170,9 @@ impl LedgerState {
             }
             ResolutionAction::Reshare => self.update_keys(KeyState::start_resharing)?,
             ResolutionAction::AddCircuit { circuit, .. } => self.add_circuit(circuit)?,
+            &ResolutionAction::ActivateRules { rule_version, height } => {
+                self.extension.rules.schedule(RuleActivation { rule_version, height }, self.checkpoint.height + 1)?;
+            }
         }
         let sequence = self.get_next_sequence();
         Arc::make_mut(&mut self.resolutions).push(sequence);

@@ -1,8 +1,8 @@
 //! The part of the ledger's state that fits in memory.
 
-use super::{Block, BlockError, FreezeState, Issuance, KeyState, anchors::Anchors};
+use super::{Block, BlockError, FreezeState, Issuance, KeyState, StateExtension, anchors::Anchors};
 use crate::{
-    Anchor, Checkpoint, CircuitParameters, Genesis, Height, OrderKind, PaymentBody, Rejection, Sequence,
+    Anchor, Checkpoint, CircuitParameters, Genesis, Height, OrderKind, PaymentBody, Rejection, RuleVersion, Sequence,
     merkle_log::Frontier,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -89,6 +89,8 @@ impl PaymentProbe {
 /// The state after one block. A clone is cheap, because it shares the large parts until they change.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct LedgerState {
+    /// The state that later rule versions have added.
+    pub extension: StateExtension,
     /// The commitment to this state.
     pub checkpoint: Checkpoint,
     /// The last leaf of the history log, or the ledger id at height 0.
@@ -149,6 +151,7 @@ impl LedgerState {
             parameters_hash: parameters.compute_hash(),
         };
         Self {
+            extension: StateExtension::new(genesis.format_version),
             checkpoint,
             block_hash: checkpoint.ledger_id.0,
             consensus_data: Vec::new(),
@@ -170,6 +173,11 @@ impl LedgerState {
         }
     }
 
+    /// Returns the rule version of the last executed block, or of the block that is being executed.
+    pub fn get_rule_version(&self) -> RuleVersion {
+        self.extension.rules.current
+    }
+
     /// Checks every rule for a payment except that its nullifiers are unspent.
     pub fn check_payment(&self, payment: &PaymentProbe) -> Result<(), Rejection> {
         require(payment.ledger_id == self.checkpoint.ledger_id, Rejection::WrongLedger)?;
@@ -184,6 +192,8 @@ impl LedgerState {
     pub(super) fn check_successor(&self, block: &Block) -> Result<(), BlockError> {
         let (expected, previous) = (self.checkpoint.height + 1, self.checkpoint.time_ms);
         require(block.height == expected, BlockError::WrongHeight { actual: block.height, expected })?;
+        let rule_version = self.extension.rules.get_version_at(block.height);
+        require(rule_version.is_supported(), BlockError::UnsupportedRules { rule_version, height: block.height })?;
         require(block.time_ms > previous, BlockError::TimeNotIncreasing { actual: block.time_ms, previous })
     }
 

@@ -133,3 +133,7 @@ pub struct ListBlames;
 /// Asks for each bank's issuance limit and totals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GetIssuance;
+
+/// Asks for the rule version and its next change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GetRules;

@@ -15,7 +15,7 @@ pub use bank::*;
 pub use history::*;
 pub use wallet::*;
 
-use crate::{Checkpoint, LedgerEntry, Operation, Sequence};
+use crate::{Checkpoint, LedgerEntry, Operation, RuleSchedule, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BANK_COUNT, EscrowPoint, FieldElement, FreezeExcerpt, FreezeUpdate};
 
@@ -106,6 +106,7 @@ define_queries! {
     ListResolutions -> Vec<Sequence>,
     ListBlames -> Vec<Blame>,
     GetIssuance -> [Issuance; BANK_COUNT],
+    GetRules -> RuleSchedule,
     GetEntries -> ProvenEntries,
     ListEntries -> Vec<(LedgerEntry, Operation)>,
     ListCheckpoints -> Vec<Checkpoint>,

@@ -56,6 +56,7 @@ impl CertifiedView {
             Query::ListResolutions(query) => self.wrap_answer(query),
             Query::ListBlames(query) => self.wrap_answer(query),
             Query::GetIssuance(query) => self.wrap_answer(query),
+            Query::GetRules(query) => self.wrap_answer(query),
             Query::GetEntries(query) => self.wrap_answer(query),
             Query::ListEntries(query) => self.wrap_answer(query),
             Query::ListCheckpoints(query) => self.wrap_answer(query),

@@ -8,5 +8,6 @@ mod model;
 mod payments;
 mod queries;
 mod recovery;
+mod rule_versions;
 mod test_bank;
 mod transfer;

@@ -40,7 +40,7 @@ pub struct DevnetCommand {
 
 #[derive(Subcommand)]
 enum Action {
-    /// Create the network if necessary, start it, and wait until it is ready
+    /// Create the network if necessary, start it, wait until it is ready, and activate the newest rules
     Up(UpOptions),
     /// Show the state of every process
     Status,
@@ -163,6 +163,8 @@ async fn start_devnet(devnet: &Devnet, output: Output) -> Result<()> {
         None => Ok(()),
     };
     wait_until_ready(&devnet.banks, STARTUP_TIMEOUT, |_| true, check_supervisor).await?;
+    let upgraded_devnet = devnet.clone();
+    tokio::task::spawn_blocking(move || upgraded_devnet.activate_latest_rules()).await??;
     drop(progress);
     print_instructions(devnet, output)
 }

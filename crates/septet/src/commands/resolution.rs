@@ -8,8 +8,9 @@ use jiff::Timestamp;
 use septet_config::{BankDirectory, SecretName, SecretStore, files};
 use septet_crypto::{BankId, Digest, PublicKey, QUORUM, Signature, SigningKey, hash_value};
 use septet_ledger::{
-    Approvable, Approved, ApprovedResolution, BankSignatures, Genesis, Operation, Resolution, ResolutionAction, Role,
-    view::{GetStatus, PublicParameters},
+    Approvable, Approved, ApprovedResolution, BankSignatures, Genesis, Height, Operation, Resolution, ResolutionAction,
+    Role, RuleVersion,
+    view::{GetRules, GetStatus, PublicParameters, TypedQuery},
 };
 use septet_process::BankConnection;
 use serde::{Deserialize, Serialize};
@@ -39,6 +40,8 @@ pub enum ResolutionCommand {
         /// Other copies of the same resolution, whose approvals are merged
         other_files: Vec<PathBuf>,
     },
+    /// Print the ledger's rule version and its next change. Run it on the console's machine
+    ShowRules(DirectoryOption),
 }
 
 #[derive(Args)]
@@ -76,6 +79,17 @@ pub enum Proposal {
     },
     /// Generate a new approval key for this bank. It is installed when this bank runs `submit`
     ApprovalKey(ProposalOptions),
+    /// Activate the next rule version. A bank whose software lacks it stops at its height
+    Rules {
+        #[command(flatten)]
+        options: ProposalOptions,
+        /// The version to activate
+        #[arg(long)]
+        rule_version: u8,
+        /// The first block under the new rules [default: the block after the resolution's]
+        #[arg(long)]
+        height: Option<u64>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -112,6 +126,7 @@ impl ResolutionFile {
             ResolutionAction::SetIssuanceLimit { .. }
             | ResolutionAction::Reshare
             | ResolutionAction::AddCircuit { .. } => return Ok(()),
+            ResolutionAction::ActivateRules { rule_version, .. } => return check_rule_version(rule_version),
             ResolutionAction::ReplaceEncryptionKey { bank, .. } => (bank, content.verify_owner_signature(genesis)),
             ResolutionAction::ReplaceApprovalKey { bank, .. } => {
                 let (key, digest) = (genesis.get_bank(bank).console_key, compute_request_digest(content));
@@ -121,6 +136,15 @@ impl ResolutionFile {
         ensure!(is_requested, "the resolution replaces a key of bank {bank}, but that bank did not sign this request");
         Ok(())
     }
+}
+
+fn check_rule_version(rule_version: RuleVersion) -> Result<()> {
+    let latest = RuleVersion::LATEST;
+    ensure!(
+        rule_version.is_supported(),
+        "rule_version is {rule_version}, but this software has versions 1 to {latest}"
+    );
+    Ok(())
 }
 
 fn read_resolution(directory: &BankDirectory, path: &Path) -> Result<ResolutionFile> {
@@ -144,6 +168,12 @@ fn print_resolution(directory: &BankDirectory, resolution: &ApprovedResolution, 
         ResolutionAction::ReplaceEncryptionKey { bank, .. } => format!("Replace the decryption key of bank {bank}"),
         ResolutionAction::Reshare => "Refresh the shares of the escrow key".into(),
         ResolutionAction::AddCircuit { transcript_hash, .. } => format!("Add the parameters of {transcript_hash}"),
+        ResolutionAction::ActivateRules { rule_version, height: Height::ZERO } => {
+            format!("Activate rule version {rule_version} with the next block")
+        }
+        ResolutionAction::ActivateRules { rule_version, height } => {
+            format!("Activate rule version {rule_version} at height {height}")
+        }
     };
     let (id, banks) = (content.compute_approval_digest(), resolution.approvals.list_banks());
     let deadline = septet_evidence::format_time(content.approval_deadline_ms);
@@ -186,7 +216,10 @@ fn get_pending_key_path(directory: &BankDirectory, approval_key: &PublicKey) -> 
 
 impl Proposal {
     fn run(&self, output: Output) -> Result<()> {
-        let (Self::Reshare(options) | Self::IssuanceLimit { options, .. } | Self::ApprovalKey(options)) = self;
+        let (Self::Reshare(options)
+        | Self::IssuanceLimit { options, .. }
+        | Self::ApprovalKey(options)
+        | Self::Rules { options, .. }) = self;
         let directory = options.bank.open()?;
         let action = match self {
             Self::Reshare(_) => ResolutionAction::Reshare,
@@ -194,6 +227,11 @@ impl Proposal {
                 bank: *bank,
                 limit: directory.genesis.currency.parse_amount(limit)?,
             },
+            &Self::Rules { rule_version, height, .. } => {
+                let rule_version = RuleVersion(rule_version);
+                check_rule_version(rule_version)?;
+                ResolutionAction::ActivateRules { rule_version, height: Height(height.unwrap_or_default()) }
+            }
             Self::ApprovalKey(_) => {
                 let seed = SecretStore::generate_seed(&mut rand::rng());
                 let approval_key = SigningKey::from_seed(&seed).get_public_key();
@@ -205,9 +243,13 @@ impl Proposal {
     }
 }
 
+async fn query_validator<Q: TypedQuery>(connection: &BankConnection, query: Q) -> Result<Q::Output> {
+    let result = connection.validator.run_query(query, COMMIT_TIMEOUT).await;
+    result.context("this bank's validator does not answer; see `septet bank status`")
+}
+
 async fn fetch_parameters(directory: &BankDirectory, connection: &BankConnection) -> Result<PublicParameters> {
-    let status = connection.validator.run_query(GetStatus, COMMIT_TIMEOUT).await;
-    let status = status.context("this bank's validator does not answer; see `septet bank status`")?;
+    let status = query_validator(connection, GetStatus).await?;
     status.verify(&directory.genesis)?;
     Ok(status.parameters)
 }
@@ -266,11 +308,27 @@ fn submit_resolution(options: &FileOptions, other_files: &[PathBuf], output: Out
     })
 }
 
+fn print_rules(directory: &BankDirectory, output: Output) -> Result<()> {
+    let rules =
+        BankConnection::run(directory, Role::Console, async |connection| query_validator(&connection, GetRules).await)?;
+    let pending =
+        rules.pending.map_or("none".into(), |next| format!("{} at height {}", next.rule_version, next.height));
+    output.print(
+        &json!({ "current": rules.current, "pending": rules.pending, "latest_supported": RuleVersion::LATEST }),
+        format_args!(
+            "In force       {}\nScheduled      {pending}\nThis software  1 to {}",
+            rules.current,
+            RuleVersion::LATEST
+        ),
+    )
+}
+
 impl ResolutionCommand {
     pub fn run(self, output: Output) -> Result<()> {
         let options = match &self {
             Self::Propose(proposal) => return proposal.run(output),
             Self::Submit { options, other_files } => return submit_resolution(options, other_files, output),
+            Self::ShowRules(bank) => return print_rules(&bank.open()?, output),
             Self::Show(options) | Self::Approve(options) => options,
         };
         let directory = options.bank.open()?;

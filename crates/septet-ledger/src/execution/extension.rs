@@ -1,0 +1,19 @@
+//! The part of the ledger's state that the first release lacks.
+
+use crate::{RuleSchedule, RuleVersion};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The first field of [`LedgerState`](super::LedgerState), so that prefixing the first release's encoding of a state
+/// with that of `StateExtension::new(RuleVersion::V1)` migrates it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct StateExtension {
+    /// The rule version and its next change.
+    pub rules: RuleSchedule,
+}
+
+impl StateExtension {
+    /// Returns the extension of a ledger that starts under `rule_version`.
+    pub fn new(rule_version: RuleVersion) -> Self {
+        Self { rules: RuleSchedule { current: rule_version, pending: None } }
+    }
+}
