@@ -79,10 +79,10 @@ fn generate_batch_segment(rng: &mut ChaCha8Rng) -> Vec<u8> {
 
 /// Every frame is byte for byte what the writer would have put at its offset.
 fn check_consensus_segment(input: &[u8]) -> bool {
-    let (frames, header_size) = (consensus_log::decode_frames(input), consensus_log::encode_frame(0, 0, &[]).len());
-    for &(sequence, payload) in &frames {
-        let offset = payload.as_ptr().addr() - input.as_ptr().addr() - header_size;
-        assert!(input[offset..].starts_with(&consensus_log::encode_frame(offset, sequence, payload)));
+    let frames = consensus_log::decode_frames(input);
+    for frame in &frames {
+        let expected = consensus_log::encode_frame(frame.offset, frame.sequence, frame.payload);
+        assert!(input[frame.offset..].starts_with(&expected));
     }
     !frames.is_empty()
 }

@@ -276,6 +276,12 @@ impl Cluster {
         self.processes.lock().get(&id)?.running.as_ref()?.worker_slot.get().cloned()
     }
 
+    /// Returns the size of the consensus log of `bank` in bytes.
+    pub fn get_consensus_log_size(&self, bank: BankId) -> io::Result<u64> {
+        let disk = self.processes.lock()[&ProcessId::Validator(bank)].disks.runtime.clone();
+        disk.list_files()?.iter().map(|name| disk.open_file(name)?.get_size()).sum()
+    }
+
     /// Returns the number of views in which `bank` has ever sent a vote.
     pub fn count_voted_views(&self, bank: BankId) -> usize {
         self.monitor.lock().count_voted_views(bank)

@@ -106,7 +106,16 @@ fn list_validator_requests() -> Vec<Request> {
     };
     let deliveries = LIST_LENGTHS.map(|length| Request::Deliver((0..length).map(create_message).collect()));
     let transfer_query = Request::Query(Box::new(GetBlocks { first_height: Height(1) }.into()));
-    deliveries.into_iter().chain([transfer_query, Request::GetVoteReport, Request::GetCertifiedCheckpoint]).collect()
+    let certificate_requests = Request::Deliver((0..LIST_LENGTHS[0]).map(create_certificate_request).collect());
+    // The certificate requests come first, because an invalid vote gets this bank's engine messages ignored.
+    let other_requests = [transfer_query, Request::GetVoteReport, Request::GetCertifiedCheckpoint];
+    [certificate_requests].into_iter().chain(deliveries).chain(other_requests).collect()
+}
+
+/// Returns a well-formed request for the certificate of view 1, which every validator answers with a finalization.
+pub fn create_certificate_request(request_id: u64) -> PeerMessage {
+    let bytes = [&request_id.to_be_bytes()[..], &[0], &1_u64.to_be_bytes()].concat();
+    PeerMessage::Engine { epoch: 0, channel: EngineChannel::Resolver, bytes: bytes.into() }
 }
 
 /// Returns a batch that peers store, but that never gets a certificate.

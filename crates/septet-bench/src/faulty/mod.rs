@@ -10,7 +10,8 @@ mod validator;
 
 pub use bad_shares::set_bad_share_fraction;
 pub use ceremony::{CeremonyFault, cheat_in_ceremony};
-pub use validator::{FaultyLeader, FaultySource, LeaderFault};
+pub use flood::create_certificate_request;
+pub use validator::{FaultyLeader, FaultySource, LeaderFault, WithheldFinalization};
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
@@ -45,6 +46,8 @@ pub enum Behavior {
     RepeatedBatches,
     /// Proposes batches with invalid certificates
     ForgedBatches,
+    /// Sends no finalize votes
+    WithheldFinalization,
     /// Signs and shows checkpoints that differ from the ledger's
     FalseCheckpoints,
     /// Alters the blocks and the state that it serves to other validators
@@ -99,6 +102,7 @@ impl Behavior {
             Self::PastTime => run_leader(LeaderFault::PastTime),
             Self::RepeatedBatches => run_leader(LeaderFault::RepeatedBatch),
             Self::ForgedBatches => run_leader(LeaderFault::ForgedBatch),
+            Self::WithheldFinalization => run_with_hooks(&directory, Arc::new(WithheldFinalization)),
             Self::FalseCheckpoints => run_with_hooks(&directory, Arc::new(FalseCheckpoints)),
             Self::FalseState => run_with_hooks(&directory, Arc::new(FaultySource { is_silent: false })),
             Self::WithheldState => run_with_hooks(&directory, Arc::new(FaultySource { is_silent: true })),

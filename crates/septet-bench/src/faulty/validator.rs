@@ -5,7 +5,7 @@ use futures::future::BoxFuture;
 use rand::RngExt;
 use septet_crypto::BankId;
 use septet_ledger::{batch::BatchCertificate, view::QueryResult};
-use septet_messages::validator::{Block, PeerMessage, Response};
+use septet_messages::validator::{Block, EngineChannel, PeerMessage, Response};
 use septet_node::validator::Hooks;
 use std::sync::{Arc, OnceLock};
 
@@ -80,6 +80,22 @@ impl Hooks for FaultySource {
         }
         count_faulty_action();
         if self.is_silent { Box::pin(std::future::pending()) } else { Box::pin(async {}) }
+    }
+}
+
+/// Sends notarize and nullify votes, but no finalize votes and no finalizations.
+pub struct WithheldFinalization;
+
+/// The first byte of the engine's finalize votes and finalizations.
+const FINALIZE_TAG: u8 = 2;
+
+impl Hooks for WithheldFinalization {
+    fn edit_messages(&self, _: BankId, messages: &mut Vec<PeerMessage>) {
+        let is_finalize = |message: &mut PeerMessage| {
+            matches!(message, PeerMessage::Engine { channel, bytes, .. }
+                if *channel != EngineChannel::Resolver && bytes.first() == Some(&FINALIZE_TAG))
+        };
+        messages.extract_if(.., is_finalize).for_each(|_| count_faulty_action());
     }
 }
 

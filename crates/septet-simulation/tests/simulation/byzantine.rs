@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use commonware_runtime::Clock as _;
 use futures::future::BoxFuture;
 use septet_api::ErrorCode;
-use septet_bench::faulty::{FaultyLeader, FaultySource, LeaderFault};
+use septet_bench::faulty::{FaultyLeader, FaultySource, LeaderFault, WithheldFinalization, create_certificate_request};
 use septet_crypto::BankId;
 use septet_fixtures::derive_link_key;
 use septet_ledger::{
@@ -13,7 +13,7 @@ use septet_ledger::{
     batch::{BatchBuilder, BatchKind},
 };
 use septet_messages::{
-    validator::Response,
+    validator::{PeerMessage, Response},
     worker::{WorkerRequest, WorkerResponse},
 };
 use septet_node::validator::Hooks;
@@ -91,6 +91,47 @@ fn resumes_after_faulty_banks_raise_timeouts_in_a_partition() {
             cluster.reset_conditions();
             assert_within("latency after a partition with faulty banks", settle_payments(clients, 7).await?, 3_000);
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn resumes_after_finalize_votes_were_withheld() {
+    run_scenario(0, async |cluster, clients| {
+        restart_with_hooks(cluster, [WithheldFinalization, WithheldFinalization]).await?;
+        cluster.crash_banks(&BANKS[6..], CrashKind::Kill);
+        clients.select_banks(&BANKS[..1]);
+        clients.start_payments(1);
+        let initial_size = cluster.get_consensus_log_size(BANKS[0])?;
+        cluster.context.sleep(Duration::from_secs(20)).await;
+        let size = cluster.get_consensus_log_size(BANKS[0])?;
+        assert!(size <= initial_size + (1 << 20), "the log grew from {initial_size} to {size} bytes");
+        cluster.crash_banks(&BANKS[..1], CrashKind::PowerLoss);
+        Ok(())
+    });
+}
+
+/// Sends no votes, and sends bank 1 more certificate requests than its log queues messages during one sync.
+struct CertificateRequestFlood;
+
+impl Hooks for CertificateRequestFlood {
+    fn edit_messages(&self, recipient: BankId, messages: &mut Vec<PeerMessage>) {
+        let message_count = messages.extract_if(.., |message| matches!(message, PeerMessage::Engine { .. })).count();
+        if recipient == BANKS[0] && message_count > 0 {
+            messages.extend((0..20_000).map(create_certificate_request));
+        }
+    }
+}
+
+#[test]
+fn sends_own_votes_during_certificate_request_flood() {
+    run_scenario(0, async |cluster, clients| {
+        restart_with_hooks(cluster, [CertificateRequestFlood, CertificateRequestFlood]).await?;
+        clients.select_banks(&HONEST_BANKS[1..]);
+        cluster.set_sync_duration(&BANKS[..1], Duration::from_millis(100));
+        assert_within("latency during a request flood", settle_payments(clients, 10).await?, 1_000);
+        FAULTY_BANKS.into_iter().for_each(|bank| cluster.set_hooks(bank, Arc::new(())));
+        cluster.crash_banks(&FAULTY_BANKS, CrashKind::Kill);
         Ok(())
     });
 }

@@ -114,6 +114,22 @@ fn refuses_to_initialize_used_log() {
 }
 
 #[test]
+fn keeps_log_size_across_repeated_starts() {
+    run_scenario(0, async |cluster, _| {
+        cluster.crash_banks(&BANKS[..1], CrashKind::Kill);
+        let initial_size = cluster.get_consensus_log_size(BANKS[0])?;
+        for duration_ms in [50, 50, 50, 300, 300, 300] {
+            cluster.start_banks(&BANKS[..1]);
+            cluster.context.sleep(Duration::from_millis(duration_ms)).await;
+            cluster.crash_banks(&BANKS[..1], CrashKind::Kill);
+        }
+        let size = cluster.get_consensus_log_size(BANKS[0])?;
+        assert!(size <= initial_size + (1 << 20), "the log grew from {initial_size} to {size} bytes");
+        Ok(())
+    });
+}
+
+#[test]
 fn tolerates_two_duplicate_validators() {
     run_scenario(0, async |cluster, clients| {
         cluster.crash_banks(&BANKS, CrashKind::Kill);

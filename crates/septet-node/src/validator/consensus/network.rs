@@ -25,16 +25,25 @@ const QUEUE_CAPACITY: NonZeroUsize = NonZeroUsize::new(128).unwrap();
 const MAX_MESSAGE_SIZE: usize = 4_096;
 /// Time for which the engine receives nothing from a bank that sent an invalid or conflicting message.
 const BLOCK_DURATION: Duration = Duration::from_secs(5);
+/// The engine answers every request for a certificate, so it gets at most this many resolver messages from one bank
+/// per [`RESOLVER_INTERVAL`].
+const MAX_RESOLVER_MESSAGE_COUNT: usize = 100;
+const RESOLVER_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The incoming queues of the running engine. Each bank has its own, so a flood displaces no other bank's message.
 #[derive(Default)]
 pub struct Inbox {
     queues: [Vec<(PublicKey, mpsc::Sender<Message<PublicKey>>)>; 3],
     blocked_at: [Option<SystemTime>; BANK_COUNT],
+    /// The start of each bank's current interval, and the number of its resolver messages since then.
+    resolver_usage: [Option<(SystemTime, usize)>; BANK_COUNT],
 }
 
 impl Inbox {
     pub fn deliver_message(&mut self, now: SystemTime, bank: BankId, channel: EngineChannel, bytes: Bytes) {
+        if channel == EngineChannel::Resolver && self.count_resolver_message(now, bank) > MAX_RESOLVER_MESSAGE_COUNT {
+            return;
+        }
         let blocked_for = self.blocked_at[bank.to_index()].and_then(|start| now.duration_since(start).ok());
         if let Some((key, queue)) = self.queues[channel as usize].get_mut(bank.to_index())
             && blocked_for.is_none_or(|duration| duration >= BLOCK_DURATION)
@@ -42,6 +51,15 @@ impl Inbox {
         {
             _ = queue.try_send((key.clone(), bytes.into()));
         }
+    }
+
+    /// Returns the number of resolver messages from `bank` in the current interval, including this one.
+    fn count_resolver_message(&mut self, now: SystemTime, bank: BankId) -> usize {
+        let usage = &mut self.resolver_usage[bank.to_index()];
+        usage.take_if(|(start, _)| !now.duration_since(*start).is_ok_and(|elapsed| elapsed < RESOLVER_INTERVAL));
+        let (_, message_count) = usage.get_or_insert((now, 0));
+        *message_count += 1;
+        *message_count
     }
 
     /// Replaces the queues of `channel`.

@@ -19,20 +19,23 @@ use septet_link::{Environment, Watched};
 use septet_messages::validator::{Block, PeerMessage};
 use tokio::sync::oneshot;
 
-use self::segments::SegmentWriter;
+use self::segments::{SEGMENT_SIZE, SegmentWriter};
 pub use self::votes::{Artifact, ArtifactKind, LogStatus, RETAINED_PEER_VOTE_COUNT, VoteState};
 use crate::log_error::add_advice;
 
 /// Records that no effect depends on are written within this time.
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(100);
-/// While a sync holds back this many effects, further messages are dropped.
-const MAX_QUEUED_EFFECTS: usize = 4_096;
+/// While a sync holds back this many broadcasts, further ones are dropped. They follow the rate of views, which no
+/// peer can raise, so only a disk that stalls for several seconds reaches the limit.
+const MAX_QUEUED_BROADCASTS: usize = 4_096;
+/// The same for the messages to one bank, which that bank's requests can cause.
+const MAX_QUEUED_MESSAGES_PER_BANK: usize = 128;
 /// The engine's votes are smaller than this.
 const MAX_VOTE_SIZE: usize = 160;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Record {
-    /// Replaces the state. The first frame of every segment ends with one, so older segments can be removed.
+    /// Replaces the state, so that the segments before it can be removed.
     State(Box<VoteState>),
     Artifact(Artifact),
     PeerVote(BankId, Bytes),
@@ -72,14 +75,26 @@ struct Queue {
     /// Whether `records` must be durable before `effects` are released.
     needs_sync: bool,
     effects: Vec<Effect>,
+    /// Number of messages in `effects` for each recipient.
+    message_counts: BTreeMap<Option<BankId>, usize>,
     lowest_retained_height: Height,
 }
 
 impl Queue {
     fn add_effect(&mut self, effect: Effect) {
-        if self.effects.len() < MAX_QUEUED_EFFECTS || !matches!(effect, Effect::Send { .. }) {
-            self.effects.push(effect);
+        if let Effect::Send { recipient, .. } = effect {
+            let message_count = self.message_counts.entry(recipient).or_default();
+            if *message_count == recipient.map_or(MAX_QUEUED_BROADCASTS, |_| MAX_QUEUED_MESSAGES_PER_BANK) {
+                return metrics::counter!("septet_consensus_dropped_messages_total").increment(1);
+            }
+            *message_count += 1;
         }
+        self.effects.push(effect);
+    }
+
+    fn take_effects(&mut self) -> Vec<Effect> {
+        self.message_counts.clear();
+        std::mem::take(&mut self.effects)
     }
 
     fn has_unwritten_records(&self) -> bool {
@@ -173,14 +188,15 @@ impl<E: Environment> LogWriter<E> {
     pub async fn open(context: E) -> anyhow::Result<(Self, Vec<Arc<Block>>)> {
         const ADVICE: &str =
             "cannot read the consensus log; if it is corrupt, delete the validator's `consensus` directory";
-        let (segments, frames) =
-            SegmentWriter::open(context.child("segments")).await.map_err(|error| add_advice(error, ADVICE))?;
         let (mut state, mut blocks, mut segment_heights) = (VoteState::default(), Vec::new(), BTreeMap::new());
-        for frame in frames {
-            let records: Vec<Record> = septet_crypto::decode(&frame.payload).context(ADVICE)?;
-            raise_height(segment_heights.entry(frame.segment_index).or_default(), &records);
+        let replay_frame = |segment_index, payload: &[u8]| {
+            let records: Vec<Record> = septet_crypto::decode(payload)?;
+            raise_height(segment_heights.entry(segment_index).or_default(), &records);
             blocks.extend(records.into_iter().filter_map(|record| record.apply_to(&mut state)));
-        }
+            Ok(())
+        };
+        let segments = SegmentWriter::open(context.child("segments"), replay_frame).await;
+        let segments = segments.map_err(|error| add_advice(error, ADVICE))?;
         let log = Arc::new(ConsensusLog(Watched::new(Queue { state, ..Queue::default() })));
         Ok((Self { context, log, segments, segment_heights, removal: None }, blocks))
     }
@@ -200,10 +216,7 @@ impl<E: Environment> LogWriter<E> {
             };
             let (effects, needs_write) = {
                 let mut queue = self.log.0.lock_silently();
-                (
-                    std::mem::take(&mut queue.effects),
-                    queue.needs_sync || (is_write_due && queue.has_unwritten_records()),
-                )
+                (queue.take_effects(), queue.needs_sync || (is_write_due && queue.has_unwritten_records()))
             };
             if needs_write {
                 self.write_records().await?;
@@ -217,33 +230,41 @@ impl<E: Environment> LogWriter<E> {
 
     /// Writes and syncs all queued records.
     pub async fn write_records(&mut self) -> anyhow::Result<()> {
-        let is_at_segment_start = self.segments.is_at_segment_start();
-        let records = self.log.0.lock_silently().take_records(is_at_segment_start);
-        raise_height(self.segment_heights.entry(self.segments.get_segment_index()).or_default(), &records);
+        let first_retained_index = self.plan_removal().context("cannot prune the consensus log")?;
+        let records = self.log.0.lock_silently().take_records(first_retained_index.is_some());
         let start_time = self.context.current();
-        self.segments.append_frame(&septet_crypto::encode(&records)).await.context("cannot write the consensus log")?;
+        let segment_index = self.segments.append_frame(&septet_crypto::encode(&records)).await;
+        let segment_index = segment_index.context("cannot write the consensus log")?;
         let duration = self.context.current().duration_since(start_time).unwrap_or_default();
         metrics::histogram!("septet_consensus_sync_seconds").record(duration);
-        if is_at_segment_start {
-            self.remove_pruned_segments().context("cannot prune the consensus log")?;
+        raise_height(self.segment_heights.entry(segment_index).or_default(), &records);
+        if let Some(first_retained_index) = first_retained_index {
+            self.segment_heights = self.segment_heights.split_off(&first_retained_index);
+            let removal = self.segments.remove_segments(first_retained_index);
+            self.removal = Some(self.context.child("removal").spawn(|_| removal));
         }
         Ok(())
     }
 
-    /// Starts the removal of the leading segments that hold only pruned blocks. The newest segment has the state.
-    fn remove_pruned_segments(&mut self) -> Result<(), commonware_runtime::Error> {
+    /// Returns the index below which segments are removed once the next frame has a copy of the state.
+    ///
+    /// The state grows while nothing is finalized. It is copied only if that frees at least its size, so the log's
+    /// size and its writes stay linear in the number of records.
+    fn plan_removal(&mut self) -> anyhow::Result<Option<u64>> {
+        if !self.segments.is_at_segment_start() {
+            return Ok(None);
+        }
         if let Some(removal) = &mut self.removal {
-            let Some(result) = removal.now_or_never() else { return Ok(()) };
+            let Some(result) = removal.now_or_never() else { return Ok(None) };
+            self.removal = None;
             result??;
         }
-        let lowest_retained_height = self.log.0.lock().lowest_retained_height;
-        let newest_index = self.segment_heights.keys().last().copied().unwrap_or_default();
-        let first_retained = self.segment_heights.iter().find(|(_, height)| **height >= lowest_retained_height);
-        let first_retained_index = first_retained.map_or(newest_index, |(&index, _)| index);
-        self.segment_heights = self.segment_heights.split_off(&first_retained_index);
-        let removal = self.segments.remove_segments(first_retained_index);
-        self.removal = Some(self.context.child("removal").spawn(|_| removal));
-        Ok(())
+        let queue = self.log.0.lock();
+        let pruned_segments =
+            self.segment_heights.iter().take_while(|(_, height)| **height < queue.lowest_retained_height);
+        let Some((position, (last_pruned_index, _))) = pruned_segments.enumerate().last() else { return Ok(None) };
+        let freed_size = (position + 1) * SEGMENT_SIZE;
+        Ok((freed_size >= borsh::object_length(&queue.state)?).then_some(last_pruned_index + 1))
     }
 }
 
@@ -260,6 +281,43 @@ mod tests {
     use commonware_runtime::{Clock as _, Runner as _, Supervisor as _, deterministic};
 
     use super::*;
+
+    #[test]
+    fn stays_linear_without_finalization() {
+        deterministic::Runner::default().start(|context| async move {
+            let (mut writer, _) = LogWriter::open(context.child("log")).await.unwrap();
+            let log = writer.get_log();
+            log.prune_blocks(Height(1));
+            for view in 1..=64 {
+                let bytes = vec![0; SEGMENT_SIZE / 16].into();
+                let kind = ArtifactKind::NullifyVote;
+                log.append_artifact(Artifact { epoch: 0, view, kind, block_digest: None, bytes }, None);
+                writer.write_records().await.unwrap();
+            }
+            drop(writer);
+
+            let mut log_size = 0;
+            let add_size = |_, payload: &[u8]| {
+                log_size += payload.len();
+                Ok(())
+            };
+            SegmentWriter::open(context.child("log"), add_size).await.unwrap();
+            assert!(log_size < 8 * SEGMENT_SIZE, "the log has {log_size} bytes for 4 MiB of votes");
+            let log = LogWriter::open(context.child("log")).await.unwrap().0.get_log();
+            assert_eq!(log.read_state(|state| state.list_unfinalized_artifacts().count()), 64);
+        });
+    }
+
+    #[test]
+    fn queues_broadcast_behind_any_number_of_responses() {
+        let mut queue = Queue::default();
+        for recipient in std::iter::repeat_n(Some(BankId::ALL[1]), 10_000).chain([Some(BankId::ALL[2]), None]) {
+            queue.add_effect(Effect::Send { recipient, message: PeerMessage::Nonce(Digest::default()) });
+        }
+        let effects = queue.take_effects();
+        assert_eq!(effects.len(), MAX_QUEUED_MESSAGES_PER_BANK + 2);
+        assert!(matches!(effects.last(), Some(Effect::Send { recipient: None, .. })));
+    }
 
     #[test]
     fn keeps_state_and_unpruned_blocks_when_removing_segments() {

@@ -15,88 +15,106 @@ const PARTITION: &str = "consensus";
 /// The last byte is the format version.
 const MAGIC: [u8; 4] = *b"SCL\x01";
 const CHECKSUM_SIZE: usize = 8;
-const SEGMENT_SIZE: usize = 1 << 20;
+pub const SEGMENT_SIZE: usize = 1 << 20;
 /// Linux sizes its page cache folios by the first write, and a frame dirties a whole folio.
 const PREALLOCATION_WRITE_SIZE: usize = 32 << 10;
 
-/// A frame that was read from a segment.
-pub struct Frame {
-    pub segment_index: u64,
-    pub payload: Vec<u8>,
-}
-
-/// Appends frames. Every instance starts a new segment, so it never overwrites a torn frame.
+/// Appends frames after the last valid one.
 pub struct SegmentWriter<E: Environment> {
     context: E,
-    closed_segment_indexes: VecDeque<u64>,
-    segment_index: u64,
-    segment: E::Blob,
-    offset: usize,
+    /// The segments that have a frame, oldest first.
+    segment_indexes: VecDeque<u64>,
+    /// The segment that has room for the next frame, and that frame's offset.
+    open_segment: Option<(E::Blob, usize)>,
     next_segment: Option<Handle<Result<E::Blob, Error>>>,
     next_sequence: u64,
 }
 
 impl<E: Environment> SegmentWriter<E> {
-    /// Returns a writer and all stored frames in order.
-    pub async fn open(context: E) -> anyhow::Result<(Self, Vec<Frame>)> {
-        let segment_indexes = list_segments(&context).await?;
-        let (mut frames, mut next_sequence) = (Vec::new(), None);
-        for &segment_index in &segment_indexes {
-            let content = read_segment(&context, segment_index).await?;
-            for (sequence, payload) in decode_frames(&content) {
+    /// Passes the segment index and the payload of every stored frame to `replay_frame`, in order. It holds one segment
+    /// in memory at a time, and does not enlarge the log.
+    pub async fn open(
+        context: E,
+        mut replay_frame: impl FnMut(u64, &[u8]) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Self> {
+        let (mut segment_indexes, mut empty_segment_indexes) = (VecDeque::new(), Vec::new());
+        let (mut next_sequence, mut last_frame) = (None, None);
+        for segment_index in list_segments(&context).await? {
+            let (segment, size) = context.open(PARTITION, &segment_index.to_be_bytes()).await?;
+            let content = segment.read_at(0, size as usize, ReadOptions::default()).await?.coalesce().freeze();
+            let frames = decode_frames(content.as_ref());
+            for frame in &frames {
+                let sequence = frame.sequence;
                 let expected = next_sequence.replace(sequence + 1).unwrap_or(sequence);
                 ensure!(sequence == expected, "segment {segment_index:016x} has frame {sequence}, expected {expected}");
-                frames.push(Frame { segment_index, payload: payload.to_vec() });
+                replay_frame(segment_index, frame.payload)?;
+            }
+            match frames.last() {
+                Some(frame) => {
+                    last_frame =
+                        Some((segment, frame.offset, encode_frame(frame.offset, frame.sequence, frame.payload)));
+                    segment_indexes.push_back(segment_index);
+                }
+                None => empty_segment_indexes.push(segment_index),
             }
         }
-        let segment_index = segment_indexes.last().map_or(0, |index| index + 1);
-        let writer = Self {
-            segment: create_segment(&context, segment_index).await?,
-            context,
-            closed_segment_indexes: segment_indexes.into(),
-            segment_index,
-            offset: 0,
-            next_segment: None,
-            next_sequence: next_sequence.unwrap_or(0),
-        };
-        Ok((writer, frames))
-    }
-
-    /// Returns the index of the segment that will hold the next frame.
-    pub fn get_segment_index(&self) -> u64 {
-        self.segment_index
+        for segment_index in empty_segment_indexes {
+            context.remove(PARTITION, Some(&segment_index.to_be_bytes())).await?;
+        }
+        let next_sequence = next_sequence.unwrap_or(0);
+        let mut writer = Self { context, segment_indexes, open_segment: None, next_segment: None, next_sequence };
+        if let Some((segment, offset, frame)) = last_frame {
+            // The frame's sync may have failed or never run. Linux marks the pages of a failed sync as clean, so only
+            // another write makes them durable.
+            writer.write_frame(segment, offset, frame).await?;
+        }
+        Ok(writer)
     }
 
     /// Returns whether the next frame will be the first of its segment.
     pub fn is_at_segment_start(&self) -> bool {
-        self.offset == 0
+        self.open_segment.is_none()
     }
 
-    /// Writes and syncs one frame.
-    pub async fn append_frame(&mut self, payload: &[u8]) -> Result<(), Error> {
-        let frame = encode_frame(self.offset, self.next_sequence, payload);
-        let frame_size = frame.len();
-        self.segment.write_at(self.offset as u64, frame, WriteOptions::SYNC).await?;
-        self.offset += frame_size;
+    /// Writes and syncs one frame, and returns the index of its segment.
+    pub async fn append_frame(&mut self, payload: &[u8]) -> Result<u64, Error> {
+        let (segment, offset) = match self.open_segment.take() {
+            Some(open_segment) => open_segment,
+            None => {
+                let segment = self.next_segment.take().unwrap_or_else(|| self.start_preallocation()).await??;
+                self.segment_indexes.push_back(self.get_next_segment_index());
+                (segment, 0)
+            }
+        };
+        let end_offset = self.write_frame(segment, offset, encode_frame(offset, self.next_sequence, payload)).await?;
         self.next_sequence += 1;
-        if self.offset >= SEGMENT_SIZE / 2 && self.next_segment.is_none() {
-            let index = self.segment_index + 1;
-            let create = move |context| async move { create_segment(&context, index).await };
-            self.next_segment = Some(self.context.child("preallocation").spawn(create));
+        if end_offset >= SEGMENT_SIZE / 2 && self.next_segment.is_none() {
+            self.next_segment = Some(self.start_preallocation());
         }
-        if let Some(next_segment) = self.next_segment.take_if(|_| self.offset >= SEGMENT_SIZE) {
-            self.segment = next_segment.await??;
-            self.closed_segment_indexes.push_back(self.segment_index);
-            self.segment_index += 1;
-            self.offset = 0;
-        }
-        Ok(())
+        Ok(self.get_next_segment_index() - 1)
+    }
+
+    /// Returns the offset after `frame`.
+    async fn write_frame(&mut self, segment: E::Blob, offset: usize, frame: Vec<u8>) -> Result<usize, Error> {
+        let end_offset = offset + frame.len();
+        segment.write_at(offset as u64, frame, WriteOptions::SYNC).await?;
+        self.open_segment = (end_offset < SEGMENT_SIZE).then_some((segment, end_offset));
+        Ok(end_offset)
+    }
+
+    fn get_next_segment_index(&self) -> u64 {
+        self.segment_indexes.back().map_or(0, |index| index + 1)
+    }
+
+    fn start_preallocation(&self) -> Handle<Result<E::Blob, Error>> {
+        let index = self.get_next_segment_index();
+        self.context.child("preallocation").spawn(move |context| async move { create_segment(&context, index).await })
     }
 
     /// Returns a future that deletes the segments below `segment_index`, oldest first.
     pub fn remove_segments(&mut self, segment_index: u64) -> impl Future<Output = Result<(), Error>> + use<E> {
-        let count = self.closed_segment_indexes.partition_point(|&index| index < segment_index);
-        let indexes: Vec<_> = self.closed_segment_indexes.drain(..count).collect();
+        let count = self.segment_indexes.partition_point(|&index| index < segment_index);
+        let indexes: Vec<_> = self.segment_indexes.drain(..count).collect();
         let context = self.context.child("removal");
         async move {
             for index in indexes {
@@ -119,13 +137,6 @@ async fn list_segments(context: &impl Environment) -> anyhow::Result<Vec<u64>> {
     Ok(indexes)
 }
 
-async fn read_segment(context: &impl Environment, index: u64) -> Result<Vec<u8>, Error> {
-    let (segment, size) = context.open(PARTITION, &index.to_be_bytes()).await?;
-    // A process that was killed during a write can leave a readable frame that is not yet durable.
-    segment.sync().await?;
-    Ok(segment.read_at(0, size as usize, ReadOptions::default()).await?.coalesce().freeze().into())
-}
-
 async fn create_segment<E: Environment>(context: &E, index: u64) -> Result<E::Blob, Error> {
     let (segment, _) = context.open(PARTITION, &index.to_be_bytes()).await?;
     for offset in (0..SEGMENT_SIZE as u64).step_by(PREALLOCATION_WRITE_SIZE) {
@@ -145,25 +156,29 @@ pub fn encode_frame(offset: usize, sequence: u64, payload: &[u8]) -> Vec<u8> {
     septet_crypto::encoding::encode(&(MAGIC, compute_checksum(offset, sequence, payload), sequence, payload))
 }
 
-/// Returns the sequence number, the payload and the end offset of the valid frame at `offset`, if there is one.
-fn decode_frame(content: &[u8], offset: usize) -> Option<(u64, &[u8], usize)> {
+/// A valid frame in a segment.
+pub struct Frame<'a> {
+    pub offset: usize,
+    pub sequence: u64,
+    pub payload: &'a [u8],
+}
+
+/// Returns the valid frame at `offset`, if there is one, and its end offset.
+fn decode_frame(content: &[u8], offset: usize) -> Option<(Frame<'_>, usize)> {
     let (checksum, rest) = content[offset..].strip_prefix(&MAGIC)?.split_first_chunk()?;
     let (sequence, rest) = rest.split_first_chunk()?;
     let (length, rest) = rest.split_first_chunk()?;
     let (payload, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
     let sequence = u64::from_le_bytes(*sequence);
-    (compute_checksum(offset, sequence, payload) == *checksum).then_some((
-        sequence,
-        payload,
-        content.len() - rest.len(),
-    ))
+    let is_valid = compute_checksum(offset, sequence, payload) == *checksum;
+    is_valid.then_some((Frame { offset, sequence, payload }, content.len() - rest.len()))
 }
 
 /// Returns every valid frame, including those after a damaged one.
-pub fn decode_frames(content: &[u8]) -> Vec<(u64, &[u8])> {
+pub fn decode_frames(content: &[u8]) -> Vec<Frame<'_>> {
     let (mut frames, mut start) = (Vec::new(), 0);
-    while let Some((sequence, payload, end)) = (start..content.len()).find_map(|offset| decode_frame(content, offset)) {
-        frames.push((sequence, payload));
+    while let Some((frame, end)) = (start..content.len()).find_map(|offset| decode_frame(content, offset)) {
+        frames.push(frame);
         start = end;
     }
     frames
@@ -178,7 +193,7 @@ mod tests {
     const FRAME_SIZE: u64 = 24 + 100;
 
     async fn append_frames(context: &deterministic::Context, values: &[u8]) {
-        let (mut writer, _) = SegmentWriter::open(context.child("log")).await.unwrap();
+        let mut writer = SegmentWriter::open(context.child("log"), |_, _| Ok(())).await.unwrap();
         for &value in values {
             writer.append_frame(&[value; 100]).await.unwrap();
         }
@@ -191,7 +206,13 @@ mod tests {
     }
 
     async fn read_first_bytes(context: &deterministic::Context) -> anyhow::Result<Vec<u8>> {
-        Ok(SegmentWriter::open(context.child("log")).await?.1.iter().map(|frame| frame.payload[0]).collect())
+        let mut first_bytes = Vec::new();
+        let replay_frame = |_, payload: &[u8]| {
+            first_bytes.push(payload[0]);
+            Ok(())
+        };
+        SegmentWriter::open(context.child("log"), replay_frame).await?;
+        Ok(first_bytes)
     }
 
     #[test]
@@ -217,9 +238,22 @@ mod tests {
     }
 
     #[test]
+    fn adds_no_segment_per_start_and_removes_empty_segments() {
+        deterministic::Runner::default().start(|context| async move {
+            append_frames(&context, &[]).await;
+            assert!(list_segments(&context).await.unwrap().is_empty());
+            append_frames(&context, &[1]).await;
+            create_segment(&context, 1).await.unwrap();
+            append_frames(&context, &[2]).await;
+            assert_eq!(list_segments(&context).await.unwrap(), [0]);
+            assert_eq!(read_first_bytes(&context).await.unwrap(), [1, 2]);
+        });
+    }
+
+    #[test]
     fn removes_old_segments() {
         deterministic::Runner::default().start(|context| async move {
-            let (mut writer, _) = SegmentWriter::open(context.child("log")).await.unwrap();
+            let mut writer = SegmentWriter::open(context.child("log"), |_, _| Ok(())).await.unwrap();
             for value in 0..5 {
                 writer.append_frame(&vec![value; SEGMENT_SIZE / 2]).await.unwrap();
             }
