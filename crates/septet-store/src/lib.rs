@@ -1,8 +1,8 @@
 //! A bank's durable copy of the ledger.
 //!
-//! A [`Store`] executes blocks and appends them to the block log, which is the source of truth and costs one sync per
-//! call. Arrays and indexes are derived from it without syncs, and a periodic snapshot bounds the part of the log that
-//! a restart replays. Any number of [`Reader`]s answer queries from certified state meanwhile.
+//! A [`Preparer`] executes blocks in memory, and the [`Store`] appends the final ones to the block log, which is the
+//! source of truth. Arrays and indexes are derived from it without syncs, and a periodic snapshot bounds the part of the
+//! log that a restart replays. Any number of [`Reader`]s answer queries from certified state meanwhile.
 //!
 //! `docs/storage.md` describes the files.
 
@@ -15,6 +15,7 @@ mod frame;
 mod index;
 mod maintenance;
 mod manifest;
+mod preparer;
 mod reader;
 mod record_array;
 mod recovery;
@@ -27,5 +28,6 @@ mod write_batch;
 pub use base::{BaseDownload, BaseSource, build_base, link_base};
 pub use disk::{Disk, DiskFile, LocalDisk, MemoryDisk};
 pub use error::{ImportError, StoreError};
+pub use preparer::{PreparedBlock, Preparer};
 pub use reader::Reader;
 pub use store::{ExecutedBlock, Store, StoreOptions, TransferProgress};

@@ -128,6 +128,7 @@ impl SharedState {
     fn write_snapshot(&self, snapshot: Snapshot) -> Result<()> {
         let write_overlay = |index| Ok((index, Index::write_sealed_overlay(index)?));
         let changes = self.list_indexes().into_iter().map(write_overlay).collect::<Result<_>>()?;
+        self.tables.sync_log()?;
         self.sync_arrays(self.tables.list_array_files())?;
         let mut manifest = self.manifest.lock();
         manifest.snapshot = snapshot;

@@ -22,7 +22,7 @@ impl Store {
             (blocks, offset) = next_batch?;
         }
 
-        // A block is synced before it is certified here, so a bad frame at or below that height is not a torn write.
+        // A block is synced before its certificate is saved, so a bad frame at or below that height is not a torn write.
         let (height, log_size) = (self.get_checkpoint().height, self.batch.get_log_size());
         let certified = reader.get_certified();
         let certified_height = certified.as_ref().map_or(Height::ZERO, |certified| certified.checkpoint.height);
@@ -35,7 +35,7 @@ impl Store {
         // frames readable but never writes them, so they are written again.
         let synced_size = tables.blocks.read_record(certified_height.max(snapshot_height).0)?.log_range.end;
         tables.log.file.rewrite_tail(synced_size)?;
-        tables.log.file.sync_data()?;
+        reader.sync_blocks()?;
         tracing::info!(%height, replayed_block_count = height - snapshot_height, "opened the store");
         certified.map_or(Ok(()), |certified| reader.record_certified(certified))
     }
@@ -43,9 +43,10 @@ impl Store {
     fn replay_blocks(&mut self, blocks: Vec<LoggedBlock>) -> Result<()> {
         let (logged_hashes, blocks): (Vec<_>, _) =
             blocks.into_iter().map(|logged| (logged.checkpoint_hash, logged.block)).unzip();
-        for (executed, logged_hash) in self.apply_blocks(blocks, BlockSource::Log)?.iter().zip(logged_hashes) {
-            if executed.checkpoint.compute_hash() != logged_hash {
-                let height = executed.checkpoint.height;
+        for (checkpoint, logged_hash) in self.apply_recorded_blocks(blocks, BlockSource::Log)?.iter().zip(logged_hashes)
+        {
+            if checkpoint.compute_hash() != logged_hash {
+                let height = checkpoint.height;
                 let offset = self.tables.blocks.read_record(height.0)?.log_range.start;
                 let cause = format!("block {height} no longer executes to its logged checkpoint");
                 return Err(self.tables.log.file.report_corruption(offset, cause));

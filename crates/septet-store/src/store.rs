@@ -1,27 +1,26 @@
 //! The single writer.
 
 use crate::{
-    Disk, ImportError, LocalDisk, Reader,
+    Disk, ImportError, LocalDisk, PreparedBlock, Preparer, Reader, StoreError,
     base::Base,
     disk::Directory,
     error::Result,
     maintenance::Maintenance,
     manifest::{Manifest, Snapshot},
-    reader::RecentStates,
     tables::Tables,
     write_batch::WriteBatch,
 };
 use septet_ledger::{
     Checkpoint, Genesis, Height, LedgerEntry,
-    execution::{Block, BlockResult, Executor, LedgerState, Outcome, Verification},
+    execution::{Block, ExecutorSnapshot, LedgerState, Outcome, Verification},
     merkle_log::Frontier,
     view::{BlockChunk, GetBlocks},
 };
-use std::{mem::take, path::Path, sync::Arc};
+use std::{path::Path, sync::Arc};
 
 /// What an empty block counts toward [`StoreOptions::snapshot_interval_bytes`], beyond its frame.
 const BLOCK_COST_BYTES: u64 = 2_048;
-/// Executed blocks go to other threads in groups of at least this many entries, which is worth a thread's wake-up.
+/// Writing fewer entries than this takes less time than waking another thread.
 const MIN_ENTRIES_PER_WRITE: usize = 1_024;
 
 /// Settings that affect speed and memory, but no result.
@@ -69,6 +68,17 @@ pub struct ExecutedBlock {
     pub frontier_before: Frontier,
 }
 
+impl From<&PreparedBlock> for ExecutedBlock {
+    fn from(PreparedBlock { result, frontier_before, .. }: &PreparedBlock) -> Self {
+        Self {
+            checkpoint: result.checkpoint,
+            outcomes: result.outcomes.clone(),
+            entries: result.entries.iter().map(|item| item.entry).collect(),
+            frontier_before: frontier_before.clone(),
+        }
+    }
+}
+
 /// How far state transfer has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TransferProgress {
@@ -80,18 +90,18 @@ pub struct TransferProgress {
     pub is_complete: bool,
 }
 
-/// Where blocks come from, which decides whether they are verified and logged.
+/// Where blocks come from, which decides whether they are logged.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum BlockSource {
-    Consensus,
-    Transfer,
+    Network,
     Log,
 }
 
-/// Executes blocks and keeps the ledger. Every call blocks, and every [`StoreError`](crate::StoreError) is permanent.
+/// Keeps the ledger. Every call blocks, and every [`StoreError`] is permanent.
 pub struct Store {
     genesis: Genesis,
-    executor: Executor,
+    /// The state after the last committed block.
+    snapshot: ExecutorSnapshot,
     pub(crate) tables: Arc<Tables>,
     pub(crate) batch: WriteBatch,
     reader: Reader,
@@ -107,7 +117,7 @@ impl Store {
         Self::open_on(Arc::new(LocalDisk::open(path)?), genesis, StoreOptions::default())
     }
 
-    /// Opens or creates the store on `disk`, and recovers every block whose execution call had returned.
+    /// Opens or creates the store on `disk`, and recovers every block that was synced.
     pub fn open_on(disk: Arc<dyn Disk>, genesis: Genesis, options: StoreOptions) -> Result<Self> {
         let directory = Directory::new(disk);
         // A killed process may have left a manifest whose name is not durable, while the old one's runs get removed.
@@ -116,7 +126,7 @@ impl Store {
         let manifest = Manifest::read_or_create(&directory, &genesis, base.get_note_frontier())?;
         let tables = Arc::new(Tables::open(directory, base, &manifest, options.max_filtered_level)?);
         let mut store = Self {
-            executor: Executor::from_snapshot(genesis.clone(), manifest.snapshot.executor.clone()),
+            snapshot: manifest.snapshot.executor.clone(),
             batch: WriteBatch::new(manifest.snapshot.log_size),
             reader: Reader::new(tables.clone(), manifest.snapshot.executor.state.clone())?,
             maintenance: Maintenance::new(tables.clone(), manifest, options.use_background_threads),
@@ -130,17 +140,17 @@ impl Store {
         Ok(store)
     }
 
-    /// Returns the state after the last executed block, which may not be certified.
+    /// Returns the state after the last committed block, which may not be certified.
     pub fn get_state(&self) -> &LedgerState {
-        self.executor.get_state()
+        &self.snapshot.state
     }
 
-    /// Returns the checkpoint of the last executed block.
+    /// Returns the checkpoint of the last committed block.
     pub fn get_checkpoint(&self) -> Checkpoint {
         self.get_state().checkpoint
     }
 
-    /// Returns the `consensus_data` of the last executed block.
+    /// Returns the `consensus_data` of the last committed block.
     pub fn get_consensus_data(&self) -> &[u8] {
         &self.get_state().consensus_data
     }
@@ -150,9 +160,26 @@ impl Store {
         self.reader.clone()
     }
 
-    /// Executes consecutive `blocks` and makes them durable with one sync.
+    /// Returns an empty chain on top of the last committed block.
+    pub fn create_preparer(&self) -> Preparer {
+        Preparer::new(self.genesis.clone(), self.tables.clone(), self.snapshot.clone())
+    }
+
+    /// Writes the final `blocks`, which must follow the last committed one. [`Reader::sync_blocks`] makes them durable.
+    pub fn commit_blocks(&mut self, blocks: &[Arc<PreparedBlock>]) -> Result<()> {
+        self.run_write(|store| store.write_blocks(blocks, BlockSource::Network))
+    }
+
+    /// Prepares, commits and syncs consecutive `blocks`.
     pub fn execute_blocks(&mut self, blocks: Vec<Block>) -> Result<Vec<ExecutedBlock>> {
-        self.commit_blocks(blocks, BlockSource::Consensus)
+        self.run_write(|store| {
+            let mut preparer = store.create_preparer();
+            let blocks: Vec<_> =
+                blocks.into_iter().map(|block| preparer.prepare_block(block)).collect::<Result<_>>()?;
+            store.write_blocks(&blocks, BlockSource::Network)?;
+            store.reader.sync_blocks()?;
+            Ok(blocks.iter().map(|block| ExecutedBlock::from(&**block)).collect())
+        })
     }
 
     /// Returns the query whose answer, from any bank, [`Self::import_chunk`] needs next.
@@ -163,7 +190,10 @@ impl Store {
     /// Verifies a chunk from another bank, executes its blocks and makes them durable.
     pub fn import_chunk(&mut self, chunk: BlockChunk) -> Result<TransferProgress, ImportError> {
         chunk.verify(&self.genesis, self.get_state())?;
-        self.commit_blocks(chunk.blocks, BlockSource::Transfer)?;
+        self.run_write(|store| {
+            store.apply_recorded_blocks(chunk.blocks, BlockSource::Network)?;
+            store.reader.sync_blocks()
+        })?;
         let (height, target_height) = (self.get_checkpoint().height, chunk.certified_checkpoint.checkpoint.height);
         let is_complete = height >= target_height;
         if is_complete {
@@ -172,66 +202,74 @@ impl Store {
         Ok(TransferProgress { height, target_height, is_complete })
     }
 
-    fn commit_blocks(&mut self, blocks: Vec<Block>, source: BlockSource) -> Result<Vec<ExecutedBlock>> {
+    /// Runs `write` and then the due maintenance, unless an earlier write has failed.
+    fn run_write<T>(&mut self, write: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.tables.check_failure()?;
-        let result = self.apply_blocks(blocks, source).and_then(|executed| self.start_maintenance().map(|()| executed));
+        let result = write(self).and_then(|output| self.start_maintenance().map(|()| output));
         result.inspect_err(|error| self.tables.record_failure(error))
     }
 
-    /// Executes `blocks`, makes them durable with one sync, and lets them be certified.
+    /// Executes and writes recorded `blocks`, and returns their checkpoints.
     ///
-    /// While one group of blocks executes, other threads encode and write the previous group.
-    pub(crate) fn apply_blocks(&mut self, blocks: Vec<Block>, source: BlockSource) -> Result<Vec<ExecutedBlock>> {
-        let Self { executor, batch, .. } = self;
-        let verification = if source == BlockSource::Consensus { Verification::Full } else { Verification::Recorded };
-        let (tables, mut blocks) = (&*self.tables, blocks.into_iter());
-        let (mut executed, mut states, mut group) = (Vec::new(), RecentStates::default(), Vec::new());
-        while blocks.len() > 0 {
-            let (previous_group, mut write_result, mut entry_count) = (take(&mut group), Ok(()), 0);
-            rayon::in_place_scope(|scope| -> Result<()> {
-                if !previous_group.is_empty() {
-                    scope.spawn(|_| write_result = batch.add_blocks(tables, &previous_group, source));
-                    scope.spawn(|_| previous_group.iter().for_each(|result| tables.insert_tags(result)));
-                }
-                while entry_count < MIN_ENTRIES_PER_WRITE
-                    && let Some(block) = blocks.next()
-                {
-                    if let Some(parent) = group.last().or(previous_group.last()) {
-                        tables.insert_keys(parent);
-                    }
-                    let frontier_before = executor.get_state().ledger.clone();
-                    let mut result = executor.execute_block(block, tables, verification)?;
-                    states.push(executor.get_state().clone());
-                    let entries = result.entries.iter().map(|item| item.entry).collect();
-                    let outcomes = take(&mut result.outcomes);
-                    executed.push(ExecutedBlock { checkpoint: result.checkpoint, outcomes, entries, frontier_before });
-                    entry_count += result.entries.len();
-                    group.push(result);
-                }
-                Ok(())
-            })?;
+    /// While one group of blocks executes, other threads write the previous group.
+    pub(crate) fn apply_recorded_blocks(&mut self, blocks: Vec<Block>, source: BlockSource) -> Result<Vec<Checkpoint>> {
+        let mut preparer = self.create_preparer();
+        let mut checkpoints = Vec::with_capacity(blocks.len());
+        let mut blocks = blocks.into_iter();
+        let mut group = prepare_group(&mut preparer, &mut blocks)?;
+        while !group.is_empty() {
+            let mut write_result = Ok(());
+            let next_group = rayon::in_place_scope(|scope| {
+                scope.spawn(|_| write_result = self.write_blocks(&group, source));
+                prepare_group(&mut preparer, &mut blocks)
+            });
             write_result?;
+            preparer.release_blocks(self.get_checkpoint().height);
+            checkpoints.extend(group.iter().map(|block| block.result.checkpoint));
+            group = next_group?;
         }
-        self.write_last_group(&group, source)?;
-        self.reader.add_executed_states(states);
-        metrics::gauge!("septet_store_log_bytes").set(self.batch.get_log_size() as f64);
-        Ok(executed)
+        Ok(checkpoints)
     }
 
-    /// Writes `group` and syncs the log. No checkpoint depends on the overlays or on the hashes above the newest
-    /// notes, so they overlap the sync.
-    fn write_last_group(&mut self, group: &[BlockResult], source: BlockSource) -> Result<()> {
-        let Some(last) = group.last() else { return Ok(()) };
-        let Self { executor, batch, tables, .. } = self;
-        rayon::in_place_scope(|scope| {
-            scope.spawn(|_| executor.hash_notes());
-            scope.spawn(|_| group.iter().for_each(|result| tables.insert_tags(result)));
-            scope.spawn(|_| tables.insert_keys(last));
-            batch.add_blocks(tables, group, source)?;
+    /// Writes `blocks` without a sync, and lets them be certified.
+    fn write_blocks(&mut self, blocks: &[Arc<PreparedBlock>], source: BlockSource) -> Result<()> {
+        let Some(last) = blocks.last() else { return Ok(()) };
+        self.check_parents(blocks)?;
+        let Self { batch, tables, .. } = self;
+        let insert_keys = || blocks.iter().for_each(|block| tables.insert_keys(&block.result));
+        let insert_tags = || blocks.iter().for_each(|block| tables.insert_tags(&block.result));
+        let mut write_files = || {
+            batch.add_blocks(tables, blocks, source)?;
             batch.write_records(tables)?;
-            tables.log.file.sync_data()
-        })?;
-        tables.tiles.append(&executor.take_tile_nodes())
+            blocks.iter().try_for_each(|block| tables.tiles.append(&block.tile_nodes))
+        };
+        if blocks.iter().map(|block| block.result.entries.len()).sum::<usize>() < MIN_ENTRIES_PER_WRITE {
+            insert_keys();
+            insert_tags();
+            write_files()?;
+        } else {
+            rayon::in_place_scope(|scope| {
+                scope.spawn(|_| insert_keys());
+                scope.spawn(|_| insert_tags());
+                write_files()
+            })?;
+        }
+        self.snapshot = last.snapshot.clone();
+        self.reader.add_executed_states(blocks.iter().map(|block| block.snapshot.state.clone()));
+        metrics::gauge!("septet_store_log_bytes").set(self.batch.get_log_size() as f64);
+        Ok(())
+    }
+
+    fn check_parents(&self, blocks: &[Arc<PreparedBlock>]) -> Result<()> {
+        let mut parent = &self.snapshot.state.checkpoint;
+        for checkpoint in blocks.iter().map(|block| &block.result.checkpoint) {
+            if checkpoint.previous_hash != parent.compute_hash() {
+                let cause = format!("prepared block {} does not extend block {}", checkpoint.height, parent.height);
+                return Err(StoreError::InvalidInput(cause));
+            }
+            parent = checkpoint;
+        }
+        Ok(())
     }
 
     /// A due snapshot is postponed while the previous one is written. Three intervals late, execution waits for it.
@@ -239,7 +277,7 @@ impl Store {
         let interval = self.options.snapshot_interval_bytes;
         let postponement = if self.maintenance.is_writing_snapshot() { 3 * interval } else { 0 };
         if self.get_replay_cost() >= self.next_snapshot_cost + postponement {
-            let snapshot = Snapshot { executor: self.executor.to_snapshot(), log_size: self.batch.get_log_size() };
+            let snapshot = Snapshot { executor: self.snapshot.clone(), log_size: self.batch.get_log_size() };
             self.maintenance.start_snapshot(snapshot)?;
             self.next_snapshot_cost = self.get_replay_cost() + interval;
         }
@@ -252,4 +290,18 @@ impl Store {
     fn get_replay_cost(&self) -> u64 {
         self.batch.get_log_size() + self.get_checkpoint().height.0 * BLOCK_COST_BYTES
     }
+}
+
+/// Executes recorded `blocks` until they have [`MIN_ENTRIES_PER_WRITE`] operations, and hashes their notes together.
+fn prepare_group(preparer: &mut Preparer, blocks: &mut std::vec::IntoIter<Block>) -> Result<Vec<Arc<PreparedBlock>>> {
+    let mut group = Vec::new();
+    let mut operation_count = 0;
+    while operation_count < MIN_ENTRIES_PER_WRITE
+        && let Some(block) = blocks.next()
+    {
+        operation_count += block.operations.len();
+        let is_last = operation_count >= MIN_ENTRIES_PER_WRITE || blocks.len() == 0;
+        group.push(preparer.execute_block(block, Verification::Recorded, is_last)?);
+    }
+    Ok(group)
 }

@@ -14,6 +14,7 @@ use crate::{
     tiles::Tiles,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use septet_crypto::Digest;
 use septet_ledger::{
@@ -89,6 +90,7 @@ pub(crate) struct Tables {
     /// From tag prefix to note position.
     pub tags: Index,
     pub certificates: Certificates,
+    log_sync_lock: Mutex<()>,
     first_failure: OnceLock<StoreError>,
 }
 
@@ -120,6 +122,7 @@ impl Tables {
             keys: open_index("keys", KeyKind::Unique, &manifest.key_runs)?,
             tags: open_index("tags", KeyKind::Repeated, &manifest.tag_runs)?,
             certificates: Certificates::open(&directory)?,
+            log_sync_lock: Mutex::default(),
             first_failure: OnceLock::new(),
             base,
             directory,
@@ -154,6 +157,13 @@ impl Tables {
         }
     }
 
+    /// Syncs the block log. Linux reports a write error to one sync only, so none may succeed during or after a failed one.
+    pub fn sync_log(&self) -> Result<()> {
+        let _guard = self.log_sync_lock.lock();
+        self.check_failure()?;
+        self.log.file.sync_data().inspect_err(|error| self.record_failure(error))
+    }
+
     /// Makes `error` the result of every later write, whichever thread has met it.
     pub fn record_failure(&self, error: &StoreError) {
         self.first_failure.get_or_init(|| error.clone());
@@ -176,7 +186,6 @@ impl LedgerIndex for Tables {
 }
 
 impl Tables {
-    /// Must precede the execution of the next block.
     pub fn insert_keys(&self, result: &BlockResult) {
         let entries = result.keys.iter().map(|(key, sequence)| IndexEntry { key: key.0, value: sequence.0 });
         self.keys.insert_entries(entries.collect());

@@ -1,6 +1,7 @@
 //! The bytes and records of executed blocks that are not yet written.
 
 use crate::{
+    PreparedBlock,
     block_log::encode_block,
     error::Result,
     frame::compute_checksum,
@@ -9,7 +10,7 @@ use crate::{
 };
 use septet_crypto::Digest;
 use septet_ledger::{execution::BlockResult, view::BucketKey};
-use std::mem::take;
+use std::{mem::take, sync::Arc};
 
 #[derive(Default)]
 pub(crate) struct WriteBatch {
@@ -38,11 +39,11 @@ impl WriteBatch {
         self.log_offset + self.frames.len() as u64
     }
 
-    /// Adds the records of `results`, and appends their frames without a sync unless the log is their `source`.
-    pub fn add_blocks(&mut self, tables: &Tables, results: &[BlockResult], source: BlockSource) -> Result<()> {
+    /// Adds the records of `blocks`, and appends their frames without a sync unless the log is their `source`.
+    pub fn add_blocks(&mut self, tables: &Tables, blocks: &[Arc<PreparedBlock>], source: BlockSource) -> Result<()> {
         self.log_offset = self.get_log_size();
         self.frames.clear();
-        results.iter().for_each(|result| self.add_block(result));
+        blocks.iter().for_each(|block| self.add_block(&block.result));
         if source == BlockSource::Log { Ok(()) } else { tables.log.file.append(&self.frames) }
     }
 

@@ -22,11 +22,10 @@ use view::{CertifiedView, ReadError};
 const MAX_RECENT_STATES: usize = 1_024;
 
 /// The states after the newest blocks, oldest first.
-#[derive(Default)]
-pub(crate) struct RecentStates(VecDeque<LedgerState>);
+struct RecentStates(VecDeque<LedgerState>);
 
 impl RecentStates {
-    pub fn push(&mut self, state: LedgerState) {
+    fn push(&mut self, state: LedgerState) {
         if self.0.len() == MAX_RECENT_STATES {
             self.0.pop_front();
         }
@@ -46,15 +45,17 @@ pub struct Reader(Arc<SharedState>);
 
 struct SharedState {
     tables: Arc<Tables>,
-    /// Always ends with the last durable block.
+    /// Always ends with the last committed block.
     executed: Mutex<RecentStates>,
     certified: RwLock<Option<Arc<CertifiedView>>>,
+    synced_height: Mutex<Height>,
 }
 
 impl Reader {
     pub(crate) fn new(tables: Arc<Tables>, state: LedgerState) -> Result<Self> {
+        let synced_height = Mutex::new(state.checkpoint.height);
         let executed = Mutex::new(RecentStates([state].into()));
-        Ok(Self(Arc::new(SharedState { tables, executed, certified: RwLock::default() })))
+        Ok(Self(Arc::new(SharedState { tables, executed, certified: RwLock::default(), synced_height })))
     }
 
     /// Answers `query` as of the newest certified checkpoint. It blocks on disk reads.
@@ -84,18 +85,18 @@ impl Reader {
         Q::extract_output(self.answer(query.into())?)
     }
 
-    /// Returns the height of the last durable block.
+    /// Returns the height of the last committed block.
     pub fn get_executed_height(&self) -> Height {
         self.0.executed.lock().0.back().map_or(Height::ZERO, |state| state.checkpoint.height)
     }
 
-    /// Returns this bank's own checkpoint at `height`, if that block is durable.
+    /// Returns this bank's own checkpoint at `height`, if that block is committed.
     pub fn get_checkpoint(&self, height: Height) -> Result<Option<Checkpoint>> {
         let is_executed = height <= self.get_executed_height();
         is_executed.then(|| Ok(self.0.tables.blocks.read_record(height.0)?.checkpoint)).transpose()
     }
 
-    /// Returns the newest certified checkpoint. A power loss can revert it to that of [`Self::get_durable_time_ms`].
+    /// Returns the newest certificate of a synced block. A power loss can revert it to that of [`Self::get_durable_time_ms`].
     pub fn get_certified(&self) -> Option<CertifiedCheckpoint> {
         self.0.tables.certificates.get_newest()
     }
@@ -118,7 +119,9 @@ impl Reader {
         if self.get_checkpoint(height)?.ok_or_else(not_executed)? != certified_checkpoint.checkpoint {
             return Err(StoreError::ConflictingCheckpoint { height });
         }
-        self.0.tables.certificates.save_newest(&certified_checkpoint)?;
+        if height <= *self.0.synced_height.lock() {
+            self.0.tables.certificates.save_newest(&certified_checkpoint)?;
+        }
         let mut executed = self.0.executed.lock();
         let Some(state) = executed.advance_to(height) else { return Ok(()) };
         let view = CertifiedView { tables: self.0.tables.clone(), certified_checkpoint, state };
@@ -127,8 +130,24 @@ impl Reader {
         Ok(())
     }
 
-    pub(crate) fn add_executed_states(&self, states: RecentStates) {
+    /// Makes the committed blocks durable, saves their newest certificate, and returns the last one's checkpoint.
+    pub fn sync_blocks(&self) -> Result<Checkpoint> {
+        let SharedState { tables, executed, certified, synced_height, .. } = &*self.0;
+        let view = certified.read().clone();
+        let checkpoint = executed.lock().0.back().expect("the last state is never discarded").checkpoint;
+        tables.sync_log()?;
+        let mut synced_height = synced_height.lock();
+        *synced_height = checkpoint.height.max(*synced_height);
+        drop(synced_height);
+        if let Some(view) = view {
+            let result = tables.certificates.save_newest(&view.certified_checkpoint);
+            result.inspect_err(|error| tables.record_failure(error))?;
+        }
+        Ok(checkpoint)
+    }
+
+    pub(crate) fn add_executed_states(&self, states: impl Iterator<Item = LedgerState>) {
         let mut executed = self.0.executed.lock();
-        states.0.into_iter().for_each(|state| executed.push(state));
+        states.for_each(|state| executed.push(state));
     }
 }

@@ -6,6 +6,7 @@ mod freezes;
 mod keys;
 mod model;
 mod payments;
+mod preparer;
 mod queries;
 mod recovery;
 mod rule_versions;
