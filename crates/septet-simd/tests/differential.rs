@@ -1,7 +1,8 @@
-//! Compares every operation of every backend with `blst`, one element at a time.
+//! Compares every operation of the vector backend with `blst`, one element at a time.
 
-use std::fmt::Debug;
+use std::{fmt::Debug, process::ExitCode};
 
+use libtest_mimic::{Arguments, Trial};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use septet_simd::{
     Backend, BackendKind, Fp, Fr, Lanes, MAX_PRODUCT_COUNT, MAX_TERM_COUNT, PrimeLanes, Quadratic, build_mask,
@@ -86,43 +87,54 @@ where
     }
 }
 
-#[test]
-fn matches_blst_in_base_field() {
+fn check_base_field<B: Backend>() {
     let samples = list_samples::<Fp>(416);
-    for &kind in BackendKind::list_supported() {
-        dispatch!(kind, B => {
-            check_field::<<B as Backend>::Fp>(&samples, MAX_TERM_COUNT);
-            check_integers::<<B as Backend>::Fp>(&samples);
-        });
-    }
+    check_field::<B::Fp>(&samples, MAX_TERM_COUNT);
+    check_integers::<B::Fp>(&samples);
 }
 
-#[test]
-fn matches_blst_in_quadratic_extension() {
+fn check_quadratic_extension<B: Backend>() {
     let parts = list_samples::<Fp>(416);
     let samples: Vec<_> =
         parts.iter().flat_map(|&real| parts.iter().map(move |&imaginary| Quadratic::new(real, imaginary))).collect();
-    for &kind in BackendKind::list_supported() {
-        dispatch!(kind, B => {
-            check_field::<Quadratic<<B as Backend>::Fp>>(&samples, MAX_TERM_COUNT / 2);
-        });
-    }
+    check_field::<Quadratic<B::Fp>>(&samples, MAX_TERM_COUNT / 2);
 }
 
-#[test]
-fn matches_blst_in_scalar_field() {
+fn check_scalar_field<B: Backend>() {
     let samples = list_samples::<Fr>(260);
-    for &kind in BackendKind::list_supported() {
-        dispatch!(kind, B => {
-            check_field::<<B as Backend>::Fr>(&samples, MAX_TERM_COUNT);
-            check_integers::<<B as Backend>::Fr>(&samples);
-        });
-    }
+    check_field::<B::Fr>(&samples, MAX_TERM_COUNT);
+    check_integers::<B::Fr>(&samples);
 }
 
-#[test]
-fn matches_blstrs_in_portable_backend() {
+fn check_portable_backend() {
     let (three, five) = (Fr::one().scale(3), Fr::from_integers(|_| [5, 0, 0, 0]));
     assert_eq!((three * five - three.square()).scale(12).0, blstrs::Scalar::from(72));
     assert_eq!(five.invert() * -five, Fr(-blstrs::Scalar::from(1)));
+}
+
+fn create_trial(name: &str, check: impl FnOnce() + Send + 'static) -> Trial {
+    Trial::test(name, || {
+        check();
+        Ok(())
+    })
+}
+
+/// Returns a test of the vector backend, which is reported as ignored on a processor that has none.
+fn create_vector_trial(name: &str, check: fn(BackendKind)) -> Trial {
+    let kind = BackendKind::list_supported().iter().copied().find(|&kind| kind != BackendKind::Portable);
+    let trial = create_trial(name, move || check(kind.expect("the processor lacks AVX-512 IFMA")));
+    trial.with_kind(if kind.is_some() { "ifma" } else { "needs AVX-512 IFMA" }).with_ignored_flag(kind.is_none())
+}
+
+fn main() -> ExitCode {
+    let trials = vec![
+        create_vector_trial("matches_blst_in_base_field", |kind| dispatch!(kind, B => check_base_field::<B>())),
+        create_vector_trial(
+            "matches_blst_in_quadratic_extension",
+            |kind| dispatch!(kind, B => check_quadratic_extension::<B>()),
+        ),
+        create_vector_trial("matches_blst_in_scalar_field", |kind| dispatch!(kind, B => check_scalar_field::<B>())),
+        create_trial("matches_blstrs_in_portable_backend", check_portable_backend),
+    ];
+    libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }
