@@ -8,6 +8,7 @@ pub mod base_state;
 pub mod checker;
 pub mod client;
 pub mod faulty;
+mod harness_failure;
 pub mod history;
 mod ledger_reader;
 pub mod load;

@@ -102,6 +102,11 @@ impl LocalBanks {
         .await
     }
 
+    /// Returns the cause once the emulated network has failed.
+    pub async fn wait_for_network_failure(&self) -> anyhow::Error {
+        self.network.failure.wait_for_cause().await
+    }
+
     /// Applies the fault of `action`, and records its effect on the quorum at the time of `clock`.
     pub fn inject_fault(&self, action: &Action, clock: Clock) -> Result<()> {
         let mut state = self.state.lock();

@@ -4,20 +4,21 @@
 //! its link. A partition holds bytes back and closes nothing, which is what TCP shows when packets are dropped: the
 //! connection is silent, and its data arrives after the partition unless an end has closed it.
 
+use crate::harness_failure::{HarnessFailure, is_caused_by_bank};
 use bytes::{Bytes, BytesMut};
+use futures::FutureExt;
 use septet_crypto::{BANK_COUNT, BankId};
 use std::{
+    convert::Infallible,
     io,
     net::{Ipv4Addr, SocketAddr},
+    panic::AssertUnwindSafe,
     sync::LazyLock,
     time::Duration,
 };
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::{
-        TcpListener, TcpStream,
-        tcp::{ReadHalf, WriteHalf},
-    },
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream, tcp::WriteHalf},
     runtime::{Builder, Runtime},
     sync::{mpsc, watch},
     task::JoinSet,
@@ -43,14 +44,16 @@ type Groups = [Option<usize>; BANK_COUNT];
 pub struct NetworkEmulator {
     one_way_delay: Duration,
     groups: watch::Sender<Groups>,
-    proxies: JoinSet<io::Result<()>>,
+    /// Set when a link fails.
+    pub failure: HarnessFailure,
+    proxies: JoinSet<()>,
 }
 
 impl NetworkEmulator {
     /// Timers round up, so a round trip is never shorter than `round_trip`.
     pub fn new(round_trip: Duration) -> Self {
         let groups = watch::Sender::default();
-        Self { one_way_delay: round_trip / 2, groups, proxies: JoinSet::new() }
+        Self { one_way_delay: round_trip / 2, groups, failure: HarnessFailure::default(), proxies: JoinSet::new() }
     }
 
     /// Starts a proxy through which `source` reaches the process of `destination` at `target`, and returns its address.
@@ -58,9 +61,25 @@ impl NetworkEmulator {
         let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
-        let link = Link { banks: [source, destination], delay: self.one_way_delay, groups: self.groups.subscribe() };
-        self.proxies.spawn_on(link.accept_connections(listener, target), RUNTIME.handle());
+        self.start_proxy(listener, source, destination, target);
         Ok(address)
+    }
+
+    fn start_proxy(
+        &mut self,
+        listener: std::net::TcpListener,
+        source: BankId,
+        destination: BankId,
+        target: SocketAddr,
+    ) {
+        let link = Link { banks: [source, destination], delay: self.one_way_delay, groups: self.groups.subscribe() };
+        let failure = self.failure.clone();
+        let proxy = AssertUnwindSafe(link.accept_connections(listener, target));
+        let record_failure = async move {
+            let Err(error) = proxy.catch_unwind().await.unwrap_or_else(|_| Err(io::Error::other("it panicked")));
+            failure.record_cause(format!("the emulated link from bank {source} to bank {destination}: {error}"));
+        };
+        self.proxies.spawn_on(record_failure, RUNTIME.handle());
     }
 
     /// Stops traffic between banks of different `groups`, replacing any earlier partition.
@@ -77,32 +96,48 @@ struct Link {
 }
 
 impl Link {
-    async fn accept_connections(self, listener: std::net::TcpListener, target: SocketAddr) -> io::Result<()> {
+    async fn accept_connections(self, listener: std::net::TcpListener, target: SocketAddr) -> io::Result<Infallible> {
         let listener = TcpListener::from_std(listener)?;
         let mut connections = JoinSet::new();
         loop {
-            let (client, _) = listener.accept().await?;
-            while connections.try_join_next().is_some() {}
-            connections.spawn(self.clone().relay_connection(client, target));
+            let result = tokio::select! {
+                accepted = listener.accept() => {
+                    accepted.map(|(client, _)| _ = connections.spawn(self.clone().relay_connection(client, target)))
+                }
+                Some(result) = connections.join_next() => result?,
+            };
+            if let Err(error) = result
+                && !is_caused_by_bank(&error)
+            {
+                return Err(error);
+            }
         }
     }
 
     async fn relay_connection(mut self, mut client: TcpStream, target: SocketAddr) -> io::Result<()> {
         // The TCP handshake takes one round trip.
         sleep(self.delay * 2).await;
-        self.wait_until_reachable().await?;
+        // An abandoned attempt is dropped at once, so a long partition accumulates no descriptors.
+        let mut first_bytes = Vec::new();
+        loop {
+            tokio::select! {
+                biased;
+                result = self.wait_until_reachable() => break result?,
+                size = client.read_buf(&mut first_bytes) => if size? == 0 { return Ok(()) },
+            }
+        }
         let mut server = TcpStream::connect(target).await?;
         client.set_nodelay(true)?;
         server.set_nodelay(true)?;
         let ((client_reader, client_writer), (server_reader, server_writer)) = (client.split(), server.split());
         tokio::try_join!(
-            self.clone().relay_bytes(client_reader, server_writer),
+            self.clone().relay_bytes(first_bytes.as_slice().chain(client_reader), server_writer),
             self.relay_bytes(server_reader, client_writer)
         )?;
         Ok(())
     }
 
-    async fn relay_bytes(mut self, mut reader: ReadHalf<'_>, mut writer: WriteHalf<'_>) -> io::Result<()> {
+    async fn relay_bytes(mut self, mut reader: impl AsyncRead + Unpin, mut writer: WriteHalf<'_>) -> io::Result<()> {
         let (sender, mut receiver) = mpsc::channel::<(Instant, Bytes)>(MAX_QUEUED_READS);
         let delay = self.delay;
         let read = async move {
@@ -192,5 +227,30 @@ mod tests {
         assert!(timeout(Duration::from_millis(200), crossing.read_u8()).await.is_err());
         emulator.set_partition(&[]);
         assert_eq!(crossing.read_u8().await.unwrap(), 9);
+    }
+
+    #[tokio::test]
+    async fn closes_an_attempt_that_is_abandoned_during_a_partition() {
+        let mut emulator = NetworkEmulator::new(Duration::ZERO);
+        emulator.set_partition(&[vec![BANKS[0]], vec![BANKS[1]]]);
+        let mut abandoned = connect_to_echo_server(&mut emulator, BANKS[0], BANKS[1]).await;
+        let mut waiting = connect_to_echo_server(&mut emulator, BANKS[0], BANKS[1]).await;
+        waiting.write_u8(9).await.unwrap();
+        abandoned.write_u8(7).await.and(abandoned.shutdown().await).unwrap();
+        let size = timeout(Duration::from_secs(60), abandoned.read_to_end(&mut Vec::new())).await;
+        assert_eq!(size.unwrap().unwrap(), 0);
+        emulator.set_partition(&[]);
+        assert_eq!(waiting.read_u8().await.unwrap(), 9);
+    }
+
+    #[tokio::test]
+    async fn reports_a_listener_that_stops_accepting() {
+        let mut emulator = NetworkEmulator::new(Duration::ZERO);
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap().into_std().unwrap();
+        let socket = std::net::TcpStream::from(std::os::fd::OwnedFd::from(listener.try_clone().unwrap()));
+        emulator.start_proxy(listener, BANKS[0], BANKS[1], socket.local_addr().unwrap());
+        socket.shutdown(std::net::Shutdown::Both).unwrap();
+        let error = timeout(Duration::from_secs(60), emulator.failure.wait_for_cause()).await.unwrap();
+        assert!(error.to_string().contains("the emulated link from bank 1 to bank 2: "), "{error}");
     }
 }

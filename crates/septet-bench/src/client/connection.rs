@@ -1,5 +1,6 @@
 //! One multiplexed HTTP/2 connection to a worker, like that of a proxy that serves many wallets.
 
+use crate::harness_failure::{HarnessFailure, is_caused_by_bank};
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use h2::client::SendRequest;
@@ -35,12 +36,12 @@ enum State {
 
 impl Connection {
     /// Keeps a connection to `base_url` open until it is dropped.
-    pub fn new(base_url: &str) -> Result<Self> {
+    pub fn new(base_url: &str, failure: HarnessFailure) -> Result<Self> {
         let base_url: Uri = base_url.parse()?;
         let is_supported = base_url.scheme_str() == Some("http") && base_url.port().is_some();
         ensure!(is_supported, "wallet URL is {base_url}, expected http://HOST:PORT");
         let (sender, state) = watch::channel(State::Connecting);
-        let task = AbortOnDropHandle::new(tokio::spawn(maintain_connection(base_url.clone(), sender)));
+        let task = AbortOnDropHandle::new(tokio::spawn(maintain_connection(base_url.clone(), sender, failure)));
         Ok(Self { base_url, state, _task: task })
     }
 
@@ -75,7 +76,7 @@ impl Connection {
     }
 }
 
-async fn maintain_connection(base_url: Uri, state: watch::Sender<State>) {
+async fn maintain_connection(base_url: Uri, state: watch::Sender<State>, failure: HarnessFailure) {
     loop {
         let next_attempt = Instant::now() + RECONNECT_INTERVAL;
         match open_connection(&base_url).await {
@@ -85,7 +86,12 @@ async fn maintain_connection(base_url: Uri, state: watch::Sender<State>) {
                 let _ = connection.await;
                 state.send_replace(State::Connecting)
             }
-            Err(_) => state.send_replace(State::Unreachable),
+            Err(error) => {
+                if error.downcast_ref().is_some_and(|error| !is_caused_by_bank(error)) {
+                    failure.record_cause(format!("cannot connect to {base_url}: {error}"));
+                }
+                state.send_replace(State::Unreachable)
+            }
         };
         sleep_until(next_attempt).await;
     }

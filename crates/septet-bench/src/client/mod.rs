@@ -5,6 +5,7 @@ mod ledger_view;
 
 pub use ledger_view::{LedgerView, ProvingState};
 
+use crate::harness_failure::HarnessFailure;
 use crate::history::{Clock, Response};
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -45,6 +46,8 @@ impl From<&Payment> for EncodedPayment {
 pub struct LedgerClient {
     pub genesis: Genesis,
     pub clock: Clock,
+    /// Set when this machine cannot open a connection.
+    pub(crate) failure: HarnessFailure,
     connections: Vec<Vec<Connection>>,
     /// By height. Banks certify one checkpoint with different sets of signatures.
     verified_checkpoints: RwLock<HashMap<u64, Vec<CertifiedCheckpoint>>>,
@@ -55,13 +58,19 @@ pub struct LedgerClient {
 impl LedgerClient {
     /// Starts to connect to every worker, and starts the client's clock.
     pub fn new(network: &NetworkFile) -> Result<Self> {
+        let failure = HarnessFailure::default();
         let create_connections = |urls: &Vec<String>| {
-            urls.iter().cycle().take(urls.len() * CONNECTIONS_PER_WORKER).map(|url| Connection::new(url)).collect()
+            urls.iter()
+                .cycle()
+                .take(urls.len() * CONNECTIONS_PER_WORKER)
+                .map(|url| Connection::new(url, failure.clone()))
+                .collect()
         };
         Ok(Self {
             genesis: network.genesis.clone(),
             clock: Clock::start(),
             connections: network.wallet_urls.iter().map(create_connections).collect::<Result<_>>()?,
+            failure,
             verified_checkpoints: RwLock::default(),
             newest_checkpoint: watch::Sender::default(),
         })

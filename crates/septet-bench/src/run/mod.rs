@@ -22,7 +22,7 @@ use crate::{
 };
 use anyhow::{Context, Result};
 use coordination::Followers;
-use futures::future::{join_all, try_join_all};
+use futures::future::{OptionFuture, join_all, try_join_all};
 use parking_lot::Mutex;
 use septet_crypto::BankId;
 use septet_devnet::Devnet;
@@ -105,7 +105,8 @@ impl Run {
             self.record_wallet_failure(self.real_wallets.pay_until(start + duration).await);
             Ok(())
         };
-        tokio::try_join!(send_load, execute_orders, run_real_wallets).map(drop)
+        let phases = async { tokio::try_join!(send_load, execute_orders, run_real_wallets).map(drop) };
+        self.run_unless_harness_fails(phases).await
     }
 
     /// Records a real wallet's error as a violation, so that the rest of the history is still checked.
@@ -172,6 +173,16 @@ impl Run {
             let violations = check_histories(&devnet, &histories, &assumptions, catch_up_timeout)?;
             Ok(Report::new(&assignment.workload, &histories, violations, measurements))
         };
-        spawn_blocking(create_report).await?
+        self.run_unless_harness_fails(async { spawn_blocking(create_report).await? }).await
+    }
+
+    async fn run_unless_harness_fails<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
+        let network_failure = OptionFuture::from(self.local_banks.as_ref().map(LocalBanks::wait_for_network_failure));
+        tokio::select! {
+            biased;
+            Some(error) = network_failure => Err(error),
+            error = self.generator.client.failure.wait_for_cause() => Err(error),
+            result = future => result,
+        }
     }
 }
