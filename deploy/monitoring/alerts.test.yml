@@ -19,6 +19,9 @@ tests:
       - { series: 'septet_worker_api_errors_total{code="overloaded"}', values: 0+10x90 }
       - { series: 'septet_custodian_has_key_share', values: 1x90 }
       - { series: 'septet_custodian_bad_dealings', values: 0x90 }
+      - { series: 'septet_console_waiting_orders{awaited_role="maker"}', values: 0x90 }
+      - { series: 'septet_console_due_orders', values: 0x90 }
+      - { series: 'septet_console_failing_tasks', values: 0x90 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS)
         eval_time: 80m45s
@@ -41,6 +44,10 @@ tests:
       - { series: 'septet_worker_api_errors_total{code="overloaded"}', values: 0+600x90 }
       - { series: 'septet_custodian_has_key_share', values: 0x90 }
       - { series: 'septet_custodian_bad_dealings', values: 1x90 }
+      - { series: 'septet_console_waiting_orders{awaited_role="maker"}', values: 1x40 0x49 }
+      - { series: 'septet_console_waiting_orders{awaited_role="checker"}', values: 0x40 1x49 }
+      - { series: 'septet_console_due_orders', values: 1x90 }
+      - { series: 'septet_console_failing_tasks', values: 1x90 }
       - { series: 'septet_validator_violations_total{bank="7"}', values: 1x90 }
       - { series: 'septet_worker_invalid_batches_total{origin="7"}', values: 1x90 }
     promql_expr_test:
@@ -62,6 +69,9 @@ tests:
           - { labels: '{alertname="SeptetInvalidDealing"}', value: 1 }
           - { labels: '{alertname="SeptetConsensusViolation"}', value: 1 }
           - { labels: '{alertname="SeptetInvalidBatch"}', value: 1 }
+          - { labels: '{alertname="SeptetOrderAwaitsApproval"}', value: 1 }
+          - { labels: '{alertname="SeptetOrderDue"}', value: 1 }
+          - { labels: '{alertname="SeptetConsoleTaskFails"}', value: 1 }
 
   - name: each invalid dealing alerts for one day
     interval: 4m

@@ -95,3 +95,21 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Bank {{ $labels.origin }} signed an invalid batch."
+      - alert: SeptetOrderAwaitsApproval
+        expr: sum without (awaited_role) (septet_console_waiting_orders) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} court orders wait for this bank's officers."
+      - alert: SeptetOrderDue
+        expr: septet_console_due_orders > 0
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} court orders are overdue or due within 24 hours, and have not been executed."
+      - alert: SeptetConsoleTaskFails
+        expr: septet_console_failing_tasks > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} background tasks of the console keep failing. Its log names them and the causes."

@@ -1,6 +1,8 @@
 """Court orders from receipt to evidence, through five banks' consoles."""
 
 import csv
+import json
+import os
 from pathlib import Path
 
 import pytest
@@ -74,12 +76,13 @@ def check_exports(page: Page, network: Network, references: list[str], verified_
     assert read_csv(verified_path) == rows
 
 
-def check_result_pages(page: Page, references: list[str]) -> None:
+def check_result_pages(page: Page, network: Network, references: list[str]) -> None:
     check_page(page, "result", "3,025.75")
-    page.get_by_role("searchbox").fill("480,50")
-    click_button(page, "Search")
-    expect(page.locator("tbody tr")).to_have_count(1)
-    expect_text(page, references[1])
+    for text, reference in [("1,250", references[0]), ("480,50", references[1])]:
+        page.get_by_role("searchbox").fill(text)
+        click_button(page, "Search")
+        expect(page.locator("tbody tr")).to_have_count(1)
+        expect_text(page, reference)
     click_link(page, "Totals by account")
     check_page(page, "result-totals", "1,730.50")
     click_link(page, "Flows")
@@ -87,8 +90,47 @@ def check_result_pages(page: Page, references: list[str]) -> None:
     click_link(page, "Report for the court")
     page.emulate_media(media="print")
     check_page(page, "report", "Independent verification")
+    if directory := os.environ.get("SEPTET_SCREENSHOT_DIRECTORY"):
+        page.pdf(path=Path(directory) / "report.pdf")
+    expect(page.locator(".running-header")).to_contain_text("CR-2027-0114")
     page.emulate_media(media="screen")
+    assert json.loads(download_file(page, "genesis.json").read_text()) == json.loads(network.genesis_path.read_text())
     page.go_back()
+
+
+def check_selection(page: Page, network: Network) -> None:
+    """Select in several pages, searches and views, and assert that the follow-up order has exactly that selection."""
+    accounts = {number: network.get_account_id(number) for number in range(1, 5)}
+    checkboxes = {number: page.get_by_label(f"Select {account[:12]}") for number, account in accounts.items()}
+    result_url = page.url.rsplit("/", 1)[0] + "/result"
+
+    def expect_targets(numbers: list[int]) -> None:
+        click_button(page, "Freeze selected")
+        expected = "".join(sorted(f"{accounts[number]}\n" for number in numbers))
+        targets = page.get_by_label("Or paste the list").input_value()
+        assert "".join(sorted(targets.splitlines(keepends=True))) == expected
+
+    page.goto(f"{result_url}?limit=2")
+    page.get_by_label("Select all on this page").check()
+    checkboxes[1].last.uncheck()
+    expect(checkboxes[1].first).not_to_be_checked()
+    check_page(page, "result-selection", "2 of 4 selected")
+    click_link(page, "Next")
+    checkboxes[2].uncheck()
+    page.get_by_role("searchbox").fill("€75")
+    click_button(page, "Search")
+    expect(page.locator("tbody tr")).to_have_count(1)
+    checkboxes[4].check()
+    click_link(page, "Totals by account")
+    expect_targets([3, 4])
+
+    page.goto(result_url)
+    click_button(page, "Select every account")
+    checkboxes[4].first.uncheck()
+    expect_targets([1, 2, 3])
+    page.goto(result_url)
+    click_button(page, "Clear")
+    expect_text(page, "0 of 4 selected")
 
 
 def check_follow_up(consoles: Consoles, page: Page) -> None:
@@ -119,6 +161,7 @@ def check_follow_up_freeze(consoles: Consoles, reveal_path: str) -> None:
     expect(page.get_by_role("row", name="Reveal 5 payments")).to_contain_text("Same document")
     approve_at_banks(consoles, [1, 2, 3, 4, 5], send_to_checker(page))
     check_page(page, "follow-up-freeze", "In force since")
+    expect(page.locator("#overlaps")).to_contain_text("Identify 1 account")
     with pytest.raises(RuntimeError, match="frozen"):
         consoles.network.make_payment(3, 1, "1.00")
 
@@ -136,6 +179,10 @@ def test_reveal_and_follow_up(consoles: Consoles, network: Network, references: 
     check_page(reviewer, "targets", references[4])
     click_link(reviewer, "Back to the order")
     reviewer.get_by_text("Reject the order…").click()
+    fill_form(reviewer, {"Reason": "ü" * 251})
+    click_button(reviewer, "Reject the order")
+    check_page(reviewer, "order-reason-error", "the limit is 500")
+    expect(reviewer.get_by_label("Reason")).to_have_value("ü" * 251)
     fill_form(reviewer, {"Reason": "The annex is not signed."})
     click_button(reviewer, "Reject the order")
 
@@ -154,7 +201,8 @@ def test_reveal_and_follow_up(consoles: Consoles, network: Network, references: 
     check_page(consoles.open_page(4, "maker", f"{order_path}/result"), "forbidden", "not a recipient")
     click_link(page, "Open the result")
     check_exports(page, network, references, tmp_path / "verified.csv")
-    check_result_pages(page, references)
+    check_result_pages(page, network, references)
+    check_selection(page, network)
     check_follow_up(consoles, page)
     check_follow_up_freeze(consoles, order_path)
     audit_log = download_file(consoles.open_page(1, "auditor", "/audit-log"), "Export").read_text()
@@ -185,8 +233,13 @@ def approve_in_bulk(consoles: Consoles, bank: int, role: str) -> None:
 
 @pytest.mark.usefixtures("references")
 def test_freeze_in_bulk_and_lift(consoles: Consoles, network: Network) -> None:
-    order_path = enter_freeze(consoles, "FR-2027-0031", network.run_wallet_command(2, "show")["address"].upper())
-    enter_freeze(consoles, "FR-2027-0032", "07" + "00" * 31, days_to_deadline=-1)
+    address = network.run_wallet_command(2, "show")["address"]
+    order_path = enter_freeze(consoles, "FR-2027-0031", address.upper())
+    unregistered_path = enter_freeze(consoles, "FR-2027-0032", "07" + "00" * 31, days_to_deadline=-1)
+    page = consoles.open_page(1, "checker", unregistered_path)
+    check_page(page, "order-unregistered", "1 account that no bank has registered")
+    expect_text(consoles.open_page(1, "checker", f"{unregistered_path}/targets"), "Not registered")
+    check_page(consoles.open_page(1, "checker", f"{order_path}/targets"), "targets-accounts", address[:58])
     check_page(consoles.open_page(1, "checker", "/orders"), "queue", "Overdue")
     for bank in range(1, 6):
         for role in ["checker"] if bank == 1 else ["maker", "checker"]:
@@ -204,6 +257,8 @@ def test_freeze_in_bulk_and_lift(consoles: Consoles, network: Network) -> None:
 
     page.goto(f"/freezes?search={network.get_account_id(2)[:12]}")
     expect_text(page, "enter all 64 characters")
+    page.goto(f"/freezes?search={address[:-1]}")
+    check_page(page, "freezes-mistyped", "Invalid address")
     page.goto(f"/freezes?search={network.get_account_id(2)}")
     check_page(page, "freezes", "FR-2027-0031")
     click_link(page, "Lift FR-2027-0031")

@@ -40,6 +40,7 @@ pub(crate) fn create_router() -> Router<Arc<Console>> {
         .route("/orders", get(list_orders).post(propose_order).layer(upload_limit))
         .route("/approvals", post(approve_orders))
         .route("/orders/{order_id}", get(get_order))
+        .route("/orders/{order_id}/review", get(review_order))
         .route("/orders/{order_id}/reject", post(reject_order))
         .route("/orders/{order_id}/withdraw", post(withdraw_order))
         .route("/orders/{order_id}/rows", get(get_result_rows))
@@ -183,11 +184,15 @@ async fn list_orders(
     Query(filter): Query<OrderFilter>,
     Query(query): Query<PageQuery>,
 ) -> Result<Json<Page<OrderRecord>>> {
-    caller.console.list_orders(&caller.officer, &filter, &query).map(Json)
+    caller.console.search_orders(&caller.officer, &filter, &query).await.map(Json)
 }
 
 async fn get_order(caller: Caller, Path(order_id): Path<OrderId>) -> Result<Json<OrderDetail>> {
     caller.console.get_order(&caller.officer, order_id).map(Json)
+}
+
+async fn review_order(caller: Caller, Path(order_id): Path<OrderId>) -> Result<Json<OrderReview>> {
+    caller.console.review_order(&caller.officer, order_id).await.map(Json)
 }
 
 async fn approve_orders(caller: Caller, Body(request): Body<ApprovalRequest>) -> Result<Json<Vec<ApprovalOutcome>>> {
@@ -224,7 +229,8 @@ async fn get_result_totals(
     Path(order_id): Path<OrderId>,
     Query(query): Query<PageQuery>,
 ) -> Result<Json<Page<CounterpartyTotal>>> {
-    Ok(Json(caller.console.view_result(&caller.officer, order_id, "view_totals", &query)?.search_totals(&query)))
+    let result = caller.console.view_result(&caller.officer, order_id, "view_totals", &query)?;
+    Ok(Json(result.search_totals(&query, &caller.console.genesis.currency)))
 }
 
 async fn export_order_file(caller: Caller, Path((order_id, file)): Path<(OrderId, OrderFile)>) -> Result<ExportedFile> {

@@ -198,6 +198,11 @@ impl ConsoleClient {
         fetch_json(self.build_request(Method::GET, "orders").query(filter).query(query)).await
     }
 
+    /// Returns an order's overlap with other orders, and the ledger's state of its accounts.
+    pub async fn get_order_review(&self, order_id: OrderId) -> Result<OrderReview> {
+        self.get_json(&format!("orders/{order_id}/review"), &()).await
+    }
+
     /// Returns an order with each bank's decision.
     pub async fn get_order(&self, order_id: OrderId) -> Result<OrderDetail> {
         self.get_json(&format!("orders/{order_id}"), &()).await

@@ -18,6 +18,15 @@ pub(crate) struct JudgedChunk {
     pub verified: Option<VerifiedShares>,
 }
 
+/// Returns whether an order of `kind` decrypts targets such as `label`.
+pub fn is_target_of(kind: OrderKind, label: &TargetLabel) -> bool {
+    match kind {
+        OrderKind::Reveal => matches!(label, TargetLabel::Payment(_)),
+        OrderKind::Identify => matches!(label, TargetLabel::Account(_)),
+        OrderKind::Freeze | OrderKind::Unfreeze => false,
+    }
+}
+
 impl VerifiedOrder {
     /// Checks that `proven` holds exactly the committed operations that chunk `chunk_index` of the order names.
     pub(crate) fn verify_targets(&self, chunk_index: u32, proven: &ProvenEntries) -> Result<ChunkTargets> {
@@ -28,7 +37,7 @@ impl VerifiedOrder {
         verify_entries(&self.genesis, proven)?;
         let convert_entry = |ProvenEntry { entry, operation, .. }: &ProvenEntry| {
             DisclosureTarget::from_operation(entry, operation)
-                .filter(|target| matches!(target.label, TargetLabel::Payment(_)) == (kind == OrderKind::Reveal))
+                .filter(|target| is_target_of(kind, &target.label))
                 .with_context(|| format!("entry {} cannot be a target of an order of kind {kind}", entry.sequence))
         };
         let targets =

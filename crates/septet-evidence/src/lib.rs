@@ -17,6 +17,7 @@ mod sealed_bundle;
 mod summary;
 
 pub use bundle::{BundleHeader, BundleReport, ChunkEvidence, open_bundle, verify_bundle};
+pub use chunk::is_target_of;
 pub use collector::{Collector, Event, Recipient};
 pub use ledger_source::{
     LedgerSource, TargetError, fetch_key_state, fetch_key_state_update, fetch_order_proof, fetch_resolutions,

@@ -21,7 +21,7 @@ pub struct ConsoleProtocol;
 
 impl Protocol for ConsoleProtocol {
     const NAME: &'static str = "console";
-    const VERSION: u16 = 1;
+    const VERSION: u16 = 2;
     // Fits the largest document, and a list of 1,000,000 accounts.
     const MAX_MESSAGE_SIZE: usize = 40 << 20;
     const MAX_CALLS_IN_FLIGHT: usize = 16;
@@ -38,6 +38,8 @@ pub enum ConsoleRequest {
     GetProposal(OrderId),
     /// Asks for the document of an order that the bank has approved.
     GetDocument(OrderId),
+    /// Asks how many of the bank's workers run.
+    CountWorkers,
 }
 
 /// A console's response.
@@ -53,6 +55,13 @@ pub enum ConsoleResponse {
     NotFound,
     /// The console cannot read its storage.
     Unavailable,
+    /// Answers [`ConsoleRequest::CountWorkers`].
+    Workers {
+        /// Number of workers that are connected to the console.
+        connected_count: u32,
+        /// Number of configured workers.
+        total_count: u32,
+    },
 }
 
 /// The random identifier of a feed entry. A counter would be reused after a console is restored from a backup.

@@ -26,8 +26,36 @@ pub struct BankHealth {
     pub is_console_reachable: bool,
     /// What its validator reports, or `None` if that is unreachable.
     pub validator: Option<ValidatorHealth>,
+    /// Whether its custodian, which sends its decryption shares, is connected to this console.
+    pub is_custodian_reachable: bool,
+    /// What its console reports of its workers, which take payments, or `None` if that console is unreachable.
+    pub workers: Option<WorkerHealth>,
     /// Number of orders for which the ledger names the bank for bad shares.
     pub blame_count: u64,
+}
+
+impl BankHealth {
+    /// Returns whether the bank's validator takes part in the ledger.
+    pub fn has_ready_validator(&self) -> bool {
+        self.validator.is_some_and(|validator| validator.is_ready)
+    }
+
+    /// Returns whether all of the bank's processes are known to run.
+    pub fn is_running(&self) -> bool {
+        self.has_ready_validator()
+            && self.is_console_reachable
+            && self.is_custodian_reachable
+            && self.workers.is_some_and(|workers| workers.connected_count == workers.total_count)
+    }
+}
+
+/// The workers of one bank, as its console sees them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WorkerHealth {
+    /// Number of workers that are connected to the bank's console.
+    pub connected_count: u32,
+    /// Number of workers that the bank has configured.
+    pub total_count: u32,
 }
 
 /// What a validator reports of itself.

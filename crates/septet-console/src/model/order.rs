@@ -107,7 +107,10 @@ impl OrderRequest {
 
 /// Returns whether orders of `kind` decrypt something for recipients.
 pub fn has_result(kind: OrderKind) -> bool {
-    matches!(kind, OrderKind::Reveal | OrderKind::Identify)
+    match kind {
+        OrderKind::Reveal | OrderKind::Identify => true,
+        OrderKind::Freeze | OrderKind::Unfreeze => false,
+    }
 }
 
 /// A row of the target file that adds no target.
@@ -164,7 +167,7 @@ define_text_enum! {
         Collecting,
         /// It is in the ledger, and any result for this bank is complete.
         Committed,
-        /// Three or more banks have rejected it.
+        /// Three or more banks have rejected it. It can still commit if some of them change their decisions.
         Rejected,
         /// Its proposer has withdrawn it.
         Withdrawn,
@@ -316,6 +319,19 @@ pub struct OrderDetail {
     pub banks: Vec<BankParticipation>,
     /// The state of the decryption, if this bank is a recipient and the order is committed.
     pub progress: Option<CollectionProgress>,
+}
+
+/// What the other orders and this bank's ledger add to an order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OrderReview {
+    /// The most recent other orders with a common target or the same document. A lift has the targets of its freeze.
+    pub overlaps: Page<Overlap>,
+    /// Number of accounts of a freeze, or of the freeze to lift, that no bank has registered.
+    pub unregistered_count: usize,
+    /// Number of those accounts that another freeze covers, and that stay frozen when this one is lifted.
+    pub still_frozen_count: usize,
+    /// Why the ledger could not be read. Both counts are then zero.
+    pub ledger_error: Option<String>,
 }
 
 define_text_enum! {

@@ -6,14 +6,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use septet_crypto::BankId;
+use septet_messages::console::{ConsoleRequest, ConsoleResponse};
 
 use super::Console;
 use crate::{
     Result,
-    model::{BankHealth, ConsortiumHealth, ValidatorHealth},
+    model::{BankHealth, ConsortiumHealth, ValidatorHealth, WorkerHealth},
     time::get_time_ms,
 };
 
@@ -70,19 +71,21 @@ impl Console {
 
     /// Returns the consortium's health, which every officer may see.
     pub async fn get_health(&self) -> Result<ConsortiumHealth> {
-        let validators = join_all(BankId::ALL.map(|bank| self.probe_validator(bank))).await;
+        let probes = join_all(BankId::ALL.map(|bank| join(self.probe_validator(bank), self.probe_workers(bank)))).await;
         let banks = self.storage.records.read(|connection| {
             let mut count_blames = connection.prepare("SELECT count(*) FROM blames WHERE bank = ?")?;
-            let describe_bank = |(bank, validator): (BankId, _)| {
+            let describe_bank = |(bank, (validator, workers)): (BankId, (_, Option<_>))| {
                 Ok(BankHealth {
                     bank,
                     name: self.get_bank_name(bank).to_owned(),
-                    is_console_reachable: self.peers.get(&bank).is_none_or(|peer| peer.is_connected()),
+                    is_console_reachable: workers.is_some(),
+                    is_custodian_reachable: self.custodians[bank.to_index()].is_connected(),
+                    workers,
                     validator,
                     blame_count: count_blames.query_one([bank.get()], |row| row.get(0))?,
                 })
             };
-            BankId::ALL.into_iter().zip(validators).map(describe_bank).collect()
+            BankId::ALL.into_iter().zip(probes).map(describe_bank).collect()
         })?;
         let samples = &self.checkpoint_samples;
         Ok(ConsortiumHealth {
@@ -90,6 +93,23 @@ impl Console {
             commit_latency_ms: samples.compute_median_latency(),
             banks,
         })
+    }
+
+    pub(super) fn count_workers(&self) -> WorkerHealth {
+        let clients = self.workers.get_clients();
+        let connected_count = clients.iter().filter(|client| client.is_connected()).count() as u32;
+        WorkerHealth { connected_count, total_count: clients.len() as u32 }
+    }
+
+    /// A worker accepts no other bank's console, so the console of `bank` reports on its workers.
+    async fn probe_workers(&self, bank: BankId) -> Option<WorkerHealth> {
+        let Some(peer) = self.peers.get(&bank) else { return Some(self.count_workers()) };
+        match peer.call(ConsoleRequest::CountWorkers, STATUS_TIMEOUT).await.ok()? {
+            ConsoleResponse::Workers { connected_count, total_count } => {
+                Some(WorkerHealth { connected_count, total_count })
+            }
+            _ => None,
+        }
     }
 
     async fn probe_validator(&self, bank: BankId) -> Option<ValidatorHealth> {

@@ -9,7 +9,7 @@ use rusqlite::Row;
 use septet_crypto::{BANK_COUNT, BankId, Digest, OrderId};
 use tokio::sync::Semaphore;
 
-use super::Console;
+use super::{Console, failures::FailureTracker};
 use crate::{
     ErrorCode, Result,
     storage::{RowExt as _, query_rows},
@@ -25,6 +25,19 @@ pub(super) enum Job {
     SubmitOrder(OrderId),
     CollectResult(OrderId),
     SubmitOperation(Digest),
+}
+
+impl Job {
+    /// Returns the value of the metrics' label `task`.
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::DownloadOrder(..) => "download_order",
+            Self::IndexTargets(_) => "index_targets",
+            Self::SubmitOrder(_) => "submit_order",
+            Self::CollectResult(_) => "collect_result",
+            Self::SubmitOperation(_) => "submit_operation",
+        }
+    }
 }
 
 /// The started jobs, and the limit on concurrent attempts for each kind of job.
@@ -64,12 +77,12 @@ impl Console {
     // The future is boxed because jobs start other jobs, which makes its type recursive.
     fn run_job(self: Arc<Self>, job: Job) -> BoxFuture<'static, ()> {
         let mut retry_delay = MIN_RETRY_DELAY;
+        let mut failures = FailureTracker::new(job.get_name(), job);
         async move {
             loop {
-                if let Err(error) = self.attempt_job(job).await
-                    && error.code != ErrorCode::LedgerRejected
-                {
-                    tracing::debug!(?job, %error, "the job will be retried");
+                let result = self.attempt_job(job).await;
+                failures.record_result(&result);
+                if result.is_err_and(|error| error.code != ErrorCode::LedgerRejected) {
                     tokio::time::sleep(retry_delay).await;
                     retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
                     continue;

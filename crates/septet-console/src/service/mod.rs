@@ -3,6 +3,7 @@
 mod audit_log;
 mod customers;
 mod deposits;
+mod failures;
 mod health;
 mod jobs;
 mod officers;
@@ -35,7 +36,7 @@ use septet_link::{Client, TokioContext};
 use septet_messages::{
     console::ConsoleProtocol, custodian::CustodianProtocol, validator::ValidatorClient, worker::WorkerPool,
 };
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use crate::{ConsoleError, ErrorCode, Result, error::require, storage::Storage};
 
@@ -57,6 +58,8 @@ pub(crate) struct Console {
     approval_keys: Mutex<[PublicKey; BANK_COUNT]>,
     feed_extended: Notify,
     order_committed: Notify,
+    /// The block time up to which the console has recorded the ledger's orders.
+    synchronized_ms: watch::Sender<u64>,
     jobs: jobs::JobTable,
     /// The withdrawals whose payout this process has submitted to the ledger and not yet recorded.
     pending_payouts: Mutex<BTreeSet<septet_ledger::Sequence>>,
@@ -94,6 +97,7 @@ impl Console {
             approval_keys: Mutex::new(members.map(|(_, keys)| keys.approval_key)),
             feed_extended: Notify::new(),
             order_committed: Notify::new(),
+            synchronized_ms: watch::Sender::new(0),
             jobs: Default::default(),
             pending_payouts: Default::default(),
             sign_in_limiter: Default::default(),
@@ -112,6 +116,8 @@ impl Console {
     pub fn start_background_tasks(self: &Arc<Self>) -> Result<()> {
         tokio::spawn(self.clone().follow_ledger());
         tokio::spawn(self.clone().sample_checkpoints());
+        tokio::spawn(self.clone().export_order_metrics());
+        failures::register_metrics();
         for &bank in self.peers.keys() {
             tokio::spawn(self.clone().follow_feed(bank));
         }

@@ -27,6 +27,8 @@ pub(super) struct Session {
     pub officer: Officer,
     pub uri: Uri,
     pub token: Secret,
+    /// Whether the page's script sent the request to refresh its live regions.
+    pub is_refresh: bool,
 }
 
 /// The name has the bank's number because cookies ignore ports, and a test network's consoles share one host.
@@ -51,12 +53,13 @@ impl Session {
         let values = headers.get_all(header::COOKIE).into_iter().filter_map(|value| value.to_str().ok());
         let token = values.flat_map(|value| value.split(';')).find_map(|cookie| cookie.trim().strip_prefix(&prefix));
         let token = Secret::from(token.unwrap_or_default().to_owned());
-        let officer = if headers.contains_key(REFRESH_HEADER) {
+        let is_refresh = headers.contains_key(REFRESH_HEADER);
+        let officer = if is_refresh {
             console.authenticate_token(TokenKind::Session, &token)?
         } else {
             console.extend_session(&token)?
         };
-        Ok(Self { console: console.clone(), officer, uri: uri.clone(), token })
+        Ok(Self { console: console.clone(), officer, uri: uri.clone(), token, is_refresh })
     }
 
     fn derive_csrf_token(&self) -> String {

@@ -73,6 +73,7 @@ impl MockConsole {
                 )
             }
             ConsoleRequest::GetDocument(order_id) => ConsoleResponse::Document(self.offers[&order_id].document.clone()),
+            _ => ConsoleResponse::NotFound,
         }
     }
 }

@@ -102,6 +102,18 @@ impl Consoles {
         self.get_maker(bank).wait_for_order(order_id, TIMEOUT, condition).await.unwrap()
     }
 
+    /// Waits until the console of `bank` exports the metric `name` with `label` and a value of at least `min_value`.
+    pub async fn wait_for_metric(&self, bank: u8, name: &str, label: &str, min_value: u32) {
+        let address = self.devnet.get_bank(to_bank(bank)).config.get_metrics_address(Role::Console, 0);
+        let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+        let has_series = async || {
+            let text = client.get(format!("http://{address}/metrics")).send().await.unwrap().text().await.unwrap();
+            let mut lines = text.lines().filter(|line| line.starts_with(name) && line.contains(label));
+            lines.any(|line| line.rsplit_once(' ').unwrap().1.parse::<u32>().unwrap() >= min_value)
+        };
+        common::wait_until(name, has_series).await;
+    }
+
     pub async fn wait_for_status(&self, bank: u8, order_id: OrderId, status: OrderStatus) -> OrderDetail {
         self.wait_until(bank, order_id, |detail| detail.order.status == status).await
     }

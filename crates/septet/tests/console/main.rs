@@ -8,3 +8,4 @@ mod common;
 mod consoles;
 mod deposits;
 mod orders;
+mod outages;

@@ -7,7 +7,9 @@ use rusqlite::Connection;
 use septet_crypto::{OrderId, Signature};
 use septet_ledger::{
     ApprovedOrder, Operation, Rejection,
-    view::{CommittedOrder, FindOperations, GetOrder, GetStatus, ListBlames, ListOrders, OperationStatus},
+    view::{
+        CommittedOrder, FindOperations, GetOrder, GetStatus, ListBlames, ListOrders, MAX_QUERY_ITEMS, OperationStatus,
+    },
 };
 use septet_messages::{
     console::{Statement, StatementKind},
@@ -24,7 +26,7 @@ use crate::{
     ErrorCode, Result,
     error::require,
     model::OrderStatus,
-    service::{Console, jobs::Job, operations::SUBMIT_TIMEOUT, to_ledger_error},
+    service::{Console, failures::FailureTracker, jobs::Job, operations::SUBMIT_TIMEOUT, to_ledger_error},
     storage::{RowExt as _, query_rows},
     time::get_time_ms,
 };
@@ -34,6 +36,10 @@ const LEDGER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const COMMITS_PER_TRANSACTION: usize = 64;
 const CONCURRENT_QUERY_COUNT: usize = 16;
 const MAX_CATCH_UP_WAIT_MS: u64 = 30_000;
+/// The timeout of a ledger query for which an officer waits.
+pub(super) const INTERACTIVE_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+/// An idle ledger makes a block every second, so a copy of its orders that is older than this is stale.
+const MAX_SYNCHRONIZATION_AGE_MS: u64 = 10_000;
 
 /// How much of the ledger's lists the console has recorded since it started.
 #[derive(Default)]
@@ -155,18 +161,36 @@ impl Console {
         Ok(())
     }
 
+    /// Waits until the console has recorded every order that was committed before this call began.
+    pub(super) async fn wait_for_synchronization(&self) -> Result<()> {
+        let start_ms = get_time_ms();
+        let mut synchronized_ms = self.synchronized_ms.subscribe();
+        let wait = synchronized_ms.wait_for(|&time_ms| time_ms >= start_ms);
+        require!(
+            tokio::time::timeout(INTERACTIVE_QUERY_TIMEOUT, wait).await.is_ok(),
+            Unavailable,
+            "this bank's ledger has shown no new block within {INTERACTIVE_QUERY_TIMEOUT:?}, so the console cannot \
+             tell which freezes are in force"
+        );
+        Ok(())
+    }
+
+    /// Returns whether the ledger may have orders that the console has not recorded.
+    pub fn has_stale_orders(&self) -> bool {
+        *self.synchronized_ms.borrow() + MAX_SYNCHRONIZATION_AGE_MS < get_time_ms()
+    }
+
     pub(in crate::service) async fn follow_ledger(self: Arc<Self>) {
         let mut cursor = LedgerCursor::default();
+        let mut failures = FailureTracker::new("follow_ledger", "this bank's validator");
         loop {
-            if let Err(error) = self.read_ledger(&mut cursor).await {
-                tracing::debug!(%error, "cannot read the ledger's orders");
-            }
+            failures.record_result(&self.read_ledger(&mut cursor).await);
             let _ = tokio::time::timeout(LEDGER_POLL_INTERVAL, self.order_committed.notified()).await;
         }
     }
 
     async fn read_ledger(self: &Arc<Self>, cursor: &mut LedgerCursor) -> Result<()> {
-        self.refresh_ledger_status().await?;
+        let block_time_ms = self.refresh_ledger_status().await?;
         let summaries = self.query_ledger(ListOrders { first_index: cursor.order_count }).await?;
         for chunk in summaries.chunks(COMMITS_PER_TRANSACTION) {
             let mut new_ids = Vec::new();
@@ -179,6 +203,9 @@ impl Console {
             })?;
             self.fetch_commits(&new_ids).await?;
             cursor.order_count += chunk.len() as u64;
+        }
+        if summaries.len() < MAX_QUERY_ITEMS {
+            self.synchronized_ms.send_replace(block_time_ms);
         }
         for blame in self.query_ledger(ListBlames).await?.iter().skip(cursor.blame_count) {
             let values = (blame.order_id.to_string(), blame.bank.get(), blame.sequence.0);

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::{BankId, OrderId};
-use septet_evidence::resolve_targets;
+use septet_evidence::{is_target_of, resolve_targets};
 use septet_ledger::{Order, OrderAction, OrderKind, TargetLabel, view::GetOrder};
 use septet_messages::console::{ConsoleRequest, ConsoleResponse, SignedProposal};
 
@@ -197,9 +197,7 @@ impl Console {
                     Err(target_error) => return Ok(Some(target_error)),
                 };
                 labels.is_sorted_by(|first, second| first < second)
-                    && labels
-                        .iter()
-                        .all(|label| matches!(label, TargetLabel::Payment(_)) == (kind == OrderKind::Reveal))
+                    && labels.iter().all(|label| is_target_of(kind, label))
                     && build_action(kind, labels, &targets, disclosure.recipients.clone()) == order.action
             }
         };

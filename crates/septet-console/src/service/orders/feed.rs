@@ -19,7 +19,7 @@ use super::{
 use crate::{
     ErrorCode, Result,
     error::require,
-    model::{Decision, OrderStatus},
+    model::{Decision, OrderStatus, WorkerHealth},
     service::{Console, jobs::Job},
     storage::{RowExt as _, query_rows},
 };
@@ -68,6 +68,10 @@ impl Console {
             ConsoleRequest::ReadFeed(cursor) => {
                 let page = tokio::time::timeout(FEED_POLL_TIMEOUT, self.wait_for_page(cursor)).await;
                 return page.ok().transpose().map(ConsoleResponse::Feed);
+            }
+            ConsoleRequest::CountWorkers => {
+                let WorkerHealth { connected_count, total_count } = self.count_workers();
+                return Ok(ConsoleResponse::Workers { connected_count, total_count });
             }
             ConsoleRequest::GetProposal(order_id) | ConsoleRequest::GetDocument(order_id) => order_id,
         };

@@ -5,9 +5,12 @@ mod decisions;
 mod download;
 mod feed;
 mod intake;
+mod monitoring;
 mod overlap;
 mod queue;
 mod records;
+mod review;
+mod search;
 mod targets;
 
 pub(crate) use intake::PreparedOrder;

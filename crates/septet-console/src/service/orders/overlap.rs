@@ -82,6 +82,11 @@ impl Console {
     }
 
     pub(super) fn find_overlaps(&self, labels: &[TargetLabel], document_hash: Digest) -> Result<Page<Overlap>> {
+        Ok(PageQuery::default().select_page(&self.list_overlaps(labels, document_hash)?))
+    }
+
+    /// Returns the orders that name any of `labels` or have the document, the latest served first.
+    pub(super) fn list_overlaps(&self, labels: &[TargetLabel], document_hash: Digest) -> Result<Vec<Overlap>> {
         let mut counts = self.count_shared_targets(labels)?;
         self.storage.records.read(|connection| {
             let sql = "SELECT order_id FROM orders WHERE document_hash = ?";
@@ -101,7 +106,7 @@ impl Console {
                 }
             }
             overlaps.sort_by_key(|overlap| std::cmp::Reverse(overlap.order.served_ms));
-            Ok(PageQuery::default().select_page(&overlaps))
+            Ok(overlaps)
         })
     }
 }

@@ -13,10 +13,9 @@ use crate::{
     time::get_time_ms,
 };
 
-const MIN_ID_PREFIX_LENGTH: usize = 6;
 const IN_PROGRESS: &str = "in_progress_until_ms >= ?";
 
-fn create_search(filter: &OrderFilter, now_ms: u64) -> Search {
+pub(super) fn create_search(filter: &OrderFilter, now_ms: u64) -> Search {
     let mut search = Search::new("order_states");
     match filter.view {
         OrderView::NeedsMaker => search
@@ -40,7 +39,12 @@ fn create_search(filter: &OrderFilter, now_ms: u64) -> Search {
 /// Reads the orders in progress by deadline, then the finished ones with the latest deadline first.
 ///
 /// Each part has its own index, so no query sorts the history. A unary `+` keeps SQLite from using the other index.
-fn read_queue(connection: &Connection, search: Search, query: &PageQuery, now_ms: u64) -> Result<Page<OrderRecord>> {
+pub(super) fn read_queue(
+    connection: &Connection,
+    search: Search,
+    query: &PageQuery,
+    now_ms: u64,
+) -> Result<Page<OrderRecord>> {
     let total_count = search.count_rows(connection)?;
     let (mut in_progress, mut finished) = (search.clone(), search);
     let in_progress_count = in_progress.add_filter(IN_PROGRESS, Some(now_ms)).count_rows(connection)?;
@@ -58,24 +62,6 @@ fn read_queue(connection: &Connection, search: Search, query: &PageQuery, now_ms
 }
 
 impl Console {
-    /// Lists orders. The search text is a target, the start of an order id, or words of the case and legal basis.
-    pub fn list_orders(&self, officer: &Officer, filter: &OrderFilter, query: &PageQuery) -> Result<Page<OrderRecord>> {
-        officer.check_permission(Permission::ViewOrders)?;
-        self.log_page_view(officer, "list_orders", filter.view, query)?;
-        let now_ms = get_time_ms();
-        let (mut search, text) = (create_search(filter, now_ms), query.search.trim().to_lowercase());
-        let target_orders = self.count_shared_targets(parse_target(&text).as_slice())?;
-        if !target_orders.is_empty() {
-            let order_ids = serde_json::json!(target_orders.keys().collect::<Vec<_>>());
-            search.add_filter("order_id IN (SELECT value FROM json_each(?))", Some(order_ids));
-        } else if text.len() >= MIN_ID_PREFIX_LENGTH && text.bytes().all(|byte| byte.is_ascii_hexdigit()) {
-            search.add_filter("(instr(order_id, :text) = 1 OR instr(search_text, :text))", Some(text));
-        } else {
-            search.add_words(&text)?;
-        }
-        self.storage.records.read(|connection| read_queue(connection, search, query, now_ms))
-    }
-
     pub fn count_orders(&self, officer: &Officer, view: OrderView) -> Result<usize> {
         officer.check_permission(Permission::ViewOrders)?;
         let search = create_search(&OrderFilter { view, ..OrderFilter::default() }, get_time_ms());

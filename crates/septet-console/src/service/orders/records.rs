@@ -78,7 +78,7 @@ impl Console {
         let recipients = order.get_disclosure().map(|disclosure| &disclosure.recipients);
         let lifts = match &order.action {
             OrderAction::Unfreeze { freeze_order_id } => Some(freeze_order_id.to_string()),
-            _ => None,
+            OrderAction::Freeze { .. } | OrderAction::Reveal(_) | OrderAction::Identify(_) => None,
         };
         let [court, case_number] =
             [&order.case.court, &order.case.case_number].map(|text| text.replace(is_control_character, "\u{fffd}"));
@@ -171,6 +171,14 @@ impl Console {
 
     pub(in crate::service) fn load_targets(&self, order_id: OrderId) -> Result<Vec<TargetLabel>> {
         self.load_content("SELECT targets FROM proposals WHERE order_id = ?", &order_id.to_string())
+    }
+
+    /// Like [`Self::load_targets`], but a list that has not arrived is empty.
+    pub(super) fn find_targets(&self, order_id: OrderId) -> Result<Vec<TargetLabel>> {
+        match self.load_targets(order_id) {
+            Err(error) if error.code == ErrorCode::Unavailable => Ok(Vec::new()),
+            result => result,
+        }
     }
 
     pub(in crate::service) fn load_document(&self, document_hash: Digest) -> Result<Vec<u8>> {

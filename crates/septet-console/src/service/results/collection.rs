@@ -1,9 +1,10 @@
 //! Collects the custodians' shares for a committed order, and reports bad shares to the ledger.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
 
 use commonware_runtime::Supervisor as _;
-use septet_crypto::{BANK_COUNT, OrderId};
+use parking_lot::Mutex;
+use septet_crypto::{BANK_COUNT, BankId, OrderId, QUORUM};
 use septet_escrow::BadShareEvidence;
 use septet_evidence::{BankSummary, Collector, Event, Recipient, Summary};
 use septet_ledger::BankAction;
@@ -11,13 +12,16 @@ use tokio::task::block_in_place;
 
 use super::{ROWS_EXTENSION, ResultSet, SHARES_EXTENSION, format_result_context};
 use crate::{
-    Result,
+    ErrorCode, Result,
     error::require,
     model::{CollectionProgress, OrderRecord, OrderStatus, ShareStatus},
     service::{Console, jobs::Job, orders::load_order},
     storage::{RowExt as _, query_rows},
     time::get_time_ms,
 };
+
+/// The download of a court's package fails if no further target has five banks' shares within this time.
+const COURT_PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
 fn classify_shares(summary: &BankSummary) -> ShareStatus {
     match summary {
@@ -30,7 +34,7 @@ fn classify_shares(summary: &BankSummary) -> ShareStatus {
 
 impl Console {
     /// Collects the shares of `order` for `recipient` into the sealed bundle at `path`, resuming from its content.
-    pub(super) async fn collect_shares(
+    async fn collect_shares(
         &self,
         order: &OrderRecord,
         recipient: Recipient,
@@ -46,6 +50,51 @@ impl Console {
             recipient,
         };
         Ok(collector.collect(&self.context.child("collector"), order.order_id, &labels, path, on_event).await?)
+    }
+
+    /// Collects the shares for the court's key. An officer waits, so it fails while fewer than five custodians answer.
+    pub(super) async fn collect_court_shares(&self, order: &OrderRecord, path: &Path) -> Result<()> {
+        let create_error = |is_silent: &dyn Fn(BankId) -> bool| {
+            let banks = BankId::ALL.into_iter().filter(|&bank| is_silent(bank));
+            let names = banks.map(|bank| self.get_bank_name(bank)).collect::<Vec<_>>().join(", ");
+            ErrorCode::Unavailable.with_message(format_args!(
+                "the package needs decryption shares from {QUORUM} banks, and the custodians of these banks do not \
+                 answer: {names}; download it again later"
+            ))
+        };
+        if self.custodians.iter().filter(|custodian| custodian.is_connected()).count() < QUORUM {
+            return Err(create_error(&|bank| !self.custodians[bank.to_index()].is_connected()));
+        }
+        let summary = Mutex::new(None::<Summary>);
+        let on_event = |event| match event {
+            Event::Progress(update) => *summary.lock() = Some(update),
+            Event::Rows { .. } | Event::BadShares(_) => {}
+        };
+        let wait_for_stall = async {
+            let mut previous_count = 0;
+            loop {
+                tokio::time::sleep(COURT_PROGRESS_TIMEOUT).await;
+                let completed_count = summary.lock().map_or(0, |summary| summary.completed_target_count as usize);
+                if completed_count == previous_count && completed_count < order.target_count {
+                    return *summary.lock();
+                }
+                previous_count = completed_count;
+            }
+        };
+        tokio::select! {
+            result = self.collect_shares(order, Recipient::Court, path, on_event) => result.map(drop),
+            summary = wait_for_stall => {
+                let summary = summary.ok_or_else(|| {
+                    ErrorCode::Unavailable.with_message(format_args!(
+                        "no decryption share arrived within {COURT_PROGRESS_TIMEOUT:?}; this bank's ledger or the \
+                         custodians are unavailable"
+                    ))
+                })?;
+                let missing_counts = summary.banks.map(|bank| bank.missing_chunk_count);
+                let min_missing_count = missing_counts.into_iter().min().unwrap_or(0);
+                Err(create_error(&|bank| missing_counts[bank.to_index()] > min_missing_count))
+            }
+        }
     }
 
     pub(in crate::service) async fn collect_result(self: &Arc<Self>, order_id: OrderId) -> Result<()> {

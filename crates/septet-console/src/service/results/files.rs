@@ -7,7 +7,7 @@ use std::{
 };
 
 use septet_crypto::{OrderId, encoding::encode_versioned};
-use septet_evidence::{Recipient, open_bundle};
+use septet_evidence::open_bundle;
 use septet_ledger::view::GetOrder;
 use septet_table::{Cell, write_csv, write_xlsx};
 use tokio::task::block_in_place;
@@ -115,7 +115,7 @@ impl Console {
         require!(order.sequence.is_some(), Conflict, "the order is not committed");
         let directory = self.storage.create_temporary_directory()?;
         let path = directory.path().join(SHARES_EXTENSION);
-        self.collect_shares(order, Recipient::Court, &path, drop).await?;
+        self.collect_court_shares(order, &path).await?;
         let mut package = File::open(path)?;
         Ok(Box::new(move |output| Ok(io::copy(&mut package, output).map(drop)?)))
     }

@@ -2,7 +2,9 @@
 
 mod collection;
 mod files;
+mod pattern;
 mod result_set;
+mod selection;
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -12,6 +14,7 @@ use std::{
 pub(crate) use files::ExportedFile;
 use parking_lot::Mutex;
 pub(crate) use result_set::{Flow, ResultSet};
+pub(crate) use selection::{AccountSelection, SelectionStore};
 use septet_crypto::OrderId;
 use tokio::task::block_in_place;
 
@@ -32,6 +35,7 @@ const SHARES_EXTENSION: &str = "shares";
 pub(super) struct ResultState {
     cache: Mutex<VecDeque<(OrderId, Arc<ResultSet>)>>,
     running_collections: Mutex<HashMap<OrderId, CollectionProgress>>,
+    selections: SelectionStore,
 }
 
 impl ResultState {
@@ -60,6 +64,10 @@ fn format_result_context(order_id: OrderId) -> String {
 }
 
 impl Console {
+    pub fn get_selections(&self) -> &SelectionStore {
+        &self.results.selections
+    }
+
     /// Returns the result of an order, and logs that `officer` views the page `query` of it.
     pub fn view_result(
         &self,

@@ -11,13 +11,8 @@ use septet_crypto::AccountId;
 use septet_ledger::Currency;
 use tokio::task::block_in_place;
 
-use crate::{
-    model::{CounterpartyTotal, Page, PageQuery, ResultRow},
-    service::orders::parse_account,
-};
-
-/// Shorter text would match unrelated accounts when an officer searches for an amount.
-const MIN_ACCOUNT_PREFIX_LENGTH: usize = 6;
+use super::pattern::Pattern;
+use crate::model::{CounterpartyTotal, Page, PageQuery, ResultRow};
 
 /// The payments from one account to another. `None` stands for all accounts that are not listed separately.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,43 +25,12 @@ pub(crate) struct Flow {
 pub(crate) struct ResultSet {
     pub rows: Vec<ResultRow>,
     totals: OnceLock<Vec<CounterpartyTotal>>,
-}
-
-/// Lower-case search text, in which an address is replaced by its account id.
-struct Pattern(String);
-
-impl Pattern {
-    fn new(search: &str) -> Self {
-        Self(parse_account(search).map_or_else(|_| search.trim().to_lowercase(), |account_id| account_id.to_string()))
-    }
-
-    fn matches_account(&self, account_id: &AccountId) -> bool {
-        let digits =
-            account_id.0.as_bytes().iter().flat_map(|byte| [byte >> 4, byte & 15]).map(|digit| Some(u32::from(digit)));
-        self.0.len() >= MIN_ACCOUNT_PREFIX_LENGTH
-            && self.0.chars().map(|character| character.to_digit(16)).eq(digits.take(self.0.len()))
-    }
-
-    fn matches_row(&self, row: &ResultRow, searched_amount: Option<u64>) -> bool {
-        match row {
-            ResultRow::Payment { reference, sender, recipient, amount, .. } => {
-                searched_amount == Some(*amount)
-                    || [sender, recipient].into_iter().any(|account_id| self.matches_account(account_id))
-                    || (self.0.starts_with('p') && reference.to_string().to_lowercase().starts_with(&self.0))
-            }
-            ResultRow::Identity { account, record, .. } => {
-                let mut fields = record
-                    .iter()
-                    .flat_map(|record| [&record.name, &record.date_of_birth, &record.identity_number, &record.address]);
-                self.matches_account(account) || fields.any(|field| field.to_lowercase().contains(&self.0))
-            }
-        }
-    }
+    accounts: OnceLock<BTreeSet<AccountId>>,
 }
 
 impl ResultSet {
     pub fn new(rows: Vec<ResultRow>) -> Self {
-        Self { rows, totals: OnceLock::new() }
+        Self { rows, totals: OnceLock::new(), accounts: OnceLock::new() }
     }
 
     /// Returns the sender, recipient, amount and withdrawn amount of each payment.
@@ -80,22 +44,27 @@ impl ResultSet {
     }
 
     /// Returns every account that occurs in a row.
-    pub fn list_accounts(&self) -> BTreeSet<AccountId> {
+    pub fn get_accounts(&self) -> &BTreeSet<AccountId> {
         let get_accounts = |row: &ResultRow| match *row {
             ResultRow::Payment { sender, recipient, .. } => [sender, recipient],
             ResultRow::Identity { account, .. } => [account; 2],
         };
-        block_in_place(|| self.rows.iter().flat_map(get_accounts).collect())
+        block_in_place(|| self.accounts.get_or_init(|| self.rows.iter().flat_map(get_accounts).collect()))
+    }
+
+    /// Returns the number and the sum of the payments from an account to itself, which the totals leave out.
+    pub fn sum_self_payments(&self) -> (usize, u128) {
+        let payments = self.iter_payments().filter(|(sender, recipient, ..)| sender == recipient);
+        block_in_place(|| payments.fold((0, 0), |(count, sum), (_, _, amount, _)| (count + 1, sum + amount)))
     }
 
     /// Finds rows by the start of a reference or an account, by an exact amount, or by part of an identity record.
     pub fn search_rows(&self, query: &PageQuery, currency: &Currency) -> Page<ResultRow> {
-        let (pattern, searched_amount) = (Pattern::new(&query.search), currency.parse_amount(&query.search).ok());
-        if pattern.0.is_empty() {
+        let pattern = Pattern::new(&query.search, currency);
+        if pattern.is_empty() {
             return query.select_page(&self.rows);
         }
-        let rows: Vec<_> =
-            block_in_place(|| self.rows.par_iter().filter(|row| pattern.matches_row(row, searched_amount)).collect());
+        let rows: Vec<_> = block_in_place(|| self.rows.par_iter().filter(|row| pattern.matches_row(row)).collect());
         query.select_page(rows)
     }
 
@@ -133,11 +102,16 @@ impl ResultSet {
         totals
     }
 
-    pub fn search_totals(&self, query: &PageQuery) -> Page<CounterpartyTotal> {
-        let pattern = Pattern::new(&query.search);
-        query.select_page(
-            self.get_totals().iter().filter(|total| pattern.0.is_empty() || pattern.matches_account(&total.account_id)),
-        )
+    /// Finds totals by the start of an account, or by an exact sum other than zero.
+    pub fn search_totals(&self, query: &PageQuery, currency: &Currency) -> Page<CounterpartyTotal> {
+        let pattern = Pattern::new(&query.search, currency);
+        let is_match = |total: &&CounterpartyTotal| {
+            let amounts = [total.sent_amount, total.received_amount, total.withdrawn_amount];
+            pattern.is_empty()
+                || pattern.matches_account(&total.account_id)
+                || amounts.into_iter().any(|amount| amount > 0 && pattern.matches_amount(amount))
+        };
+        query.select_page(self.get_totals().iter().filter(is_match))
     }
 
     /// Returns the flows between the `count` largest senders, the `count` largest recipients, and all others.
@@ -207,9 +181,15 @@ mod tests {
     #[test]
     fn searches_by_account_reference_and_amount() {
         let currency = Currency { code: "EUR".into(), decimals: 2 };
-        for (search, expected_count) in
-            [("", 5), ("030000", 2), (&create_account(2).to_string(), 4), ("p4-", 1), ("5.00", 1), ("x", 0)]
-        {
+        for (search, expected_count) in [
+            ("", 5),
+            ("030000", 2),
+            (&create_account(2).to_string(), 4),
+            ("p4-", 1),
+            ("5.00", 1),
+            ("€0.70", 1),
+            ("x", 0),
+        ] {
             let query = PageQuery { search: search.into(), ..PageQuery::default() };
             assert_eq!(create_result().search_rows(&query, &currency).total_count, expected_count, "{search}");
         }

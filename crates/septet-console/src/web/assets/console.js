@@ -82,6 +82,54 @@ document.addEventListener("change", ({ target }) => {
   }
 });
 
+/**
+ * Gives all checkboxes of one account the same state, counts the selected accounts, and stores a changed selection
+ * before the officer leaves the page.
+ * @param {HTMLFormElement} form
+ */
+function trackSelection(form) {
+  const checkboxes = [...form.querySelectorAll("input")].filter((input) => input.name === "account");
+  /** @param {(checkbox: HTMLInputElement) => boolean} isCounted */
+  const countAccounts = (isCounted) => new Set(checkboxes.filter(isCounted).map(({ value }) => value)).size;
+  const otherPageCount = Number(form.selected_count.value) - countAccounts((checkbox) => checkbox.defaultChecked);
+  // The listener is on the window, so that it runs after "Select all on this page" has been applied.
+  addEventListener("change", ({ target }) => {
+    for (const checkbox of checkboxes) {
+      if (target instanceof HTMLInputElement && target.name === "account" && checkbox.value === target.value) {
+        checkbox.checked = target.checked;
+      }
+    }
+    const selectedCount = otherPageCount + countAccounts((checkbox) => checkbox.checked);
+    form.querySelector("output")?.replaceChildren(selectedCount.toLocaleString("en"));
+  });
+  /**
+   * @param {Event} event
+   * @param {string} url
+   */
+  const navigateThroughForm = (event, url) => {
+    if (checkboxes.some((checkbox) => checkbox.checked !== checkbox.defaultChecked)) {
+      event.preventDefault();
+      form.next.value = new URL(url, location.href).href;
+      form.submit();
+    }
+  };
+  document.addEventListener("click", (event) => {
+    const link = event.target instanceof Element ? event.target.closest("a") : null;
+    if (link && !link.hash && !link.pathname.includes("/files/")) {
+      navigateThroughForm(event, link.href);
+    }
+  });
+  document.querySelector("form.search")?.addEventListener("submit", (event) => {
+    const search = document.querySelector("input[type=search]");
+    navigateThroughForm(event, `?search=${encodeURIComponent(search instanceof HTMLInputElement ? search.value : "")}`);
+  });
+}
+
+const selectionForm = document.getElementById("selection");
+if (selectionForm instanceof HTMLFormElement) {
+  trackSelection(selectionForm);
+}
+
 // Shows that a slow request, such as a large upload, is in progress.
 document.addEventListener("submit", ({ submitter }) => submitter?.setAttribute("aria-busy", "true"));
 // A double click would send a form twice, and the officer would see only the refusal of the second request.

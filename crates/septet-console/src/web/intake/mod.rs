@@ -27,11 +27,13 @@ use super::{
 };
 use crate::{
     Result,
-    error::require,
     http::{MAX_UPLOAD_BYTES, Path},
-    model::{PageQuery, has_result},
+    model::has_result,
     service::Permission,
 };
+
+/// A larger selection of a result's accounts enters the form as a file.
+const MAX_PASTED_ACCOUNTS: usize = 1000;
 
 type Store = Extension<Arc<IntakeStore>>;
 
@@ -84,7 +86,7 @@ async fn start_intake(session: Session) -> Result<Response> {
     render_form(&session, &intake, None)
 }
 
-/// Starts an order on the selected accounts of a result, or on all of its accounts.
+/// Starts an order on the selected accounts of a result.
 async fn start_follow_up(
     Extension(store): Store,
     Path(order_id): Path<OrderId>,
@@ -94,13 +96,12 @@ async fn start_follow_up(
     let mut intake = Intake::default();
     intake.fields.set_text("kind", fields.get_text("kind"));
     copy_case(&session, &mut intake, order_id)?;
-    if fields.is_checked("all_accounts") {
-        let result = session.console.view_result(&session.officer, order_id, "copy_accounts", &PageQuery::default())?;
-        let bytes = format_accounts(result.list_accounts()).into();
-        intake.targets_file = Some(UploadedFile { name: "all accounts of the result".into(), bytes });
+    let accounts = super::results::selection::read_selected_accounts(&session, order_id, &fields)?;
+    if accounts.len() > MAX_PASTED_ACCOUNTS {
+        let name = format!("{} accounts of the result", accounts.len());
+        intake.targets_file = Some(UploadedFile { name, bytes: format_accounts(accounts).into() });
     } else {
-        require!(fields.is_checked("account"), InvalidInput, "select at least one account in the result first");
-        intake.fields.set_text("targets", format_accounts(fields.parse_all("account")?));
+        intake.fields.set_text("targets", format_accounts(accounts));
     }
     Ok(Redirect::to(&format!("/orders/new/{}/edit", store.insert_intake(&session.officer, intake).intake_id)))
 }

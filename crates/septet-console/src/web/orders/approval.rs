@@ -7,10 +7,11 @@ use septet_crypto::OrderId;
 use super::{
     decision::{render_approval_form, render_court_key_warning},
     detail::render_document_link,
+    review::render_warnings,
     summary::{describe_scope, render_case_link, render_excluded_rows, render_recipients},
 };
 use crate::{
-    Result,
+    ErrorCode, Result,
     error::require,
     model::{MAX_BULK_APPROVALS, OfficerRole},
     service::Permission,
@@ -29,16 +30,25 @@ pub async fn confirm_selection(Submission(session, fields): Submission) -> Resul
         InvalidInput,
         "select 1 to {MAX_BULK_APPROVALS} orders in the queue first"
     );
+    let mut orders = Vec::new();
+    for &order_id in &order_ids {
+        let review = session.console.review_order(&session.officer, order_id).await?;
+        // Each further order would wait for the same timeout.
+        if let Some(error) = &review.ledger_error {
+            return Err(ErrorCode::Unavailable.with_message(error));
+        }
+        orders.push((session.console.get_order(&session.officer, order_id)?.order, review));
+    }
     let content = html! {
         (render_table(&["Case", "Order", "Legal basis", "Document"], html! {
-            @for &order_id in &order_ids {
-                @let order = session.console.get_order(&session.officer, order_id)?.order;
+            @for (order, review) in orders {
                 tr {
                     td { (render_case_link(&order)) }
                     td {
                         (describe_scope(order.kind, order.target_count))
                         small { "From " (session.console.get_bank_name(order.proposer)) }
                         (render_excluded_rows(&order))
+                        (render_warnings(&order, &review))
                         @if let Some(recipients) = &order.recipients {
                             small { "Result for " (render_recipients(&session.console, recipients)) }
                             (render_court_key_warning(&order))

@@ -1,6 +1,6 @@
 //! The forms with which an officer decides on an order.
 
-use axum::response::Redirect;
+use axum::response::{IntoResponse as _, Redirect, Response};
 use maud::{Markup, html};
 use septet_crypto::OrderId;
 
@@ -11,9 +11,31 @@ use crate::{
     model::{COURT_KEY_WARNING, OfficerRole, OrderRecord, OrderStatus},
     service::Permission,
     web::{
-        form::{Fields, Submission},
+        components::render_error,
+        form::{Fields, Submission, respond_with_form},
+        layout::render_page,
         session::Session,
     },
+};
+
+/// A decision against an order, which needs a reason.
+struct Refusal {
+    /// The last segment of the form's path.
+    action: &'static str,
+    label: &'static str,
+    hint: &'static str,
+}
+
+const DISCARD: Refusal = Refusal { action: "withdraw", label: "Discard the draft", hint: "It stays within this bank." };
+const WITHDRAW: Refusal = Refusal {
+    action: "withdraw",
+    label: "Withdraw the order",
+    hint: "The other banks see it, unless the order is a draft.",
+};
+const REJECT: Refusal = Refusal {
+    action: "reject",
+    label: "Reject the order",
+    hint: "The other banks will see it. Five of them can still approve the order.",
 };
 
 pub fn render_court_key_warning(order: &OrderRecord) -> Markup {
@@ -39,15 +61,12 @@ pub fn render_approval_form(session: &Session, order_ids: &[OrderId]) -> Markup 
     }
 }
 
-fn render_reason_form(session: &Session, order_id: OrderId, action: &str, label: &str, hint: &str) -> Markup {
+fn render_reason_form(session: &Session, order_id: OrderId, refusal: &Refusal, fields: &Fields) -> Markup {
     html! {
-        details {
-            summary { (label) "…" }
-            form method="post" action={ "/orders/" (order_id) "/" (action) } {
-                (session.render_csrf_field())
-                (Fields::default().create_input("reason", "Reason").with_hint(hint))
-                button.danger { (label) }
-            }
+        form method="post" action={ "/orders/" (order_id) "/" (refusal.action) } {
+            (session.render_csrf_field())
+            (fields.create_input("reason", "Reason").with_hint(refusal.hint))
+            button.danger { (refusal.label) }
         }
     }
 }
@@ -56,15 +75,11 @@ fn render_reason_form(session: &Session, order_id: OrderId, action: &str, label:
 pub fn render_decision_card(session: &Session, order: &OrderRecord) -> Markup {
     let (role, is_proposer) = (session.officer.role, order.proposer == session.console.bank);
     let refusal = match (is_proposer, order.status, order.own_decision) {
-        (true, OrderStatus::Draft, _) => Some(("withdraw", "Discard the draft", "It stays within this bank.")),
-        (true, ..) if role == OfficerRole::Checker => {
-            Some(("withdraw", "Withdraw the order", "The other banks will see it."))
+        (true, OrderStatus::Draft, _) => Some(DISCARD),
+        (true, ..) if role == OfficerRole::Checker => Some(WITHDRAW),
+        (false, _, decision) if decision.is_none() || get_awaited_role(order) == Some(OfficerRole::Checker) => {
+            Some(REJECT)
         }
-        (false, _, decision) if decision.is_none() || get_awaited_role(order) == Some(OfficerRole::Checker) => Some((
-            "reject",
-            "Reject the order",
-            "The other banks will see it. Five of them can still approve the order.",
-        )),
         _ => None,
     };
     let can_approve = get_awaited_role(order) == Some(role);
@@ -73,22 +88,41 @@ pub fn render_decision_card(session: &Session, order: &OrderRecord) -> Markup {
         @if can_decide && (can_approve || refusal.is_some()) { section.card {
             h2 { "Your decision" }
             @if can_approve { (render_court_key_warning(order)) (render_approval_form(session, &[order.order_id])) }
-            @if let Some((action, label, hint)) = refusal {
-                (render_reason_form(session, order.order_id, action, label, hint))
-            }
+            @if let Some(refusal) = refusal { details {
+                summary { (refusal.label) "…" }
+                (render_reason_form(session, order.order_id, &refusal, &Fields::default()))
+            } }
         } }
     }
 }
 
-pub async fn reject_order(Path(order_id): Path<OrderId>, Submission(session, fields): Submission) -> Result<Redirect> {
-    session.console.reject_order(&session.officer, order_id, fields.get_text("reason"))?;
-    Ok(Redirect::to(&format!("/orders/{order_id}")))
+/// Returns to the order, or if `result` is an error, shows the form again with the officer's text.
+fn respond_to_refusal(
+    Submission(session, fields): Submission,
+    order_id: OrderId,
+    refusal: &Refusal,
+    result: Result<()>,
+) -> Response {
+    let order_path = format!("/orders/{order_id}");
+    let Err(error) = result else {
+        return Redirect::to(&order_path).into_response();
+    };
+    let content = html! {
+        (render_error(Some(&error)))
+        section.card { (render_reason_form(&session, order_id, refusal, &fields)) }
+    };
+    let actions = html! { a.button href=(order_path) { "Back to the order" } };
+    respond_with_form(render_page(&session, refusal.label, actions, content), Some(&error))
 }
 
-pub async fn withdraw_order(
-    Path(order_id): Path<OrderId>,
-    Submission(session, fields): Submission,
-) -> Result<Redirect> {
-    session.console.withdraw_order(&session.officer, order_id, fields.get_text("reason"))?;
-    Ok(Redirect::to(&format!("/orders/{order_id}")))
+pub async fn reject_order(Path(order_id): Path<OrderId>, submission: Submission) -> Response {
+    let Submission(session, fields) = &submission;
+    let result = session.console.reject_order(&session.officer, order_id, fields.get_text("reason"));
+    respond_to_refusal(submission, order_id, &REJECT, result)
+}
+
+pub async fn withdraw_order(Path(order_id): Path<OrderId>, submission: Submission) -> Response {
+    let Submission(session, fields) = &submission;
+    let result = session.console.withdraw_order(&session.officer, order_id, fields.get_text("reason"));
+    respond_to_refusal(submission, order_id, &WITHDRAW, result)
 }

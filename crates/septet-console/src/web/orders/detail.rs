@@ -6,21 +6,20 @@ use septet_ledger::OrderKind;
 
 use super::{
     decision::render_decision_card,
+    review::{render_overlaps, render_warnings},
     summary::{
         describe_scope, get_awaited_role, get_target_noun, render_case_link, render_excluded_rows, render_recipients,
-        render_status,
+        render_stale_warning, render_status,
     },
 };
 use crate::{
     Result,
-    http::{Path, Query},
-    model::{BankParticipation, Decision, OrderDetail, OrderFile, OrderRecord, OrderStatus, PageQuery, ShareStatus},
+    http::Path,
+    model::{BankParticipation, Decision, OrderDetail, OrderFile, OrderRecord, OrderStatus, ShareStatus},
     service::Permission,
     time::{format_time, format_time_with_seconds},
     web::{
-        components::{
-            capitalize, format_count, group_digits, render_badge, render_paged_table, render_search, render_table,
-        },
+        components::{capitalize, format_count, group_digits, render_badge, render_table},
         layout::render_page,
         session::Session,
     },
@@ -61,13 +60,19 @@ fn describe_status(session: &Session, order: &OrderRecord) -> String {
         (OrderStatus::Committed, OrderKind::Unfreeze) => {
             format!("The freeze was lifted at {time}. Accounts that another freeze covers stay frozen.")
         }
-        (OrderStatus::Committed, _) if order.has_recipient(session.console.bank) => {
-            "Every row has been decrypted and verified.".into()
+        (OrderStatus::Committed, OrderKind::Reveal | OrderKind::Identify) => {
+            if order.has_recipient(session.console.bank) {
+                "Every row has been decrypted and verified.".into()
+            } else {
+                "The order is in the ledger. This bank is not a recipient of its result.".into()
+            }
         }
-        (OrderStatus::Committed, _) => "The order is in the ledger. This bank is not a recipient of its result.".into(),
-        (OrderStatus::Rejected, _) => {
-            "Three or more banks have rejected the order, so it cannot reach five approvals.".into()
-        }
+        (OrderStatus::Rejected, _) => format!(
+            "{} have rejected the order. A bank can replace its rejection with an approval until {}, and the order \
+             still takes effect with the approval of {missing_approvals}.",
+            format_count(order.rejection_count, "bank"),
+            format_time(order.approval_deadline_ms)
+        ),
         (OrderStatus::Withdrawn, _) => {
             format!("The proposer has withdrawn the order: {}", order.withdrawal_reason.as_deref().unwrap_or_default())
         }
@@ -220,37 +225,21 @@ pub fn render_particulars(session: &Session, order: &OrderRecord) -> Markup {
 pub async fn show_order(session: Session, Path(order_id): Path<OrderId>) -> Result<Markup> {
     let detail = session.console.get_order(&session.officer, order_id)?;
     let order = &detail.order;
+    // The review reads every target, so it is outside the regions that refresh themselves.
+    let review =
+        if session.is_refresh { None } else { Some(session.console.review_order(&session.officer, order_id).await?) };
     let content = html! {
         p.lead { (order.case_number) " · " (order.court) }
-        div #status data-live aria-live="polite" { (render_status_card(&session, &detail)) }
+        div #status data-live aria-live="polite" { (render_stale_warning(&session)) (render_status_card(&session, &detail)) }
+        @if let Some(review) = &review { (render_warnings(order, review)) }
         .columns {
             section #particulars data-live { h2 { "Order" } (render_particulars(&session, order)) }
             section #banks data-live { h2 { "Banks" } (render_banks(&session, &detail)) }
         }
+        @if let Some(review) = review.filter(|review| review.overlaps.total_count > 0) {
+            section #overlaps { h2 { "Overlap with other orders" } (render_overlaps(&session, &review.overlaps)) }
+        }
         div #decision data-live { (render_decision_card(&session, order)) }
     };
     Ok(render_page(&session, &describe_scope(order.kind, order.target_count), html! {}, content))
-}
-
-pub async fn show_targets(
-    session: Session,
-    Path(order_id): Path<OrderId>,
-    Query(query): Query<PageQuery>,
-) -> Result<Markup> {
-    let order = session.console.get_order(&session.officer, order_id)?.order;
-    let page = session.console.list_targets(&session.officer, order_id, &query)?;
-    let actions = html! {
-        a.button href=(format_file_path(&order, OrderFile::Targets)) { "Download as CSV" }
-        a.button href={ "/orders/" (order_id) } { "Back to the order" }
-    };
-    let (heading, empty_text) =
-        (capitalize(get_target_noun(order.kind)), "This bank has no valid target list for the order.");
-    let content = html! {
-        p.lead { (order.case_number) " · " (describe_scope(order.kind, order.target_count)) }
-        (render_search(&query, "Find a target", html! {}))
-        (render_paged_table(&session, (&query, &page), empty_text, &[&heading], |label| html! {
-            td { code { (label) } }
-        }))
-    };
-    Ok(render_page(&session, "Targets", actions, content))
 }

@@ -4,7 +4,9 @@ mod approval;
 mod decision;
 pub(super) mod detail;
 mod queue;
+pub(super) mod review;
 pub(super) mod summary;
+pub(super) mod targets;
 
 use axum::routing::{get, post};
 use septet_crypto::OrderId;
@@ -19,7 +21,7 @@ pub(super) fn create_routes() -> Routes {
         .route("/orders/selection", post(approval::confirm_selection))
         .route("/orders/approve", post(approval::approve_orders))
         .route("/orders/{order_id}", get(detail::show_order))
-        .route("/orders/{order_id}/targets", get(detail::show_targets))
+        .route("/orders/{order_id}/targets", get(targets::show_targets))
         .route("/orders/{order_id}/reject", post(decision::reject_order))
         .route("/orders/{order_id}/withdraw", post(decision::withdraw_order))
         .route("/orders/{order_id}/files/{file}", get(download_file))

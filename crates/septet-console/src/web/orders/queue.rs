@@ -1,19 +1,20 @@
 //! The queue of orders and the list of active freezes.
 
+use axum::response::Response;
 use maud::{Markup, html};
 use septet_crypto::QUORUM;
 use septet_ledger::OrderKind;
 
-use super::summary::{describe_scope, get_awaited_role, render_case_link, render_status};
+use super::summary::{describe_scope, get_awaited_role, render_case_link, render_stale_warning, render_status};
 use crate::{
-    Result,
+    ErrorCode, Result,
     http::Query,
     model::{ORDER_KINDS, OfficerRole, OrderFilter, OrderRecord, OrderStatus, OrderView, Page, PageQuery},
     service::Permission,
     time::{DAY_MS, format_time, format_time_with_seconds, get_time_ms},
     web::{
-        components::{capitalize, format_count, group_digits, render_paged_table, render_search},
-        form::{Fields, to_field_error},
+        components::{capitalize, format_count, group_digits, render_error, render_paged_table, render_search},
+        form::{Fields, respond_with_form, to_field_error},
         layout::render_page,
         session::Session,
     },
@@ -95,6 +96,7 @@ fn render_queue(session: &Session, query: &PageQuery, page: &Page<OrderRecord>) 
     html! {
         form #queue method="post" action="/orders/selection" data-live {
             (session.render_csrf_field())
+            (render_stale_warning(session))
             (render_paged_table(session, (query, page), "There are no orders in this view.", headings, render_cells))
             @if has_selection { .actions.selection-bar {
                 label.inline { input type="checkbox" data-select-all; "Select all on this page" }
@@ -117,12 +119,24 @@ fn render_partial_account_warning(query: &PageQuery, page: &Page<OrderRecord>) -
     }
 }
 
-pub async fn show_queue(session: Session, Query(query): Query<PageQuery>) -> Result<Markup> {
+/// Lists orders. The inner error is that of the search, which the page shows below the search form.
+async fn search_orders(
+    session: &Session,
+    filter: &OrderFilter,
+    query: &PageQuery,
+) -> Result<Result<Page<OrderRecord>>> {
+    match session.console.search_orders(&session.officer, filter, query).await {
+        Err(error) if matches!(error.code, ErrorCode::Forbidden | ErrorCode::Internal) => Err(error),
+        result => Ok(result),
+    }
+}
+
+pub async fn show_queue(session: Session, Query(query): Query<PageQuery>) -> Result<Response> {
     let mut parameters = Fields::from_query(&session.uri);
     parameters.0.retain(|(_, value)| !value.is_empty());
     let filter: OrderFilter =
         serde_urlencoded::from_str(&parameters.to_query()).map_err(|error| to_field_error("filter", error))?;
-    let page = session.console.list_orders(&session.officer, &filter, &query)?;
+    let page = search_orders(&session, &filter, &query).await?;
     let actions = html! {
         @if session.officer.has_permission(Permission::EnterOrders) {
             a.button.primary href="/orders/new" { "Enter an order" }
@@ -135,15 +149,17 @@ pub async fn show_queue(session: Session, Query(query): Query<PageQuery>) -> Res
             (render_filter("kind", ORDER_KINDS, filter.kind))
             (render_filter("status", OrderStatus::ALL, filter.status))
         }))
-        (render_partial_account_warning(&query, &page))
-        (render_queue(&session, &query, &page))
+        @match &page {
+            Ok(page) => { (render_partial_account_warning(&query, page)) (render_queue(&session, &query, page)) }
+            Err(error) => (render_error(Some(error))),
+        }
     };
-    Ok(render_page(&session, "Court orders", actions, content))
+    Ok(respond_with_form(render_page(&session, "Court orders", actions, content), page.as_ref().err()))
 }
 
-pub async fn show_freezes(session: Session, Query(query): Query<PageQuery>) -> Result<Markup> {
+pub async fn show_freezes(session: Session, Query(query): Query<PageQuery>) -> Result<Response> {
     let filter = OrderFilter { view: OrderView::ActiveFreezes, ..OrderFilter::default() };
-    let page = session.console.list_orders(&session.officer, &filter, &query)?;
+    let page = search_orders(&session, &filter, &query).await?;
     let can_lift = session.officer.has_permission(Permission::EnterOrders);
     let render_cells = |order: &OrderRecord| {
         html! {
@@ -161,8 +177,14 @@ pub async fn show_freezes(session: Session, Query(query): Query<PageQuery>) -> R
     let content = html! {
         p.lead { "An account stays frozen until every order that covers it is lifted. Search for it to see them all." }
         (render_search(&query, "Whole account id or address, case or court", html! {}))
-        (render_partial_account_warning(&query, &page))
-        (render_paged_table(&session, (&query, &page), "No freeze is in force.", headings, render_cells))
+        @match &page {
+            Ok(page) => {
+                (render_stale_warning(&session))
+                (render_partial_account_warning(&query, page))
+                (render_paged_table(&session, (&query, page), "No freeze is in force.", headings, render_cells))
+            }
+            Err(error) => (render_error(Some(error))),
+        }
     };
-    Ok(render_page(&session, "Active freezes", html! {}, content))
+    Ok(respond_with_form(render_page(&session, "Active freezes", html! {}, content), page.as_ref().err()))
 }

@@ -7,7 +7,7 @@ use crate::{
     model::{Decision, OfficerRole, OrderRecord, OrderStatus},
     service::Console,
     web::{
-        components::{capitalize, format_count, render_badge},
+        components::{format_count, render_badge},
         session::Session,
     },
 };
@@ -22,7 +22,12 @@ pub fn get_target_noun(kind: OrderKind) -> &'static str {
 
 /// Describes what an order does, such as `Reveal 1,200 payments`.
 pub fn describe_scope(kind: OrderKind, target_count: usize) -> String {
-    let verb = if kind == OrderKind::Unfreeze { "Lift".into() } else { capitalize(kind) };
+    let verb = match kind {
+        OrderKind::Freeze => "Freeze",
+        OrderKind::Unfreeze => "Lift",
+        OrderKind::Reveal => "Reveal",
+        OrderKind::Identify => "Identify",
+    };
     format!("{verb} {}", format_count(target_count, get_target_noun(kind)))
 }
 
@@ -35,6 +40,15 @@ pub fn render_recipients(console: &Console, recipients: &septet_ledger::Recipien
 pub fn render_excluded_rows(order: &OrderRecord) -> Markup {
     let count = order.excluded_row_count;
     html! { @if count > 0 { small.urgent { "The proposer left out " (format_count(count, "invalid row")) "." } } }
+}
+
+pub fn render_stale_warning(session: &Session) -> Markup {
+    html! {
+        @if session.console.has_stale_orders() { p.notice.error {
+            "This bank's ledger is unreachable or behind, so recent freezes, lifts and other commits may be missing "
+            "here. Tell your operator."
+        } }
+    }
 }
 
 pub fn render_case_link(order: &OrderRecord) -> Markup {

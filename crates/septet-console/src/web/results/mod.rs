@@ -2,9 +2,10 @@
 
 mod flow_diagram;
 mod report;
+pub(super) mod selection;
 mod tables;
 
-use axum::routing::get;
+use axum::routing::{get, post};
 use maud::{Markup, html};
 use septet_crypto::OrderId;
 use septet_ledger::OrderKind;
@@ -12,7 +13,7 @@ use septet_ledger::OrderKind;
 use self::tables::{AccountStyle, ResultTable, TOTAL_HEADINGS, get_row_headings};
 use super::{
     Routes,
-    components::{format_money, group_digits, render_paged_table, render_search, render_statistic},
+    components::{format_count, format_money, group_digits, render_paged_table, render_search, render_statistic},
     layout::render_page,
     orders::{
         detail::{format_file_path, render_blames},
@@ -24,7 +25,7 @@ use crate::{
     Result,
     http::{Path, Query},
     model::{OrderDetail, OrderFile, OrderRecord, OrderStatus, PageQuery},
-    service::{Permission, results::ResultSet},
+    service::results::ResultSet,
 };
 
 pub(super) fn create_routes() -> Routes {
@@ -32,6 +33,7 @@ pub(super) fn create_routes() -> Routes {
         .route("/orders/{order_id}/result", get(show_rows))
         .route("/orders/{order_id}/totals", get(show_totals))
         .route("/orders/{order_id}/flows", get(show_flows))
+        .route("/orders/{order_id}/selection", post(selection::update_selection))
         .route("/orders/{order_id}/report", get(report::show_report))
 }
 
@@ -39,6 +41,7 @@ fn render_statistics(session: &Session, result: &ResultSet) -> Markup {
     let (currency, totals) = (&session.console.genesis.currency, result.get_totals());
     let paid_amount: u128 = totals.iter().map(|total| total.sent_amount).sum();
     let withdrawn_amount: u128 = totals.iter().map(|total| total.withdrawn_amount).sum();
+    let (self_payment_count, self_payment_amount) = result.sum_self_payments();
     html! {
         dl.statistics {
             (render_statistic("Payments", group_digits(result.rows.len())))
@@ -46,6 +49,12 @@ fn render_statistics(session: &Session, result: &ResultSet) -> Markup {
             (render_statistic("Paid to other accounts", format_money(currency, paid_amount)))
             (render_statistic("Withdrawn", format_money(currency, withdrawn_amount)))
         }
+        @if self_payment_count > 0 { p.hint {
+            "The totals leave out " (format_count(self_payment_count, "payment")) " of "
+            (format_money(currency, self_payment_amount)) " from an account to itself, with which a wallet merges, "
+            "splits or withdraws its own funds. With them, the rows add up to "
+            (format_money(currency, paid_amount + self_payment_amount)) "."
+        } }
     }
 }
 
@@ -77,45 +86,37 @@ fn render_result_page(session: &Session, detail: &OrderDetail, result: &ResultSe
     render_page(session, "Result", actions, content)
 }
 
-fn create_table(session: &Session) -> ResultTable<'_> {
-    let is_maker = session.officer.has_permission(Permission::EnterOrders);
-    ResultTable {
-        console: &session.console,
-        account_style: if is_maker { AccountStyle::Selectable } else { AccountStyle::Link },
-    }
-}
-
-/// Wraps `table` in the form that starts a follow-up order on its selected accounts.
-fn render_follow_up_form(session: &Session, order: &OrderRecord, table: Markup) -> Markup {
-    html! {
-        form method="post" action="follow-up" {
-            (session.render_csrf_field())
-            (table)
-            @if session.officer.has_permission(Permission::EnterOrders) { .actions.selection-bar {
-                label.inline { input type="checkbox" data-select-all; "Select all on this page" }
-                label.inline { input type="checkbox" name="all_accounts"; "Every account in the result" }
-                @if order.kind == OrderKind::Reveal { button name="kind" value="identify" { "Identify selected" } }
-                button name="kind" value="freeze" { "Freeze selected" }
-            } }
-        }
+/// Renders the table of `render_table`, with checkboxes if the officer can enter a follow-up order.
+fn render_selectable_table(
+    session: &Session,
+    order: &OrderRecord,
+    result: &ResultSet,
+    render_table: impl FnOnce(&ResultTable<'_>) -> Markup,
+) -> Markup {
+    let selection = selection::find_selection(session, order.order_id);
+    let account_style = selection.as_ref().map_or(AccountStyle::Link, AccountStyle::Selectable);
+    let table = render_table(&ResultTable { console: &session.console, account_style });
+    match &selection {
+        Some(selection) => selection::render_form(session, order, result, selection, table),
+        None => table,
     }
 }
 
 async fn show_rows(session: Session, Path(order_id): Path<OrderId>, Query(query): Query<PageQuery>) -> Result<Markup> {
     let result = session.console.view_result(&session.officer, order_id, "view_result", &query)?;
     let detail = session.console.get_order(&session.officer, order_id)?;
-    let (page, kind) = (result.search_rows(&query, &session.console.genesis.currency), detail.order.kind);
-    let label = if kind == OrderKind::Reveal {
-        "Payment reference, account or exact amount"
-    } else {
-        "Name, identity number, address or account"
+    let page = result.search_rows(&query, &session.console.genesis.currency);
+    let label = match detail.order.kind {
+        OrderKind::Reveal => "Payment reference, account or exact amount",
+        OrderKind::Identify => "Name, identity number, address or account",
+        OrderKind::Freeze | OrderKind::Unfreeze => "Account",
     };
-    let table = render_paged_table(&session, (&query, &page), "The result is empty.", get_row_headings(kind), |row| {
-        create_table(&session).render_row(row)
-    });
+    let headings = get_row_headings(detail.order.kind);
     let body = html! {
         (render_search(&query, label, html! {}))
-        (render_follow_up_form(&session, &detail.order, table))
+        (render_selectable_table(&session, &detail.order, &result, |table| {
+            render_paged_table(&session, (&query, &page), "The result is empty.", headings, |row| table.render_row(row))
+        }))
     };
     Ok(render_result_page(&session, &detail, &result, body))
 }
@@ -126,13 +127,14 @@ async fn show_totals(
     Query(query): Query<PageQuery>,
 ) -> Result<Markup> {
     let result = session.console.view_result(&session.officer, order_id, "view_totals", &query)?;
-    let (detail, page) = (session.console.get_order(&session.officer, order_id)?, result.search_totals(&query));
-    let table = render_paged_table(&session, (&query, &page), "The result has no payments.", TOTAL_HEADINGS, |total| {
-        create_table(&session).render_total(total)
-    });
+    let detail = session.console.get_order(&session.officer, order_id)?;
+    let page = result.search_totals(&query, &session.console.genesis.currency);
+    let empty_text = "The result has no payments.";
     let body = html! {
-        (render_search(&query, "Account, or at least its first six characters", html! {}))
-        (render_follow_up_form(&session, &detail.order, table))
+        (render_search(&query, "Account, its first six characters, or an exact total", html! {}))
+        (render_selectable_table(&session, &detail.order, &result, |table| {
+            render_paged_table(&session, (&query, &page), empty_text, TOTAL_HEADINGS, |total| table.render_total(total))
+        }))
     };
     Ok(render_result_page(&session, &detail, &result, body))
 }

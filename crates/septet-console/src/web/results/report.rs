@@ -17,11 +17,13 @@ use crate::{
     service::Permission,
     time::{format_time, get_time_ms},
     web::{
-        components::{group_digits, render_table},
+        components::{abbreviate_id, group_digits, render_table},
+        health::GENESIS_PATH,
         layout::render_page,
         orders::{
             detail::{render_banks, render_blames, render_particulars},
             summary::describe_scope,
+            targets::render_target,
         },
         session::Session,
     },
@@ -79,29 +81,36 @@ pub async fn show_report(session: Session, Path(order_id): Path<OrderId>) -> Res
     let (file, command) = if has_result { ("evidence bundle", "audit") } else { ("order's certificate", "order") };
     let content = html! {
         article.report {
-            p.lead {
-                (describe_scope(order.kind, order.target_count)) ". Prepared by " (session.officer.username) " at "
-                (console.get_bank_name(console.bank)) ", " (format_time(get_time_ms())) "."
-                @if console.genesis.test_network.is_some() { strong { " This is a test network." } }
+            // A browser repeats the header of a table on each printed page.
+            .running-header aria-hidden="true" {
+                p { "Case " (order.case_number) " · " (order.court) " · Order " (abbreviate_id(order_id)) }
             }
-            @if let Some(unfreeze_id) = order.lifted_by {
-                p.notice.warning { "The freeze has been lifted by order " code { (unfreeze_id) } "." }
-            }
-            h2 { "Order" } (render_particulars(&session, order))
-            h2 { "Banks" } (render_blames(&detail)) (render_banks(&session, &detail))
-            h2 { "Independent verification" }
-            p {
-                "Anyone can check the " (file) " without access to a bank, with "
-                code { "septet " (command) " verify FILE --genesis genesis.json" }
-                ". The genesis file must be that of ledger " code { (console.genesis.get_ledger_id()) } "."
-            }
-            @if has_result {
-                (render_result(&session, order, &query)?)
-            } @else if order.lifts.is_none() {
-                @let targets = console.list_targets(&session.officer, order_id, &query)?;
-                (render_excerpt("Targets", &["Target"], &targets.items, targets.total_count, |label| html! {
-                    td { code { (label) } }
-                }))
+            .report-body {
+                p.lead {
+                    (describe_scope(order.kind, order.target_count)) ". Prepared by " (session.officer.username) " at "
+                    (console.get_bank_name(console.bank)) ", " (format_time(get_time_ms())) "."
+                    @if console.genesis.test_network.is_some() { strong { " This is a test network." } }
+                }
+                @if let Some(unfreeze_id) = order.lifted_by {
+                    p.notice.warning { "The freeze has been lifted by order " code { (unfreeze_id) } "." }
+                }
+                h2 { "Order" } (render_particulars(&session, order))
+                h2 { "Banks" } (render_blames(&detail)) (render_banks(&session, &detail))
+                h2 { "Independent verification" }
+                p {
+                    "Anyone can check the " (file) " without access to a bank, with "
+                    code { "septet " (command) " verify FILE --genesis genesis.json" }
+                    ". Every bank's console offers " a href=(GENESIS_PATH) { "genesis.json" } " under Consortium. It "
+                    "must be that of ledger " code { (console.genesis.get_ledger_id()) } "."
+                }
+                @if has_result {
+                    (render_result(&session, order, &query)?)
+                } @else if order.lifts.is_none() {
+                    @let targets = console.list_targets(&session.officer, order_id, &query)?;
+                    (render_excerpt("Targets", &["Target"], &targets.items, targets.total_count, |label| html! {
+                        td { (render_target(label)) }
+                    }))
+                }
             }
         }
     };

@@ -4,9 +4,10 @@ use maud::{Markup, html};
 use septet_crypto::AccountId;
 use septet_ledger::OrderKind;
 
+use super::selection::render_checkbox;
 use crate::{
     model::{CounterpartyTotal, ResultRow},
-    service::Console,
+    service::{Console, results::AccountSelection},
     time::format_time_with_seconds,
     web::components::{abbreviate_id, format_count, format_money},
 };
@@ -16,35 +17,36 @@ pub const TOTAL_HEADINGS: &[&str] = &["Account", ">Sent", ">Received", ">Withdra
 pub fn get_row_headings(kind: OrderKind) -> &'static [&'static str] {
     match kind {
         OrderKind::Identify => &["Account", "Name and address", "Date of birth", "Identity number", "Home bank"],
-        _ => &["Reference", "Time", "Sender", "Recipient", ">Amount"],
+        OrderKind::Reveal => &["Reference", "Time", "Sender", "Recipient", ">Amount"],
+        OrderKind::Freeze | OrderKind::Unfreeze => &[],
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum AccountStyle {
+#[derive(Clone, Copy)]
+pub enum AccountStyle<'a> {
     /// The whole account id, for print.
     Complete,
     /// The start of the id, linked to the account's rows.
     Link,
     /// The link and a checkbox.
-    Selectable,
+    Selectable(&'a AccountSelection),
 }
 
 pub struct ResultTable<'a> {
     pub console: &'a Console,
-    pub account_style: AccountStyle,
+    pub account_style: AccountStyle<'a>,
 }
 
 impl ResultTable<'_> {
     fn render_account(&self, account_id: AccountId) -> Markup {
-        if self.account_style == AccountStyle::Complete {
+        if let AccountStyle::Complete = self.account_style {
             return html! { td { code { (account_id) } } };
         }
         let short_id = abbreviate_id(account_id);
         html! {
             td.nowrap {
-                @if self.account_style == AccountStyle::Selectable {
-                    input type="checkbox" name="account" value=(account_id) aria-label={ "Select " (short_id) };
+                @if let AccountStyle::Selectable(selection) = self.account_style {
+                    (render_checkbox(account_id, &short_id, selection))
                 }
                 a href={ "result?search=" (account_id) } title=(account_id) { code { (short_id) } }
             }
@@ -61,6 +63,7 @@ impl ResultTable<'_> {
                 (self.render_account(recipient))
                 td.number {
                     (format_money(currency, amount))
+                    @if sender == recipient { small { "to itself, not in the totals" } }
                     @if withdrawal_amount > 0 { small { (format_money(currency, withdrawal_amount)) " withdrawn" } }
                 }
             },

@@ -150,7 +150,11 @@ async fn show_order(
         progress.finish_and_clear();
         ensure!(detail.order.status == OrderStatus::Committed, "the order's status is {}", detail.order.status);
     }
-    output.print(&detail, show::format_detail(&detail))
+    let review = client.get_order_review(order_id).await?;
+    let text = format!("{}\n{}", show::format_detail(&detail), show::format_review(&review));
+    let mut report = serde_json::to_value(&detail)?;
+    report["review"] = serde_json::to_value(&review)?;
+    output.print(&report, text.trim_end())
 }
 
 impl ApproveOptions {

@@ -6,7 +6,7 @@ use anyhow::{Context as _, Result};
 use clap::Args;
 use septet_config::files;
 use septet_console::{
-    model::{COURT_KEY_WARNING, ORDER_CERTIFICATE_VERSION, OrderDetail, OrderRecord, Page},
+    model::{COURT_KEY_WARNING, ORDER_CERTIFICATE_VERSION, OrderDetail, OrderRecord, OrderReview, Page},
     time::{format_time, format_time_with_seconds},
 };
 use septet_crypto::{BankId, encoding::decode_versioned};
@@ -39,7 +39,10 @@ fn format_fields(fields: &[(&str, String)]) -> String {
 }
 
 fn get_sequence_label(kind: OrderKind) -> &'static str {
-    if kind == OrderKind::Freeze { "Cutoff" } else { "Sequence number" }
+    match kind {
+        OrderKind::Freeze => "Cutoff",
+        OrderKind::Unfreeze | OrderKind::Reveal | OrderKind::Identify => "Sequence number",
+    }
 }
 
 pub fn format_queue(page: &Page<OrderRecord>) -> String {
@@ -96,6 +99,27 @@ pub fn format_detail(OrderDetail { order, banks, progress }: &OrderDetail) -> St
     let has_court_key = recipients.is_some_and(|recipients| recipients.court_key.is_some());
     let warning = format_optional((has_court_key && order.is_open()).then(|| format!("\n{COURT_KEY_WARNING}")));
     format!("{fields}\n{}{warning}", format_table(["BANK", "NAME", "DECISION", "SHARES", "NOTE"], rows))
+}
+
+/// Lists what a reviewer must know of the ledger and of other orders.
+pub fn format_review(review: &OrderReview) -> String {
+    let format_count = |count: usize| format_optional((count > 0).then_some(count));
+    let fields = format_fields(&[
+        ("Unchecked accounts", format_optional(review.ledger_error.as_ref())),
+        ("Not registered", format_count(review.unregistered_count)),
+        ("In other freezes", format_count(review.still_frozen_count)),
+    ]);
+    if review.overlaps.total_count == 0 {
+        return fields;
+    }
+    let header = ["OVERLAPPING ORDER", "KIND", "STATUS", "COMMON TARGETS", "SAME DOCUMENT", "CASE"];
+    let overlaps = format_page(&review.overlaps, header, |overlap| {
+        let OrderRecord { order_id, kind, status, case_number, .. } = &overlap.order;
+        let cells: [&dyn ToString; _] =
+            [order_id, kind, status, &overlap.shared_target_count, &overlap.has_same_document, case_number];
+        cells.map(ToString::to_string)
+    });
+    fields + &overlaps
 }
 
 #[derive(Args)]

@@ -1,0 +1,78 @@
+//! What this bank's ledger and other orders add to an order that an officer reviews.
+
+use std::collections::BTreeSet;
+
+use septet_crypto::OrderId;
+use septet_ledger::{OrderKind, TargetLabel, view::AccountStatus};
+
+use super::{commit::INTERACTIVE_QUERY_TIMEOUT, load_order, records::read_order};
+use crate::{
+    Result,
+    model::{OrderRecord, OrderReview, Overlap, Page, PageQuery},
+    service::{Console, Officer, Permission, to_ledger_error},
+    storage::query_rows,
+};
+
+impl Console {
+    /// Compares an order with the other orders and with the ledger.
+    pub async fn review_order(&self, officer: &Officer, order_id: OrderId) -> Result<OrderReview> {
+        officer.check_permission(Permission::ViewOrders)?;
+        let order = self.storage.records.read(|connection| load_order(connection, order_id))?;
+        self.log_view(officer, "view_order", order_id, "")?;
+        // A lift is compared by the accounts of its freeze.
+        let labels = self.find_targets(order.lifts.unwrap_or(order_id))?;
+        let mut review = OrderReview {
+            overlaps: self.list_other_orders(&order, &labels)?,
+            unregistered_count: 0,
+            still_frozen_count: 0,
+            ledger_error: None,
+        };
+        let freeze_id = match order.kind {
+            OrderKind::Freeze => order_id,
+            OrderKind::Unfreeze => order.lifts.unwrap_or(order_id),
+            OrderKind::Reveal | OrderKind::Identify => return Ok(review),
+        };
+        match self.query_target_accounts(&labels).await {
+            Ok(statuses) => {
+                let has_other_freeze =
+                    |status: &&AccountStatus| status.freeze_order_ids.iter().any(|id| *id != freeze_id);
+                review.unregistered_count = statuses.iter().filter(|status| !status.is_registered).count();
+                review.still_frozen_count = statuses.iter().filter(has_other_freeze).count();
+            }
+            Err(error) => review.ledger_error = Some(error.message),
+        }
+        Ok(review)
+    }
+
+    /// Returns the ledger's state of each account among `labels`. It fails quickly, because an officer waits.
+    pub async fn query_target_accounts(&self, labels: &[TargetLabel]) -> Result<Vec<AccountStatus>> {
+        let get_account = |label: &TargetLabel| match label {
+            TargetLabel::Account(account_id) => Some(*account_id),
+            TargetLabel::Payment(_) => None,
+        };
+        let account_ids: Vec<_> = labels.iter().filter_map(get_account).collect();
+        let statuses = tokio::time::timeout(INTERACTIVE_QUERY_TIMEOUT, self.query_accounts(&account_ids)).await;
+        statuses.map_err(|_| to_ledger_error(format_args!("no answer within {INTERACTIVE_QUERY_TIMEOUT:?}")))?
+    }
+
+    /// Returns the orders other than `order` that share `labels` or its document, or lift the same freeze.
+    fn list_other_orders(&self, order: &OrderRecord, labels: &[TargetLabel]) -> Result<Page<Overlap>> {
+        let mut overlaps = self.list_overlaps(labels, order.document_hash)?;
+        let sql = "SELECT * FROM order_states WHERE lifts = ?";
+        let lifts = self.storage.records.read(|connection| {
+            order
+                .lifts
+                .map_or(Ok(Vec::new()), |freeze_id| query_rows(connection, sql, [freeze_id.to_string()], read_order))
+        })?;
+        let lift_ids: BTreeSet<_> = lifts.iter().map(|lift| lift.order_id).collect();
+        overlaps.retain(|overlap| !lift_ids.contains(&overlap.order.order_id));
+        let to_overlap = |lift: OrderRecord| Overlap {
+            shared_target_count: labels.len(),
+            has_same_document: lift.document_hash == order.document_hash,
+            order: lift,
+        };
+        overlaps.splice(..0, lifts.into_iter().map(to_overlap));
+        overlaps.retain(|overlap| ![Some(order.order_id), order.lifts].contains(&Some(overlap.order.order_id)));
+        Ok(PageQuery::default().select_page(&overlaps))
+    }
+}

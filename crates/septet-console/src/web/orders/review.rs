@@ -1,0 +1,59 @@
+//! What a reviewer must know of other orders and of the ledger before deciding.
+
+use maud::{Markup, html};
+use septet_ledger::OrderKind;
+
+use super::summary::{describe_scope, render_case_link, render_status};
+use crate::{
+    model::{OrderRecord, OrderReview, Overlap, Page},
+    web::{
+        components::{capitalize, format_count, group_digits, render_table},
+        session::Session,
+    },
+};
+
+pub fn render_warnings(order: &OrderRecord, review: &OrderReview) -> Markup {
+    let freeze_path = format!("/orders/{}/targets", order.lifts.unwrap_or(order.order_id));
+    let is_lift = order.kind == OrderKind::Unfreeze;
+    html! {
+        @if let Some(error) = &review.ledger_error {
+            p.notice.warning { "The accounts were not checked. " (capitalize(error)) "." }
+        }
+        @if order.kind == OrderKind::Freeze && review.unregistered_count > 0 { p.notice.warning {
+            "The freeze names " a href=(freeze_path) { (format_count(review.unregistered_count, "account")) }
+            " that no bank has registered. A mistyped id leaves the intended account free."
+        } }
+        @if (is_lift || order.lifted_by.is_some()) && review.still_frozen_count > 0 { p.notice.warning {
+            strong { "Still frozen after the lift: " (format_count(review.still_frozen_count, "account")) "." }
+            " Another freeze covers them, and needs a lift of its own. "
+            a href=(freeze_path) { "Show the accounts" }
+        } }
+        @if order.is_open() && review.overlaps.total_count > 0 { p.notice.warning {
+            "This order overlaps "
+            a href={ "/orders/" (order.order_id) "#overlaps" } {
+                (format_count(review.overlaps.total_count, "other order"))
+            }
+            ". Check that it was not entered twice."
+        } }
+    }
+}
+
+pub fn render_overlaps(session: &Session, overlaps: &Page<Overlap>) -> Markup {
+    html! {
+        (render_table(&["Case", "Order", "Proposed by", "In common", "Status"], html! {
+            @for Overlap { order, shared_target_count, has_same_document } in &overlaps.items { tr {
+                td { (render_case_link(order)) }
+                td { (describe_scope(order.kind, order.target_count)) }
+                td { (session.console.get_bank_name(order.proposer)) }
+                td {
+                    (format_count(*shared_target_count, "target"))
+                    @if *has_same_document { small.urgent { "Same document" } }
+                }
+                td { (render_status(session, order)) }
+            } }
+        }))
+        @if overlaps.total_count > overlaps.items.len() {
+            p { "These are the latest " (overlaps.items.len()) " of " (group_digits(overlaps.total_count)) "." }
+        }
+    }
+}
