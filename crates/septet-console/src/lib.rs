@@ -10,6 +10,7 @@ mod client;
 mod credentials;
 mod error;
 mod http;
+mod matching;
 pub mod model;
 mod process;
 mod service;

@@ -1,5 +1,10 @@
 //! Times as officers read and type them: in the time zone of the process, which the `TZ` variable selects.
 
+use std::{
+    sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
+};
+
 use jiff::{Timestamp, ZonedDateTime, civil, tz::TimeZone};
 
 use crate::{ErrorCode, Result};
@@ -10,9 +15,22 @@ pub(crate) const DAY_MS: u64 = 24 * HOUR_MS;
 /// The start of the year 9999. Times from other banks are capped at this value.
 pub(crate) const MAX_TIME_MS: u64 = 253_370_764_800_000;
 
-/// Returns the current Unix time in milliseconds.
-pub fn get_time_ms() -> u64 {
+static CLOCK_OFFSET_MS: AtomicU64 = AtomicU64::new(0);
+
+/// Returns the machine's Unix time in milliseconds, for a comparison with the time of a block.
+pub(crate) fn get_system_time_ms() -> u64 {
     Timestamp::now().as_millisecond().max(0) as u64
+}
+
+/// Returns the current Unix time in milliseconds, by which sessions, codes, limits and deadlines expire.
+pub fn get_time_ms() -> u64 {
+    get_system_time_ms() + CLOCK_OFFSET_MS.load(Ordering::Relaxed)
+}
+
+/// Moves [`get_time_ms`] forward, for a test that runs a console in its own process. No command calls it.
+#[doc(hidden)]
+pub fn advance_clock(duration: Duration) {
+    CLOCK_OFFSET_MS.fetch_add(duration.as_millis() as u64, Ordering::Relaxed);
 }
 
 fn to_local_time(time_ms: u64) -> ZonedDateTime {

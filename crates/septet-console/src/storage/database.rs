@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context as _, anyhow, ensure};
+use anyhow::{Context as _, anyhow};
 use borsh::BorshDeserialize;
 use parking_lot::{FairMutex, Mutex};
 use rusqlite::{Connection, ErrorCode, Params, Row, TransactionBehavior, types::FromSqlError};
@@ -17,9 +17,9 @@ use septet_link::add_disk_context;
 use tokio::task::block_in_place;
 use zeroize::Zeroizing;
 
+use super::{functions::register_functions, migration::migrate_database};
 use crate::Result;
 
-const SCHEMA_VERSION: u32 = 1;
 const MAX_CACHED_STATEMENTS: usize = 64;
 const MAX_IDLE_READERS: usize = 8;
 /// Time to wait for another process, such as `septet officer provision`, to finish writing.
@@ -48,28 +48,26 @@ pub(super) fn open_connection(path: &Path, key: &DatabaseKey) -> rusqlite::Resul
     connection.execute_batch(
         "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON; PRAGMA temp_store = MEMORY",
     )?;
+    register_functions(&connection)?;
     Ok(connection)
 }
 
-fn open_writer(path: &Path, key: &DatabaseKey, schema: &str) -> anyhow::Result<Connection> {
+fn open_writer(path: &Path, key: &DatabaseKey, steps: &[&str]) -> anyhow::Result<Connection> {
     if !path.exists() {
         // SQLite gives its journal files the permissions of the database file.
         septet_config::files::write_private_file(path, &[])?;
     }
-    let connection = open_connection(path, key).map_err(|error| match error.sqlite_error_code() {
+    let mut connection = open_connection(path, key).map_err(|error| match error.sqlite_error_code() {
         Some(ErrorCode::NotADatabase) => anyhow!("the file is corrupt or was encrypted under another result key"),
         _ => error.into(),
     })?;
-    match connection.pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0))? {
-        0 => connection.execute_batch(&format!("BEGIN; {schema} PRAGMA user_version = {SCHEMA_VERSION}; COMMIT"))?,
-        version => ensure!(version == SCHEMA_VERSION, "the schema version is {version}, expected {SCHEMA_VERSION}"),
-    }
+    migrate_database(&mut connection, steps)?;
     Ok(connection)
 }
 
 impl Database {
-    pub fn open(path: PathBuf, key: &DatabaseKey, schema: &str) -> anyhow::Result<Self> {
-        let writer = open_writer(&path, key, schema)
+    pub fn open(path: PathBuf, key: &DatabaseKey, steps: &[&str]) -> anyhow::Result<Self> {
+        let writer = open_writer(&path, key, steps)
             .with_context(|| format!("cannot open {}", path.display()))
             .map_err(|error| add_disk_context(error, path.parent().unwrap_or(&path)))?;
         Ok(Self { path, key: key.clone(), writer: FairMutex::new(writer), idle_readers: Mutex::default() })
@@ -164,7 +162,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("test.sqlite");
         let schema = "CREATE TABLE amounts (amount INTEGER); INSERT INTO amounts VALUES (7);";
-        let open_database = |key_byte| Database::open(path.clone(), &DatabaseKey::new([key_byte; 32]), schema);
+        let open_database = |key_byte| Database::open(path.clone(), &DatabaseKey::new([key_byte; 32]), &[schema]);
         let read_amounts = || {
             let database = open_database(1).unwrap();
             database.read(|connection| query_rows(connection, "SELECT * FROM amounts", (), |row| row.get::<_, u8>(0)))

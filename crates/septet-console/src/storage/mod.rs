@@ -1,6 +1,8 @@
 //! The console's databases and encrypted files.
 
 mod database;
+mod functions;
+mod migration;
 mod search;
 mod storage_key;
 mod word_index;
@@ -49,8 +51,8 @@ impl Storage {
         files::create_private_directory(&results_directory)?;
         let key = read_storage_key(directory)?;
         Ok(Self {
-            records: Database::open(path.join(RECORDS_FILE_NAME), &key.database_key, include_str!("records.sql"))?,
-            content: Database::open(path.join("content.sqlite"), &key.database_key, include_str!("content.sql"))?,
+            records: Database::open(path.join(RECORDS_FILE_NAME), &key.database_key, migration::RECORDS_STEPS)?,
+            content: Database::open(path.join("content.sqlite"), &key.database_key, migration::CONTENT_STEPS)?,
             key,
             account_index: WordIndex::new("account_states", "account_number"),
             payout_index: WordIndex::new("payouts", "payout_number"),

@@ -1,0 +1,95 @@
+//! Text as searches compare it: lower-case ASCII letters and digits, with the positions at which its words start.
+//!
+//! The full-text indexes store these forms, so a change needs a migration that fills them again.
+
+use unicode_normalization::{UnicodeNormalization as _, char::is_combining_mark};
+
+use crate::model::IdentityRecord;
+
+/// Searches compare this many characters from the start of a word. An account id has as many.
+pub(super) const MAX_TERM_LENGTH: usize = 64;
+
+/// One spelling of a text.
+#[derive(Default, PartialEq)]
+pub(super) struct Spelling {
+    /// The text without spaces and punctuation.
+    pub letters: String,
+    word_offsets: Vec<usize>,
+}
+
+/// Returns the two letters that passports print for `character`.
+fn expand_letter(character: char) -> Option<&'static str> {
+    match character {
+        'ä' | 'Ä' => Some("ae"),
+        'ö' | 'Ö' | 'ø' | 'Ø' => Some("oe"),
+        'ü' | 'Ü' => Some("ue"),
+        'å' | 'Å' => Some("aa"),
+        _ => None,
+    }
+}
+
+impl Spelling {
+    fn new(text: &str) -> Self {
+        let mut spelling = Self::default();
+        let mut previous = ' ';
+        for character in text.nfkd().filter(|&character| !is_combining_mark(character)) {
+            let transliteration = character.is_alphanumeric().then(|| deunicode::deunicode_char(character)).flatten();
+            for letter in transliteration.unwrap_or(" ").chars() {
+                if letter.is_ascii_alphanumeric() {
+                    if !previous.is_ascii_alphanumeric() || previous.is_ascii_digit() != letter.is_ascii_digit() {
+                        spelling.word_offsets.push(spelling.letters.len());
+                    }
+                    spelling.letters.push(letter.to_ascii_lowercase());
+                }
+                previous = letter;
+            }
+        }
+        spelling
+    }
+
+    /// Returns the rest of the text from each word on. A search word matches if one of them starts with it.
+    pub fn list_terms(&self) -> impl Iterator<Item = &str> {
+        self.word_offsets.iter().map(|&offset| &self.letters[offset..self.letters.len().min(offset + MAX_TERM_LENGTH)])
+    }
+}
+
+/// Returns the spellings of `text`: `Müller` has `muller` and `mueller`.
+pub(super) fn list_spellings(text: &str) -> Vec<Spelling> {
+    let mut spellings = vec![Spelling::new(text)];
+    if !text.is_ascii() {
+        let expanded: String = text
+            .nfc()
+            .map(|character| expand_letter(character).map_or_else(|| character.into(), String::from))
+            .collect();
+        spellings.push(Spelling::new(&expanded));
+        spellings.dedup();
+    }
+    spellings
+}
+
+/// Returns a date such as `1985-03-04` as one word, so that its month and day match only in their positions.
+pub(super) fn spell_date(date: &str) -> Spelling {
+    Spelling { word_offsets: vec![0], ..Spelling::new(date) }
+}
+
+/// Returns the spellings of the name, the identity number and the date of birth.
+pub(super) fn spell_identity(identity: &IdentityRecord) -> Vec<Spelling> {
+    let mut spellings = list_spellings(&identity.name);
+    spellings.extend(list_spellings(&identity.identity_number));
+    spellings.push(spell_date(&identity.date_of_birth));
+    spellings
+}
+
+fn join_terms(spellings: &[Spelling]) -> String {
+    spellings.iter().flat_map(Spelling::list_terms).collect::<Vec<_>>().join(" ")
+}
+
+/// Returns what a full-text index stores for `text`.
+pub(crate) fn format_text_terms(text: &str) -> String {
+    join_terms(&list_spellings(text))
+}
+
+/// Returns what a full-text index stores for `identity`.
+pub(crate) fn format_identity_terms(identity: &IdentityRecord) -> String {
+    join_terms(&spell_identity(identity))
+}

@@ -1,0 +1,31 @@
+//! The console's own SQL functions, for queries, triggers and migrations.
+
+use rusqlite::{
+    Connection,
+    functions::{Context, FunctionFlags},
+};
+
+use crate::{
+    matching::{derive_identity_key, derive_reference_key, format_identity_terms, format_text_terms},
+    time::get_time_ms,
+};
+
+fn format_stored_identity(context: &mut Context<'_>) -> rusqlite::Result<String> {
+    let identity = septet_crypto::decode(context.get_raw(0).as_blob()?);
+    Ok(format_identity_terms(&identity.map_err(|error| rusqlite::Error::UserFunctionError(error.into()))?))
+}
+
+pub(super) fn register_functions(connection: &Connection) -> rusqlite::Result<()> {
+    let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
+    connection.create_scalar_function("get_time_ms", 0, flags, |_| Ok(get_time_ms()))?;
+    let flags = flags | FunctionFlags::SQLITE_DETERMINISTIC;
+    for (name, convert_text) in [
+        ("derive_identity_key", derive_identity_key as fn(&str) -> String),
+        ("derive_reference_key", derive_reference_key),
+        ("format_text_terms", format_text_terms),
+    ] {
+        connection
+            .create_scalar_function(name, 1, flags, move |context| Ok(convert_text(context.get_raw(0).as_str()?)))?;
+    }
+    connection.create_scalar_function("format_identity_terms", 1, flags, format_stored_identity)
+}
