@@ -190,6 +190,7 @@ impl Executor {
     fn end_block(&mut self, recorded_hashes: &[Digest], result: &mut BlockResult) {
         self.update_anchor();
         let state = &mut self.state;
+        state.update_freeze_interval(&self.genesis);
         if state.freezes.needs_root() {
             Arc::make_mut(&mut state.freezes).update_root();
         }

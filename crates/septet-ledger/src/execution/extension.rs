@@ -1,5 +1,6 @@
 //! The part of the ledger's state that the first release lacks.
 
+use super::freeze_run::FreezeRun;
 use crate::{RuleSchedule, RuleVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -9,11 +10,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub struct StateExtension {
     /// The rule version and its next change.
     pub rules: RuleSchedule,
+    pub(super) freeze_run: Option<FreezeRun>,
 }
 
 impl StateExtension {
     /// Returns the extension of a ledger that starts under `rule_version`.
     pub fn new(rule_version: RuleVersion) -> Self {
-        Self { rules: RuleSchedule { current: rule_version, pending: None } }
+        Self { rules: RuleSchedule { current: rule_version, pending: None }, freeze_run: None }
     }
 }

@@ -159,6 +159,15 @@ impl FreezeState {
         accounts.difference(&still_covered).for_each(|account| self.invert_account(account));
     }
 
+    /// Returns whether the block at `time_ms` has discarded the accepted roots.
+    pub(super) fn is_invalidated_at(&self, time_ms: u64) -> bool {
+        self.orders.invalidation_time_ms == Some(time_ms)
+    }
+
+    pub(super) fn set_interval(&mut self, interval_ms: u64) {
+        self.orders.interval_ms = interval_ms;
+    }
+
     pub(super) fn needs_root(&self) -> bool {
         !self.inverted_accounts.is_empty() || self.orders.accepted_roots.is_empty()
     }

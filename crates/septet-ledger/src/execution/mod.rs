@@ -7,6 +7,7 @@ mod anchors;
 mod block;
 mod executor;
 mod extension;
+mod freeze_run;
 mod freezes;
 mod index;
 mod issuance;

@@ -2,12 +2,12 @@
 //! invalid evidence is recorded against its bank.
 
 use super::{
-    Blame, KeyOrigin, KeyState, LedgerState, OrderSummary, Outcome, PaymentProbe, preparation::PreparedOperation,
-    state::require,
+    Blame, KeyOrigin, KeyState, LedgerState, OrderSummary, Outcome, PaymentProbe, freeze_run::FreezeRun,
+    preparation::PreparedOperation, state::require,
 };
 use crate::{
     ApprovedOrder, BankAction, CircuitParameters, Genesis, Operation, Order, OrderAction, PaymentBody, Rejection,
-    Resolution, ResolutionAction, RuleActivation, SignedAction,
+    Resolution, ResolutionAction, RuleActivation, RuleVersion, SignedAction,
 };
 use septet_crypto::{BankId, Digest, LedgerId, OrderId, PublicKey};
 use septet_escrow::BadShareEvidence;
@@ -58,6 +58,16 @@ impl LedgerState {
             OrderAction::Reveal(_) | OrderAction::Identify(_) => {}
         }
         Arc::make_mut(&mut self.orders).push(OrderSummary { order_id, kind: order.get_kind(), sequence, time_ms });
+    }
+
+    /// From version 2, sets the freeze interval that follows the current block, if that block has invalidated proofs.
+    pub(super) fn update_freeze_interval(&mut self, genesis: &Genesis) {
+        let time_ms = self.checkpoint.time_ms;
+        if self.get_rule_version() >= RuleVersion::V2 && self.freezes.is_invalidated_at(time_ms) {
+            let run = FreezeRun::extend(self.extension.freeze_run, time_ms, genesis.freeze_interval_ms);
+            Arc::make_mut(&mut self.freezes).set_interval(run.get_interval_ms(genesis.freeze_interval_ms));
+            self.extension.freeze_run = Some(run);
+        }
     }
 
     fn apply_payment(&mut self, body: &PaymentBody, body_hash: Digest, is_spent: bool) -> Result<Outcome, Rejection> {

@@ -97,8 +97,27 @@ fn changes_freeze_root_once_per_interval_under_continuous_freezes() {
         change_times_ms.extend((checkpoint.freeze_root != previous_root).then_some(checkpoint.time_ms));
     }
     assert_eq!(change_times_ms, [1_100, 4_100, 7_100, 10_100]);
-    bank.commit_block(3_000, Vec::new());
+    bank.commit_block(4_500, Vec::new());
     assert_eq!(bank.run_query(ListFreezes).len(), 2_000);
+}
+
+#[test]
+fn settles_a_payment_that_takes_ten_seconds_to_prove_during_any_run_of_freezes() {
+    for freeze_period_s in [1, 5, 9] {
+        let mut bank = TestBank::with_escrow_key();
+        let mut payment = bank.create_payment(0);
+        let settlement_time_s = (1..=100).find(|&time_s| {
+            let freezes = (time_s % freeze_period_s == 0).then(|| bank.create_freeze(time_s, [time_s]));
+            bank.commit_block(1_000, Vec::from_iter(freezes));
+            let is_proved = time_s % 10 == 0;
+            is_proved && {
+                let proved_payment = std::mem::replace(&mut payment, bank.create_payment(0));
+                bank.submit_operation(&proved_payment) != STALE
+            }
+        });
+        assert!(settlement_time_s.is_some(), "freeze_period_s {freeze_period_s}");
+        assert!(!bank.run_query(ListFreezes).is_empty());
+    }
 }
 
 #[test]
