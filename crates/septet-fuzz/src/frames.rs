@@ -100,7 +100,8 @@ fn check_consensus_records(input: &[u8]) -> bool {
     let Some(records) = decode_canonical::<Vec<Record>>(input) else { return false };
     let mut state = VoteState::default();
     for record in records {
-        let min_view = if matches!(record, Record::State(_)) { 0 } else { state.get_finalized_view() };
+        let replaces_state = matches!(record, Record::State(_) | Record::StateV1(_));
+        let min_view = if replaces_state { Default::default() } else { state.get_finalized_view() };
         record.apply_to(&mut state);
         assert!(state.get_finalized_view() >= min_view);
     }

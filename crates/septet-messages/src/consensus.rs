@@ -7,38 +7,7 @@ use bytes::Bytes;
 use septet_crypto::{BANK_COUNT, BankId, Digest, Signature, hash_value};
 use septet_ledger::{Genesis, Height, batch::BatchCertificate};
 
-/// The unit of consensus: a list of batches and a time.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Block {
-    /// The parent's height plus one. Executing the block yields the checkpoint of the same height.
-    pub height: Height,
-    /// Digest of the parent block.
-    pub parent: Digest,
-    /// Block time in Unix milliseconds.
-    pub time_ms: u64,
-    /// Random values from starting validators. Finalization of its value proves to a validator that it is current.
-    pub nonces: Vec<Digest>,
-    /// The batches in execution order.
-    pub batches: Vec<BatchCertificate>,
-}
-
-impl Block {
-    /// Returns the block of height 0.
-    pub fn create_genesis(genesis: &Genesis) -> Self {
-        Self {
-            height: Height::ZERO,
-            parent: genesis.get_ledger_id().0,
-            time_ms: 0,
-            nonces: Vec::new(),
-            batches: Vec::new(),
-        }
-    }
-
-    /// Returns the digest on which validators vote.
-    pub fn compute_digest(&self) -> Digest {
-        hash_value("septet/consensus-block/v1", self)
-    }
-}
+use crate::block::{Block, RestartEpoch};
 
 /// The channels of the consensus engine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -57,7 +26,7 @@ pub enum PeerMessage {
     /// A message of the consensus engine.
     Engine {
         /// The sender's epoch.
-        epoch: u64,
+        epoch: RestartEpoch,
         /// The receiving part of the engine.
         channel: EngineChannel,
         /// The engine's encoding.
@@ -74,13 +43,15 @@ pub enum PeerMessage {
         /// Signature of the checkpoint's hash.
         signature: Signature,
     },
+    /// Certificates of batches that the recipient may lack. They are no part of any block's digest.
+    BatchCertificates(Vec<BatchCertificate>),
 }
 
 /// The start of a new epoch, in which no earlier vote counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RestartPlan {
     /// The new epoch.
-    pub epoch: u64,
+    pub epoch: RestartEpoch,
     /// The block that the new epoch finalizes and extends.
     pub root_digest: Digest,
 }
@@ -116,7 +87,7 @@ impl SignedRestart {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RestartConsent {
     /// The new epoch, which the operator chose.
-    pub epoch: u64,
+    pub epoch: RestartEpoch,
     /// The root digest of the only plan that the bank signs for `epoch`, and that signature.
     pub signed_root: Option<(Digest, Signature)>,
 }

@@ -1,5 +1,6 @@
 //! The requests and responses of each bank process, and their typed clients. `septet-link` carries them.
 
+mod block;
 mod consensus;
 pub mod console;
 pub mod custodian;

@@ -12,7 +12,10 @@ use septet_ledger::{
     view::{Query, QueryError, QueryResult, TypedQuery},
 };
 
-pub use super::consensus::{Block, EngineChannel, PeerMessage, RestartConsent, RestartPlan, SignedRestart, VoteReport};
+pub use super::{
+    block::{Block, BlockFormat, BlockV1, RestartEpoch, Round, Suspension, View},
+    consensus::{EngineChannel, PeerMessage, RestartConsent, RestartPlan, SignedRestart, VoteReport},
+};
 use septet_link::{CallerLimits, Client, Environment, LinkError, Protocol, ResponseLimit};
 
 /// A validator answers [`Request::GetResults`] within this time even if no checkpoint is certified.
@@ -36,7 +39,7 @@ impl ValidatorProtocol {
 
 impl Protocol for ValidatorProtocol {
     const NAME: &'static str = "validator";
-    const VERSION: u16 = 3;
+    const VERSION: u16 = 4;
     const MAX_MESSAGE_SIZE: usize = 64 << 20;
 
     type Request = Request;

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Digest, Signature};
 use septet_ledger::{
     CommitCertificate, Operation, Rejection,
-    batch::{Batch, BatchCertificate, BatchError, MAX_BATCH_BYTES},
+    batch::{Batch, BatchError, BatchHeader, MAX_BATCH_BYTES},
 };
 
 pub use super::worker_pool::{SubmitError, WorkerPool, select_worker_index};
@@ -38,8 +38,8 @@ pub enum WorkerRequest {
     StoreBatch(Box<Batch>),
     /// From any worker: return the bodies of the batch with this digest, if this worker stores it.
     GetBodies(Digest),
-    /// From the same bank: return the bodies of the certified batch, from other workers if necessary.
-    FetchBodies(BatchCertificate),
+    /// From the same bank: return the bodies of the ordered batch, from other workers if necessary.
+    FetchBodies(BatchHeader),
     /// From the same bank: commit an operation other than a payment.
     SubmitOperation(Box<Operation>),
     /// From the same bank: return the last invalid batch that this bank signed and sent to this worker.

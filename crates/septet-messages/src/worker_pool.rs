@@ -6,7 +6,7 @@ use futures::{FutureExt as _, future::BoxFuture};
 use septet_crypto::{Digest, PublicKey, SigningKey};
 use septet_ledger::{
     CommitCertificate, Operation, Rejection,
-    batch::{BatchCertificate, MAX_BATCH_BYTES},
+    batch::{BatchHeader, MAX_BATCH_BYTES},
 };
 
 use super::worker::{WorkerProtocol, WorkerRequest, WorkerResponse};
@@ -84,9 +84,9 @@ impl WorkerPool {
     }
 
     /// Returns the operations of a certified batch from the caller's own bank, whose worker checks their digest.
-    pub async fn fetch_operations(&self, certificate: &BatchCertificate) -> anyhow::Result<Vec<Operation>> {
-        let digest = certificate.get_digest();
-        let request = EncodedRequest::new(&WorkerRequest::FetchBodies(certificate.clone()))?;
+    pub async fn fetch_operations(&self, header: &BatchHeader) -> anyhow::Result<Vec<Operation>> {
+        let digest = header.compute_digest();
+        let request = EncodedRequest::new(&WorkerRequest::FetchBodies(*header))?;
         let accept_response = |response| match response {
             WorkerResponse::Bodies(bodies) => Some(bodies),
             _ => None,
@@ -94,7 +94,7 @@ impl WorkerPool {
         let Some(bodies) = self.call_any_worker(&digest, &request, FETCH_HEDGE_DELAY, accept_response).await else {
             anyhow::bail!("no worker returned batch {digest}");
         };
-        Ok(certificate.header.decode_operations(&bodies)?)
+        Ok(header.decode_operations(&bodies)?)
     }
 
     /// Commits `operation` through the caller's own bank, retrying for at most `timeout`.

@@ -68,7 +68,7 @@ impl Monitor {
             PeerMessage::Engine { epoch, channel: EngineChannel::Votes, ref bytes } => {
                 self.record_vote(
                     bank,
-                    epoch,
+                    epoch.0,
                     &Vote::decode(bytes.clone()).expect("a validator sends only valid votes"),
                 );
             }
@@ -97,7 +97,7 @@ impl Monitor {
         let digest = block.compute_digest();
         self.parent_digests.insert(digest, block.parent);
         for batch in &block.batches {
-            let blocks = self.batch_blocks.entry(batch.get_digest()).or_default();
+            let blocks = self.batch_blocks.entry(batch.compute_digest()).or_default();
             let mut ancestors = std::iter::successors(Some(&block.parent), |digest| self.parent_digests.get(digest));
             if !blocks.is_empty() && ancestors.any(|ancestor| blocks.contains(ancestor)) {
                 self.violations.push(format!("bank {bank} repeated a batch at height {}", block.height));

@@ -13,7 +13,7 @@ use septet_ledger::{
 };
 use septet_link::{Client, EncodedRequest, Protocol, TokioContext, run_process};
 use septet_messages::{
-    validator::{EngineChannel, PeerMessage, Request, ValidatorProtocol},
+    validator::{EngineChannel, PeerMessage, Request, RestartEpoch, ValidatorProtocol},
     worker::WorkerRequest,
 };
 use septet_node::{
@@ -100,9 +100,11 @@ fn list_validator_requests() -> Vec<Request> {
     let create_message = |index: u64| match index % 3 {
         0 => PeerMessage::Nonce(Digest(rand::random())),
         1 => PeerMessage::CheckpointSignature { height: Height(index), signature: Signature([1; 64]) },
-        _ => {
-            PeerMessage::Engine { epoch: 0, channel: EngineChannel::Votes, bytes: index.to_le_bytes().to_vec().into() }
-        }
+        _ => PeerMessage::Engine {
+            epoch: RestartEpoch(0),
+            channel: EngineChannel::Votes,
+            bytes: index.to_le_bytes().to_vec().into(),
+        },
     };
     let deliveries = LIST_LENGTHS.map(|length| Request::Deliver((0..length).map(create_message).collect()));
     let transfer_query = Request::Query(Box::new(GetBlocks { first_height: Height(1) }.into()));
@@ -115,7 +117,7 @@ fn list_validator_requests() -> Vec<Request> {
 /// Returns a well-formed request for the certificate of view 1, which every validator answers with a finalization.
 pub fn create_certificate_request(request_id: u64) -> PeerMessage {
     let bytes = [&request_id.to_be_bytes()[..], &[0], &1_u64.to_be_bytes()].concat();
-    PeerMessage::Engine { epoch: 0, channel: EngineChannel::Resolver, bytes: bytes.into() }
+    PeerMessage::Engine { epoch: RestartEpoch(0), channel: EngineChannel::Resolver, bytes: bytes.into() }
 }
 
 /// Returns a batch that peers store, but that never gets a certificate.

@@ -4,7 +4,10 @@ use super::count_faulty_action;
 use futures::future::BoxFuture;
 use rand::RngExt;
 use septet_crypto::BankId;
-use septet_ledger::{batch::BatchCertificate, view::QueryResult};
+use septet_ledger::{
+    batch::{BatchCertificate, BatchHeader},
+    view::QueryResult,
+};
 use septet_messages::validator::{Block, EngineChannel, PeerMessage, Response};
 use septet_node::validator::Hooks;
 use std::sync::{Arc, OnceLock};
@@ -32,7 +35,7 @@ pub enum LeaderFault {
 /// Applies a [`LeaderFault`] to every proposal.
 pub struct FaultyLeader {
     fault: LeaderFault,
-    first_batch: OnceLock<BatchCertificate>,
+    first_batch: OnceLock<BatchHeader>,
 }
 
 impl From<LeaderFault> for FaultyLeader {
@@ -51,12 +54,26 @@ impl Hooks for FaultyLeader {
             LeaderFault::PastTime => block.time_ms -= TIME_ERROR_MS,
             LeaderFault::RepeatedBatch => {
                 if let Some(batch) = self.first_batch.get().or(block.batches.first()) {
-                    block.batches = vec![self.first_batch.get_or_init(|| batch.clone()).clone()];
+                    block.batches = vec![*self.first_batch.get_or_init(|| *batch)];
                 }
             }
-            LeaderFault::ForgedBatch => block.batches.iter_mut().for_each(|batch| batch.header.bodies_digest.0[0] ^= 1),
+            LeaderFault::ForgedBatch => block.batches.iter_mut().for_each(|batch| batch.bodies_digest.0[0] ^= 1),
         }
         Box::pin(async {})
+    }
+
+    fn edit_messages(&self, _: BankId, messages: &mut Vec<PeerMessage>) {
+        let find_batches = |message: &PeerMessage| match message {
+            PeerMessage::Proposal(block) if matches!(self.fault, LeaderFault::ForgedBatch) => {
+                Some(block.batches.clone())
+            }
+            _ => None,
+        };
+        let forge_certificate = |header| BatchCertificate { header, acknowledgements: Default::default() };
+        let certificates: Vec<_> = messages.iter().filter_map(find_batches).flatten().map(forge_certificate).collect();
+        if !certificates.is_empty() {
+            messages.push(PeerMessage::BatchCertificates(certificates));
+        }
     }
 }
 

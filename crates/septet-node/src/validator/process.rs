@@ -8,7 +8,7 @@ use septet_config::BankDirectory;
 use septet_crypto::BankId;
 use septet_ledger::Role;
 use septet_link::{Environment, TokioContext, run_process};
-use septet_messages::validator::RestartConsent;
+use septet_messages::validator::{RestartConsent, RestartEpoch, View};
 use septet_store::{LocalDisk, StoreOptions};
 
 use super::{
@@ -25,9 +25,9 @@ pub struct LogSummary {
     /// Whether the log permits voting.
     pub status: LogStatus,
     /// The epoch, which only an all-bank restart changes.
-    pub epoch: u64,
+    pub epoch: RestartEpoch,
     /// The highest finalized view of the epoch.
-    pub finalized_view: u64,
+    pub finalized_view: View,
 }
 
 /// Applies `change` to the consensus log of a stopped validator.
@@ -43,14 +43,14 @@ async fn change_log(context: impl Environment, change: impl FnOnce(&mut VoteStat
 pub async fn initialize_log(context: impl Environment) -> Result<()> {
     change_log(context, |state| {
         ensure!(state.is_unused(), "the validator already has a consensus log");
-        state.status = LogStatus::Complete { after_view: 0 };
+        state.status = LogStatus::Complete { after_view: View::ZERO };
         Ok(())
     })
     .await
 }
 
 /// Ends the validator's voting in the current epoch and agrees to an all-bank restart in `epoch`.
-pub async fn seal_log(context: impl Environment, epoch: u64) -> Result<()> {
+pub async fn seal_log(context: impl Environment, epoch: RestartEpoch) -> Result<()> {
     change_log(context, |state| {
         let last_epoch = match &state.status {
             LogStatus::Halted { reason } => bail!("the validator has halted: {reason}"),
@@ -90,7 +90,7 @@ pub fn initialize(directory: &BankDirectory) -> Result<()> {
 }
 
 /// Agrees to an all-bank restart in `epoch`. See [`seal_log`].
-pub fn agree_to_restart(directory: &BankDirectory, epoch: u64) -> Result<()> {
+pub fn agree_to_restart(directory: &BankDirectory, epoch: RestartEpoch) -> Result<()> {
     run_offline(directory, |context| seal_log(context, epoch))
 }
 

@@ -45,7 +45,7 @@ impl<E: Environment> LinkService<E> {
         let is_peer = role == Role::Validator && !is_own_bank;
         let mut response = match request {
             Request::Deliver(messages) if is_peer && has_at_most_one_proposal(&messages) => {
-                messages.into_iter().for_each(|message| self.receive_message(bank, message));
+                self.receive_messages(bank, messages).await;
                 Response::Done
             }
             Request::SubmitBatches(certificates) if role == Role::Worker => {
@@ -82,16 +82,23 @@ impl<E: Environment> LinkService<E> {
         response
     }
 
-    fn receive_message(&self, bank: BankId, message: PeerMessage) {
-        match message {
-            PeerMessage::Engine { epoch, channel, bytes } => {
-                self.orderer.receive_engine_message(bank, epoch, channel, bytes);
+    async fn receive_messages(&self, bank: BankId, messages: Vec<PeerMessage>) {
+        let mut relayed_certificates = Vec::new();
+        for message in messages {
+            match message {
+                PeerMessage::Engine { epoch, channel, bytes } => {
+                    self.orderer.receive_engine_message(bank, epoch, channel, bytes);
+                }
+                PeerMessage::Proposal(block) => self.orderer.cache_proposal(bank, block),
+                PeerMessage::Nonce(nonce) => self.orderer.receive_nonce(bank, nonce),
+                PeerMessage::CheckpointSignature { height, signature } => {
+                    self.certifier.receive_signature(bank, height, signature);
+                }
+                PeerMessage::BatchCertificates(certificates) => relayed_certificates.extend(certificates),
             }
-            PeerMessage::Proposal(block) => self.orderer.cache_proposal(bank, block),
-            PeerMessage::Nonce(nonce) => self.orderer.receive_nonce(bank, nonce),
-            PeerMessage::CheckpointSignature { height, signature } => {
-                self.certifier.receive_signature(bank, height, signature);
-            }
+        }
+        if !relayed_certificates.is_empty() {
+            self.orderer.admit_relayed_batches(bank, relayed_certificates).await;
         }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use septet_crypto::{BANK_COUNT, BankId, Digest};
-use septet_ledger::batch::BatchCertificate;
+use septet_ledger::batch::BatchHeader;
 use septet_link::{EncodedRequest, Environment, ReadLimiter, find_first_success};
 use septet_messages::worker::{WorkerRequest, WorkerResponse};
 
@@ -15,15 +15,14 @@ const HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// Limits the bodies that each bank fetches.
 pub type ReadLimits = [ReadLimiter<{ 128 << 20 }>; BANK_COUNT];
 
-/// Lists the own bank, the signers in an order that varies by batch, the origin and then all others.
+/// Lists the own bank, the others in an order that varies by batch, and then the origin.
 ///
 /// A batch is usually missing because its origin is faulty or unreachable, so the origin is asked late.
-fn list_sources(certificate: &BatchCertificate, own_bank: BankId) -> impl Iterator<Item = BankId> + use<> {
+fn list_sources(header: &BatchHeader, own_bank: BankId) -> impl Iterator<Item = BankId> + use<> {
     let mut banks = BankId::ALL;
     banks.sort_by_key(|bank| {
-        let is_signer = certificate.acknowledgements.0.contains_key(bank);
-        let random_rank = certificate.header.bodies_digest.0[bank.to_index()];
-        (*bank != own_bank, !is_signer, *bank == certificate.header.origin, random_rank)
+        let random_rank = header.bodies_digest.0[bank.to_index()];
+        (*bank != own_bank, *bank == header.origin, random_rank)
     });
     banks.into_iter()
 }
@@ -35,9 +34,9 @@ impl<E: Environment> Worker<E> {
         self.read_limits[bank.to_index()].run_read(&self.context, read).await.ok()
     }
 
-    /// Returns the bodies that match `certificate`, from the own log or from any other worker.
-    pub(super) async fn fetch_bodies(&self, certificate: &BatchCertificate) -> Option<Vec<u8>> {
-        let (header, digest) = (&certificate.header, certificate.get_digest());
+    /// Returns the bodies that match `header`, from the own log or from any other worker.
+    pub(super) async fn fetch_bodies(&self, header: &BatchHeader) -> Option<Vec<u8>> {
+        let digest = header.compute_digest();
         if let Some(bodies) = self.log.read_bodies(&digest).await {
             return Some(bodies);
         }
@@ -47,7 +46,7 @@ impl<E: Environment> Worker<E> {
             WorkerResponse::Bodies(bodies) if header.verify_bodies(&bodies) => Some(bodies),
             _ => None,
         };
-        let attempts = list_sources(certificate, self.config.bank)
+        let attempts = list_sources(header, self.config.bank)
             .map(|bank| self.workers[bank.to_index()].call_any_worker(&digest, &request, HEDGE_DELAY, accept_response));
         find_first_success(attempts.collect(), || self.context.sleep(HEDGE_DELAY)).await
     }

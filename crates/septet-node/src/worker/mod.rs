@@ -154,8 +154,8 @@ impl<E: Environment> Worker<E> {
             WorkerRequest::GetBodies(digest) if is_worker => {
                 self.serve_bodies(bank, &digest).await.map(WorkerResponse::Bodies)
             }
-            WorkerRequest::FetchBodies(certificate) if is_own_bank => {
-                self.fetch_bodies(&certificate).await.map(WorkerResponse::Bodies)
+            WorkerRequest::FetchBodies(header) if is_own_bank => {
+                self.fetch_bodies(&header).await.map(WorkerResponse::Bodies)
             }
             WorkerRequest::SubmitOperation(operation) if is_own_bank => Some(self.submit_operation(*operation).await),
             WorkerRequest::GetEvidence(origin) if is_own_bank => {

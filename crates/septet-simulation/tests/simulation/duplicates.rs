@@ -33,7 +33,7 @@ impl ProposedOrigins {
 
 impl Hooks for ProposedOrigins {
     fn edit_proposal<'a>(&'a self, block: &'a mut Block) -> BoxFuture<'a, ()> {
-        self.0.lock().extend(block.batches.iter().map(|batch| (batch.header.origin, batch.get_digest())));
+        self.0.lock().extend(block.batches.iter().map(|batch| (batch.origin, batch.compute_digest())));
         Box::pin(async {})
     }
 }

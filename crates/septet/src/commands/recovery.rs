@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use clap::Subcommand;
+use septet_messages::validator::RestartEpoch;
 use septet_node::validator::{self, LogStatus, LogSummary};
 
 use super::bank::DirectoryOption;
@@ -32,7 +33,7 @@ impl RecoveryCommand {
         let (Self::Status { directory } | Self::Restart { directory, .. }) = &self;
         let directory = directory.open()?;
         if let Self::Restart { epoch, .. } = self {
-            validator::agree_to_restart(&directory, epoch)?;
+            validator::agree_to_restart(&directory, RestartEpoch(epoch))?;
         }
         print_summary(validator::read_log_summary(&directory)?, output)
     }
@@ -51,6 +52,6 @@ fn print_summary(LogSummary { status, epoch, finalized_view }: LogSummary, outpu
     };
     let text =
         format!("Consensus log: {status} ({description})\nEpoch: {epoch}\nLast finalized view: {finalized_view}");
-    let value = serde_json::json!({ "status": status, "description": description, "epoch": epoch, "finalized_view": finalized_view });
+    let value = serde_json::json!({ "status": status, "description": description, "epoch": epoch.0, "finalized_view": finalized_view.0 });
     output.print(&value, text)
 }

@@ -16,12 +16,11 @@ use commonware_consensus::{
 use commonware_cryptography::{ed25519::PublicKey, sha256};
 use septet_crypto::Digest;
 use septet_link::Environment;
-use septet_messages::validator::PeerMessage;
 use tokio::sync::oneshot;
 
 use super::{
     Adapter, LEADER_TIMEOUT,
-    artifact::{Certificate, convert_certificate, create_artifact},
+    artifact::{Certificate, convert_certificate, create_artifact, get_round},
     leaders::get_leader,
 };
 use crate::validator::{
@@ -54,14 +53,18 @@ impl<E: Environment> Automaton for Adapter<E> {
     type Digest = sha256::Digest;
 
     async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<sha256::Digest> {
+        let round = get_round(&context);
         let parent_digest = Digest(context.parent.1.0);
-        self.spawn_request(|validator| async move { sha256::Digest(validator.propose_block(parent_digest).await.0) })
+        self.spawn_request(
+            |validator| async move { sha256::Digest(validator.propose_block(round, parent_digest).await.0) },
+        )
     }
 
     async fn verify(&mut self, context: Self::Context, payload: sha256::Digest) -> oneshot::Receiver<bool> {
         let leader = self.committee.find_bank(&context.leader);
         self.spawn_request(|validator| async move {
-            let result = validator.verify_block(Digest(context.parent.1.0), Digest(payload.0)).await;
+            let result =
+                validator.verify_block(get_round(&context), Digest(context.parent.1.0), Digest(payload.0)).await;
             if let (Err(violation), Some(leader)) = (result, leader) {
                 validator.report_misbehavior(leader, &format!("it proposed an invalid block: {violation}"));
             }
@@ -86,10 +89,7 @@ impl<E: Environment> Relay for Adapter<E> {
     type Plan = Plan<PublicKey>;
 
     fn broadcast(&mut self, payload: sha256::Digest, _: Self::Plan) -> Feedback {
-        if let Some(block) = self.validator.chain.lock().get_block(&Digest(payload.0)) {
-            let message = PeerMessage::Proposal(block.block.clone());
-            self.validator.log.queue_effect(Effect::Send { recipient: None, message });
-        }
+        self.validator.broadcast_proposal(&Digest(payload.0));
         Feedback::Ok
     }
 }
@@ -110,10 +110,10 @@ impl<E: Environment> Reporter for Adapter<E> {
         let is_nullification = artifact.kind == ArtifactKind::Nullification;
         metrics::counter!("septet_consensus_nullified_views_total").increment(is_nullification.into());
         let Orderer { engine_clock, peers, .. } = &*self.validator;
-        let view = (artifact.epoch, artifact.view);
+        let view = (artifact.round.epoch.0, artifact.round.view.0);
         if artifact.kind != ArtifactKind::Notarization
             && engine_clock.record_view_end(view, !is_nullification)
-            && peers.is_disconnected(get_leader(artifact.view + 1))
+            && peers.is_disconnected(get_leader(artifact.round.view + 1))
         {
             engine_clock.skip_time(LEADER_TIMEOUT);
         }

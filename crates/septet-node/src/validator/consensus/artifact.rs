@@ -8,7 +8,7 @@ use commonware_consensus::{
         scheme::ed25519::Scheme,
         types::{self, Attributable as _},
     },
-    types::{Epoch, Round, View},
+    types as engine,
 };
 use commonware_cryptography::{
     certificate::{Scheme as _, Verifier as _},
@@ -21,6 +21,7 @@ use rand_core::CryptoRng;
 use septet_crypto::{BANK_COUNT, BankId, Digest, SigningKey, hash_value};
 use septet_ledger::Genesis;
 use septet_link::{convert_public_key, convert_signing_key};
+use septet_messages::validator::{RestartEpoch, Round, View};
 
 use crate::validator::log::{Artifact, ArtifactKind};
 
@@ -30,7 +31,7 @@ pub(super) type EngineArtifact = types::Artifact<Scheme, sha256::Digest>;
 
 /// The seven validators in one epoch of one ledger.
 pub struct Committee {
-    pub(super) epoch: u64,
+    pub(super) epoch: RestartEpoch,
     /// Indexed by bank.
     pub(super) keys: [PublicKey; BANK_COUNT],
     pub(super) verifier: Scheme,
@@ -38,7 +39,7 @@ pub struct Committee {
 }
 
 impl Committee {
-    pub fn new(genesis: &Genesis, epoch: u64) -> Self {
+    pub fn new(genesis: &Genesis, epoch: RestartEpoch) -> Self {
         let keys = BankId::ALL.map(|bank| convert_public_key(&genesis.get_bank(bank).consensus_key));
         let namespace = hash_value("septet/consensus/v1", &genesis.get_ledger_id());
         Self { epoch, verifier: Scheme::verifier(&namespace.0, Set::from_iter_dedup(keys.clone())), keys, namespace }
@@ -61,20 +62,24 @@ impl Committee {
             Vote::Finalize(vote) => (vote.signer(), vote.verify(rng, &self.verifier, &Sequential)),
         };
         let is_from_bank = self.verifier.participants().key(signer) == Some(&self.keys[bank.to_index()]);
-        (is_valid && is_from_bank && vote.epoch().get() == self.epoch).then(|| convert_vote(&vote))
+        (is_valid && is_from_bank && vote.epoch().get() == self.epoch.0).then(|| convert_vote(&vote))
     }
 
     /// Returns the certificate in `bytes` if five banks signed it in this epoch.
     pub fn verify_certificate(&self, rng: &mut impl CryptoRng, bytes: &Bytes) -> Option<Artifact> {
         let certificate = self.decode_certificate(bytes).ok()?;
-        let is_valid = certificate.epoch().get() == self.epoch && certificate.verify(rng, &self.verifier, &Sequential);
+        let is_valid =
+            certificate.epoch().get() == self.epoch.0 && certificate.verify(rng, &self.verifier, &Sequential);
         is_valid.then(|| convert_certificate(&certificate))
     }
 
     pub(super) fn decode_artifact(&self, artifact: &Artifact) -> Result<EngineArtifact, commonware_codec::Error> {
         if artifact.kind == ArtifactKind::Certification {
             return Ok(EngineArtifact::Certification(
-                Round::new(Epoch::new(artifact.epoch), View::new(artifact.view)),
+                engine::Round::new(
+                    engine::Epoch::new(artifact.round.epoch.0),
+                    engine::View::new(artifact.round.view.0),
+                ),
                 true,
             ));
         }
@@ -126,5 +131,9 @@ pub(super) fn create_artifact(
     bytes: Bytes,
 ) -> Artifact {
     let block_digest = payload.map(|payload| Digest(payload.0));
-    Artifact { epoch: message.epoch().get(), view: message.view().get(), kind, block_digest, bytes }
+    Artifact { round: get_round(message), kind, block_digest, bytes }
+}
+
+pub(super) fn get_round(message: &(impl Epochable + Viewable)) -> Round {
+    Round { epoch: RestartEpoch(message.epoch().get()), view: View(message.view().get()) }
 }

@@ -10,10 +10,11 @@ use commonware_consensus::{
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::ordered::{Quorum as _, Set};
 use septet_crypto::{BANK_COUNT, BankId};
+use septet_messages::validator::View;
 
 /// Returns the bank that proposes in `view`.
-pub fn get_leader(view: u64) -> BankId {
-    BankId::ALL[(view % BANK_COUNT as u64) as usize]
+pub fn get_leader(view: View) -> BankId {
+    BankId::ALL[(view.0 % BANK_COUNT as u64) as usize]
 }
 
 /// Elects the leaders of [`get_leader`]. The elements identify the banks, in bank order.
@@ -36,6 +37,6 @@ impl Elector<Scheme> for BankRotation<Participant> {
     }
 
     fn elect(&self, round: Round, (): ()) -> Participant {
-        self.0[get_leader(round.view().get()).to_index()]
+        self.0[get_leader(View(round.view().get())).to_index()]
     }
 }

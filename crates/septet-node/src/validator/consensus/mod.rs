@@ -87,7 +87,7 @@ pub async fn run_engine<E: Environment>(validator: Arc<Orderer<E>>, is_signer: b
         strategy: commonware_parallel::Sequential,
         partition: JOURNAL_PARTITION.into(),
         mailbox_size: NZUsize!(1_024),
-        epoch: Epoch::new(adapter.committee.epoch),
+        epoch: Epoch::new(adapter.committee.epoch.0),
         floor,
         replay_buffer: JOURNAL_BUFFER_SIZE,
         write_buffer: JOURNAL_BUFFER_SIZE,
@@ -129,7 +129,8 @@ async fn restore_journal<E: Environment>(
     for artifact in state.list_unfinalized_artifacts().collect::<Vec<_>>() {
         // The engine replays a vote only if it can sign as that voter.
         if adapter.is_signer || !artifact.kind.is_vote() {
-            (journal, _, _) = journal.append(artifact.view, &adapter.committee.decode_artifact(artifact)?).await?;
+            (journal, _, _) =
+                journal.append(artifact.round.view.0, &adapter.committee.decode_artifact(artifact)?).await?;
         }
     }
     journal.sync_all().await?;

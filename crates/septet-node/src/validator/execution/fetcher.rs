@@ -6,7 +6,7 @@ use commonware_runtime::AbortOnDrop;
 use futures::{StreamExt as _, stream};
 use parking_lot::Mutex;
 use septet_crypto::Digest;
-use septet_ledger::{Height, Operation, batch::BatchCertificate};
+use septet_ledger::{Height, Operation, batch::BatchHeader};
 use septet_link::Environment;
 use septet_messages::worker::WorkerPool;
 use tokio::sync::oneshot;
@@ -69,11 +69,7 @@ impl<E: Environment> Fetcher<E> {
 }
 
 /// Returns the operations of `batches` in order. It retries each batch until a worker supplies it.
-async fn fetch_operations(
-    context: &impl Environment,
-    workers: &WorkerPool,
-    batches: &[BatchCertificate],
-) -> Vec<Operation> {
+async fn fetch_operations(context: &impl Environment, workers: &WorkerPool, batches: &[BatchHeader]) -> Vec<Operation> {
     let fetch_batch = |index: usize| async move {
         loop {
             match workers.fetch_operations(&batches[index]).await {
@@ -83,7 +79,7 @@ async fn fetch_operations(
             context.sleep(FETCH_RETRY_DELAY).await;
         }
     };
-    let mut operations = Vec::with_capacity(batches.iter().map(|batch| batch.header.operation_count as usize).sum());
+    let mut operations = Vec::with_capacity(batches.iter().map(|batch| batch.operation_count as usize).sum());
     let mut fetches = stream::iter(0..batches.len()).map(fetch_batch).buffered(MAX_CONCURRENT_FETCHES_PER_BLOCK);
     while let Some(batch_operations) = fetches.next().await {
         operations.extend(batch_operations);

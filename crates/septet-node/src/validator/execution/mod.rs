@@ -4,7 +4,7 @@ mod fetcher;
 
 use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
 
-use septet_ledger::{Height, Operation, batch::BatchCertificate, execution};
+use septet_ledger::{Height, Operation, batch::BatchHeader, execution};
 use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_store::{ExecutedBlock, Store};
 
@@ -133,9 +133,8 @@ fn split_result(block: &HashedBlock, result: ExecutedBlock) -> BlockResult {
     let ExecutedBlock { outcomes, entries, frontier_before, .. } = result;
     let operation_count = outcomes.len();
     let mut outcomes = outcomes.into_iter();
-    let take_outcomes = |(digest, batch): (_, &BatchCertificate)| {
-        (digest, outcomes.by_ref().take(batch.header.operation_count as usize).collect())
-    };
+    let take_outcomes =
+        |(digest, batch): (_, &BatchHeader)| (digest, outcomes.by_ref().take(batch.operation_count as usize).collect());
     let batches = block.list_batches().map(take_outcomes).collect();
     BlockResult { height: block.height, frontier_before, entries, batches, operation_count }
 }

@@ -16,7 +16,7 @@ use futures::FutureExt as _;
 use septet_crypto::{BANK_COUNT, BankId, Digest};
 use septet_ledger::Height;
 use septet_link::{Environment, Watched};
-use septet_messages::validator::{Block, PeerMessage};
+use septet_messages::validator::{Block, BlockV1, PeerMessage};
 use tokio::sync::oneshot;
 
 use self::segments::{SEGMENT_SIZE, SegmentWriter};
@@ -33,12 +33,15 @@ const MAX_QUEUED_MESSAGES_PER_BANK: usize = 128;
 /// The engine's votes are smaller than this.
 const MAX_VOTE_SIZE: usize = 160;
 
+/// A log of format version 1 has only the first four variants.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Record {
-    /// Replaces the state, so that the segments before it can be removed.
-    State(Box<VoteState>),
+    StateV1(Box<VoteState>),
     Artifact(Artifact),
     PeerVote(BankId, Bytes),
+    BlockV1(BlockV1),
+    /// Replaces the state, so that the segments before it can be removed.
+    State(Box<VoteState>),
     Block(Arc<Block>),
 }
 
@@ -46,9 +49,11 @@ impl Record {
     /// Replays the record. A block is not part of `state`, and is returned instead.
     pub fn apply_to(self, state: &mut VoteState) -> Option<Arc<Block>> {
         match self {
+            Self::StateV1(new_state) => *state = new_state.seal_for_upgrade(),
             Self::State(new_state) => *state = *new_state,
             Self::Artifact(artifact) => _ = state.add_artifact(&artifact),
             Self::PeerVote(bank, vote) => _ = state.add_peer_vote(bank, &vote),
+            Self::BlockV1(block) => return Some(Arc::new(block.into())),
             Self::Block(block) => return Some(block),
         }
         None
@@ -189,15 +194,30 @@ impl<E: Environment> LogWriter<E> {
         const ADVICE: &str =
             "cannot read the consensus log; if it is corrupt, delete the validator's `consensus` directory";
         let (mut state, mut blocks, mut segment_heights) = (VoteState::default(), Vec::new(), BTreeMap::new());
+        let mut needs_upgrade = false;
         let replay_frame = |segment_index, payload: &[u8]| {
             let records: Vec<Record> = septet_crypto::decode(payload)?;
-            raise_height(segment_heights.entry(segment_index).or_default(), &records);
-            blocks.extend(records.into_iter().filter_map(|record| record.apply_to(&mut state)));
+            let segment_height: &mut Height = segment_heights.entry(segment_index).or_default();
+            for record in records {
+                match record {
+                    Record::StateV1(_) => needs_upgrade = true,
+                    Record::State(_) => needs_upgrade = false,
+                    _ => {}
+                }
+                if let Some(block) = record.apply_to(&mut state) {
+                    *segment_height = block.height.max(*segment_height);
+                    blocks.push(block);
+                }
+            }
             Ok(())
         };
         let segments = SegmentWriter::open(context.child("segments"), replay_frame).await;
         let segments = segments.map_err(|error| add_advice(error, ADVICE))?;
         let log = Arc::new(ConsensusLog(Watched::new(Queue { state, ..Queue::default() })));
+        if needs_upgrade {
+            // This record is durable before any message leaves, and software of version 1 cannot read it.
+            log.change_state(|_| {});
+        }
         Ok((Self { context, log, segments, segment_heights, removal: None }, blocks))
     }
 
@@ -279,6 +299,7 @@ fn raise_height(height: &mut Height, records: &[Record]) {
 #[cfg(test)]
 mod tests {
     use commonware_runtime::{Clock as _, Runner as _, Supervisor as _, deterministic};
+    use septet_messages::validator::{BlockFormat, Round, View};
 
     use super::*;
 
@@ -291,7 +312,10 @@ mod tests {
             for view in 1..=64 {
                 let bytes = vec![0; SEGMENT_SIZE / 16].into();
                 let kind = ArtifactKind::NullifyVote;
-                log.append_artifact(Artifact { epoch: 0, view, kind, block_digest: None, bytes }, None);
+                log.append_artifact(
+                    Artifact { round: Round { view: View(view), ..Round::default() }, kind, block_digest: None, bytes },
+                    None,
+                );
                 writer.write_records().await.unwrap();
             }
             drop(writer);
@@ -324,12 +348,13 @@ mod tests {
         deterministic::Runner::default().start(|context| async move {
             let (mut writer, _) = LogWriter::open(context.child("log")).await.unwrap();
             let log = writer.get_log();
-            log.change_state(|state| state.status = LogStatus::Complete { after_view: 7 });
+            log.change_state(|state| state.status = LogStatus::Complete { after_view: View(7) });
             log.prune_blocks(Height(10));
             for height in 0..20 {
                 // Four of these blocks fill a segment.
                 let nonces = vec![Digest::default(); 8_192];
                 log.append_block(Arc::new(Block {
+                    format: BlockFormat::V2 { round: Round::default(), suspensions: Vec::new() },
                     height: Height(height),
                     parent: Digest::default(),
                     time_ms: 0,
@@ -345,7 +370,7 @@ mod tests {
             assert_eq!(blocks.iter().map(|block| block.height.0).collect::<Vec<_>>(), Vec::from_iter(8..20));
             assert_eq!(
                 writer.get_log().read_state(|state| state.status.clone()),
-                LogStatus::Complete { after_view: 7 }
+                LogStatus::Complete { after_view: View(7) }
             );
         });
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_crypto::{BANK_COUNT, BankId, Digest};
-use septet_messages::validator::{RestartConsent, SignedRestart};
+use septet_messages::validator::{RestartConsent, RestartEpoch, Round, SignedRestart, View};
 
 /// Own votes of this many views are kept after finalization, for comparison with the votes that peers show.
 const RETAINED_VOTE_VIEW_COUNT: u64 = 8;
@@ -34,8 +34,7 @@ impl ArtifactKind {
 /// A vote of this validator, or a verified certificate.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Artifact {
-    pub epoch: u64,
-    pub view: u64,
+    pub round: Round,
     pub kind: ArtifactKind,
     pub block_digest: Option<Digest>,
     /// The engine's encoding.
@@ -49,7 +48,7 @@ pub enum LogStatus {
     #[default]
     Incomplete,
     /// The log holds every vote above `after_view`, unless it was restored from a copy.
-    Complete { after_view: u64 },
+    Complete { after_view: View },
     /// The operator has agreed to an all-bank restart. The validator never votes in the current epoch again.
     Sealed(RestartConsent),
     /// The validator has seen conflicting certificates and refuses to run.
@@ -65,8 +64,8 @@ pub struct VoteState {
     /// The highest finalization of the epoch.
     pub finalization: Option<Artifact>,
     /// The artifacts above `finalization`, and the last own votes.
-    artifacts: BTreeMap<(u64, ArtifactKind), Artifact>,
-    highest_voted_view: u64,
+    artifacts: BTreeMap<(View, ArtifactKind), Artifact>,
+    highest_voted_view: View,
     /// The last votes received from each bank, unverified.
     peer_votes: [VecDeque<Bytes>; BANK_COUNT],
 }
@@ -77,27 +76,40 @@ impl VoteState {
         Self { status, restart, ..Self::default() }
     }
 
+    /// Converts a state of format version 1.
+    ///
+    /// The meaning of a vote differs between the versions, so no validator may vote again in an epoch that began under
+    /// version 1. The state is therefore sealed for the next epoch, which all seven banks start as after lost disks.
+    pub fn seal_for_upgrade(mut self) -> Self {
+        if matches!(self.status, LogStatus::Incomplete | LogStatus::Complete { .. }) {
+            let epoch = RestartEpoch(self.get_epoch().0.saturating_add(1));
+            self.status = LogStatus::Sealed(RestartConsent { epoch, signed_root: None });
+        }
+        self
+    }
+
     pub fn is_complete(&self) -> bool {
         matches!(self.status, LogStatus::Complete { .. })
     }
 
     /// Returns whether the validator has taken no part in consensus with this log.
     pub fn is_unused(&self) -> bool {
-        let has_initial_status = matches!(self.status, LogStatus::Incomplete | LogStatus::Complete { after_view: 0 });
+        let has_initial_status =
+            matches!(self.status, LogStatus::Incomplete | LogStatus::Complete { after_view: View::ZERO });
         has_initial_status && self.restart.is_none() && self.finalization.is_none() && self.artifacts.is_empty()
     }
 
-    pub fn get_epoch(&self) -> u64 {
-        self.restart.as_ref().map_or(0, |restart| restart.plan.epoch)
+    pub fn get_epoch(&self) -> RestartEpoch {
+        self.restart.as_ref().map_or(RestartEpoch::default(), |restart| restart.plan.epoch)
     }
 
-    pub fn get_finalized_view(&self) -> u64 {
-        self.finalization.as_ref().map_or(0, |finalization| finalization.view)
+    pub fn get_finalized_view(&self) -> View {
+        self.finalization.as_ref().map_or(View::ZERO, |finalization| finalization.round.view)
     }
 
     /// Returns the artifacts above the highest finalization, in replay order.
     pub fn list_unfinalized_artifacts(&self) -> impl DoubleEndedIterator<Item = &Artifact> {
-        self.artifacts.values().filter(|artifact| artifact.view > self.get_finalized_view())
+        self.artifacts.values().filter(|artifact| artifact.round.view > self.get_finalized_view())
     }
 
     /// Returns the notarization or finalization with the highest view.
@@ -109,28 +121,29 @@ impl VoteState {
 
     /// Returns whether `artifact` changed the state.
     pub fn add_artifact(&mut self, artifact: &Artifact) -> bool {
-        let is_obsolete = artifact.view <= self.get_finalized_view() && !artifact.kind.is_vote();
-        if artifact.epoch != self.get_epoch() || is_obsolete {
+        let is_obsolete = artifact.round.view <= self.get_finalized_view() && !artifact.kind.is_vote();
+        if artifact.round.epoch != self.get_epoch() || is_obsolete {
             return false;
         }
         if artifact.kind.is_vote() {
-            self.highest_voted_view = self.highest_voted_view.max(artifact.view);
+            self.highest_voted_view = self.highest_voted_view.max(artifact.round.view);
         }
         if artifact.kind != ArtifactKind::Finalization {
-            return self.artifacts.insert((artifact.view, artifact.kind), artifact.clone()).is_none();
+            return self.artifacts.insert((artifact.round.view, artifact.kind), artifact.clone()).is_none();
         }
         let lowest_vote_view = self.get_lowest_retained_vote_view();
-        self.artifacts.retain(|&(view, kind), _| view > artifact.view || (kind.is_vote() && view >= lowest_vote_view));
+        self.artifacts
+            .retain(|&(view, kind), _| view > artifact.round.view || (kind.is_vote() && view >= lowest_vote_view));
         self.finalization = Some(artifact.clone());
         true
     }
 
     /// Returns whether `vote`, which this validator signed, proves that the log is outdated.
     pub fn lacks_vote(&self, vote: &Artifact) -> bool {
-        let is_covered = matches!(self.status, LogStatus::Complete { after_view } if vote.view > after_view);
-        let logged_vote = self.artifacts.get(&(vote.view, vote.kind));
+        let is_covered = matches!(self.status, LogStatus::Complete { after_view } if vote.round.view > after_view);
+        let logged_vote = self.artifacts.get(&(vote.round.view, vote.kind));
         is_covered
-            && vote.view >= self.get_lowest_retained_vote_view()
+            && vote.round.view >= self.get_lowest_retained_vote_view()
             && logged_vote.is_none_or(|logged_vote| logged_vote.block_digest != vote.block_digest)
     }
 
@@ -151,7 +164,7 @@ impl VoteState {
         &self.peer_votes[bank.to_index()]
     }
 
-    fn get_lowest_retained_vote_view(&self) -> u64 {
+    fn get_lowest_retained_vote_view(&self) -> View {
         self.highest_voted_view.saturating_sub(RETAINED_VOTE_VIEW_COUNT)
     }
 }
@@ -161,12 +174,17 @@ mod tests {
     use super::{ArtifactKind::*, *};
 
     fn create_artifact(view: u64, kind: ArtifactKind) -> Artifact {
-        Artifact { epoch: 0, view, kind, block_digest: Some(Digest([1; 32])), bytes: Bytes::new() }
+        Artifact {
+            round: Round { view: View(view), ..Round::default() },
+            kind,
+            block_digest: Some(Digest([1; 32])),
+            bytes: Bytes::new(),
+        }
     }
 
     #[test]
     fn detects_only_votes_that_were_never_logged() {
-        let mut state = VoteState::new(LogStatus::Complete { after_view: 0 }, None);
+        let mut state = VoteState::new(LogStatus::Complete { after_view: View::ZERO }, None);
         for view in 1..=50 {
             state.add_artifact(&create_artifact(view, NotarizeVote));
         }

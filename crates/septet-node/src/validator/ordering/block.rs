@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeSet, ops::Deref, sync::Arc};
 
-use septet_crypto::{BANK_COUNT, Digest};
+use septet_crypto::{BANK_COUNT, Digest, MAX_FAULTY_BANKS};
 use septet_ledger::{
-    batch::{BatchCertificate, BatchHeader, BatchKind, MAX_BATCH_BYTES},
+    batch::{BatchHeader, BatchKind, MAX_BATCH_BYTES},
     view::RESULT_SIZE_TARGET,
 };
 use septet_link::Protocol as _;
-use septet_messages::validator::{Block, ValidatorProtocol};
+use septet_messages::validator::{Block, Round, ValidatorProtocol};
 
 /// A block may list a batch that was created at most this long after the block's time.
 pub const MAX_BATCH_LEAD_MS: u64 = 15_000;
@@ -37,9 +37,11 @@ struct QueueUsage {
     bodies_size: usize,
 }
 
-/// Returns whether `block` is small enough that it could be valid.
+/// Returns whether `block` has the current format, and is small enough that it could be valid.
 pub fn is_within_size_limit(block: &Block) -> bool {
-    block.nonces.len() <= BANK_COUNT
+    block.get_round().is_some()
+        && block.get_suspensions().len() <= MAX_FAULTY_BANKS
+        && block.nonces.len() <= BANK_COUNT
         && block.batches.len() <= BANK_COUNT * (CONTROL_QUOTA.batch_count + PAYMENT_QUOTA.batch_count)
 }
 
@@ -52,27 +54,29 @@ pub struct HashedBlock {
 
 impl HashedBlock {
     pub fn new(block: Arc<Block>) -> Arc<Self> {
-        let batch_digests = block.batches.iter().map(BatchCertificate::get_digest).collect();
+        let batch_digests = block.batches.iter().map(BatchHeader::compute_digest).collect();
         Arc::new(Self { digest: block.compute_digest(), batch_digests, block })
     }
 
-    pub fn list_batches(&self) -> impl Iterator<Item = (Digest, &BatchCertificate)> {
+    pub fn list_batches(&self) -> impl Iterator<Item = (Digest, &BatchHeader)> {
         self.batch_digests.iter().copied().zip(&self.block.batches)
     }
 
     /// Checks every rule except the batches' signatures, their absence from ancestors, and the voter's clock.
-    pub fn check_structure(&self, parent: &Self) -> Result<(), &'static str> {
+    pub fn check_structure(&self, round: Round, parent: &Self) -> Result<(), &'static str> {
         let require = |condition: bool, violation| if condition { Ok(()) } else { Err(violation) };
+        require(self.get_round() == Some(round), "the round differs from that of the proposal")?;
+        require(self.get_suspensions().is_empty(), "the suspensions do not follow from the parent's")?;
         require(self.parent == parent.digest, "the parent differs from that of the proposal")?;
         require(self.height == parent.height + 1, "the height does not follow the parent's")?;
         require(self.time_ms > parent.time_ms, "the time is not after the parent's")?;
         require(is_within_size_limit(self), "there are too many nonces or batches")?;
         require(BTreeSet::from_iter(&self.batch_digests).len() == self.batches.len(), "a batch is listed twice")?;
-        require(self.batches.is_sorted_by_key(|batch| !is_control(&batch.header)), "a control batch follows payments")?;
+        require(self.batches.is_sorted_by_key(|batch| !is_control(batch)), "a control batch follows payments")?;
         let mut quotas = BlockQuotas::default();
         self.batches.iter().try_for_each(|batch| {
-            require(is_batch_live(&batch.header, self.time_ms), "a batch is expired or from the future")?;
-            require(quotas.try_add(&batch.header), "an origin exceeds its quota")
+            require(is_batch_live(batch, self.time_ms), "a batch is expired or from the future")?;
+            require(quotas.try_add(batch), "an origin exceeds its quota")
         })
     }
 }

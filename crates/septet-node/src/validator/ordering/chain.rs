@@ -166,8 +166,8 @@ impl Chain {
 #[cfg(test)]
 mod tests {
     use septet_crypto::BankId;
-    use septet_ledger::batch::{BatchCertificate, BatchKind};
-    use septet_messages::validator::Block;
+    use septet_ledger::batch::BatchKind;
+    use septet_messages::validator::{Block, BlockFormat, Round};
 
     use super::*;
 
@@ -188,10 +188,10 @@ mod tests {
     fn create_blocks(count: u64) -> Vec<Arc<HashedBlock>> {
         let create_child = |parent: &mut Digest, height: Height| {
             let time_ms = 1_000 * height.0;
-            let batches =
-                vec![BatchCertificate { header: create_header(time_ms), acknowledgements: Default::default() }];
-            let block =
-                HashedBlock::new(Arc::new(Block { height, parent: *parent, time_ms, nonces: Vec::new(), batches }));
+            let format = BlockFormat::V2 { round: Round::default(), suspensions: Vec::new() };
+            let batches = vec![create_header(time_ms)];
+            let block = Block { format, height, parent: *parent, time_ms, nonces: Vec::new(), batches };
+            let block = HashedBlock::new(Arc::new(block));
             *parent = block.digest;
             Some(block)
         };

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId, Digest};
 use septet_ledger::Height;
 use septet_link::{Environment, Watched};
-use septet_messages::validator::{Block, EngineChannel, SignedRestart};
+use septet_messages::validator::{Block, EngineChannel, RestartEpoch, SignedRestart};
 use tokio::sync::Semaphore;
 
 pub use self::block::HashedBlock;
@@ -44,9 +44,10 @@ pub struct Orderer<E: Environment> {
     faults: Arc<FaultReporter<E>>,
     startup_nonce: Digest,
     admission_permits: [Semaphore; BANK_COUNT],
+    relay_permits: [Semaphore; BANK_COUNT],
     bulk_response_permits: [Semaphore; BANK_COUNT],
     pool: Watched<Pool>,
-    pub(super) chain: Arc<Watched<Chain>>,
+    chain: Arc<Watched<Chain>>,
     progress: Arc<ProgressTracker>,
     pub(super) log: Arc<ConsensusLog>,
     pub(super) engine_clock: Arc<EngineClock<E>>,
@@ -78,6 +79,7 @@ impl<E: Environment> Orderer<E> {
             faults: services.faults.clone(),
             startup_nonce,
             admission_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
+            relay_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
             bulk_response_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
             pool: Default::default(),
             chain: Arc::new(Watched::new(chain)),
@@ -94,7 +96,7 @@ impl<E: Environment> Orderer<E> {
     }
 
     /// Passes a message of `bank` to the engine, unless it belongs to another epoch.
-    pub fn receive_engine_message(&self, bank: BankId, epoch: u64, channel: EngineChannel, bytes: Bytes) {
+    pub fn receive_engine_message(&self, bank: BankId, epoch: RestartEpoch, channel: EngineChannel, bytes: Bytes) {
         if epoch != self.log.read_state(VoteState::get_epoch) {
             return;
         }

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use septet_crypto::{BankId, Digest};
-use septet_ledger::batch::BatchCertificate;
+use septet_ledger::batch::{BatchCertificate, BatchHeader};
 
 use super::block::{
     BlockQuotas, HashedBlock, QUEUE_COUNT, get_queue_index, is_batch_expired, is_batch_live, is_control,
 };
 
-/// Further certificates are dropped. Their origin sends them again.
+/// Further certificates from an origin are dropped, and it sends them again. Those that a validator relays are kept:
+/// a vote can depend on them, and the workers' credit limits their number.
 const MAX_QUEUE_LENGTH: usize = 2_048;
 
 #[derive(Default)]
@@ -24,9 +25,8 @@ impl Pool {
         self.nonces.is_empty() && self.queues.iter().all(BTreeMap::is_empty)
     }
 
-    /// Returns the pool's certificate for the same batch as `certificate`. Its signatures may differ.
-    pub fn find_batch(&self, digest: Digest, certificate: &BatchCertificate) -> Option<&BatchCertificate> {
-        self.queues[get_queue_index(&certificate.header)].get(&(certificate.header.created_at_ms, digest))
+    pub fn find_batch(&self, digest: Digest, header: &BatchHeader) -> Option<&BatchCertificate> {
+        self.queues[get_queue_index(header)].get(&(header.created_at_ms, digest))
     }
 
     pub fn has_capacity_for(&self, certificate: &BatchCertificate) -> bool {
@@ -34,10 +34,8 @@ impl Pool {
     }
 
     pub fn add_batch(&mut self, digest: Digest, certificate: BatchCertificate) {
-        if self.has_capacity_for(&certificate) {
-            let queue = &mut self.queues[get_queue_index(&certificate.header)];
-            queue.entry((certificate.header.created_at_ms, digest)).or_insert(certificate);
-        }
+        let queue = &mut self.queues[get_queue_index(&certificate.header)];
+        queue.entry((certificate.header.created_at_ms, digest)).or_insert(certificate);
     }
 
     pub fn set_nonce(&mut self, bank: BankId, nonce: Digest) {
@@ -49,18 +47,15 @@ impl Pool {
     }
 
     /// Returns the oldest eligible batches of each queue up to its quota: control batches first, then by age.
-    pub fn select_batches(
-        &self,
-        time_ms: u64,
-        is_eligible: impl Fn(Digest, &BatchCertificate) -> bool,
-    ) -> Vec<BatchCertificate> {
+    pub fn select_batches(&self, time_ms: u64, is_eligible: impl Fn(Digest, &BatchHeader) -> bool) -> Vec<BatchHeader> {
         let (mut batches, mut quotas) = (Vec::new(), BlockQuotas::default());
         for queue in &self.queues {
-            let eligible =
-                queue.iter().filter(|(key, batch)| is_batch_live(&batch.header, time_ms) && is_eligible(key.1, batch));
-            batches.extend(eligible.map(|(_, batch)| batch).take_while(|batch| quotas.try_add(&batch.header)).cloned());
+            let eligible = queue
+                .iter()
+                .filter(|(key, batch)| is_batch_live(&batch.header, time_ms) && is_eligible(key.1, &batch.header));
+            batches.extend(eligible.map(|(_, batch)| batch.header).take_while(|header| quotas.try_add(header)));
         }
-        batches.sort_by_key(|batch| (!is_control(&batch.header), batch.header.created_at_ms));
+        batches.sort_by_key(|batch| (!is_control(batch), batch.created_at_ms));
         batches
     }
 
@@ -68,7 +63,7 @@ impl Pool {
     pub fn remove_finalized(&mut self, block: &HashedBlock) {
         self.nonces.retain(|_, nonce| !block.nonces.contains(nonce));
         for (digest, batch) in block.list_batches() {
-            self.queues[get_queue_index(&batch.header)].remove(&(batch.header.created_at_ms, digest));
+            self.queues[get_queue_index(batch)].remove(&(batch.created_at_ms, digest));
         }
         for queue in &mut self.queues {
             while let Some(oldest) = queue.first_entry()

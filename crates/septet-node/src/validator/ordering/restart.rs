@@ -1,4 +1,5 @@
-//! The all-bank restart, for when fewer than five validators have a complete consensus log.
+//! The all-bank restart, for when fewer than five validators have a complete consensus log, and for the upgrade of
+//! a log of format version 1.
 //!
 //! Every operator seals its log, which ends that validator's voting in the old epoch. The validators exchange their
 //! highest notarizations, and all sign the highest of the seven as the root of a new epoch. That block extends every
@@ -11,7 +12,7 @@ use futures::{Stream, StreamExt as _};
 use septet_crypto::{BANK_COUNT, BankId, Digest, Signature};
 use septet_link::Environment;
 use septet_messages::validator::{
-    Request, Response, RestartConsent, RestartPlan, SignedRestart, VoteReport, VotingMode,
+    Request, Response, RestartConsent, RestartEpoch, RestartPlan, SignedRestart, View, VoteReport, VotingMode,
 };
 
 use super::{Orderer, startup::REPORT_POLL_INTERVAL};
@@ -23,15 +24,15 @@ use crate::validator::{
 /// A notarized block, ordered by recency.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct RootCandidate {
-    epoch: u64,
-    view: u64,
+    epoch: RestartEpoch,
+    view: View,
     digest: Digest,
 }
 
 impl<E: Environment> Orderer<E> {
     /// Waits until all seven banks have signed one plan for `consent.epoch`, and begins that epoch in the log.
     pub(super) async fn agree_on_restart(&self, consent: RestartConsent) -> anyhow::Result<()> {
-        tracing::info!(epoch = consent.epoch, "waiting until all seven banks agree to restart");
+        tracing::info!(epoch = %consent.epoch, "waiting until all seven banks agree to restart");
         self.progress.set_mode(VotingMode::Restarting);
         let mut reports = self.peers.poll_peers(&self.context, Request::GetVoteReport, REPORT_POLL_INTERVAL);
         let (root_digest, signature) = match consent.signed_root {
@@ -47,15 +48,17 @@ impl<E: Environment> Orderer<E> {
         let restart = self
             .collect_restart_signatures(RestartPlan { epoch: consent.epoch, root_digest }, signature, &mut reports)
             .await;
-        tracing::info!(epoch = consent.epoch, root = %root_digest, "all seven banks have signed the restart");
-        self.log.change_state(|state| *state = VoteState::new(LogStatus::Complete { after_view: 0 }, Some(restart)));
+        tracing::info!(epoch = %consent.epoch, root = %root_digest, "all seven banks have signed the restart");
+        self.log.change_state(|state| {
+            *state = VoteState::new(LogStatus::Complete { after_view: View::ZERO }, Some(restart))
+        });
         Ok(())
     }
 
     /// Returns the highest of the seven banks' blocks, or `None` if this bank signed the restart with a lost disk.
     async fn select_root(
         &self,
-        epoch: u64,
+        epoch: RestartEpoch,
         reports: &mut (impl Stream<Item = (BankId, Response)> + Unpin),
     ) -> Option<Digest> {
         let own_report = Response::VoteReport(Box::new(self.create_vote_report(self.config.bank).await));
@@ -74,7 +77,7 @@ impl<E: Environment> Orderer<E> {
                 && !candidates.contains_key(&bank)
                 && let Some(candidate) = self.verify_candidate(&report).filter(|candidate| candidate.epoch < epoch)
             {
-                tracing::info!(%bank, view = candidate.view, "a bank agrees to restart");
+                tracing::info!(%bank, view = %candidate.view, "a bank agrees to restart");
                 candidates.insert(bank, candidate);
                 if candidates.len() == BANK_COUNT {
                     return candidates.into_values().max().map(|highest| highest.digest);
@@ -86,17 +89,21 @@ impl<E: Environment> Orderer<E> {
     fn verify_candidate(&self, report: &VoteReport) -> Option<RootCandidate> {
         let epoch = match &report.restart {
             Some(restart) => restart.verify(&self.config.genesis).then_some(restart.plan.epoch)?,
-            None => 0,
+            None => RestartEpoch::default(),
         };
         let Some(bytes) = &report.highest_block_certificate else {
-            return Some(RootCandidate { epoch, view: 0, digest: self.get_root_digest(report.restart.as_ref()) });
+            return Some(RootCandidate {
+                epoch,
+                view: View::ZERO,
+                digest: self.get_root_digest(report.restart.as_ref()),
+            });
         };
         let certificate =
             Committee::new(&self.config.genesis, epoch).verify_certificate(&mut self.context.child("rng"), bytes)?;
-        Some(RootCandidate { epoch, view: certificate.view, digest: certificate.block_digest? })
+        Some(RootCandidate { epoch, view: certificate.round.view, digest: certificate.block_digest? })
     }
 
-    async fn sign_root(&self, epoch: u64, root_digest: Digest) -> anyhow::Result<(Digest, Signature)> {
+    async fn sign_root(&self, epoch: RestartEpoch, root_digest: Digest) -> anyhow::Result<(Digest, Signature)> {
         let root = self.obtain_blocks(root_digest, 1).await.remove(0);
         let executed_height = self.progress.read().get_highest_executed_height();
         ensure!(

@@ -17,7 +17,7 @@ use futures::{FutureExt as _, StreamExt as _};
 use septet_crypto::{BANK_COUNT, BankId, QUORUM};
 use septet_link::{Environment, run_with_timeout};
 use septet_messages::validator::{
-    EngineChannel, PeerMessage, Request, Response, SignedRestart, VoteReport, VotingMode,
+    EngineChannel, PeerMessage, Request, Response, RestartEpoch, SignedRestart, View, VoteReport, VotingMode,
 };
 
 use super::Orderer;
@@ -91,15 +91,16 @@ impl<E: Environment> Orderer<E> {
         let committee = Committee::new(&self.config.genesis, epoch);
         let mut reports = self.peers.poll_peers(&self.context, Request::GetVoteReport, REPORT_POLL_INTERVAL);
         let mut confirming_banks = BTreeSet::new();
-        let (mut is_voting_by_bank, mut reported_view) = (BTreeMap::new(), 0);
+        let (mut is_voting_by_bank, mut reported_view) = (BTreeMap::new(), View::ZERO);
         let start_ms = self.get_time_ms();
         let mut last_progress = (self.log.read_state(VoteState::get_finalized_view), start_ms);
         let has_timed_out = |time_ms| self.get_time_ms().abs_diff(time_ms) >= STALL_TIMEOUT_MS;
         loop {
             let Some((bank, Response::VoteReport(report))) = reports.next().await else { continue };
-            let report_epoch = report.restart.as_ref().map_or(0, |restart| restart.plan.epoch);
+            let report_epoch = report.restart.as_ref().map_or(RestartEpoch::default(), |restart| restart.plan.epoch);
             if report_epoch == epoch {
-                reported_view = reported_view.max(self.apply_vote_report(&committee, bank, &report).unwrap_or(0));
+                reported_view =
+                    reported_view.max(self.apply_vote_report(&committee, bank, &report).unwrap_or_default());
                 // Another observer only repeats what it was told.
                 let timeout = Duration::from_millis(if report.is_voting { report.view_timeout_ms } else { 0 });
                 self.engine_clock.update_backoff(|backoff| backoff.adopt_peer_timeout(bank, timeout));
@@ -130,7 +131,7 @@ impl<E: Environment> Orderer<E> {
     /// Passes the peer's finalization to the engine, and marks the log as incomplete if it lacks a reported vote.
     ///
     /// Returns the view of that finalization, if it is valid.
-    fn apply_vote_report(&self, committee: &Committee, bank: BankId, report: &VoteReport) -> Option<u64> {
+    fn apply_vote_report(&self, committee: &Committee, bank: BankId, report: &VoteReport) -> Option<View> {
         if let Some(finalization) = report.finalization.clone() {
             self.inbox.lock().deliver_message(self.context.current(), bank, EngineChannel::Certificates, finalization);
         }
@@ -139,11 +140,11 @@ impl<E: Environment> Orderer<E> {
             if let Some(vote) = committee.verify_vote(&mut rng, self.config.bank, bytes)
                 && self.log.read_state(|state| state.lacks_vote(&vote))
             {
-                tracing::warn!(%bank, view = vote.view, "the consensus log is outdated: a peer holds a vote that it lacks");
+                tracing::warn!(%bank, view = %vote.round.view, "the consensus log is outdated: a peer holds a vote that it lacks");
                 self.log.change_state(|state| state.status = LogStatus::Incomplete);
             }
         }
-        Some(committee.verify_certificate(&mut rng, report.finalization.as_ref()?)?.view)
+        Some(committee.verify_certificate(&mut rng, report.finalization.as_ref()?)?.round.view)
     }
 
     /// Returns the durable consensus state, with the last votes of `caller`.
