@@ -3,6 +3,7 @@
 mod commands;
 mod output;
 mod passphrase;
+mod prompt;
 
 use clap::Parser;
 use output::{CodedError, Output};

@@ -41,8 +41,9 @@ impl PassphraseSource {
 }
 
 fn prompt_passphrase(prompt: &str, variable_name: &str) -> Result<Zeroizing<String>> {
-    let describe_failure = || format!("cannot ask for the passphrase; use --passphrase-file or set {variable_name}");
-    rpassword::prompt_password(prompt).map(Zeroizing::new).with_context(describe_failure)
+    let describe_failure =
+        || format!("cannot read the passphrase from the terminal (--passphrase-file or {variable_name} can supply it)");
+    crate::prompt::prompt_secret(prompt).with_context(describe_failure)
 }
 
 /// Reads a short text file, without the byte-order mark and the final line break that editors add.

@@ -175,7 +175,7 @@ impl OfficerCommand {
 
 fn read_secret(prompt: &str) -> Result<Secret> {
     if std::io::stdin().is_terminal() {
-        return Ok(rpassword::prompt_password(format!("{prompt}: "))?.into());
+        return Ok(crate::prompt::prompt_secret(&format!("{prompt}: "))?.to_string().into());
     }
     Ok(std::io::stdin().lines().next().with_context(|| format!("standard input has no line for {prompt:?}"))??.into())
 }

@@ -8,6 +8,7 @@ mod gateway;
 mod network;
 mod privacy;
 mod scale;
+mod terminal;
 mod timing;
 mod traffic;
 mod user;

@@ -1,7 +1,7 @@
 //! Creating, registering and restoring a wallet.
 
 use super::{Context, PASSPHRASE_VARIABLE, sync};
-use crate::passphrase::read_secret_file;
+use crate::{passphrase::read_secret_file, prompt::prompt_seed_phrase};
 use anyhow::{Context as _, Result, bail};
 use clap::Args;
 use septet_config::files;
@@ -94,9 +94,8 @@ impl Restore {
         let (network, settings) = self.network.read_network()?;
         let mnemonic = parse_mnemonic(&match &self.seed_file {
             Some(path) => read_secret_file(path)?,
-            None => rpassword::prompt_password("Seed phrase: ")
-                .context("cannot ask for the seed phrase; use --seed-file")?
-                .into(),
+            None => prompt_seed_phrase()
+                .context("cannot read the seed phrase from the terminal (--seed-file can supply it)")?,
         })?;
         let passphrase = context.passphrase.read_new_passphrase(PASSPHRASE_VARIABLE)?;
         let home_bank = self.home_bank.unwrap_or_else(|| derive_home_bank(&mnemonic));
