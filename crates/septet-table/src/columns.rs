@@ -1,36 +1,74 @@
 //! Finds records by the names in a header row.
 
-use crate::{RowLocation, Table, TableError, table::Row};
+use crate::{
+    Exclusion, Field, ReportedRow, RowLocation, Table, TableError,
+    table::{Row, format_column_letters},
+};
 
 /// A column that the caller expects. Headings match regardless of letter case, spaces and punctuation.
 #[derive(Clone, Copy, Debug)]
-pub struct Column {
+pub struct Column<'a> {
     /// The documented heading.
     pub name: &'static str,
     /// Other accepted headings.
-    pub aliases: &'static [&'static str],
+    pub aliases: &'a [&'a str],
     /// Whether the header must have the column.
     pub is_required: bool,
 }
 
-/// One non-blank row below the header.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// One displayed row below the header.
+#[derive(Clone)]
 pub struct Record<'a, const N: usize> {
-    /// The row's position, for error messages.
-    pub location: RowLocation,
-    /// The text of each requested column, or an empty string.
-    pub cells: [&'a str; N],
+    /// The content of each requested column, which is empty if the row or the header lacks it.
+    pub fields: [Field<'a>; N],
+    row: Row<'a>,
+}
+
+impl<'a, const N: usize> Record<'a, N> {
+    /// Returns the row's position.
+    pub fn get_location(&self) -> RowLocation {
+        self.row.get_location()
+    }
+
+    /// Returns the text of every displayed cell of the row, in any column.
+    pub fn iter_texts(&self) -> impl Iterator<Item = &'a str> {
+        self.row.iter_cells().map(|(_, text)| text)
+    }
+
+    /// Reports that the caller does not use the row.
+    pub fn create_report(&self, cause: &str) -> ReportedRow {
+        self.row.create_report(cause)
+    }
+}
+
+/// The classification of every non-blank row of a file that has a header.
+pub struct Records<'a, const N: usize> {
+    /// The displayed rows above the header in its sheet, which are normally titles.
+    pub titles: Vec<Record<'a, N>>,
+    /// The header row.
+    pub header: Record<'a, N>,
+    /// The displayed rows below the header, without repetitions of the header.
+    pub records: Vec<Record<'a, N>>,
+    /// Each hidden row of the header's sheet, and the first row of every other sheet.
+    pub skipped_rows: Vec<ReportedRow>,
 }
 
 fn normalize_heading(heading: &str) -> impl Iterator<Item = char> {
     heading.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase)
 }
 
-impl Column {
+impl Column<'_> {
+    fn has_heading(&self, text: &str) -> bool {
+        self.aliases.iter().chain([&self.name]).any(|name| normalize_heading(name).eq(normalize_heading(text)))
+    }
+
     fn find_headings<'a>(&self, row: Row<'a>) -> impl Iterator<Item = (u32, &'a str)> {
-        row.iter_cells().filter(|(_, text)| {
-            self.aliases.iter().chain([&self.name]).any(|name| normalize_heading(name).eq(normalize_heading(text)))
-        })
+        row.iter_cells().filter(|(_, text)| self.has_heading(text))
+    }
+
+    fn find_excluded_heading(&self, row: Row<'_>) -> Option<TableError> {
+        let (column_index, _, exclusion) = row.iter_excluded_cells().find(|(_, text, _)| self.has_heading(text))?;
+        Some(create_exclusion_error(row, column_index, exclusion))
     }
 
     fn find_index(&self, header: Row<'_>) -> Result<Option<u32>, TableError> {
@@ -42,9 +80,30 @@ impl Column {
                 first: first.to_owned(),
                 second: second.to_owned(),
             }),
-            (heading, _) => Ok(heading.map(|(column_index, _)| column_index)),
+            (Some((column_index, _)), None) => Ok(Some(column_index)),
+            // Reading a hidden column and ignoring it could both differ from what the user expects.
+            (None, _) => self.find_excluded_heading(header).map_or(Ok(None), Err),
         }
     }
+}
+
+fn create_exclusion_error(row: Row<'_>, column_index: u32, exclusion: Exclusion) -> TableError {
+    TableError::ExcludedCell { location: row.get_location(), column: format_column_letters(column_index), exclusion }
+}
+
+/// Refuses a row with an excluded cell in one of `column_indexes`. A strikethrough in any column can cancel the row.
+fn check_exclusions(row: Row<'_>, column_indexes: &[Option<u32>]) -> Result<(), TableError> {
+    let mut cells = row.iter_excluded_cells();
+    match cells
+        .find(|&(index, _, exclusion)| exclusion == Exclusion::Strikethrough || column_indexes.contains(&Some(index)))
+    {
+        Some((column_index, _, exclusion)) => Err(create_exclusion_error(row, column_index, exclusion)),
+        None => Ok(()),
+    }
+}
+
+fn find_first_exclusion(row: Row<'_>) -> Option<Exclusion> {
+    row.iter_excluded_cells().map(|(_, _, exclusion)| exclusion).min()
 }
 
 /// Returns whether a comma between `left` and `right` could be a decimal or thousands separator.
@@ -74,50 +133,68 @@ fn check_split_numbers(row: Row<'_>, header: Row<'_>, column_indexes: &[Option<u
 }
 
 impl Table {
-    /// Returns every non-blank row below the first row that names all required `columns`.
-    ///
-    /// Title rows above the header, repetitions of the header and other columns are ignored.
-    pub fn select_columns<const N: usize>(&self, columns: &[Column; N]) -> Result<Vec<Record<'_, N>>, TableError> {
-        let (header_index, header) = self.find_header(columns)?;
+    /// Classifies the rows by the first displayed row that names all required `columns`. Other columns are ignored.
+    pub fn select_columns<const N: usize>(&self, columns: &[Column<'_>; N]) -> Result<Records<'_, N>, TableError> {
+        let header = self.find_header(columns)?;
         let mut column_indexes = [None; N];
         for (column_index, column) in column_indexes.iter_mut().zip(columns) {
             *column_index = column.find_index(header)?;
         }
         let get_last_index = |row: Row<'_>| row.iter_cells().last().map(|(column_index, _)| column_index);
         let last_header_index = get_last_index(header);
-        let rows = self.iter_rows().skip(header_index + 1);
-        rows.filter(|row| row.get_sheet_index() == header.get_sheet_index() && !row.has_same_cells(header))
-            .map(|row| {
+        let create_record = |row| Record {
+            fields: column_indexes.map(|index| index.map_or_else(Field::default, |index| Row::get_field(row, index))),
+            row,
+        };
+        let mut selection = Records {
+            titles: Vec::new(),
+            header: create_record(header),
+            records: Vec::new(),
+            skipped_rows: Vec::new(),
+        };
+        let mut previous_sheet_index = None;
+        for row in self.iter_all_rows() {
+            let starts_sheet = previous_sheet_index.replace(row.get_sheet_index()) != Some(row.get_sheet_index());
+            let exclusion = find_first_exclusion(row);
+            let is_blank = row.iter_cells().next().is_none();
+            if row.get_sheet_index() != header.get_sheet_index() {
+                let cause = match exclusion {
+                    Some(Exclusion::HiddenSheet) => "the sheet is hidden, so none of its rows is read",
+                    _ => "the sheet has no header row, so none of its rows is read",
+                };
+                selection.skipped_rows.extend(starts_sheet.then(|| row.create_report(cause)));
+            } else if let Some(exclusion) = exclusion.filter(|&exclusion| {
+                exclusion == Exclusion::HiddenRow || is_blank && row.get_order() < header.get_order()
+            }) {
+                selection.skipped_rows.push(row.create_report(exclusion));
+            } else if row.get_order() < header.get_order() {
+                selection.titles.push(create_record(row));
+            } else if !row.has_same_cells(header) {
                 // An unquoted `12,50` in a comma-separated file would otherwise be read as 12.
                 if self.sheet_names.is_empty() && get_last_index(row) > last_header_index {
                     return Err(TableError::ExcessCells(row.get_location()));
                 }
+                check_exclusions(row, &column_indexes)?;
                 check_split_numbers(row, header, &column_indexes)?;
-                let cells = column_indexes.map(|index| index.map_or("", |index| row.get_cell(index)));
-                Ok(Record { location: row.get_location(), cells })
-            })
-            .collect()
+                selection.records.extend((!is_blank).then(|| create_record(row)));
+            }
+        }
+        Ok(selection)
     }
 
-    /// Returns the cells above the header in its sheet, which [`Self::select_columns`] ignores.
-    pub fn list_title_cells(&self, columns: &[Column]) -> Result<Vec<(RowLocation, &str)>, TableError> {
-        let (header_index, header) = self.find_header(columns)?;
-        let rows = self.iter_rows().take(header_index).filter(|row| row.get_sheet_index() == header.get_sheet_index());
-        Ok(rows.flat_map(|row| row.iter_cells().map(move |(_, text)| (row.get_location(), text))).collect())
-    }
-
-    fn find_header(&self, columns: &[Column]) -> Result<(usize, Row<'_>), TableError> {
+    fn find_header(&self, columns: &[Column<'_>]) -> Result<Row<'_>, TableError> {
         let required_columns = || columns.iter().filter(|column| column.is_required);
-        let is_header = |row| required_columns().all(|column| column.find_headings(row).next().is_some());
-        let mut headers = self.iter_rows().enumerate().filter(|&(_, row)| is_header(row));
-        let Some((index, header)) = headers.next() else {
+        let is_header = |&row: &Row<'_>| {
+            required_columns()
+                .all(|column| column.find_headings(row).next().is_some() || column.find_excluded_heading(row).is_some())
+        };
+        let mut headers = self.iter_rows().filter(is_header);
+        let Some(header) = headers.next() else {
             return Err(TableError::MissingHeader { expected: required_columns().map(|column| column.name).collect() });
         };
-        match headers.find(|(_, row)| row.get_sheet_index() != header.get_sheet_index()) {
-            Some((_, row)) => {
-                Err(TableError::AmbiguousSheet { first: header.get_location(), second: row.get_location() })
-            }
-            None => Ok((index, header)),
+        match headers.find(|row| row.get_sheet_index() != header.get_sheet_index()) {
+            Some(row) => Err(TableError::AmbiguousSheet { first: header.get_location(), second: row.get_location() }),
+            None => Ok(header),
         }
     }
 }

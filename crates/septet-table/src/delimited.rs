@@ -3,7 +3,7 @@
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
 use encoding_rs::{Encoding, UTF_16BE, UTF_16LE};
 
-use crate::{Table, TableError};
+use crate::{Field, Table, TableError};
 
 /// In ascending priority: a comma is the most likely to occur inside a value.
 const DELIMITERS: [u8; 4] = *b",|;\t";
@@ -44,7 +44,7 @@ pub(crate) fn read_text(bytes: &[u8]) -> Result<Table, TableError> {
             return Err(TableError::UnclosedQuote { row_number });
         }
         for (column_index, cell) in (0..).zip(&record) {
-            table.push_cell(row_number, column_index, strip_quotes(cell))?;
+            table.push_cell(row_number, column_index, Field { text: strip_quotes(cell), number: None }, None)?;
         }
         if delimiter == b',' {
             table.set_comma_count(row_number, record.len().saturating_sub(1) as u32);

@@ -1,7 +1,8 @@
 //! Reads text, CSV and XLSX files as people save them, and writes spreadsheets in which text stays text.
 //!
 //! [`Table::read`] decodes a file. [`Table::select_columns`] then finds records by their header, and
-//! [`Table::extract_list`] finds a list of values by its content. Neither drops a row silently.
+//! [`Table::extract_list`] finds a list of values by its content. Both read what a spreadsheet displays, and report
+//! every row that they do not use.
 
 mod columns;
 mod delimited;
@@ -12,9 +13,9 @@ mod writer;
 
 use std::path::PathBuf;
 
-pub use columns::{Column, Record};
-pub use list::{ALL_COLUMNS, List, ListFormat, ReportedRow};
-pub use table::{MAX_FILE_BYTES, MAX_ROW_COUNT, RowLocation, Table, read_bounded_file};
+pub use columns::{Column, Record, Records};
+pub use list::{ALL_COLUMNS, List, ListFormat};
+pub use table::{Exclusion, Field, MAX_FILE_BYTES, MAX_ROW_COUNT, ReportedRow, RowLocation, Table, read_bounded_file};
 pub use writer::{Cell, write_csv, write_xlsx};
 
 /// The reason why a file cannot be read or written.
@@ -36,8 +37,11 @@ pub enum TableError {
     #[error("row {row_number} has a quotation mark that is not closed")]
     UnclosedQuote { row_number: u32 },
     /// No row names all required columns.
-    #[error("no header row names the columns {}", expected.join(", "))]
+    #[error("no visible header row names the columns {}", expected.join(", "))]
     MissingHeader { expected: Vec<&'static str> },
+    /// A cell that the caller needs is not displayed as a plain value.
+    #[error("{location}, column {column}: {exclusion}")]
+    ExcludedCell { location: RowLocation, column: String, exclusion: Exclusion },
     /// A header has two cells for one column.
     #[error("{location}: the headings {first:?} and {second:?} both denote the column {name}; rename or remove one")]
     DuplicateColumn { location: RowLocation, name: &'static str, first: String, second: String },

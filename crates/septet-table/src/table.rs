@@ -10,6 +10,7 @@ pub const MAX_FILE_BYTES: usize = 128 << 20;
 pub const MAX_ROW_COUNT: usize = 1 << 20;
 const MAX_CELL_COUNT: usize = 16 << 20;
 const MAX_TEXT_BYTES: usize = 256 << 20;
+const MAX_QUOTED_CHARACTERS: usize = 120;
 
 /// The position of a row, as a spreadsheet shows it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,9 +30,66 @@ impl fmt::Display for RowLocation {
     }
 }
 
+/// The reason why a cell's content does not count as part of the table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Exclusion {
+    /// The sheet is hidden.
+    HiddenSheet,
+    /// The row is hidden, by hand, by a filter or in a collapsed group.
+    HiddenRow,
+    /// The column is hidden.
+    HiddenColumn,
+    /// A merged range covers the cell, or its format displays nothing.
+    HiddenCell,
+    /// The cell's font is struck through.
+    Strikethrough,
+    /// The cell has a formula whose result the file does not contain.
+    Uncalculated,
+}
+
+impl fmt::Display for Exclusion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::HiddenSheet => "the sheet is hidden",
+            Self::HiddenRow => "the row is hidden or filtered out",
+            Self::HiddenColumn => "the column is hidden",
+            Self::HiddenCell => "the cell is hidden by its format or by merged cells",
+            Self::Strikethrough => "the cell is struck through",
+            Self::Uncalculated => "the formula has no stored result; recalculate and save the file in a spreadsheet",
+        })
+    }
+}
+
+/// A row that is not used, or a part of one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReportedRow {
+    /// The row's position.
+    pub location: RowLocation,
+    /// The start of the row's text.
+    pub text: String,
+    /// Why the row is not used.
+    pub cause: String,
+}
+
+impl fmt::Display for ReportedRow {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} {:?}: {}", self.location, self.text, self.cause)
+    }
+}
+
+/// The content of a cell.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Field<'a> {
+    /// The text that a spreadsheet displays, with a decimal point for a number.
+    pub text: &'a str,
+    /// The value behind `text`, if the cell is a workbook's number or date. Its format can round or scale it.
+    pub number: Option<f64>,
+}
+
 struct StoredCell {
     column_index: u32,
     text: Range<u32>,
+    exclusion: Option<Exclusion>,
 }
 
 struct StoredRow {
@@ -40,6 +98,7 @@ struct StoredRow {
     cells: Range<u32>,
     /// The number of commas that delimit cells, including empty cells.
     comma_count: u32,
+    follows_blank_row: bool,
 }
 
 /// The trimmed, non-empty cells of a file.
@@ -49,7 +108,20 @@ pub struct Table {
     pub(crate) sheet_names: Vec<Arc<str>>,
     text: String,
     cells: Vec<StoredCell>,
+    /// The values of the numeric cells, in the order of their keys, which are indexes into `cells`.
+    numbers: Vec<(u32, f64)>,
     rows: Vec<StoredRow>,
+    /// The number of the last row that has a cell. In a text file, a quoted cell can span several.
+    last_row_number: u32,
+}
+
+pub(crate) fn truncate_text(characters: impl Iterator<Item = char>) -> String {
+    characters.take(MAX_QUOTED_CHARACTERS).collect()
+}
+
+pub(crate) fn format_column_letters(column_index: u32) -> String {
+    let prefix = (column_index / 26).checked_sub(1).map(format_column_letters).unwrap_or_default();
+    format!("{prefix}{}", char::from(b'A' + (column_index % 26) as u8))
 }
 
 pub(crate) fn check_limit(value: usize, limit: usize, unit: &'static str) -> Result<(), TableError> {
@@ -86,21 +158,35 @@ impl Table {
     }
 
     /// Appends a cell to the last sheet. Cells must arrive row by row.
-    pub(crate) fn push_cell(&mut self, row_number: u32, column_index: u32, text: &str) -> Result<(), TableError> {
-        let text = text.trim_matches(is_padding);
+    pub(crate) fn push_cell(
+        &mut self,
+        row_number: u32,
+        column_index: u32,
+        field: Field<'_>,
+        exclusion: Option<Exclusion>,
+    ) -> Result<(), TableError> {
+        let text = field.text.trim_matches(is_padding);
         if text.is_empty() {
             return Ok(());
         }
         check_limit(self.text.len() + text.len(), MAX_TEXT_BYTES, "bytes of text")?;
-        let (text_start, cell_index) = (self.text.len() as u32, self.cells.len() as u32);
+        let text_start = self.text.len() as u32;
+        let cell_index = self.cells.len() as u32;
         self.text.push_str(text);
-        self.cells.push(StoredCell { column_index, text: text_start..self.text.len() as u32 });
+        self.cells.push(StoredCell { column_index, text: text_start..self.text.len() as u32, exclusion });
+        self.numbers.extend(field.number.map(|number| (cell_index, number)));
         let sheet_index = self.sheet_names.len().saturating_sub(1) as u32;
         match self.rows.last_mut() {
             Some(row) if (row.sheet_index, row.row_number) == (sheet_index, row_number) => row.cells.end += 1,
             _ => {
-                self.rows.push(StoredRow { sheet_index, row_number, cells: cell_index..cell_index + 1, comma_count: 0 })
+                let follows_blank_row = row_number - 1 > self.last_row_number;
+                let cells = cell_index..cell_index + 1;
+                self.rows.push(StoredRow { sheet_index, row_number, cells, comma_count: 0, follows_blank_row });
+                self.last_row_number = row_number;
             }
+        }
+        if self.sheet_names.is_empty() {
+            self.last_row_number += field.text.matches('\n').count() as u32;
         }
         check_limit(self.cells.len(), MAX_CELL_COUNT, "cells")?;
         check_limit(self.rows.len(), MAX_ROW_COUNT, "rows")
@@ -113,7 +199,13 @@ impl Table {
         }
     }
 
-    pub(crate) fn iter_rows(&self) -> impl Iterator<Item = Row<'_>> {
+    /// Returns the rows that display at least one cell.
+    pub(crate) fn iter_rows(&self) -> impl Iterator<Item = Row<'_>> + Clone {
+        self.iter_all_rows().filter(|row| row.iter_cells().next().is_some())
+    }
+
+    /// Like [`Self::iter_rows`], with the rows whose cells are all excluded.
+    pub(crate) fn iter_all_rows(&self) -> impl Iterator<Item = Row<'_>> + Clone {
         self.rows.iter().map(|stored| Row { table: self, stored })
     }
 }
@@ -140,14 +232,52 @@ impl<'a> Row<'a> {
         RowLocation { sheet_name, row_number: self.stored.row_number }
     }
 
-    /// Returns the column index and the text of each non-empty cell.
+    pub fn follows_blank_row(self) -> bool {
+        self.stored.follows_blank_row
+    }
+
+    /// Returns a key that orders the rows as the file does.
+    pub fn get_order(self) -> u32 {
+        self.stored.cells.start
+    }
+
+    fn iter_stored_cells(self) -> impl Iterator<Item = (u32, &'a StoredCell, &'a str)> {
+        self.stored.cells.clone().map(move |cell_index| {
+            let cell = &self.table.cells[cell_index as usize];
+            (cell_index, cell, &self.table.text[cell.text.start as usize..cell.text.end as usize])
+        })
+    }
+
+    /// Returns the column index and the text of each non-empty cell that is not excluded.
     pub fn iter_cells(self) -> impl Iterator<Item = (u32, &'a str)> {
-        let cells = &self.table.cells[self.stored.cells.start as usize..self.stored.cells.end as usize];
-        cells.iter().map(|cell| (cell.column_index, &self.table.text[cell.text.start as usize..cell.text.end as usize]))
+        let cells = self.iter_stored_cells().filter(|(_, cell, _)| cell.exclusion.is_none());
+        cells.map(|(_, cell, text)| (cell.column_index, text))
+    }
+
+    /// Returns the column index, the text and the exclusion of each other non-empty cell.
+    pub fn iter_excluded_cells(self) -> impl Iterator<Item = (u32, &'a str, Exclusion)> {
+        self.iter_stored_cells().filter_map(|(_, cell, text)| Some((cell.column_index, text, cell.exclusion?)))
     }
 
     pub fn get_cell(self, column_index: u32) -> &'a str {
         self.iter_cells().find(|&(index, _)| index == column_index).map_or("", |(_, text)| text)
+    }
+
+    pub fn get_field(self, column_index: u32) -> Field<'a> {
+        let numbers = &self.table.numbers;
+        let mut cells = self.iter_stored_cells().filter(|(_, cell, _)| cell.exclusion.is_none());
+        cells.find(|(_, cell, _)| cell.column_index == column_index).map_or_else(Field::default, |(key, _, text)| {
+            let index = numbers.binary_search_by_key(&key, |&(cell_index, _)| cell_index);
+            Field { text, number: index.ok().map(|index| numbers[index].1) }
+        })
+    }
+
+    /// Reports the displayed cells, or the excluded ones if the row has no others.
+    pub fn create_report(self, cause: impl ToString) -> ReportedRow {
+        let is_excluded = self.iter_cells().next().is_none();
+        let cells = self.iter_stored_cells().filter(|(_, cell, _)| cell.exclusion.is_some() == is_excluded);
+        let characters = cells.flat_map(|(_, _, text)| " | ".chars().chain(text.chars())).skip(3);
+        ReportedRow { location: self.get_location(), text: truncate_text(characters), cause: cause.to_string() }
     }
 
     pub fn has_same_cells(self, other: Self) -> bool {

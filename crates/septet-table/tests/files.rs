@@ -25,7 +25,12 @@ fn get_items(list: &List<u32>) -> Vec<u32> {
 
 fn read_records(bytes: impl AsRef<[u8]>) -> Result<Vec<[String; 3]>, TableError> {
     let table = Table::read(bytes.as_ref())?;
-    Ok(table.select_columns(&COLUMNS)?.iter().map(|record| record.cells.map(String::from)).collect())
+    Ok(table
+        .select_columns(&COLUMNS)?
+        .records
+        .iter()
+        .map(|record| record.fields.map(|field| field.text.to_owned()))
+        .collect())
 }
 
 #[test]

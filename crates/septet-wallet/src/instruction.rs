@@ -4,7 +4,7 @@ use crate::{PaymentRequest, Result, WalletError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{AccountId, Address, BankId, DecodeError, hash_value};
 use serde::Serialize;
-use std::{fmt, io, str::FromStr};
+use std::{fmt, io, ops::RangeInclusive, str::FromStr};
 
 /// Up to 64 bytes of text that only the payer and the payee can read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -73,6 +73,21 @@ impl PaymentId {
     /// Derives an id from the caller's own name for the payment, such as an invoice number.
     pub fn derive(key: &(impl BorshSerialize + ?Sized)) -> Self {
         Self(hash_value("septet/payment-id/v1", key).0.as_chunks().0[0])
+    }
+
+    /// Returns the half that identifies a paid request, and the half that identifies the caller's name for the payment.
+    pub(crate) fn to_keys(self) -> [[u8; 8]; 2] {
+        let keys = self.0.as_chunks().0;
+        [keys[0], keys[1]]
+    }
+
+    fn from_keys(request_key: [u8; 8], caller_key: [u8; 8]) -> Self {
+        Self([request_key, caller_key].as_flattened().as_chunks().0[0])
+    }
+
+    /// Returns the ids that have the same request key.
+    pub(crate) fn to_request_range(self) -> RangeInclusive<Self> {
+        Self::from_keys(self.to_keys()[0], [0; 8])..=Self::from_keys(self.to_keys()[0], [u8::MAX; 8])
     }
 }
 
@@ -151,6 +166,14 @@ impl Instruction {
             request: Some(request.clone()),
             ..Self::for_address(&request.address, amount, request.memo.clone(), id)
         })
+    }
+
+    /// Identifies the payment by `id`. A request is then paid only if neither it nor `id` has been paid, so a payee that
+    /// replaces its request is not paid twice. [`Account::resolve_ids`](crate::Account::resolve_ids) finds that payment.
+    pub fn with_id(mut self, id: PaymentId) -> Self {
+        let first_id = if self.request.is_some() { self.transfer.id } else { id };
+        self.transfer.id = PaymentId::from_keys(first_id.to_keys()[0], id.to_keys()[1]);
+        self
     }
 
     /// Withdraws `amount` through `paying_bank` to `beneficiary`, such as an IBAN.

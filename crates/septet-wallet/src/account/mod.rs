@@ -2,6 +2,7 @@
 
 mod assembly;
 mod discovery;
+mod ids;
 
 pub use assembly::Prover;
 pub(crate) use assembly::{PaymentContext, UnprovedPayment};
@@ -140,11 +141,6 @@ impl Account {
     /// Returns the account's committed operations, oldest first, without merges and splits.
     pub fn list_history(&self) -> impl DoubleEndedIterator<Item = &HistoryEntry> + ExactSizeIterator {
         self.state.history.values()
-    }
-
-    /// Returns the committed payment with `id`.
-    pub fn find_payment(&self, id: &PaymentId) -> Option<&HistoryEntry> {
-        self.state.history.get(&(self.state.sent.get(id)?.sequence, false))
     }
 
     /// Returns what the paying bank needs to pay out `entry`, if it is a withdrawal.

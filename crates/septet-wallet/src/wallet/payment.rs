@@ -36,15 +36,18 @@ impl Wallet {
     ///
     /// It first completes the pending payments, and merges notes if two do not cover the amount.
     pub async fn pay(&mut self, instruction: &Instruction) -> Result<SettledPayment> {
-        let id = &instruction.transfer.id;
-        match self.settle_instructions(std::slice::from_ref(instruction)).await?.remove(id) {
+        let instructions = std::slice::from_ref(instruction);
+        let mut settled = self.settle_instructions(instructions).await?;
+        let id = &self.resolve_ids(instructions)[0].transfer.id;
+        match settled.remove(id) {
             Some(settled) => Ok(settled),
             None => self.fetch_payment(self.find_payment(id).expect("the instruction is paid").reference).await,
         }
     }
 
     /// Pays, in parallel, the `instructions` whose ids are not paid yet. It starts none unless the balance covers all.
-    /// [`Account::find_payment`](crate::Account::find_payment) returns each result, also after an error.
+    /// [`Account::find_payment`](crate::Account::find_payment) returns each result, also after an error, under the
+    /// id from [`Account::resolve_ids`](crate::Account::resolve_ids).
     ///
     /// Returns the number of instructions that had not been paid before.
     pub async fn pay_batch(&mut self, instructions: &[Instruction]) -> Result<usize> {
@@ -130,6 +133,7 @@ impl Wallet {
 
     /// Validates `instructions`, and returns the indexes of those that have not committed.
     fn list_unpaid_indexes(&self, instructions: &[Instruction]) -> Result<Vec<usize>> {
+        let instructions = self.resolve_ids(instructions);
         let mut ids = BTreeSet::new();
         for (index, Instruction { transfer, request, .. }) in instructions.iter().enumerate() {
             if transfer.amount == 0 {

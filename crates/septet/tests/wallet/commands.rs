@@ -194,7 +194,11 @@ async fn pays_each_payroll_row_once() {
     assert_eq!(fs::read_dir(employer.get_path("receipts")).unwrap().count(), 21);
     assert_eq!(employer.run_command(&arguments).await["paid_count"], 0);
     employer.write_file("septet-wallet/wallet.bin", old_wallet_file);
-    assert_eq!(employer.run_command(&arguments).await["paid_count"], 0);
+    for new_payee in [payee.create_request("10", "").await, address.to_string()] {
+        employer.write_file("payroll.csv", file.replace(&format!("{request};"), &format!("{new_payee};10")));
+        assert_eq!(employer.run_command(&arguments).await["paid_count"], 0);
+    }
+    assert_eq!(employer.run_command(&["pay", &request]).await["was_already_paid"], true);
 
     employer.write_file("payroll.csv", file.replace(";7,00", ";8,00"));
     assert_eq!(employer.get_error_code(&arguments).await, "id_conflict");

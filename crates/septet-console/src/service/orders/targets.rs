@@ -15,16 +15,21 @@ use crate::{
 const REFERENCE_FORMAT: ListFormat<TargetLabel> = ListFormat {
     item_name: "payment references",
     parse_item: |text| text.parse().map(TargetLabel::Payment).map_err(|error| error.to_string()),
-    resembles_item: resembles_reference,
+    resembles_item: resembles_target,
 };
 
 const ACCOUNT_FORMAT: ListFormat<TargetLabel> = ListFormat {
     item_name: "accounts",
     parse_item: |text| parse_account(text).map(TargetLabel::Account),
-    resembles_item: |word| {
-        word.bytes().filter(u8::is_ascii_alphanumeric).count() >= 24 && word.contains(char::is_numeric)
-    },
+    resembles_item: resembles_target,
 };
+
+/// Returns whether `word` is like a target of any kind, so that a target of the wrong kind is never taken for a title.
+fn resembles_target(word: &str) -> bool {
+    let is_long_code = word.bytes().filter(u8::is_ascii_alphanumeric).count() >= 24 && word.contains(char::is_numeric);
+    let is_address = word.get(..7).is_some_and(|prefix| prefix.eq_ignore_ascii_case("septet1"));
+    is_long_code || is_address || resembles_reference(word)
+}
 
 /// Returns whether `word` starts like a payment reference, or ends like one.
 fn resembles_reference(word: &str) -> bool {
@@ -98,7 +103,10 @@ pub(super) struct TargetList {
 impl TargetList {
     /// Reads the target file of a freeze, reveal or identify order.
     pub fn read(request: &OrderRequest) -> Result<Self> {
-        let format = if request.kind == OrderKind::Reveal { &REFERENCE_FORMAT } else { &ACCOUNT_FORMAT };
+        let format = match request.kind {
+            OrderKind::Reveal => &REFERENCE_FORMAT,
+            OrderKind::Freeze | OrderKind::Identify | OrderKind::Unfreeze => &ACCOUNT_FORMAT,
+        };
         let mut list = Table::read(&request.targets)?.extract_list(format, request.column.as_deref())?;
         let mut targets = Self { invalid_rows: list.invalid_rows, skipped_rows: list.skipped_rows, ..Self::default() };
         list.items.sort_by_key(|&(_, label)| label);
@@ -169,5 +177,14 @@ mod tests {
         assert_eq!(list_rows(targets.skipped_rows), ["row 1"]);
         assert_eq!(list_rows(targets.invalid_rows), ["row 2", "row 6"]);
         assert_eq!(list_rows(targets.duplicate_rows), ["row 5"]);
+    }
+
+    #[test]
+    fn reports_a_target_of_another_kind_as_invalid() {
+        let rows = ["P3-01020304".to_owned(), AccountId(7.into()).to_string()];
+        for kind in [OrderKind::Reveal, OrderKind::Freeze] {
+            let targets = TargetList::read(&OrderRequest::new_sample(kind, "1", &rows)).unwrap();
+            assert_eq!([targets.labels.len(), targets.invalid_rows.len(), targets.skipped_rows.len()], [1, 1, 0]);
+        }
     }
 }

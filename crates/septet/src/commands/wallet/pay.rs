@@ -5,7 +5,6 @@ use super::{Context, batch, create_input_error, receipt};
 use anyhow::{Context as _, Result, ensure};
 use clap::{Args, builder::NonEmptyStringValueParser};
 use septet_crypto::BankId;
-use septet_ledger::Currency;
 use septet_wallet::{Instruction, Memo, Payee, PaymentId, Wallet};
 use serde_json::json;
 use std::fmt::Write;
@@ -34,14 +33,7 @@ pub struct Pay {
 }
 
 /// Builds the instruction for `payee`. Only an address uses `id`, since a request determines its own.
-pub(super) fn create_instruction(
-    currency: &Currency,
-    payee: &Payee,
-    amount: Option<&str>,
-    memo: Memo,
-    id: PaymentId,
-) -> Result<Instruction> {
-    let amount = amount.map(|text| currency.parse_amount(text)).transpose()?;
+pub(super) fn create_instruction(payee: &Payee, amount: Option<u64>, memo: Memo, id: PaymentId) -> Result<Instruction> {
     ensure!(amount != Some(0), "the amount is zero");
     match payee {
         Payee::Address(address) => {
@@ -74,9 +66,9 @@ impl Pay {
         );
         let mut wallet = context.open_wallet()?;
         let (currency, id) = (&wallet.get_genesis().currency, choose_payment_id(self.id.as_deref()));
+        let amount = self.amount.map(|text| currency.parse_amount(&text)).transpose()?;
         let mut instruction =
-            create_instruction(currency, &payee, self.amount.as_deref(), self.memo.unwrap_or_default(), id)
-                .map_err(create_input_error)?;
+            create_instruction(&payee, amount, self.memo.unwrap_or_default(), id).map_err(create_input_error)?;
         if self.id.is_none() && matches!(payee, Payee::Address(_)) {
             wallet.reuse_unacknowledged_id(&mut instruction);
         }

@@ -1,13 +1,20 @@
 //! Finds a list of values by its content, with or without a header.
 
+mod margins;
+
 use std::collections::BTreeMap;
 
-use crate::{RowLocation, Table, TableError, table::Row};
+use self::margins::Extent;
+use crate::{
+    Exclusion, ReportedRow, RowLocation, Table, TableError,
+    table::{Row, format_column_letters, truncate_text},
+};
 
 /// The column selection that takes every column with at least one valid item.
 pub const ALL_COLUMNS: &str = "all";
-const MAX_QUOTED_CHARACTERS: usize = 120;
 const MAX_LISTED_CANDIDATES: usize = 20;
+/// The number of rows without items among which a header is searched.
+const MAX_TITLE_ROWS: usize = 100;
 /// The largest difference in length between an item and a value that is taken for a mistyped item.
 const MAX_MISTYPED_BYTES: usize = 3;
 
@@ -21,34 +28,23 @@ pub struct ListFormat<T> {
     pub resembles_item: fn(&str) -> bool,
 }
 
-/// A row that contributes no item.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ReportedRow {
-    /// The row's position.
-    pub location: RowLocation,
-    /// The start of the row's text.
-    pub text: String,
-    /// Why the row contributes no item.
-    pub cause: String,
-}
-
 /// The classification of every non-blank row of a file.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct List<T> {
     /// The valid items in file order, duplicates included.
     pub items: Vec<(RowLocation, T)>,
-    /// Rows that should contain an item but do not, and the invalid cells of rows that also have valid items.
+    /// Rows that should contain an item but do not, the invalid cells of rows that also have valid items, and items
+    /// that are hidden or struck through.
     pub invalid_rows: Vec<ReportedRow>,
-    /// Titles, headers and notes above and below the list.
+    /// Titles, headers and notes above and below the list, and hidden rows without an item.
     pub skipped_rows: Vec<ReportedRow>,
 }
 
 /// A column with at least one valid item.
 struct Candidate<'a> {
     first_row: Row<'a>,
+    last_row: Row<'a>,
     header: Option<Row<'a>>,
-    first_row_index: usize,
-    last_row_index: usize,
 }
 
 /// Keyed by sheet index and column index.
@@ -67,20 +63,6 @@ fn strip_list_punctuation(text: &str) -> &str {
     let marked_item = text.split_once(char::is_whitespace).filter(|(word, _)| is_marker(word));
     let item = marked_item.map_or(text, |(_, item)| item.trim_start());
     item.strip_suffix('.').unwrap_or(item)
-}
-
-fn truncate_text(characters: impl Iterator<Item = char>) -> String {
-    characters.take(MAX_QUOTED_CHARACTERS).collect()
-}
-
-fn format_column_letters(column_index: u32) -> String {
-    let prefix = (column_index / 26).checked_sub(1).map(format_column_letters).unwrap_or_default();
-    format!("{prefix}{}", char::from(b'A' + (column_index % 26) as u8))
-}
-
-fn report_row(row: Row<'_>, cause: impl Into<String>) -> ReportedRow {
-    let characters = row.iter_cells().flat_map(|(_, text)| " | ".chars().chain(text.chars())).skip(3);
-    ReportedRow { location: row.get_location(), text: truncate_text(characters), cause: cause.into() }
 }
 
 impl<T> ListFormat<T> {
@@ -116,7 +98,8 @@ impl<T> ListFormat<T> {
     }
 
     fn resembles_data(&self, row: Row<'_>) -> bool {
-        row.iter_cells().flat_map(|(_, text)| split_words(text)).any(self.resembles_item)
+        row.iter_cells()
+            .any(|(_, text)| split_words(text).any(self.resembles_item) || margins::is_grouped_identifier(text))
     }
 }
 
@@ -140,12 +123,15 @@ fn describe_candidates(candidates: &Candidates<'_>) -> Vec<String> {
 /// that has no header.
 fn select_candidates(
     candidates: &mut Candidates<'_>,
+    first_row: Option<Row<'_>>,
     selection: Option<&str>,
     item_name: &'static str,
 ) -> Result<(), TableError> {
     let descriptions = describe_candidates(candidates);
+    let mut rows = candidates.values().flat_map(|candidate| [candidate.first_row, candidate.last_row]);
+    let is_one_line = rows.all(|row| Some(row.get_order()) == first_row.map(Row::get_order));
     match selection {
-        None if candidates.len() > 1 && candidates.values().any(|candidate| candidate.last_row_index > 0) => {
+        None if candidates.len() > 1 && !is_one_line => {
             Err(TableError::AmbiguousColumn { item_name, candidates: descriptions })
         }
         Some(selection) if !candidates.is_empty() && !selection.eq_ignore_ascii_case(ALL_COLUMNS) => {
@@ -171,12 +157,10 @@ impl Table {
     /// [`ALL_COLUMNS`].
     pub fn extract_list<T>(&self, format: &ListFormat<T>, column: Option<&str>) -> Result<List<T>, TableError> {
         let mut columns = self.find_candidates(format);
-        select_candidates(&mut columns, column, format.item_name)?;
+        select_candidates(&mut columns, self.iter_rows().next(), column, format.item_name)?;
         let mut extents = BTreeMap::new();
-        for (&(sheet_index, _), column) in &columns {
-            let (first_index, last_index, _) = extents.entry(sheet_index).or_insert((usize::MAX, 0, column.header));
-            (*first_index, *last_index) =
-                (column.first_row_index.min(*first_index), column.last_row_index.max(*last_index));
+        for (&(sheet_index, column_index), column) in &columns {
+            extents.entry(sheet_index).or_insert_with(|| Extent::new(column)).include_column(column_index, column);
         }
         let mut cell_counts = BTreeMap::<_, usize>::new();
         for row in self.iter_rows() {
@@ -184,14 +168,17 @@ impl Table {
                 .for_each(|(index, _)| *cell_counts.entry((row.get_sheet_index(), index)).or_default() += 1);
         }
         let mut list = List { items: Vec::new(), invalid_rows: Vec::new(), skipped_rows: Vec::new() };
-        for (row_index, row) in self.iter_rows().enumerate() {
-            let is_inside_list =
-                extents.get(&row.get_sheet_index()).is_some_and(|&(first_index, last_index, header)| {
-                    (first_index..=last_index).contains(&row_index)
-                        && !header.is_some_and(|header| row.has_same_cells(header))
-                });
-            if is_inside_list || format.resembles_data(row) {
-                let header = extents.get(&row.get_sheet_index()).and_then(|&(_, _, header)| header);
+        let mut follows_list_row = false;
+        for row in self.iter_all_rows() {
+            let extent = extents.get(&row.get_sheet_index());
+            if list.report_excluded_cells(row, extent, format) {
+                continue;
+            }
+            let is_adjacent = follows_list_row && !row.follows_blank_row();
+            follows_list_row =
+                format.resembles_data(row) || extent.is_some_and(|extent| extent.contains_row(row, is_adjacent));
+            if follows_list_row {
+                let header = extent.and_then(|extent| extent.header);
                 let check_other_cell = |column_index, text: &str| {
                     let has_heading = header.is_some_and(|header| !header.get_cell(column_index).is_empty());
                     let cell_count = cell_counts[&(row.get_sheet_index(), column_index)];
@@ -199,7 +186,7 @@ impl Table {
                 };
                 list.push_row(row, &columns, format, check_other_cell);
             } else {
-                list.skipped_rows.push(report_row(row, "title, header or note"));
+                list.skipped_rows.push(row.create_report("title, header or note"));
             }
         }
         Ok(list)
@@ -207,17 +194,23 @@ impl Table {
 
     fn find_candidates<T>(&self, format: &ListFormat<T>) -> Candidates<'_> {
         let mut candidates = Candidates::new();
-        let mut last_text_row: Option<Row<'_>> = None;
-        for (row_index, row) in self.iter_rows().enumerate() {
-            let header = last_text_row.filter(|header| header.get_sheet_index() == row.get_sheet_index());
+        // The first rows of the sheet that contain nothing like an item.
+        let mut text_rows: Vec<Row<'_>> = Vec::new();
+        for row in self.iter_rows() {
+            if text_rows.last().is_some_and(|previous| previous.get_sheet_index() != row.get_sheet_index()) {
+                text_rows.clear();
+            }
             let mut has_item = false;
             for (column_index, _) in row.iter_cells().filter(|(_, text)| format.parse_cell(text).is_ok()) {
                 has_item = true;
-                let candidate = Candidate { first_row: row, header, first_row_index: row_index, last_row_index: 0 };
-                candidates.entry((row.get_sheet_index(), column_index)).or_insert(candidate).last_row_index = row_index;
+                let create_candidate = || {
+                    let header = margins::find_header(&text_rows, row, column_index);
+                    Candidate { first_row: row, last_row: row, header }
+                };
+                candidates.entry((row.get_sheet_index(), column_index)).or_insert_with(create_candidate).last_row = row;
             }
-            if !has_item && !format.resembles_data(row) {
-                last_text_row = Some(row);
+            if !has_item && !format.resembles_data(row) && text_rows.len() < MAX_TITLE_ROWS {
+                text_rows.push(row);
             }
         }
         candidates
@@ -225,6 +218,30 @@ impl Table {
 }
 
 impl<T> List<T> {
+    /// Reports the excluded cells that could be items, and returns whether that leaves nothing of the row to read.
+    fn report_excluded_cells(&mut self, row: Row<'_>, extent: Option<&Extent<'_>>, format: &ListFormat<T>) -> bool {
+        let Some((_, _, first_exclusion)) = row.iter_excluded_cells().next() else { return false };
+        let is_list_column = |index| extent.is_none_or(|extent| extent.column_indexes.contains(&index));
+        let mut cells = row.iter_excluded_cells().filter(|&(index, text, exclusion)| match exclusion {
+            Exclusion::Uncalculated => is_list_column(index),
+            _ => {
+                format.parse_cell(text).is_ok() || is_list_column(index) && split_words(text).any(format.resembles_item)
+            }
+        });
+        let report = cells.next().map(|(_, text, exclusion)| ReportedRow {
+            text: truncate_text(text.chars()),
+            ..row.create_report(exclusion)
+        });
+        let is_blank = row.iter_cells().next().is_none();
+        let has_list_cell = row.iter_cells().any(|(index, _)| is_list_column(index));
+        let is_complete = is_blank || report.is_some() && !has_list_cell && !format.resembles_data(row);
+        match report {
+            Some(report) => self.invalid_rows.push(report),
+            None => self.skipped_rows.extend(is_blank.then(|| row.create_report(first_exclusion))),
+        }
+        is_complete
+    }
+
     fn push_row(
         &mut self,
         row: Row<'_>,
@@ -265,6 +282,6 @@ impl<T> List<T> {
         if merged_rows.flat_map(split_words).any(|word| (format.parse_item)(word).is_ok()) {
             cause = Some(format!("a multi-line cell in another column contains {}", format.item_name));
         }
-        self.invalid_rows.extend(cause.map(|cause| report_row(row, cause)));
+        self.invalid_rows.extend(cause.map(|cause| row.create_report(cause)));
     }
 }

@@ -1,0 +1,231 @@
+//! The parts of a worksheet that `calamine` does not expose: hidden rows and columns, merged ranges, and formulas
+//! without a result.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    io::{BufReader, Cursor},
+};
+
+use quick_xml::{
+    Reader, XmlVersion,
+    events::{BytesStart, Event},
+};
+
+use super::to_error;
+use crate::{Exclusion, TableError};
+
+pub(super) type Archive<'a> = zip::ZipArchive<Cursor<&'a [u8]>>;
+
+/// The number of columns of a worksheet, from A to XFD.
+const COLUMN_COUNT: usize = 1 << 14;
+
+/// Passes each XML event of the archive's entry `path` to `visit_event`.
+fn scan_part(archive: &mut Archive<'_>, path: &str, mut visit_event: impl FnMut(&Event<'_>)) -> Result<(), TableError> {
+    // Part names are case-insensitive, and some writers separate them with backslashes.
+    let is_match = |name: &str| name.replace('\\', "/").eq_ignore_ascii_case(path);
+    let index = (0..archive.len())
+        .find(|&index| archive.name_for_index(index).is_some_and(|name| name.is_ok_and(|name| is_match(&name))));
+    let index = index.ok_or_else(|| to_error(format_args!("{path} is missing")))?;
+    let mut reader = Reader::from_reader(BufReader::new(archive.by_index(index).map_err(to_error)?));
+    reader.config_mut().expand_empty_elements = true;
+    let mut buffer = Vec::new();
+    loop {
+        match reader.read_event_into(&mut buffer).map_err(to_error)? {
+            Event::Eof => return Ok(()),
+            event => visit_event(&event),
+        }
+        buffer.clear();
+    }
+}
+
+fn scan_elements(
+    archive: &mut Archive<'_>,
+    path: &str,
+    mut visit_element: impl FnMut(&str, &BytesStart<'_>),
+) -> Result<(), TableError> {
+    scan_part(archive, path, |event| {
+        if let Event::Start(element) = event {
+            visit_element(element.local_name().as_ref(), element);
+        }
+    })
+}
+
+fn get_attribute(element: &BytesStart<'_>, name: &str) -> Option<String> {
+    let mut attributes = element.attributes();
+    let attribute = attributes.with_checks(false).flatten().find(|entry| entry.key.local_name().as_ref() == name)?;
+    Some(attribute.normalized_value(XmlVersion::Implicit1_0).ok()?.into_owned())
+}
+
+fn parse_attribute<T: std::str::FromStr>(element: &BytesStart<'_>, name: &str) -> Option<T> {
+    get_attribute(element, name)?.parse().ok()
+}
+
+fn has_flag(element: &BytesStart<'_>, name: &str) -> bool {
+    get_attribute(element, name).is_some_and(|value| value == "1" || value == "true")
+}
+
+/// Returns whether a row or column is marked as hidden, or has a size of zero.
+fn is_hidden(element: &BytesStart<'_>, size_name: &str) -> bool {
+    has_flag(element, "hidden") || parse_attribute(element, size_name) == Some(0.0)
+}
+
+/// Parses a reference such as `B7` into its row and column index.
+fn parse_reference(reference: &str) -> Option<(u32, u32)> {
+    let (letters, digits) = reference.split_at(reference.bytes().take_while(u8::is_ascii_alphabetic).count());
+    let add_letter = |number: u32, letter: u8| number.checked_mul(26)?.checked_add((letter & 0x1f).into());
+    Some((digits.parse::<u32>().ok()?.checked_sub(1)?, letters.bytes().try_fold(0, add_letter)?.checked_sub(1)?))
+}
+
+/// The locations of a workbook's sheets in its archive.
+pub(super) struct Package {
+    sheet_paths: HashMap<String, String>,
+    /// Whether the writer asks for a calculation on opening. Such writers store 0 as the result of every formula.
+    needs_calculation: bool,
+}
+
+impl Package {
+    pub fn read(archive: &mut Archive<'_>) -> Result<Self, TableError> {
+        let mut workbook_path = String::new();
+        scan_elements(archive, "_rels/.rels", |_, element| {
+            if get_attribute(element, "Type").is_some_and(|kind| kind.ends_with("/relationships/officeDocument")) {
+                workbook_path = get_attribute(element, "Target").unwrap_or_default().trim_start_matches('/').into();
+            }
+        })?;
+        let (directory, file_name) = workbook_path.split_at(workbook_path.rfind('/').map_or(0, |index| index + 1));
+        let mut targets = HashMap::new();
+        scan_elements(archive, &format!("{directory}_rels/{file_name}.rels"), |_, element| {
+            targets.extend(get_attribute(element, "Id").zip(get_attribute(element, "Target")));
+        })?;
+        let resolve_target =
+            |target: &String| target.strip_prefix('/').map_or_else(|| format!("{directory}{target}"), String::from);
+        let mut package = Self { sheet_paths: HashMap::new(), needs_calculation: false };
+        scan_elements(archive, &workbook_path, |name, element| match name {
+            "sheet" => {
+                let path = get_attribute(element, "id").and_then(|id| targets.get(&id)).map(resolve_target);
+                package.sheet_paths.extend(get_attribute(element, "name").zip(path));
+            }
+            "calcPr" => package.needs_calculation = has_flag(element, "fullCalcOnLoad"),
+            _ => {}
+        })?;
+        Ok(package)
+    }
+
+    pub fn read_layout(&self, archive: &mut Archive<'_>, sheet_name: &str) -> Result<Layout, TableError> {
+        let path = self.sheet_paths.get(sheet_name);
+        let path = path.ok_or_else(|| to_error(format_args!("sheet {sheet_name:?} is missing")))?;
+        let mut layout = Layout::default();
+        let mut row_index = 0u32;
+        let mut cell_count = 0;
+        let mut is_in_sheet_data = false;
+        let mut cell = ScannedCell::default();
+        scan_part(archive, path, |event| match event {
+            Event::Start(element) => match (element.local_name().as_ref(), is_in_sheet_data) {
+                ("sheetData", _) => is_in_sheet_data = true,
+                ("col", false) if is_hidden(element, "width") => layout.hide_columns(element),
+                ("mergeCell", false) => layout.merged_ranges.extend(MergedRange::parse(element)),
+                ("row", true) => {
+                    row_index = parse_attribute(element, "r").map_or(row_index, |number: u32| number.wrapping_sub(1));
+                    layout.hidden_rows.extend(is_hidden(element, "ht").then_some(row_index));
+                }
+                ("c", true) => {
+                    let is_text = get_attribute(element, "t").is_some_and(|kind| kind == "str");
+                    cell = ScannedCell { is_text, ..ScannedCell::default() };
+                }
+                ("f", true) => cell.has_formula = true,
+                ("v" | "is", true) => {
+                    cell.is_in_value = true;
+                    // An empty value is a result only for a formula that returns text.
+                    cell.has_result = cell.is_text;
+                }
+                _ => {}
+            },
+            Event::Text(text) if cell.is_in_value => cell.has_result |= !(self.needs_calculation && &**text == "0"),
+            Event::End(element) if is_in_sheet_data => match element.local_name().as_ref() {
+                "sheetData" => is_in_sheet_data = false,
+                "row" => row_index = row_index.wrapping_add(1),
+                "v" | "is" => cell.is_in_value = false,
+                "c" => {
+                    layout.uncalculated_cells.extend((cell.has_formula && !cell.has_result).then_some(cell_count));
+                    cell_count += 1;
+                }
+                _ => {}
+            },
+            _ => {}
+        })?;
+        layout.merged_ranges.sort_by_key(|range| std::cmp::Reverse(range.first));
+        Ok(layout)
+    }
+}
+
+/// What is known of the `c` element that is being read.
+#[derive(Default)]
+struct ScannedCell {
+    is_text: bool,
+    is_in_value: bool,
+    has_formula: bool,
+    has_result: bool,
+}
+
+/// The row and column index of the corners of a merged range, which shows only its first cell.
+struct MergedRange {
+    first: (u32, u32),
+    last: (u32, u32),
+}
+
+impl MergedRange {
+    fn parse(element: &BytesStart<'_>) -> Option<Self> {
+        let reference = get_attribute(element, "ref")?;
+        let (first, last) = reference.split_once(':')?;
+        Some(Self { first: parse_reference(first)?, last: parse_reference(last)? })
+            .filter(|range| range.first.1 <= range.last.1)
+    }
+}
+
+/// What a worksheet does not display.
+#[derive(Default)]
+pub(super) struct Layout {
+    hidden_rows: HashSet<u32>,
+    /// One flag for each column index, up to the last hidden column.
+    hidden_columns: Vec<bool>,
+    /// The ranges that start below the current row, the topmost last.
+    merged_ranges: Vec<MergedRange>,
+    /// The latest range that starts in each column, at or above the current row.
+    started_ranges: BTreeMap<u32, MergedRange>,
+    /// The indexes, in file order, of the cells with a formula and no result.
+    uncalculated_cells: HashSet<usize>,
+}
+
+impl Layout {
+    fn hide_columns(&mut self, element: &BytesStart<'_>) {
+        let parse_number = |name| parse_attribute(element, name).unwrap_or(0usize).min(COLUMN_COUNT);
+        let indexes = parse_number("min").saturating_sub(1)..parse_number("max");
+        self.hidden_columns.resize(self.hidden_columns.len().max(indexes.end), false);
+        self.hidden_columns.get_mut(indexes).unwrap_or_default().fill(true);
+    }
+
+    fn is_covered(&mut self, position: (u32, u32)) -> bool {
+        while let Some(range) = self.merged_ranges.pop_if(|range| range.first.0 <= position.0) {
+            self.started_ranges.extract_if(range.first.1..=range.last.1, |_, _| true).for_each(drop);
+            self.started_ranges.insert(range.first.1, range);
+        }
+        self.started_ranges.range(..=position.1).next_back().is_some_and(|(_, range)| {
+            position != range.first && position.0 <= range.last.0 && position.1 <= range.last.1
+        })
+    }
+
+    /// Returns whether the cell with `cell_index` in file order has a formula and no result.
+    pub fn is_uncalculated(&self, cell_index: usize) -> bool {
+        self.uncalculated_cells.contains(&cell_index)
+    }
+
+    /// Returns why the cell at `position`, a row and a column index, is not displayed. Rows must ascend between calls.
+    pub fn find_exclusion(&mut self, position: (u32, u32)) -> Option<Exclusion> {
+        if self.hidden_rows.contains(&position.0) {
+            Some(Exclusion::HiddenRow)
+        } else if self.hidden_columns.get(position.1 as usize) == Some(&true) {
+            Some(Exclusion::HiddenColumn)
+        } else {
+            self.is_covered(position).then_some(Exclusion::HiddenCell)
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! Reads XLSX workbooks as a spreadsheet displays them.
+
+mod layout;
+mod style;
+
+use std::io::{self, Cursor, Read as _};
+
+use calamine::{Reader as _, SheetType, SheetVisible, Xlsx};
+
+use self::{
+    layout::{Archive, Package},
+    style::CellStyles,
+};
+use crate::{Exclusion, Field, Table, TableError, table::check_limit};
+
+/// The text of a cell that is [`Exclusion::Uncalculated`].
+const FORMULA_TEXT: &str = "(formula)";
+const MAX_DECOMPRESSED_BYTES: usize = 512 << 20;
+const MAX_SHEET_COUNT: usize = 1024;
+
+fn to_error(cause: impl ToString) -> TableError {
+    TableError::InvalidWorkbook(cause.to_string())
+}
+
+/// Reads every worksheet. Cells are streamed, so a sparse sheet allocates no dense grid.
+pub(crate) fn read_workbook(bytes: &[u8]) -> Result<Table, TableError> {
+    let mut archive = Archive::new(Cursor::new(bytes)).map_err(to_error)?;
+    check_decompressed_size(&mut archive)?;
+    let mut workbook = Xlsx::new(Cursor::new(bytes)).map_err(to_error)?;
+    let package = Package::read(&mut archive)?;
+    let mut styles = CellStyles::new(workbook.has_1904_epoch());
+    let mut sheets = workbook.sheets_metadata().to_vec();
+    sheets.retain(|sheet| sheet.typ == SheetType::WorkSheet);
+    check_limit(sheets.len(), MAX_SHEET_COUNT, "sheets")?;
+    let mut table = Table::default();
+    for sheet in sheets {
+        table.sheet_names.push(sheet.name.as_str().into());
+        let mut layout = package.read_layout(&mut archive, &sheet.name)?;
+        let sheet_exclusion = (sheet.visible != SheetVisible::Visible).then_some(Exclusion::HiddenSheet);
+        let mut cells = workbook.worksheet_cells_reader(&sheet.name).map_err(to_error)?;
+        for cell_index in 0.. {
+            let Some((cell, style_index)) = cells.next_cell_with_style_id().map_err(to_error)? else { break };
+            let (text, number, style_exclusion) = if layout.is_uncalculated(cell_index) {
+                (FORMULA_TEXT.into(), None, Some(Exclusion::Uncalculated))
+            } else {
+                styles.format_cell(cell.get_value(), style_index, cells.styles())
+            };
+            let position @ (row_index, column_index) = cell.get_position();
+            let exclusion = sheet_exclusion.or_else(|| layout.find_exclusion(position)).or(style_exclusion);
+            table.push_cell(row_index.saturating_add(1), column_index, Field { text: &text, number }, exclusion)?;
+        }
+    }
+    Ok(table)
+}
+
+/// Counts the decompressed bytes, because the sizes in a ZIP directory can be false.
+fn check_decompressed_size(archive: &mut Archive<'_>) -> Result<(), TableError> {
+    let mut total_size = 0;
+    for index in 0..archive.len() {
+        let mut entry = archive.by_index(index).map_err(to_error)?.take(MAX_DECOMPRESSED_BYTES as u64 + 1);
+        total_size += io::copy(&mut entry, &mut io::sink()).map_err(to_error)? as usize;
+        check_limit(total_size, MAX_DECOMPRESSED_BYTES, "bytes after decompression")?;
+    }
+    Ok(())
+}

@@ -1,0 +1,212 @@
+//! Turns the rows of a payroll into instructions.
+
+use std::collections::{HashMap, HashSet};
+
+use anyhow::{Context as _, Result, ensure};
+use septet_crypto::AccountId;
+use septet_ledger::Currency;
+use septet_table::{Column, Record, Records, ReportedRow, RowLocation, Table};
+use septet_wallet::{Instruction, Memo, Payee, PaymentId};
+
+use super::amount::{check_heading, get_symbol, parse_amount};
+use crate::commands::wallet::pay::create_instruction;
+
+const MAX_ROW_COUNT: usize = 10_000;
+const MAX_REPORTED_ROWS: usize = 20;
+/// The words with which spreadsheets and their users label a sum.
+const TOTAL_WORDS: [&str; 14] = [
+    "ergebnis",
+    "gesamt",
+    "gesamtergebnis",
+    "gesamtsumme",
+    "razem",
+    "result",
+    "subtotal",
+    "sum",
+    "suma",
+    "summe",
+    "totaal",
+    "total",
+    "totale",
+    "zwischensumme",
+];
+
+type PayrollRecord<'a> = Record<'a, 4>;
+
+/// The classification of every row of a valid file.
+pub(super) struct Payroll {
+    pub instructions: Vec<Instruction>,
+    /// The row of each of `instructions`.
+    pub locations: Vec<RowLocation>,
+    /// Titles, notes, totals, hidden rows and other sheets.
+    pub skipped_rows: Vec<ReportedRow>,
+}
+
+struct PaymentRow {
+    location: RowLocation,
+    payee: Payee,
+    /// An instruction whose id remains to be set.
+    instruction: Instruction,
+}
+
+/// Returns whether `text` is an address or a request, even a mistyped or truncated one.
+fn resembles_payee(text: &str) -> bool {
+    let is_code = |word: &str| word.len() >= 40 && word.bytes().all(|byte| byte.is_ascii_alphanumeric());
+    let text = text.to_ascii_lowercase();
+    text.starts_with("septet1") || text.starts_with("septet:septet") || is_code(&text)
+}
+
+fn has_total_label(record: &PayrollRecord<'_>) -> bool {
+    let mut words = record.iter_texts().flat_map(|text| text.split(|character: char| !character.is_alphabetic()));
+    words.any(|word| TOTAL_WORDS.contains(&word.to_lowercase().as_str()))
+}
+
+fn parse_payment(record: &PayrollRecord<'_>, currency: &Currency) -> Result<PaymentRow> {
+    let [payee, amount, memo, code] = record.fields;
+    ensure!(
+        ["", get_symbol(currency), &currency.code].iter().any(|name| name.eq_ignore_ascii_case(code.text)),
+        "the currency is {:?}, expected {}",
+        code.text,
+        currency.code
+    );
+    ensure!(!payee.text.is_empty(), "the row has no payee");
+    let payee: Payee = payee.text.parse()?;
+    let memo: Memo = memo.text.parse().context("invalid memo")?;
+    let amount = (!amount.text.is_empty()).then(|| parse_amount(amount, currency)).transpose()?;
+    let instruction = create_instruction(&payee, amount, memo, PaymentId::generate())?;
+    Ok(PaymentRow { location: record.get_location(), payee, instruction })
+}
+
+/// Reads rows in file order.
+struct RowReader<'a> {
+    currency: &'a Currency,
+    payments: Vec<PaymentRow>,
+    /// The ids of the requests in `payments`.
+    request_ids: HashSet<PaymentId>,
+    /// The index of the first payment after the latest total.
+    section_start: usize,
+    skipped_rows: Vec<ReportedRow>,
+    errors: Vec<String>,
+}
+
+impl RowReader<'_> {
+    fn sum_amounts(&self, start_index: usize) -> u128 {
+        self.payments[start_index..].iter().map(|row| u128::from(row.instruction.transfer().amount)).sum()
+    }
+
+    /// Checks a row that has an amount and no payee against the payments above it.
+    fn check_total(&mut self, record: &PayrollRecord<'_>) -> Result<()> {
+        let section_start = std::mem::replace(&mut self.section_start, self.payments.len());
+        let total = u128::from(parse_amount(record.fields[1], self.currency)?);
+        let sums = [self.sum_amounts(section_start), self.sum_amounts(0)];
+        // An invalid row above makes every sum wrong, and has its own error.
+        ensure!(
+            sums.contains(&total) || !self.errors.is_empty(),
+            "the row has no payee, and its amount {} is not the total of the displayed rows above, which is {}",
+            self.currency.format_amount(total),
+            self.currency.format_amount(sums[1])
+        );
+        Ok(())
+    }
+
+    fn read_row(&mut self, record: &PayrollRecord<'_>) -> Result<()> {
+        if !record.iter_texts().any(resembles_payee) {
+            if record.fields[1].text.is_empty() {
+                self.skipped_rows.push(record.create_report("the row has no payee and no amount"));
+                return Ok(());
+            }
+            // Below a single payment, an equal amount is as likely to be a second payment whose payee is missing.
+            let has_name =
+                record.iter_texts().any(|text| text != record.fields[1].text && text.contains(char::is_alphabetic));
+            if has_total_label(record) || !has_name && self.payments.len() - self.section_start > 1 {
+                self.check_total(record)?;
+                self.skipped_rows.push(record.create_report("the total of the rows above"));
+                return Ok(());
+            }
+        }
+        let row = parse_payment(record, self.currency)?;
+        let is_new = matches!(row.payee, Payee::Address(_)) || self.request_ids.insert(row.instruction.transfer().id);
+        ensure!(is_new, "an earlier row has the same payment request");
+        self.payments.push(row);
+        Ok(())
+    }
+}
+
+fn get_account_id(payee: &Payee) -> AccountId {
+    match payee {
+        Payee::Address(address) => address.account_id,
+        Payee::Request(request) => request.address.account_id,
+    }
+}
+
+/// Derives each row's id from `batch_name`, the payee's account and the row's index among that account's rows. Sorting
+/// rows, adding rows and replacing a request therefore pay nobody twice, and editing a paid row is an error.
+///
+/// An account's rows with an address precede those with a request, which had no such id in version 0.1.0.
+fn assign_ids(rows: &mut [PaymentRow], batch_name: &str) {
+    let mut row_counts = HashMap::new();
+    let mut rows: Vec<_> = rows.iter_mut().collect();
+    rows.sort_by_key(|row| matches!(row.payee, Payee::Request(_)));
+    for row in rows {
+        let account_id = get_account_id(&row.payee);
+        let index = row_counts.entry(account_id).and_modify(|count| *count += 1).or_insert(0u32);
+        let id = PaymentId::derive(&("batch", batch_name, Some(account_id), *index));
+        row.instruction = row.instruction.clone().with_id(id);
+    }
+}
+
+fn select_records<'a>(table: &'a Table, currency: &Currency) -> Result<Records<'a, 4>> {
+    let heading_with_code = format!("amount {}", currency.code);
+    let columns = [
+        Column { name: "payee", aliases: &["address", "request", "recipient"], is_required: true },
+        Column { name: "amount", aliases: &[&heading_with_code], is_required: true },
+        Column { name: "memo", aliases: &[], is_required: false },
+        Column { name: "currency", aliases: &[], is_required: false },
+    ];
+    let selection = table.select_columns(&columns)?;
+    check_heading(selection.header.fields[1].text, currency)?;
+    // Sorting a sheet can move its header below some of its rows.
+    for title in &selection.titles {
+        ensure!(!title.iter_texts().any(resembles_payee), "{} has a payee above the header row", title.get_location());
+    }
+    Ok(selection)
+}
+
+impl Payroll {
+    /// Reads every row, or lists the invalid ones.
+    pub fn read(table: &Table, currency: &Currency, batch_name: &str) -> Result<Self> {
+        let Records { titles, records, mut skipped_rows, .. } =
+            select_records(table, currency).context("nothing was paid")?;
+        ensure!(
+            records.len() <= MAX_ROW_COUNT,
+            "the file has {} rows, expected at most {MAX_ROW_COUNT}",
+            records.len()
+        );
+        skipped_rows.extend(titles.iter().map(|title| title.create_report("the row is above the header")));
+        let mut reader = RowReader {
+            currency,
+            payments: Vec::new(),
+            request_ids: HashSet::new(),
+            section_start: 0,
+            skipped_rows,
+            errors: Vec::new(),
+        };
+        for record in &records {
+            if let Err(error) = reader.read_row(record) {
+                reader.errors.push(format!("\n{}: {error:#}", record.get_location()));
+            }
+        }
+        let RowReader { mut payments, mut skipped_rows, errors, .. } = reader;
+        ensure!(
+            errors.is_empty(),
+            "nothing was paid, because {} of the rows are invalid:{}",
+            errors.len(),
+            errors[..errors.len().min(MAX_REPORTED_ROWS)].concat()
+        );
+        ensure!(!payments.is_empty(), "the file displays no payment below its header row");
+        assign_ids(&mut payments, batch_name);
+        skipped_rows.sort_by(|first, second| first.location.cmp(&second.location));
+        let (locations, instructions) = payments.into_iter().map(|row| (row.location, row.instruction)).unzip();
+        Ok(Self { instructions, locations, skipped_rows })
+    }
+}

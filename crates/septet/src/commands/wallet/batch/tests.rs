@@ -1,0 +1,143 @@
+use anyhow::Result;
+use rust_xlsxwriter::{Format, Formula, Workbook, Worksheet};
+use septet_crypto::{AccountId, Address};
+use septet_ledger::Currency;
+use septet_table::Table;
+
+use super::payroll::Payroll;
+
+fn create_address(id: u64) -> String {
+    Address { account_id: AccountId(id.into()), encryption_key: [9; 32] }.to_string()
+}
+
+fn read_bytes(bytes: &[u8], batch_name: &str) -> Result<Payroll> {
+    Payroll::read(&Table::read(bytes)?, &Currency { code: "EUR".to_owned(), decimals: 2 }, batch_name)
+}
+
+/// Reads `text`, in which `$A` and `$B` stand for addresses.
+fn read_text(text: &str, batch_name: &str) -> Result<Payroll> {
+    read_bytes(text.replace("$A", &create_address(1)).replace("$B", &create_address(2)).as_bytes(), batch_name)
+}
+
+/// Reads a workbook that pays 10.00 in row 2 and 20.00 in row 3, after `edit_sheet` has changed it.
+fn read_sheet(edit_sheet: impl FnOnce(&mut Worksheet)) -> Result<Payroll> {
+    let mut workbook = Workbook::new();
+    let sheet = workbook.add_worksheet();
+    sheet.write_row(0, 0, ["payee", "amount", "memo"]).unwrap();
+    sheet.write_column(1, 0, [create_address(1), create_address(2)]).unwrap().write_column(1, 1, [10, 20]).unwrap();
+    edit_sheet(sheet);
+    read_bytes(&workbook.save_to_buffer().unwrap(), "")
+}
+
+fn list_amounts(payroll: &Payroll) -> Vec<u64> {
+    payroll.instructions.iter().map(|instruction| instruction.transfer().amount).collect()
+}
+
+fn list_skipped_rows(payroll: &Payroll) -> Vec<u32> {
+    payroll.skipped_rows.iter().map(|row| row.location.row_number).collect()
+}
+
+#[track_caller]
+fn assert_refusal(result: Result<Payroll>, expected: &str) {
+    let message = format!("{:#}", result.err().unwrap_or_else(|| panic!("expected a refusal with {expected:?}")));
+    assert!(message.contains(expected), "{message}");
+}
+
+#[test]
+fn keeps_ids_when_a_spreadsheet_sorts_and_reformats_the_file() {
+    let text = "payee,amount,memo\n$A,1234.50,salary\n$A,1234.50,salary\n$B,7,\n";
+    let mut expected = read_text(text, "").unwrap().instructions;
+    assert_ne!(expected[0], expected[1]);
+    expected.rotate_right(1);
+    let saved = "\u{feff}Payroll\r\n\r\nName;Amount (EUR);Address;Memo\r\nx;€7,00; $B;\r\ny;1.234,50\u{a0}€;$A;salary\r\ny;1234,5 EUR;$A;salary\r\n";
+    assert_eq!(read_text(saved, "").unwrap().instructions, expected);
+    let next_month = read_text(saved, "next month").unwrap().instructions;
+    assert!(next_month.iter().all(|instruction| !expected.contains(instruction)));
+}
+
+#[test]
+fn refuses_a_row_above_the_header() {
+    for payee in ["$A", "$Aq", "septet1qq"] {
+        let text = format!("a,{payee},1\nname,payee,amount\nz,$B,2\n");
+        assert_refusal(read_text(&text, ""), "row 1 has a payee above the header");
+    }
+}
+
+#[test]
+fn reports_each_invalid_row() {
+    let text = "payee;amount;currency\n$A;1,234\n$Bq;1\n$A;1\n$A;0\n$A;1;USD\nx;5\n$A;£1\n";
+    for cause in [
+        "6 of the rows",
+        "2: amount \"1,234\" is ambiguous",
+        "3: invalid address: checksum",
+        "5: the amount is zero",
+        "6: the currency",
+        "7: invalid address",
+        "8: amount \"£1\" is not",
+    ] {
+        assert_refusal(read_text(text, ""), cause);
+    }
+    assert_refusal(read_text("payee,Amount ($)\n$A,1", ""), "another unit than EUR");
+}
+
+#[test]
+fn checks_totals_and_reports_every_unpaid_row() {
+    let text =
+        "January\nname,payee,amount\nSales,,\na,$A,1\nb,$B,2\nSubtotal,,3\nc,$A,4\nSubtotal,,4\n,Total,7\nApproved,,";
+    let payroll = read_text(text, "").unwrap();
+    assert_eq!(list_amounts(&payroll), [100, 200, 400]);
+    assert_eq!(list_skipped_rows(&payroll), [1, 3, 6, 8, 9, 10]);
+    assert_eq!(list_skipped_rows(&read_text("payee,amount\n$A,1\n$B,2\n,3", "").unwrap()), [4]);
+    assert_refusal(read_text("payee,amount\n$A,1\n$B,2\nTotal,4", ""), "is not the total of the displayed rows");
+    assert_refusal(read_text("payee,amount\n$A,1\n,1", ""), "row 3: the row has no payee");
+    assert_refusal(read_text("name,payee,amount\na,$A,1\nb,$B,2\nc,,3", ""), "row 4: the row has no payee");
+}
+
+#[test]
+fn skips_hidden_rows_and_refuses_partly_hidden_ones() {
+    let payroll = read_sheet(|sheet| drop(sheet.set_row_hidden(1))).unwrap();
+    assert_eq!((list_amounts(&payroll), list_skipped_rows(&payroll)), (vec![2000], vec![2]));
+    let hide_summed_row = |sheet: &mut Worksheet| {
+        sheet.set_row_hidden(1).unwrap().write(3, 0, "Total").unwrap().write(3, 1, 30).unwrap();
+    };
+    assert_refusal(read_sheet(hide_summed_row), "which is 20.00 EUR");
+    assert_refusal(read_sheet(|sheet| drop(sheet.set_column_hidden(1))), "column B: the column is hidden");
+    let strikethrough = Format::new().set_font_strikethrough();
+    assert_refusal(read_sheet(|sheet| drop(sheet.write_with_format(2, 3, "Name", &strikethrough))), "struck through");
+    assert_refusal(read_sheet(|sheet| drop(sheet.write(2, 2, Formula::new("A1")))), "no stored result");
+}
+
+#[test]
+fn pays_a_number_only_as_it_is_displayed() {
+    let read_number = |number: f64, code: &str| {
+        read_sheet(|sheet| drop(sheet.write_with_format(2, 1, number, &Format::new().set_num_format(code))))
+    };
+    for (number, code, expected) in [
+        (2500.10 - 2450.05, "General", 5005),
+        (2500.10 - 2450.05, "#,##0.00", 5005),
+        (1_000_000.10 - 999_999.11, "0.00", 99),
+        (1234.0, "#,##0", 123_400),
+        (1234.0, "[Blue]General", 123_400),
+        (1234.5, "#,##0.000", 123_450),
+        (1234.5, "[$€-407]\\ #,##0.00;[Red]\\-#,##0.00", 123_450),
+        (1234.5, "#,##0.00\\ [$EUR]", 123_450),
+        (1234.5, "_-* #,##0.00\\ \"€\"_-;\\-* #,##0.00\\ \"€\"_-;_-* \"-\"??\\ \"€\"_-;_-@_-", 123_450),
+        (99_999_999_999.99, "0.00", 9_999_999_999_999),
+    ] {
+        assert_eq!(list_amounts(&read_number(number, code).unwrap())[1], expected, "{code}");
+    }
+    for (number, code, expected) in [
+        (123.375, "0.00", "123.375 has more than 2 decimals"),
+        (1234.56, "0", "displays \"1235\", but its value is 1234.56"),
+        (12000.0, "#,##0,", "displays \"12\""),
+        (0.5, "0%", "displays \"50%\""),
+        (20.0, "[$$-409]#,##0.00", "displays \"$20.00\""),
+        (20.0, "#,##0.00\\ [$CHF]", "displays \"20.00 CHF\""),
+        (20.5, "[$$-409]General", "displays \"$20.5\""),
+        (46357.0, "dd.mm", "displays \"01.12\""),
+        (-20.0, "0.00;[Red]0.00", "not a positive amount"),
+        (20.0, ";;;", "hidden by its format"),
+    ] {
+        assert_refusal(read_number(number, code), expected);
+    }
+}
