@@ -17,6 +17,8 @@ tests:
       - { series: 'septet_executed_height', values: 0+600x90 }
       - { series: 'septet_disk_available_bytes', values: 1e12-1e6x90 }
       - { series: 'septet_worker_api_errors_total{code="overloaded"}', values: 0+10x90 }
+      - { series: 'septet_http_evicted_connections_total{cause="drained"}', values: 3x90 }
+      - { series: 'septet_tls_certificate_expiry_time_seconds', values: 2e6x90 }
       - { series: 'septet_custodian_has_key_share', values: 1x90 }
       - { series: 'septet_custodian_bad_dealings', values: 0x90 }
       - { series: 'septet_console_waiting_orders{awaited_role="maker"}', values: 0x90 }
@@ -42,6 +44,8 @@ tests:
       - { series: 'septet_executed_height', values: 0+500x90 }
       - { series: 'septet_disk_available_bytes', values: 9e9-1e6x90 }
       - { series: 'septet_worker_api_errors_total{code="overloaded"}', values: 0+600x90 }
+      - { series: 'septet_http_evicted_connections_total{cause="drained"}', values: 0+9x90 }
+      - { series: 'septet_tls_certificate_expiry_time_seconds', values: 1e6x90 }
       - { series: 'septet_custodian_has_key_share', values: 0x90 }
       - { series: 'septet_custodian_bad_dealings', values: 1x90 }
       - { series: 'septet_console_waiting_orders{awaited_role="maker"}', values: 1x40 0x49 }
@@ -65,6 +69,8 @@ tests:
           - { labels: '{alertname="SeptetDiskFillsWithinTwoWeeks"}', value: 1 }
           - { labels: '{alertname="SeptetDiskAlmostFull"}', value: 1 }
           - { labels: '{alertname="SeptetPaymentsRefused"}', value: 1 }
+          - { labels: '{alertname="SeptetConnectionsAtLimit"}', value: 1 }
+          - { labels: '{alertname="SeptetCertificateExpires"}', value: 1 }
           - { labels: '{alertname="SeptetKeyShareMissing"}', value: 1 }
           - { labels: '{alertname="SeptetInvalidDealing"}', value: 1 }
           - { labels: '{alertname="SeptetConsensusViolation"}', value: 1 }

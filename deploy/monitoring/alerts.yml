@@ -13,7 +13,7 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "The {{ $labels.role }} is catching up, or has no quorum."
+          summary: "The {{ $labels.role }} is not ready. septet bank status names the cause."
       - alert: SeptetLedgerStalled
         expr: timestamp(septet_certified_time_seconds) - septet_certified_time_seconds > 30
         for: 15s
@@ -68,6 +68,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The worker refuses payments for lack of capacity."
+      - alert: SeptetConnectionsAtLimit
+        expr: sum without (cause) (rate(septet_http_evicted_connections_total{cause="drained"}[5m])) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Port {{ $labels.port }} is at its connection limit, so clients wait. Add a worker."
+      - alert: SeptetCertificateExpires
+        expr: septet_tls_certificate_expiry_time_seconds - septet_clock_time_seconds < 14 * 86400
+        for: 0s
+        labels: { severity: warning }
+        annotations:
+          summary: "The TLS certificate of the {{ $labels.role }} expires within two weeks, or has expired."
       - alert: SeptetKeyShareMissing
         expr: septet_custodian_has_key_share == 0
         for: 10m

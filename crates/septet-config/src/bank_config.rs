@@ -1,6 +1,7 @@
 //! The content of `bank.toml`.
 
 use anyhow::{Result, ensure};
+use septet_address::PeerAddress;
 use septet_crypto::{BANK_COUNT, BankId};
 use septet_ledger::Role;
 use serde::{Deserialize, Serialize};
@@ -75,13 +76,13 @@ pub struct BankAddresses {
     /// The bank that listens.
     pub bank: BankId,
     /// Its validator.
-    pub validator: SocketAddr,
+    pub validator: PeerAddress,
     /// Its workers, by worker index.
-    pub workers: Vec<SocketAddr>,
+    pub workers: Vec<PeerAddress>,
     /// Its custodian.
-    pub custodian: SocketAddr,
+    pub custodian: PeerAddress,
     /// Its console.
-    pub console: SocketAddr,
+    pub console: PeerAddress,
 }
 
 /// One bank's settings, which all of its machines share.

@@ -2,6 +2,7 @@
 
 use crate::{BankAddresses, BankConfig, ConsoleConfig, MAX_WORKER_COUNT, ValidatorConfig, WorkerConfig};
 use anyhow::{Result, ensure};
+use septet_address::{Host, PeerAddress};
 use septet_crypto::BankId;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
@@ -9,19 +10,30 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 #[derive(Clone, Debug)]
 pub struct BankHosts {
     /// The validator's machine.
-    pub validator: IpAddr,
+    pub validator: Host,
     /// Each worker's machine.
-    pub workers: Vec<IpAddr>,
+    pub workers: Vec<Host>,
     /// The custodian's machine.
-    pub custodian: IpAddr,
+    pub custodian: Host,
     /// The console's machine.
-    pub console: IpAddr,
+    pub console: Host,
 }
 
 impl BankHosts {
     /// Puts every process on `host`.
     pub fn from_single_host(host: IpAddr, worker_count: usize) -> Self {
+        let host = host.into();
         Self { validator: host, workers: vec![host; worker_count], custodian: host, console: host }
+    }
+}
+
+/// Returns the local address on which the machine that others reach as `host` listens.
+fn select_listen_ip(host: &Host) -> IpAddr {
+    match host {
+        Host::Ip(address) if address.is_loopback() => *address,
+        Host::Name(name) if name.as_str() == "localhost" => Ipv4Addr::LOCALHOST.into(),
+        Host::Ip(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        Host::Ip(IpAddr::V4(_)) | Host::Name(_) => Ipv4Addr::UNSPECIFIED.into(),
     }
 }
 
@@ -53,13 +65,9 @@ impl BankLayout {
         let is_range_valid = base_port > 0 && last_port <= u16::MAX.into();
         ensure!(is_range_valid, "bank {bank} needs ports {base_port} to {last_port}, expected ports 1 to 65535");
 
-        let advertise = |host: IpAddr, offset: usize| SocketAddr::new(host, base_port + offset as u16);
-        let listen_locally = |offset| advertise(Ipv4Addr::LOCALHOST.into(), offset);
-        let listen = |host: IpAddr, offset| match host {
-            _ if host.is_loopback() => advertise(host, offset),
-            IpAddr::V4(_) => advertise(Ipv4Addr::UNSPECIFIED.into(), offset),
-            IpAddr::V6(_) => advertise(Ipv6Addr::UNSPECIFIED.into(), offset),
-        };
+        let advertise = |host: Host, offset: usize| PeerAddress::new(host, base_port + offset as u16);
+        let listen = |host: Host, offset: usize| SocketAddr::new(select_listen_ip(&host), base_port + offset as u16);
+        let listen_locally = |offset| listen(Host::Ip(Ipv4Addr::LOCALHOST.into()), offset);
         let configure_process = |host, offset| ValidatorConfig {
             listen: listen(host, offset),
             metrics_listen: listen_locally(4 + offset),

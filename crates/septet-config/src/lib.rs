@@ -17,6 +17,7 @@ pub use bank_config::{
 pub use decryption_keys::DecryptionKeyFile;
 pub use directory::BankDirectory;
 pub use layout::{BankHosts, BankLayout};
-pub use readiness::{is_ready, set_ready};
+pub use readiness::{list_readiness_problems, require_incoming_connections, set_readiness_check, set_ready};
 pub use secrets::{SecretName, SecretStore, Seed};
+pub use septet_address::{Host, PeerAddress};
 pub use setup::{DescriptorFile, create_bank, join_consortium};

@@ -20,7 +20,10 @@ const COMMENTS: [(&str, &str); 12] = [
     ("[custodian]", "Holds the escrow key share."),
     ("[console]", "Serves this bank's officers. Its records are in console/."),
     ("web_listen =", "Socket of the web console and operator API. An address other than loopback needs a tls table."),
-    ("[[member]]", "Where this bank reaches each of the seven banks, itself included."),
+    (
+        "[[member]]",
+        "Where this bank reaches each of the seven banks, itself included. A host is an IP address or a DNS name.",
+    ),
     ("workers =", "In the order of that bank's [[worker]] tables."),
 ];
 

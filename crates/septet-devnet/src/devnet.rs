@@ -3,7 +3,9 @@
 use anyhow::{Result, anyhow};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
-use septet_config::{BankAddresses, BankDirectory, BankLayout, DescriptorFile, create_bank, files, join_consortium};
+use septet_config::{
+    BankAddresses, BankDirectory, BankLayout, DescriptorFile, PeerAddress, create_bank, files, join_consortium,
+};
 use septet_crypto::{BANK_COUNT, BankId};
 use septet_ledger::{CircuitParameters, Currency, Genesis, GenesisContent, NetworkFile, TestNetwork};
 use septet_proof::ProvingKey;
@@ -58,6 +60,10 @@ fn get_bank_path(path: &Path, bank: BankId) -> PathBuf {
 }
 
 fn map_addresses(addresses: &BankAddresses, mut map_address: impl FnMut(SocketAddr) -> SocketAddr) -> BankAddresses {
+    let mut map_address = |address| match address {
+        PeerAddress::Socket(socket) => map_address(socket).into(),
+        PeerAddress::Name(..) => address,
+    };
     BankAddresses {
         bank: addresses.bank,
         validator: map_address(addresses.validator),
@@ -74,8 +80,8 @@ fn initialize_validator(directory: &BankDirectory) -> Result<()> {
 }
 
 fn format_console_url(BankDirectory { config, .. }: &BankDirectory) -> String {
-    let host = config.get_addresses(config.bank).console.ip();
-    format!("http://{}", SocketAddr::new(host, config.console.web_listen.port()))
+    let host = config.get_addresses(config.bank).console.get_host();
+    format!("http://{}", PeerAddress::new(host, config.console.web_listen.port()))
 }
 
 impl Devnet {

@@ -2,20 +2,31 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use axum::{Router, routing::post};
+use axum::{
+    Router,
+    routing::{get, post},
+};
 use reqwest::{Certificate, Client, Version};
 use septet_http::{HttpLimits, HttpServer, TlsIdentity};
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
-    net::TcpStream,
+    net::{TcpSocket, TcpStream},
+    task::JoinSet,
 };
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(20);
 
+async fn answer_slowly() -> &'static str {
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    "text"
+}
+
 fn start_echo_server(tls: Option<TlsIdentity>, limits: HttpLimits) -> SocketAddr {
     let server = HttpServer::bind(([127, 0, 0, 1], 0).into(), tls, limits).unwrap();
     let address = server.get_address();
-    tokio::spawn(server.serve(Router::new().route("/", post(async |body: String| body))));
+    tokio::spawn(server.serve(
+        Router::new().route("/", post(async |body: String| body).get("text")).route("/slow", get(answer_slowly)),
+    ));
     address
 }
 
@@ -76,11 +87,80 @@ async fn closes_idle_and_incomplete_requests() {
 }
 
 #[tokio::test]
-async fn evicts_oldest_connection_at_limit() {
+async fn evicts_idle_connection_at_limit() {
     let idle_timeout = 10 * TEST_TIMEOUT;
     let address = start_echo_server(None, HttpLimits { max_connections: 2, idle_timeout, ..HttpLimits::default() });
     let oldest_stream = TcpStream::connect(address).await.unwrap();
     let _second_stream = TcpStream::connect(address).await.unwrap();
     assert_echo(Client::builder(), &format!("http://{address}"), Version::HTTP_11).await;
     assert_eq!(read_until_closed(oldest_stream).await, "");
+}
+
+#[tokio::test]
+async fn completes_every_request_of_more_clients_than_the_limit() {
+    let address = start_echo_server(None, HttpLimits { max_connections: 8, ..HttpLimits::default() });
+    let mut clients = JoinSet::new();
+    for index in 0..32 {
+        let builder = Client::builder().no_proxy().timeout(TEST_TIMEOUT);
+        let client = if index % 2 == 0 { builder.http2_prior_knowledge() } else { builder }.build().unwrap();
+        clients.spawn(async move {
+            let text = client.get(format!("http://{address}/slow")).send().await.unwrap().text().await.unwrap();
+            (text, client)
+        });
+    }
+    assert!(clients.join_all().await.iter().all(|(text, _)| text == "text"));
+}
+
+#[tokio::test]
+async fn admits_a_client_while_incomplete_requests_hold_every_connection() {
+    let address = start_echo_server(None, HttpLimits { max_connections: 1, ..HttpLimits::default() });
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    stream.write_all(b"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\nabc").await.unwrap();
+    assert_echo(Client::builder().timeout(TEST_TIMEOUT), &format!("http://{address}"), Version::HTTP_11).await;
+}
+
+fn encode_frame(frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
+    [&(payload.len() as u32).to_be_bytes()[1..], &[frame_type, flags], &stream_id.to_be_bytes(), payload].concat()
+}
+
+/// Repeats the HTTP/2 request with `header_block` and reads nothing, until the server closes the connection.
+async fn send_unread_requests(address: SocketAddr, header_block: &[u8], flags: u8) {
+    const HEADERS: u8 = 1;
+    const SETTINGS: u8 = 4;
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(4 << 10).unwrap();
+    let mut stream = socket.connect(address).await.unwrap();
+    let mut bytes = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &encode_frame(SETTINGS, 0, 0, &[])[..]].concat();
+    let mut stream_ids = (1..).step_by(2);
+    while stream.write_all(&bytes).await.is_ok() {
+        bytes = stream_ids.by_ref().take(100).flat_map(|id| encode_frame(HEADERS, flags, id, header_block)).collect();
+        tokio::task::yield_now().await;
+    }
+}
+
+#[tokio::test]
+async fn closes_connection_whose_unread_responses_exceed_the_budget() {
+    const END_STREAM: u8 = 1;
+    const END_HEADERS: u8 = 4;
+    let limits = HttpLimits {
+        max_streams_per_connection: 1 << 20,
+        max_buffered_bytes: 2 << 20,
+        idle_timeout: 100 * TEST_TIMEOUT,
+        request_timeout: Duration::from_millis(1),
+        ..HttpLimits::default()
+    };
+    let address = start_echo_server(None, limits);
+    // HPACK blocks. 0x82, 0x83, 0x84 and 0x86 are the static entries GET, POST, / and http.
+    let requests: [(&str, &[u8], u8); 4] = [
+        ("GET", b"\x82\x86\x84", END_HEADERS | END_STREAM),
+        ("HEAD", b"\x02\x04HEAD\x86\x84", END_HEADERS | END_STREAM),
+        ("POST without its body", b"\x83\x86\x84", END_HEADERS),
+        ("CONNECT with a body", b"\x02\x07CONNECT\x01\x01a\x0f\x0d\x011", END_HEADERS),
+    ];
+    for (name, header_block, flags) in requests {
+        let result = tokio::time::timeout(3 * TEST_TIMEOUT, send_unread_requests(address, header_block, flags)).await;
+        assert!(result.is_ok(), "the connection with unread responses to {name} stays open");
+        let client = Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
+        assert_eq!(client.head(format!("http://{address}")).send().await.unwrap().status(), 200);
+    }
 }

@@ -12,12 +12,13 @@ use septet_crypto::{PublicKey, SigningKey};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::{
-    Environment, LinkError, Protocol, ResponseLimit, Watched,
+    Environment, LinkError, PeerAddress, Protocol, ResponseLimit, Watched,
     connection::{MAX_SILENCE_TIMEOUT, MIN_SILENCE_TIMEOUT, ReadSettings, SilenceError, run_connection},
     convert_public_key, encode_message,
     frame::{MAX_RECORD_SIZE, Message, MessageKind, Reassembler},
     handshake::{HANDSHAKE_TIMEOUT, Handshake, create_handshake, format_namespace},
     outbox::{ByteBudget, Outbox},
+    resolution::AddressCache,
     run_with_timeout,
 };
 
@@ -63,7 +64,7 @@ impl<P> Clone for Client<P> {
 }
 
 struct ClientInner {
-    address: SocketAddr,
+    address: PeerAddress,
     status: Arc<SharedStatus>,
     /// The runtime's timer, type-erased so that `Client` has no runtime parameter.
     sleep: Box<dyn Fn(Duration) -> BoxFuture<'static, ()> + Send + Sync>,
@@ -78,15 +79,24 @@ impl Drop for ClientInner {
 
 impl<P: Protocol> Client<P> {
     /// Starts connecting to the server that holds `server_key` at `address`. The connection is a task of `context`.
+    ///
+    /// A DNS name is looked up again whenever there is no connection.
     pub fn new<E: Environment>(
         context: E,
         signing_key: SigningKey,
-        address: SocketAddr,
+        address: impl Into<PeerAddress>,
         server_key: PublicKey,
     ) -> Self {
+        let address = address.into();
         let status = Arc::new(SharedStatus(Watched::new(Status::Starting)));
         let clock = context.child("clock");
-        let dialer = Dialer { handshake: create_handshake(&signing_key), address, server_key, status: status.clone() };
+        let dialer = Dialer {
+            handshake: create_handshake(&signing_key),
+            address,
+            sockets: AddressCache::new(address),
+            server_key,
+            status: status.clone(),
+        };
         let task = Mutex::new(context.spawn(|context| dialer.maintain_connection::<P, E>(context)));
         let sleep = Box::new(move |duration| clock.sleep(duration).boxed());
         Self { inner: Arc::new(ClientInner { address, status, sleep, task }), protocol: PhantomData }
@@ -108,7 +118,7 @@ impl<P: Protocol> Client<P> {
             async { self.inner.status.wait_for_first_attempt().await?.exchange_messages(request.payload).await };
         let response = tokio::select! {
             biased;
-            response = exchange => response.ok_or(LinkError::Disconnected(self.inner.address))?,
+            response = exchange => response.ok_or_else(|| LinkError::Disconnected(self.inner.address.into()))?,
             () = (self.inner.sleep)(timeout) => return Err(LinkError::Timeout(timeout)),
         };
         match response.kind {
@@ -135,7 +145,7 @@ impl<P: Protocol> Client<P> {
     /// Like [`Client::send`], for a request that is already encoded.
     pub fn send_encoded(&self, request: EncodedRequest<P>) -> Result<(), LinkError> {
         let Status::Connected(session) = self.inner.status.0.lock().clone() else {
-            return Err(LinkError::Disconnected(self.inner.address));
+            return Err(LinkError::Disconnected(self.inner.address.into()));
         };
         let reservation = session.byte_budget.try_reserve(request.payload.len()).ok_or(LinkError::Overloaded)?;
         session
@@ -263,7 +273,8 @@ impl Session {
 
 struct Dialer {
     handshake: Handshake,
-    address: SocketAddr,
+    address: PeerAddress,
+    sockets: AddressCache,
     server_key: PublicKey,
     status: Arc<SharedStatus>,
 }
@@ -278,7 +289,11 @@ impl Dialer {
     async fn maintain_connection<P: Protocol, E: Environment>(self, context: E) {
         let mut silence_timeout = MIN_SILENCE_TIMEOUT;
         loop {
-            let connection = self.dial_until_connected::<P, E>(&context).await;
+            let connection = tokio::select! {
+                biased;
+                never = self.sockets.refresh_sockets(&context) => match never {},
+                connection = self.dial_until_connected::<P, E>(&context) => connection,
+            };
             let session = Arc::new(Session::new::<P>());
             self.status.set(Status::Connected(session.clone()));
             tracing::debug!(protocol = P::NAME, address = %self.address, "connected");
@@ -329,11 +344,22 @@ impl Dialer {
         context: &E,
     ) -> anyhow::Result<(impl Sender + use<P, E>, impl Receiver + use<P, E>)> {
         let attempt = async {
-            let (sink, stream) = context.dial(self.address).await?;
-            let (namespace, server_key) = (format_namespace::<P>(), convert_public_key(&self.server_key));
-            let handshake = self.handshake.clone();
-            Ok(handshake.dial(context.child("dial"), &namespace, MAX_RECORD_SIZE, server_key, stream, sink).await?)
+            let sockets = self.sockets.wait_for_sockets().await;
+            anyhow::ensure!(!sockets.is_empty(), "the host name has no address");
+            let attempts = sockets.into_iter().map(|socket| Box::pin(self.dial_socket::<P, E>(context, socket)));
+            Ok(futures::future::select_ok(attempts).await?.0)
         };
         run_with_timeout(context, HANDSHAKE_TIMEOUT, attempt).await.context("the handshake timed out")?
+    }
+
+    async fn dial_socket<P: Protocol, E: Environment>(
+        &self,
+        context: &E,
+        socket: SocketAddr,
+    ) -> anyhow::Result<(impl Sender + use<P, E>, impl Receiver + use<P, E>)> {
+        let (sink, stream) = context.dial(socket).await?;
+        let (namespace, server_key) = (format_namespace::<P>(), convert_public_key(&self.server_key));
+        let handshake = self.handshake.clone();
+        Ok(handshake.dial(context.child("dial"), &namespace, MAX_RECORD_SIZE, server_key, stream, sink).await?)
     }
 }

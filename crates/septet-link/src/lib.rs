@@ -17,6 +17,7 @@ mod hedge;
 mod limits;
 mod outbox;
 mod pacing;
+mod resolution;
 mod runtime;
 mod server;
 mod watched;
@@ -31,7 +32,8 @@ pub use hedge::find_first_success;
 pub use limits::{AllowedCaller, CallerLimits, ResponseLimit};
 pub use pacing::ReadLimiter;
 pub use runtime::{Environment, TokioContext, run_blocking, run_process, run_with_timeout};
-pub use server::{Server, serve};
+pub use septet_address::PeerAddress;
+pub use server::{ConnectedCallers, Server, serve};
 pub use watched::Watched;
 
 /// The messages and limits of one server role.
@@ -63,7 +65,7 @@ pub trait Protocol: Send + Sync + 'static {
 pub enum LinkError {
     /// There is no connection, or it was lost before the response arrived.
     #[error("not connected to {0}")]
-    Disconnected(SocketAddr),
+    Disconnected(Box<PeerAddress>),
     /// The response did not arrive within the timeout.
     #[error("no response within {0:?}")]
     Timeout(Duration),

@@ -39,6 +39,20 @@ pub struct Server {
     pub address: SocketAddr,
     /// Aborting this task closes the listener and all connections.
     pub task: Handle<()>,
+    /// Who is connected.
+    pub callers: ConnectedCallers,
+}
+
+/// The callers that have an authenticated connection to one server.
+#[derive(Clone)]
+pub struct ConnectedCallers(Arc<[Arc<Caller>]>);
+
+impl ConnectedCallers {
+    /// Returns whether a holder of `key` is connected now.
+    pub fn contains(&self, key: &PublicKey) -> bool {
+        let is_connected = |caller: &Caller| caller.connection_permits.available_permits() < MAX_CONNECTIONS_PER_KEY;
+        self.0.iter().any(|caller| caller.key == *key && is_connected(caller))
+    }
 }
 
 /// Binds `address` and answers calls from the `allowed_callers` in a task of `context`.
@@ -66,7 +80,8 @@ where
     });
     let listener = context.bind(address).await.map_err(|_| LinkError::Bind(address))?;
     let address = listener.local_addr().map_err(|_| LinkError::Bind(address))?;
-    Ok(Server { address, task: context.spawn(|context| service.accept_connections(context, listener)) })
+    let callers = ConnectedCallers(service.callers.values().cloned().collect());
+    Ok(Server { address, callers, task: context.spawn(|context| service.accept_connections(context, listener)) })
 }
 
 /// The limits that all connections of one key share.

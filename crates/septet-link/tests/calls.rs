@@ -12,7 +12,9 @@ use std::{
 use commonware_runtime::{Clock, Runner as _, Supervisor as _, deterministic, deterministic::Context};
 use futures::future::join_all;
 use septet_crypto::SigningKey;
-use septet_link::{AllowedCaller, CallerLimits, Client, LinkError, Protocol, ResponseLimit, Server, serve};
+use septet_link::{
+    AllowedCaller, CallerLimits, Client, LinkError, PeerAddress, Protocol, ResponseLimit, Server, serve,
+};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// A request with this delay permits a response of 5,004 bytes.
@@ -105,7 +107,10 @@ fn refuses_unexpected_keys() {
     deterministic::Runner::default().start(|context| async move {
         start_server(&context).await;
         for client in [create_client(&context, 2, 0), create_client(&context, 1, 2)] {
-            assert_eq!(client.call((0, vec![]), TIMEOUT).await, Err(LinkError::Disconnected(get_address())));
+            assert_eq!(
+                client.call((0, vec![]), TIMEOUT).await,
+                Err(LinkError::Disconnected(Box::new(get_address().into())))
+            );
         }
     });
 }
@@ -139,7 +144,10 @@ fn bounds_handlers_and_completes_them_after_disconnection() {
 fn connects_to_late_server_and_fails_calls_when_it_stops() {
     deterministic::Runner::default().start(|context| async move {
         let client = create_client(&context, 1, 0);
-        assert_eq!(client.call((0, vec![]), TIMEOUT).await, Err(LinkError::Disconnected(get_address())));
+        assert_eq!(
+            client.call((0, vec![]), TIMEOUT).await,
+            Err(LinkError::Disconnected(Box::new(get_address().into())))
+        );
         context.sleep(Duration::from_secs(30)).await;
         let (server, _) = start_server(&context).await;
         context.sleep(Duration::from_millis(250)).await;
@@ -150,7 +158,7 @@ fn connects_to_late_server_and_fails_calls_when_it_stops() {
             server.task.abort();
         };
         let (result, ()) = futures::join!(client.call((10_000, vec![]), TIMEOUT), stop_server);
-        assert_eq!(result, Err(LinkError::Disconnected(get_address())));
+        assert_eq!(result, Err(LinkError::Disconnected(Box::new(get_address().into()))));
     });
 }
 
@@ -172,6 +180,32 @@ fn limits_rate_and_request_size_of_one_key() {
         let durations_s =
             futures::join!(measure_calls(1, 100, 10_000), measure_calls(1, 100, 10_000), measure_calls(2, 20, 0));
         assert_eq!(durations_s, (Ok(3), Ok(3), Ok(0)));
-        assert_eq!(measure_calls(2, 1, 100_000).await, Err(LinkError::Disconnected(get_address())));
+        assert_eq!(measure_calls(2, 1, 100_000).await, Err(LinkError::Disconnected(Box::new(get_address().into()))));
+    });
+}
+
+#[test]
+fn resolves_the_name_again_after_each_disconnection() {
+    deterministic::Runner::default().start(|context| async move {
+        let address: PeerAddress = "bank.example:3000".parse().unwrap();
+        let client =
+            Client::<Echo>::new(context.child("client"), create_key(1), address, create_key(0).get_public_key());
+        assert_eq!(client.call((0, vec![]), TIMEOUT).await, Err(LinkError::Disconnected(address.into())));
+        // The server moves once, and then to its other known address while its name does not resolve.
+        for (last_octet, has_record) in [(1, true), (2, true), (3, false)] {
+            let socket = SocketAddr::from(([192, 0, 2, last_octet], 3000));
+            let records = has_record.then(|| vec![[192, 0, 2, 3].into(), socket.ip()]);
+            context.resolver_register("bank.example", records);
+            let key = create_key(1).get_public_key();
+            let handler = move |_, _| async move { vec![last_octet] };
+            let server =
+                serve::<Echo, _>(context.child("server"), socket, create_key(0), [key], handler).await.unwrap();
+            assert!(!server.callers.contains(&key));
+            context.sleep(Duration::from_secs(2)).await;
+            assert_eq!(client.call((0, vec![]), TIMEOUT).await, Ok(vec![last_octet]));
+            assert!(server.callers.contains(&key));
+            server.task.abort();
+            client.wait_until_disconnected().await;
+        }
     });
 }

@@ -1,6 +1,6 @@
 //! The requests that a validator answers.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Digest, PublicKey, SigningKey, encode, encoding::deserialize_bounded_list};
@@ -16,7 +16,7 @@ pub use super::{
     block::{Block, BlockFormat, BlockV1, RestartEpoch, Round, Suspension, View},
     consensus::{EngineChannel, PeerMessage, RestartConsent, RestartPlan, SignedRestart, VoteReport},
 };
-use septet_link::{CallerLimits, Client, Environment, LinkError, Protocol, ResponseLimit};
+use septet_link::{CallerLimits, Client, Environment, LinkError, PeerAddress, Protocol, ResponseLimit};
 
 /// A validator answers [`Request::GetResults`] within this time even if no checkpoint is certified.
 pub const RESULTS_POLL_TIMEOUT: Duration = Duration::from_millis(1_500);
@@ -212,7 +212,7 @@ impl ValidatorClient {
     pub fn new(
         context: impl Environment,
         signing_key: SigningKey,
-        address: SocketAddr,
+        address: impl Into<PeerAddress>,
         consensus_key: PublicKey,
     ) -> Self {
         Self(Client::new(context, signing_key, address, consensus_key))

@@ -1,6 +1,6 @@
 //! A client of all workers of one bank.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt as _, future::BoxFuture};
 use septet_crypto::{Digest, PublicKey, SigningKey};
@@ -10,7 +10,7 @@ use septet_ledger::{
 };
 
 use super::worker::{WorkerProtocol, WorkerRequest, WorkerResponse};
-use septet_link::{Client, EncodedRequest, Environment, find_first_success};
+use septet_link::{Client, EncodedRequest, Environment, PeerAddress, find_first_success};
 
 /// Exceeds the time for which a worker holds any request. The link detects a dead worker much sooner.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -51,7 +51,7 @@ impl WorkerPool {
     pub fn new<E: Environment>(
         context: E,
         signing_key: SigningKey,
-        addresses: &[SocketAddr],
+        addresses: &[PeerAddress],
         worker_key: PublicKey,
     ) -> Self {
         let connect = |&address| Client::new(context.child("worker"), signing_key.clone(), address, worker_key);

@@ -19,7 +19,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 pub enum ProcessState {
     /// It is able to do its job.
     Ready,
-    /// It runs, but is starting, catching up, or without a quorum.
+    /// It runs, but cannot do its job.
     NotReady,
     /// It does not answer.
     Down,
@@ -32,13 +32,26 @@ impl fmt::Display for ProcessState {
 }
 
 /// One process and its state.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct ProcessStatus {
     /// The process.
     #[serde(flatten)]
     pub process: ProcessId,
     /// Its state.
     pub state: ProcessState,
+    /// Why it is not ready.
+    pub problems: Vec<String>,
+}
+
+impl ProcessStatus {
+    /// Returns the state, followed by the problems if there are any.
+    pub fn describe_state(&self) -> String {
+        if self.problems.is_empty() {
+            self.state.to_string()
+        } else {
+            format!("{}: {}", self.state, self.problems.join("; "))
+        }
+    }
 }
 
 fn create_client() -> Result<reqwest::Client> {
@@ -49,14 +62,14 @@ async fn probe_process(client: &reqwest::Client, directory: &BankDirectory, proc
     let address = directory.config.get_metrics_address(process.role, process.worker_index);
     let expected_identity = process.format_identity(directory);
     let response = client.get(format!("http://{address}/ready")).send().await.ok();
-    let state = match response.filter(|response| {
+    let (state, problems) = match response.filter(|response| {
         response.headers().get(ProcessId::IDENTITY_HEADER).is_some_and(|identity| *identity == *expected_identity)
     }) {
-        Some(response) if response.status().is_success() => ProcessState::Ready,
-        Some(_) => ProcessState::NotReady,
-        None => ProcessState::Down,
+        Some(response) if response.status().is_success() => (ProcessState::Ready, String::new()),
+        Some(response) => (ProcessState::NotReady, response.text().await.unwrap_or_default()),
+        None => (ProcessState::Down, String::new()),
     };
-    ProcessStatus { process, state }
+    ProcessStatus { process, state, problems: problems.lines().map(String::from).collect() }
 }
 
 /// Returns the state of every process of `banks`.
@@ -86,7 +99,7 @@ pub async fn wait_until_ready(
         }
         if Instant::now() >= deadline {
             let names: Vec<_> =
-                statuses.iter().map(|status| format!("{} ({})", status.process, status.state)).collect();
+                statuses.iter().map(|status| format!("{} ({})", status.process, status.describe_state())).collect();
             bail!("not ready after {timeout:?}: {}", names.join(", "));
         }
         tokio::time::sleep(PROBE_INTERVAL).await;

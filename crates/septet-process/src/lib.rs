@@ -1,6 +1,7 @@
 //! Supervision, logs, metrics and readiness of bank processes, and the process that takes part in the ceremony.
 
 mod ceremony;
+mod certificate;
 mod cluster;
 mod configuration;
 mod connection;

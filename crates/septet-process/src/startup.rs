@@ -66,6 +66,7 @@ pub fn prepare_process(options: &ProcessOptions, role: Role) -> Result<BankDirec
     });
     pool.thread_name(|index| format!("compute-{index}")).build_global()?;
     telemetry::serve_metrics(&directory, process)?;
+    crate::certificate::watch_certificate(&directory, process)?;
     let (ledger_id, is_test_network) = (directory.genesis.get_ledger_id(), directory.genesis.test_network.is_some());
     tracing::info!(%process, %ledger_id, is_test_network, version = env!("CARGO_PKG_VERSION"), "starting");
     // This precedes `/ready`, which needs a quorum: `systemctl start` must not wait for other banks.

@@ -4,7 +4,7 @@ use crate::{ProcessId, journald::LogWriter};
 use anyhow::{Context, Result};
 use axum::{Router, http::StatusCode, routing::get};
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
-use septet_config::{BankDirectory, is_ready};
+use septet_config::{BankDirectory, list_readiness_problems};
 use septet_http::{HttpLimits, HttpServer};
 use septet_link::get_available_bytes;
 use std::{
@@ -26,9 +26,15 @@ pub fn install_logging() -> Result<()> {
 }
 
 async fn update_metrics(recorder: PrometheusHandle, data_directory: PathBuf) {
+    let mut logged_problems = Vec::new();
     loop {
         recorder.run_upkeep();
-        metrics::gauge!("septet_ready").set(u8::from(is_ready()));
+        let problems = list_readiness_problems();
+        metrics::gauge!("septet_ready").set(u8::from(problems.is_empty()));
+        for problem in problems.iter().filter(|&problem| !logged_problems.contains(problem)) {
+            tracing::warn!(problem, "not ready");
+        }
+        logged_problems = problems;
         if let Some(available_bytes) = get_available_bytes(&data_directory) {
             metrics::gauge!("septet_disk_available_bytes").set(available_bytes as f64);
         }
@@ -50,12 +56,19 @@ pub(crate) fn serve_metrics(directory: &BankDirectory, process: ProcessId) -> Re
         .add_global_label("role", process.role.to_string())
         .install_recorder()?;
     let headers = [(ProcessId::IDENTITY_HEADER, process.format_identity(directory))];
-    let get_status = || if is_ready() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    let report_readiness = async move || {
+        let problems = list_readiness_problems();
+        (
+            if problems.is_empty() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE },
+            headers,
+            problems.join("\n"),
+        )
+    };
     let upkeep = update_metrics(recorder.clone(), directory.get_data_directory(process.role, process.worker_index));
     let router = Router::new()
         .route("/metrics", get(async move || render_metrics(&recorder)))
         .route("/health", get(StatusCode::OK))
-        .route("/ready", get(async move || (get_status(), headers)));
+        .route("/ready", get(report_readiness));
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let address = directory.config.get_metrics_address(process.role, process.worker_index);

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId};
 use septet_fixtures::{derive_decryption_key, derive_link_key};
 use septet_ledger::{Genesis, Role};
+use septet_link::PeerAddress;
 use septet_node::{
     custodian::{self, CustodianSettings},
     validator::{self, Hooks, ValidatorConfig},
@@ -74,7 +75,7 @@ impl ProcessId {
         worker_slot: WorkerSlot,
     ) -> anyhow::Result<()> {
         let (bank, listen_address, genesis) = (self.get_bank(), self.get_address(), Genesis::clone(&GENESIS));
-        let validator_addresses = BankId::ALL.map(|bank| Self::Validator(bank).get_address());
+        let validator_addresses = BankId::ALL.map(|bank| Self::Validator(bank).get_address().into());
         match self {
             Self::Validator(_) | Self::DuplicateValidator(_) => {
                 let (signing_key, worker_addresses) =
@@ -123,6 +124,6 @@ impl ProcessId {
     }
 }
 
-pub fn list_worker_addresses(bank: BankId) -> Vec<SocketAddr> {
-    ProcessId::list_workers(bank).map(ProcessId::get_address).collect()
+pub fn list_worker_addresses(bank: BankId) -> Vec<PeerAddress> {
+    ProcessId::list_workers(bank).map(|worker| worker.get_address().into()).collect()
 }

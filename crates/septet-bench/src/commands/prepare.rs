@@ -85,5 +85,5 @@ fn resolve_hosts(text: &str) -> Result<BankHosts> {
     };
     let hosts: Vec<IpAddr> = text.split(',').map(resolve_host).collect::<Result<_>>()?;
     let workers = if hosts.len() == 1 { &hosts } else { &hosts[1..] };
-    Ok(BankHosts { workers: workers.to_vec(), ..BankHosts::from_single_host(hosts[0], 0) })
+    Ok(BankHosts { workers: workers.iter().map(|&ip| ip.into()).collect(), ..BankHosts::from_single_host(hosts[0], 0) })
 }

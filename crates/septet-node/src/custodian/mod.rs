@@ -17,7 +17,7 @@ use septet_config::BankDirectory;
 use septet_crypto::{BankId, SigningKey};
 use septet_escrow::{KeyShare, ShareChunk};
 use septet_ledger::{Genesis, Role};
-use septet_link::{Environment, run_process, serve};
+use septet_link::{Environment, PeerAddress, run_process, serve};
 use septet_messages::{custodian::CustodianProtocol, validator::ValidatorClient, worker::WorkerPool};
 use share_service::ShareService;
 use std::{net::SocketAddr, sync::Arc};
@@ -39,9 +39,9 @@ pub struct CustodianSettings {
     /// The address on which consoles request shares.
     pub listen_address: SocketAddr,
     /// The bank's own validator.
-    pub validator_address: SocketAddr,
+    pub validator_address: PeerAddress,
     /// The bank's own workers.
-    pub worker_addresses: Vec<SocketAddr>,
+    pub worker_addresses: Vec<PeerAddress>,
     /// Number of chunks that are computed at once.
     pub thread_count: usize,
 }
@@ -100,7 +100,7 @@ pub async fn start<E: Environment>(
         ShareService::new(context.child("shares"), &settings, validator.clone(), share.clone(), before_signing);
     let (service, console_keys) = (Arc::new(service), settings.genesis.banks.each_ref().map(|bank| bank.console_key));
     let handle_request = move |caller, request| service.clone().handle_request(caller, request);
-    let _server = serve::<CustodianProtocol, _>(
+    let server = serve::<CustodianProtocol, _>(
         context.child("server"),
         settings.listen_address,
         key.clone(),
@@ -108,6 +108,8 @@ pub async fn start<E: Environment>(
         handle_request,
     )
     .await?;
+    let is_connected = move |key: &_| server.callers.contains(key);
+    septet_config::require_incoming_connections(&settings.genesis, settings.bank, Role::Custodian, is_connected);
 
     match KeyManager::new(context, settings, validator, workers, keyring, share).follow_ledger().await {}
 }

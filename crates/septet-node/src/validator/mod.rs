@@ -30,7 +30,7 @@ use commonware_runtime::Handle;
 use futures::{FutureExt as _, future::BoxFuture};
 use septet_crypto::{BANK_COUNT, BankId, SigningKey};
 use septet_ledger::Genesis;
-use septet_link::Environment;
+use septet_link::{Environment, PeerAddress};
 use septet_store::{BaseDownload, Disk, Store, StoreError, StoreOptions};
 
 use self::{
@@ -68,9 +68,9 @@ pub struct ValidatorConfig {
     /// The address of the link port.
     pub listen_address: SocketAddr,
     /// The addresses of all validators, in bank order.
-    pub validator_addresses: [SocketAddr; BANK_COUNT],
+    pub validator_addresses: [PeerAddress; BANK_COUNT],
     /// The addresses of this bank's workers.
-    pub worker_addresses: Vec<SocketAddr>,
+    pub worker_addresses: Vec<PeerAddress>,
     /// Callbacks on the validator's output; `Arc::new(())` for none.
     pub hooks: Arc<dyn Hooks>,
 }

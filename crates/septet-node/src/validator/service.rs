@@ -25,16 +25,20 @@ pub(super) struct LinkService<E: Environment> {
 
 impl<E: Environment> LinkService<E> {
     pub async fn start_server(self: Arc<Self>) -> anyhow::Result<()> {
-        let ValidatorConfig { genesis, signing_key, listen_address, .. } =
+        let ValidatorConfig { genesis, bank, signing_key, listen_address, .. } =
             ValidatorConfig::clone(&self.services.config);
-        let list_callers = |bank| {
-            let limits = (bank != self.services.config.bank).then_some(ValidatorProtocol::PEER_LIMITS);
-            Role::ALL.map(|role| AllowedCaller { key: *genesis.get_bank(bank).get_link_key(role), limits })
+        let list_callers = |caller| {
+            let limits = (caller != bank).then_some(ValidatorProtocol::PEER_LIMITS);
+            Role::ALL.map(|role| AllowedCaller { key: *genesis.get_bank(caller).get_link_key(role), limits })
         };
         let callers = BankId::ALL.map(list_callers).concat();
         let context = self.context.child("server");
         let handler = move |caller_key, request| self.clone().answer_request(caller_key, request);
-        septet_link::serve::<ValidatorProtocol, _>(context, listen_address, signing_key, callers, handler).await?;
+        let server =
+            septet_link::serve::<ValidatorProtocol, _>(context, listen_address, signing_key, callers, handler).await?;
+        septet_config::require_incoming_connections(&genesis, bank, Role::Validator, move |key| {
+            server.callers.contains(key)
+        });
         Ok(())
     }
 

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 /// A queue that delays payments for this long is late.
-const LATE_DELAY_MS: u64 = 600;
+pub const LATE_DELAY_MS: u64 = 600;
 /// Time from admission to the fifth acknowledgement while verification is the bottleneck.
 const ACKNOWLEDGEMENT_TARGET_MS: f64 = 800.0;
 /// Time from admission to the result while execution is the bottleneck.

@@ -18,7 +18,7 @@ use septet_api::{
 };
 use septet_config::BankDirectory;
 use septet_crypto::Digest;
-use septet_http::{BufferBudget, BufferReservation, ConnectionHandle};
+use septet_http::{ConnectionHandle, SharedBody};
 use septet_ledger::{Payment, view};
 use septet_link::Environment;
 use tokio::sync::{Mutex, Semaphore};
@@ -27,11 +27,6 @@ use super::Worker;
 
 /// Limits the submissions that await a result, over all connections.
 const MAX_OPEN_SUBMISSIONS: usize = 1 << 16;
-/// Limits the incomplete submissions and the responses that wait for slow clients. After a stall, one block can
-/// answer every open submission with a certificate of up to 2 KiB.
-const MAX_BUFFERED_BYTES: usize = MAX_OPEN_SUBMISSIONS * (REQUEST_OVERHEAD_BYTES + (2 << 10));
-/// What each of them counts beyond its body, for the state of its stream and its task.
-const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
 const UNCACHEABLE: &str = "no-store";
 const IMMUTABLE: &str = "public, max-age=31536000, immutable";
 
@@ -39,7 +34,6 @@ struct Api<E: Environment> {
     worker: Arc<Worker<E>>,
     directory: BankDirectory,
     submission_permits: Semaphore,
-    buffer_budget: BufferBudget,
     proving_keys: Mutex<BTreeMap<Digest, Bytes>>,
     error_counters: BTreeMap<ErrorCode, Counter>,
 }
@@ -59,18 +53,6 @@ impl<E: Environment> FromRequestParts<Arc<Api<E>>> for Call<E> {
     }
 }
 
-/// A response body that holds its part of [`MAX_BUFFERED_BYTES`] until it is sent.
-struct BufferedBody {
-    bytes: Bytes,
-    _reservation: BufferReservation,
-}
-
-impl AsRef<[u8]> for BufferedBody {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
 /// Returns the routes of the wallet API of `worker`. Proving keys are read from `directory`.
 pub fn create_router<E: Environment>(worker: Arc<Worker<E>>, directory: &BankDirectory) -> Router {
     let create_counter =
@@ -79,7 +61,6 @@ pub fn create_router<E: Environment>(worker: Arc<Worker<E>>, directory: &BankDir
         worker,
         directory: directory.clone(),
         submission_permits: Semaphore::new(MAX_OPEN_SUBMISSIONS),
-        buffer_budget: BufferBudget::new(MAX_BUFFERED_BYTES),
         proving_keys: Mutex::default(),
         error_counters: ErrorCode::ALL.iter().map(create_counter).collect(),
     };
@@ -141,7 +122,7 @@ fn create_response(media_type: &'static str, cache_control: &'static str, body: 
 
 impl<E: Environment> Call<E> {
     fn finish_response(&self, result: Result<Response<Bytes>, ApiError>) -> Response {
-        let response = result.unwrap_or_else(|error| {
+        let mut response = result.unwrap_or_else(|error| {
             self.api.error_counters[&error.code].increment(1);
             let mut response = create_response(JSON_MEDIA_TYPE, UNCACHEABLE, encode_json(&error));
             *response.status_mut() =
@@ -151,19 +132,15 @@ impl<E: Environment> Call<E> {
             }
             response
         });
-        response.map(|bytes| {
-            // A document or a proving key is shared, so another response with it takes no more memory.
-            let _reservation = self.reserve_buffer(if bytes.is_unique() { bytes.len() } else { 0 });
-            Bytes::from_owner(BufferedBody { bytes, _reservation }).into()
-        })
-    }
-
-    fn reserve_buffer(&self, body_size: usize) -> BufferReservation {
-        self.api.buffer_budget.reserve_bytes(self.connection.clone(), REQUEST_OVERHEAD_BYTES + body_size)
+        // A document or a proving key is shared, so another response with it takes no more memory.
+        if !response.body().is_unique() {
+            response.extensions_mut().insert(SharedBody);
+        }
+        response.map(Body::from)
     }
 
     async fn submit_payment(&self, body: Body) -> Result<Response<Bytes>, ApiError> {
-        let reservation = self.reserve_buffer(Payment::WIRE_SIZE);
+        let reservation = self.connection.reserve_bytes(Payment::WIRE_SIZE);
         let payment = read_payment(body).await?;
         drop(reservation);
         let _permit = self.api.submission_permits.try_acquire().map_err(|_| ErrorCode::Overloaded)?;

@@ -18,6 +18,7 @@ mod peer_payments;
 mod process;
 mod proof_keys;
 mod queries;
+mod readiness;
 mod reception;
 mod refusals;
 mod results;
@@ -30,7 +31,7 @@ use anyhow::{Context as _, Result};
 use commonware_utils::SystemTimeExt as _;
 use septet_crypto::{BANK_COUNT, BankId, PublicKey, SigningKey};
 use septet_ledger::{Genesis, Role};
-use septet_link::{AllowedCaller, Environment};
+use septet_link::{AllowedCaller, Environment, PeerAddress};
 use septet_messages::{
     validator::ValidatorClient,
     worker::{WorkerPool, WorkerProtocol, WorkerRequest, WorkerResponse},
@@ -56,9 +57,9 @@ pub struct WorkerConfig {
     /// The socket for bank processes.
     pub listen_address: SocketAddr,
     /// Each bank's validator.
-    pub validator_addresses: [SocketAddr; BANK_COUNT],
+    pub validator_addresses: [PeerAddress; BANK_COUNT],
     /// Each bank's workers, this one included.
-    pub worker_addresses: [Vec<SocketAddr>; BANK_COUNT],
+    pub worker_addresses: [Vec<PeerAddress>; BANK_COUNT],
     /// Maximum number of concurrent calls of the proof verifier.
     pub thread_count: usize,
 }
@@ -78,6 +79,7 @@ pub struct Worker<E: Environment> {
     evidence: evidence::EvidenceStore<E>,
     peer_payments: parking_lot::Mutex<peer_payments::PeerPayments>,
     refusals: refusals::Refusals,
+    slowness: readiness::SlownessRecord,
     queries: queries::QueryQueue,
     read_limits: fetch::ReadLimits,
 }
@@ -106,6 +108,7 @@ impl<E: Environment> Worker<E> {
             evidence: evidence::EvidenceStore::new(context.child("evidence")),
             peer_payments: Default::default(),
             refusals: Default::default(),
+            slowness: Default::default(),
             queries: Default::default(),
             read_limits: Default::default(),
             context,
@@ -131,8 +134,12 @@ impl<E: Environment> Worker<E> {
         let callers: Vec<_> = peers.chain(own_keys.map(AllowedCaller::from)).collect();
         let (context, worker) = (self.context.child("server"), self.clone());
         let handler = move |caller, request| handler(worker.clone(), caller, request);
-        septet_link::serve::<WorkerProtocol, _>(context, *listen_address, signing_key.clone(), callers, handler)
-            .await?;
+        let server =
+            septet_link::serve::<WorkerProtocol, _>(context, *listen_address, signing_key.clone(), callers, handler)
+                .await?;
+        septet_config::require_incoming_connections(genesis, *bank, Role::Worker, move |key| {
+            server.callers.contains(key)
+        });
 
         self.spawn_task("results", |worker| async move { worker.follow_results().await });
         self.spawn_task("payments", |worker| async move { worker.group_payments().await });

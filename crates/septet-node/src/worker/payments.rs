@@ -57,7 +57,10 @@ impl<E: Environment> Worker<E> {
         }
         let refusal = if view.is_outdated(now_ms) { ErrorCode::Unavailable } else { ErrorCode::Overloaded };
         let execution_delay_ms = if view.is_lagging { u64::MAX } else { view.execution_delay_ms };
-        let result = self.submissions.admit_payment(payment, body_hash, execution_delay_ms, now_ms).ok_or(refusal)?;
+        let Some(result) = self.submissions.admit_payment(payment, body_hash, execution_delay_ms, now_ms) else {
+            self.slowness.record_refusal(self.log.get_write_delay_ms(), execution_delay_ms, now_ms);
+            return Err(refusal.into());
+        };
         if !has_timed_out && let Either::Left((Ok(result), _)) = select(result, timeout).await {
             return result;
         }

@@ -9,17 +9,18 @@ use septet_config::BankDirectory;
 use septet_crypto::BankId;
 use septet_http::{HttpLimits, HttpServer, TlsIdentity};
 use septet_ledger::Role;
-use septet_link::{Environment, TokioContext, run_process};
+use septet_link::{TokioContext, run_process};
 
 use super::{Worker, WorkerConfig, create_router};
 
 /// Threads for HTTP and the links. Verification has its own.
 const MAX_RUNTIME_THREAD_COUNT: usize = 4;
-const READINESS_INTERVAL: Duration = Duration::from_millis(50);
 const HTTP_LIMITS: HttpLimits = HttpLimits {
     max_connections: 16_384,
     // A gateway or a load generator keeps thousands of payments in flight on one connection.
     max_streams_per_connection: 32_768,
+    // After a stall, one block can answer each of 65,536 open submissions with a certificate of up to 2 KiB.
+    max_buffered_bytes: 512 << 20,
     idle_timeout: Duration::from_secs(60),
     request_timeout: Duration::from_secs(15),
 };
@@ -69,17 +70,8 @@ pub fn run_with_services<Fut: Future<Output = Result<Infallible>>>(
         tokio::select! {
             Err(error) = services => Err(error),
             never = server.serve(router) => match never {},
-            never = report_readiness(&worker) => match never {},
+            never = worker.report_readiness() => match never {},
         }
     })
     .with_context(|| format!("the worker in {} has stopped", data_directory.display()))
-}
-
-async fn report_readiness(worker: &Worker<impl Environment>) -> Infallible {
-    loop {
-        let view = worker.ledger.get_current_view();
-        let (now_ms, max_skew_ms) = (worker.get_time_ms(), worker.config.genesis.max_clock_skew_ms);
-        septet_config::set_ready(view.is_some_and(|view| view.is_ready(now_ms, max_skew_ms)));
-        worker.context.sleep(READINESS_INTERVAL).await;
-    }
 }

@@ -104,8 +104,7 @@ pub fn run_test(test: impl AsyncFnOnce(&Network)) {
 impl Network {
     async fn serve_ledger(&self, bank: BankId) {
         let (directory, descriptor) = (&self.ledger.banks[bank.to_index()], self.ledger.genesis.get_bank(bank));
-        let (addresses, callers) =
-            (directory.config.get_addresses(bank), [descriptor.custodian_key, descriptor.console_key]);
+        let callers = [descriptor.custodian_key, descriptor.console_key];
 
         let (ledger, faults) = (self.ledger.clone(), self.faults.clone());
         let answer_query = move |_, request| {
@@ -115,7 +114,9 @@ impl Network {
             ready(Response::Query(answer))
         };
         let (context, key) = (self.context.child("validator"), directory.read_signing_key(Role::Validator).unwrap());
-        serve::<ValidatorProtocol, _>(context, addresses.validator, key, callers, answer_query).await.unwrap();
+        serve::<ValidatorProtocol, _>(context, directory.config.validator.listen, key, callers, answer_query)
+            .await
+            .unwrap();
 
         let (ledger, faults) = (self.ledger.clone(), self.faults.clone());
         let submit_operation = move |_, request| {
@@ -128,7 +129,9 @@ impl Network {
             ready(WorkerResponse::Rejected(Rejection::UnexpectedDealing))
         };
         let (context, key) = (self.context.child("worker"), directory.read_signing_key(Role::Worker).unwrap());
-        serve::<WorkerProtocol, _>(context, addresses.workers[0], key, callers, submit_operation).await.unwrap();
+        serve::<WorkerProtocol, _>(context, directory.config.workers[0].listen, key, callers, submit_operation)
+            .await
+            .unwrap();
     }
 
     pub async fn stop_custodians(&self, numbers: impl IntoIterator<Item = u8>) {

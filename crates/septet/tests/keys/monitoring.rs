@@ -6,8 +6,12 @@ const MONITORING_FILES: [&str; 2] = [
     include_str!("../../../../deploy/monitoring/alerts.yml"),
     include_str!("../../../../deploy/monitoring/grafana-dashboard.json"),
 ];
-/// These exist only after a bank has cheated. The benchmark's Byzantine cluster tests wait for them.
-const BYZANTINE_METRICS: [&str; 2] = ["septet_validator_violations_total", "septet_worker_invalid_batches_total"];
+/// These exist only after a bank has cheated, or with TLS. The Byzantine and readiness tests wait for them.
+const CONDITIONAL_METRICS: [&str; 3] = [
+    "septet_validator_violations_total",
+    "septet_worker_invalid_batches_total",
+    "septet_tls_certificate_expiry_time_seconds",
+];
 
 /// `bank` must have committed a payment and served a reveal.
 pub async fn assert_monitored_series_exist(bank: &BankDirectory) {
@@ -24,7 +28,7 @@ pub async fn assert_monitored_series_exist(bank: &BankDirectory) {
             let matcher = remainder.strip_prefix('{').and_then(|rest| rest.split('}').next()).unwrap_or_default();
             let is_exported =
                 exposition.lines().any(|line| line.starts_with(&format!("{name}{{")) && line.contains(matcher));
-            assert!(is_exported || BYZANTINE_METRICS.contains(&name), "no process exports {name}{{{matcher}}}");
+            assert!(is_exported || CONDITIONAL_METRICS.contains(&name), "no process exports {name}{{{matcher}}}");
         }
     }
 }

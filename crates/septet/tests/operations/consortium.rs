@@ -36,7 +36,8 @@ pub fn create_consortium() -> Consortium {
     let path = directory.path();
     for bank in 1..=7 {
         let options = format!("--bank {bank} --name Bank-{bank} --base-port {}", ports.get_base_port() + 10 * bank);
-        let descriptor = run_successfully(path, &format!("bank init --directory {bank} --host 127.0.0.1 {options}"));
+        let host = if bank % 2 == 0 { "localhost" } else { "127.0.0.1" };
+        let descriptor = run_successfully(path, &format!("bank init --directory {bank} --host {host} {options}"));
         fs::write(path.join(format!("{bank}.json")), descriptor.to_string()).unwrap();
     }
     let summary = run_successfully(path, &format!("{CREATE_GENESIS} {DESCRIPTORS}"));

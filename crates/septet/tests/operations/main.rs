@@ -4,6 +4,7 @@ mod ceremony;
 mod consortium;
 mod demo;
 mod devnet;
+mod readiness;
 mod systemd;
 
 use serde_json::Value;

@@ -18,6 +18,8 @@ pub struct Record {
     pub header: BatchHeader,
     /// The bytes of the header and the bodies within the segment.
     pub range: Range<usize>,
+    /// The start of the frame that holds them.
+    pub frame_offset: usize,
 }
 
 /// Returns the frame of `batches`, and their records if the frame is written at `offset`.
@@ -28,7 +30,7 @@ pub fn encode_frame(batches: &[&Batch], offset: usize) -> (Vec<u8>, Vec<Record>)
     for Batch { header, bodies, .. } in batches {
         let start = offset + frame.len();
         (header, bodies).serialize(&mut frame).expect("a batch is smaller than 4 GiB");
-        records.push(Record { header: *header, range: start..offset + frame.len() });
+        records.push(Record { header: *header, range: start..offset + frame.len(), frame_offset: offset });
     }
     let payload = &frame[HEADER_SIZE..];
     let mut header = septet_crypto::encode(&(FORMAT_VERSION, payload.len() as u32, crc_fast::crc32_iscsi(payload)));
@@ -58,11 +60,12 @@ pub fn decode_segment(content: &[u8]) -> Result<(Vec<Record>, usize)> {
     let (mut records, mut offset) = (Vec::new(), 0);
     while let Some((version, mut payload)) = decode_frame(&content[offset..]) {
         ensure!(version == FORMAT_VERSION, "format version is {version}, expected {FORMAT_VERSION}");
+        let frame_offset = offset;
         offset += HEADER_SIZE + payload.len();
         while !payload.is_empty() {
             let start = offset - payload.len();
             let (header, _) = <(BatchHeader, Vec<u8>)>::deserialize(&mut payload)?;
-            records.push(Record { header, range: start..offset - payload.len() });
+            records.push(Record { header, range: start..offset - payload.len(), frame_offset });
         }
     }
     ensure!(!has_successor(&content[offset..]), "the frame at offset {offset} is corrupt");

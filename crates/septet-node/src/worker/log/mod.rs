@@ -15,6 +15,7 @@ use std::{
 
 use anyhow::{Context as _, Result, ensure};
 use commonware_runtime::{Blob as _, Error, ReadOptions, WriteOptions};
+use commonware_utils::SystemTimeExt as _;
 use parking_lot::Mutex;
 use septet_crypto::Digest;
 use septet_ledger::batch::{Batch, BatchHeader};
@@ -53,7 +54,7 @@ impl<B> Index<B> {
     fn add_records(&mut self, segment_index: u64, blob: &Arc<B>, records: Vec<Record>) {
         let create_segment = || Segment { blob: blob.clone(), size: 0, digests: Vec::new(), last_expiry_ms: 0 };
         let segment = self.segments.entry(segment_index).or_insert_with(create_segment);
-        for Record { header, range } in records {
+        for Record { header, range, .. } in records {
             let digest = header.compute_digest();
             segment.size = range.end;
             segment.digests.push(digest);
@@ -105,6 +106,16 @@ impl Cache {
 struct WriteQueue {
     batches: Vec<(Arc<Batch>, oneshot::Sender<()>)>,
     size: usize,
+    /// When the first of `batches` was queued.
+    start_ms: u64,
+}
+
+/// How long batches wait until they are synced.
+#[derive(Default)]
+struct WriteDelay {
+    /// When the first batch of the write in progress was queued.
+    start_ms: Option<u64>,
+    last_delay_ms: u64,
 }
 
 pub struct BatchLog<E: Environment> {
@@ -112,6 +123,7 @@ pub struct BatchLog<E: Environment> {
     index: Watched<Index<E::Blob>>,
     cache: Mutex<Cache>,
     queue: Watched<WriteQueue>,
+    write_delay: Mutex<WriteDelay>,
 }
 
 impl<E: Environment> BatchLog<E> {
@@ -129,7 +141,13 @@ impl<E: Environment> BatchLog<E> {
             let advice = format!("cannot read {file}; other banks have its batches, so it may be deleted");
             recovery.map_err(|error| add_advice(error, &advice))?;
         }
-        Ok(Self { context, index: Watched::new(index), cache: Mutex::default(), queue: Watched::default() })
+        Ok(Self {
+            context,
+            index: Watched::new(index),
+            cache: Mutex::default(),
+            queue: Watched::default(),
+            write_delay: Mutex::default(),
+        })
     }
 
     /// Queues an authentic batch, which is readable at once. The receiver yields a value once it is synced.
@@ -137,6 +155,9 @@ impl<E: Environment> BatchLog<E> {
         let (sender, receiver) = oneshot::channel();
         self.cache.lock().insert(digest, &batch);
         self.queue.update(|queue| {
+            if queue.batches.is_empty() {
+                queue.start_ms = self.context.current().epoch_millis();
+            }
             if queue.size < MAX_QUEUED_BYTES {
                 queue.size += batch.bodies.len();
                 queue.batches.push((batch, sender));
@@ -162,6 +183,12 @@ impl<E: Environment> BatchLog<E> {
         read.await.inspect_err(|error| tracing::error!(%digest, segment_index, %error, "cannot read a batch")).ok()
     }
 
+    /// Returns how long the last synced batch waited, or how long an unsynced one has if that is more.
+    pub fn get_write_delay_ms(&self) -> u64 {
+        let WriteDelay { start_ms, last_delay_ms } = *self.write_delay.lock();
+        start_ms.map_or(0, |start_ms| self.context.current().epoch_millis().saturating_sub(start_ms)).max(last_delay_ms)
+    }
+
     /// Reports the block time up to which the own validator has executed certified blocks.
     pub fn set_certified_time(&self, time_ms: u64) {
         self.index.update(|index| index.certified_time_ms = time_ms);
@@ -178,13 +205,16 @@ impl<E: Environment> BatchLog<E> {
             let blob = Arc::new(self.context.open(PARTITION, &segment_index.to_be_bytes()).await?.0);
             let mut size = 0;
             while size < SEGMENT_SIZE {
-                let take_batches = |queue: &mut WriteQueue| Some(std::mem::take(queue).batches);
-                let queued = self.queue.wait_until(|queue| take_batches(queue).filter(|list| !list.is_empty())).await;
+                let take_queue = |queue: &mut WriteQueue| (!queue.batches.is_empty()).then(|| std::mem::take(queue));
+                let WriteQueue { batches: queued, start_ms, .. } = self.queue.wait_until(take_queue).await;
+                self.write_delay.lock().start_ms = Some(start_ms);
                 let batches: Vec<_> = queued.iter().map(|(batch, _)| &**batch).collect();
                 let (frame, records) = frame::encode_frame(&batches, size);
                 let offset = size as u64;
                 size += frame.len();
                 blob.write_at(offset, frame, WriteOptions::SYNC).await?;
+                let last_delay_ms = self.context.current().epoch_millis().saturating_sub(start_ms);
+                *self.write_delay.lock() = WriteDelay { start_ms: None, last_delay_ms };
                 metrics::counter!("septet_worker_log_syncs_total").increment(1);
                 self.index.lock_silently().add_records(segment_index, &blob, records);
                 for (_, sender) in queued {
@@ -214,6 +244,11 @@ async fn recover_segment<E: Environment>(
     let (records, valid_size) = frame::decode_segment(content.as_ref())?;
     ensure!(is_last || valid_size as u64 == size, "the frame at offset {valid_size} is corrupt");
     if is_last {
+        // After a failed sync, Linux keeps the frame readable and marks its pages clean. Only a new write stores it.
+        if let Some(&Record { frame_offset, .. }) = records.last() {
+            let frame = content.as_ref()[frame_offset..valid_size].to_vec();
+            blob.write_at(frame_offset as u64, frame, WriteOptions::default()).await?;
+        }
         blob.resize(valid_size as u64).await?;
         blob.sync().await?;
     }

@@ -91,7 +91,11 @@ fn names_a_corrupt_segment() {
 fn prunes_only_expired_segments() {
     let mut index = Index { segments: BTreeMap::new(), locations: BTreeMap::new(), certified_time_ms: 0 };
     for segment_index in 0..4 {
-        let record = Record { header: create_batch(0, segment_index as usize).header, range: 0..RETENTION_BYTES / 3 };
+        let record = Record {
+            header: create_batch(0, segment_index as usize).header,
+            range: 0..RETENTION_BYTES / 3,
+            frame_offset: 0,
+        };
         index.add_records(segment_index, &Arc::new(()), vec![record]);
     }
     let mut prune_segments = |time_ms| {

@@ -4,9 +4,9 @@ use super::DirectoryOption;
 use crate::output::Output;
 use anyhow::Result;
 use clap::Args;
-use septet_config::{BankHosts, BankLayout, TlsConfig, create_bank, files};
+use septet_config::{BankHosts, BankLayout, Host, TlsConfig, create_bank, files};
 use septet_crypto::BankId;
-use std::{collections::BTreeSet, net::IpAddr};
+use std::collections::BTreeSet;
 use zeroize::Zeroizing;
 
 const CERTIFICATE_PATH: &str = "wallet-api.pem";
@@ -22,18 +22,18 @@ pub struct InitOptions {
     /// The name that consoles and reports show
     #[arg(long)]
     name: String,
-    /// IP address at which other banks reach this bank's validator, and by default its other processes
+    /// DNS name or IP address at which other banks reach this bank's validator, and by default its other processes
     #[arg(long)]
-    host: IpAddr,
-    /// IP address of a worker; repeat it for each worker [default: one worker on --host]
+    host: Host,
+    /// DNS name or IP address of a worker; repeat it for each worker [default: one worker on --host]
     #[arg(long = "worker-host", value_name = "HOST")]
-    worker_hosts: Vec<IpAddr>,
-    /// IP address of the custodian [default: --host]
+    worker_hosts: Vec<Host>,
+    /// DNS name or IP address of the custodian [default: --host]
     #[arg(long, value_name = "HOST")]
-    custodian_host: Option<IpAddr>,
-    /// IP address of the console [default: --host]
+    custodian_host: Option<Host>,
+    /// DNS name or IP address of the console [default: --host]
     #[arg(long, value_name = "HOST")]
-    console_host: Option<IpAddr>,
+    console_host: Option<Host>,
     /// First port. A bank uses seven consecutive ports, and three more for each worker
     #[arg(long, default_value_t = 7700)]
     base_port: u16,
@@ -48,7 +48,7 @@ impl InitOptions {
             console: self.console_host.unwrap_or(self.host),
         };
         let mut layout = BankLayout::new(self.bank, &hosts, self.base_port)?;
-        let names: BTreeSet<_> = hosts.workers.iter().map(IpAddr::to_string).collect();
+        let names: BTreeSet<_> = hosts.workers.iter().map(Host::to_string).collect();
         let identity = rcgen::generate_simple_self_signed(Vec::from_iter(names))?;
         let (certificate, private_key) = (identity.cert.pem(), Zeroizing::new(identity.signing_key));
         enable_wallet_tls(&mut layout, &certificate);

@@ -40,7 +40,8 @@ impl StatusOptions {
 /// Prints each process's state, and fails unless all are ready.
 pub fn print_statuses(genesis: &septet_ledger::Genesis, statuses: &[ProcessStatus], output: Output) -> Result<()> {
     let summary = crate::commands::genesis::GenesisSummary::new(genesis);
-    let rows: String = statuses.iter().map(|status| format!("\n{:<20}{}", status.process, status.state)).collect();
+    let rows: String =
+        statuses.iter().map(|status| format!("\n{:<20}{}", status.process, status.describe_state())).collect();
     output.print(&serde_json::json!({ "network": summary, "processes": statuses }), format_args!("{summary}{rows}"))?;
     let unready_count = statuses.iter().filter(|status| status.state != ProcessState::Ready).count();
     ensure!(unready_count == 0, "{unready_count} of {} processes are not ready", statuses.len());

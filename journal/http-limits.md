@@ -1,0 +1,26 @@
+# Memory and connection limits of the HTTP server
+
+## Unread responses
+
+The budget was kept by the worker's handlers, in each response's body. axum replaces the body of a `HEAD` response, and
+the 408 of the timeout never had one, so their HTTP/2 headers waited in the library's queue uncounted: 36 MiB per connection.
+
+| Option | Result |
+|---|---|
+| Answer 405 to `HEAD`, or close the connection | Leaves the 408, and the refusals that hyper and h2 generate without calling us |
+| Close a connection whose write is blocked for some seconds | A client needs under a second to queue 32,768 responses |
+| Stop reading while the socket takes no output | Not enough alone: a client can fill the socket almost, then send everything at once |
+| Count every request in the server, from its headers until its output is written | Chosen, together with the previous row |
+
+The library reports nothing when it has written a frame. But if a poll of the connection ends without a blocked write, its
+queue is empty, so empty responses are held until such a poll. The library's own refusals never reach a handler. They
+are covered by charging 96 bytes for each byte read during a poll that ends blocked; without that charge, the test's
+`CONNECT` case keeps its connection open.
+
+## The connection limit
+
+Each new connection closed the oldest, active or not. With more clients than the limit, every closed client reconnected and
+closed another, and no request finished. Refusing new connections instead would let slow requests exclude everybody.
+
+A new client now waits in the listen queue. A connection that has been idle for 2 s is closed for it. If there is none, 1/128
+of the connections are drained every 10 ms, oldest first: each still serves its first request and those in progress, for up to 5 s.
