@@ -63,7 +63,8 @@ pub async fn check_ledgers(clients: &Clients) -> Result<()> {
     Ok(())
 }
 
-async fn read_ledger(cluster: &Cluster, bank: BankId, entry_count: usize) -> Result<Vec<(LedgerEntry, Operation)>> {
+/// Returns the first `entry_count` entries of the ledger of `bank`, once it has them.
+pub async fn read_ledger(cluster: &Cluster, bank: BankId, entry_count: usize) -> Result<Vec<(LedgerEntry, Operation)>> {
     let mut entries = Vec::new();
     let read_page = async || {
         let query = ListEntries {

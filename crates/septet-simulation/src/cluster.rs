@@ -52,6 +52,22 @@ impl Disks {
 #[derive(Default)]
 pub struct DiskImages(BTreeMap<ProcessId, Disks>);
 
+impl DiskImages {
+    /// Adds a durable file to the disks of `id`. `path` starts with `ledger/` or `runtime/`, which selects the disk.
+    pub fn add_file(&mut self, id: ProcessId, path: &str, content: &[u8]) -> Result<()> {
+        let disks = self.0.entry(id).or_default();
+        let (disk, name) = match path.split_once('/') {
+            Some(("ledger", name)) => (&disks.ledger, name),
+            Some(("runtime", name)) => (&disks.runtime, name),
+            _ => anyhow::bail!("path is {path}, expected one under ledger/ or runtime/"),
+        };
+        let file = disk.create_file(name)?;
+        file.write_at(0, content)?;
+        file.sync_data()?;
+        Ok(disk.sync_directory()?)
+    }
+}
+
 struct RunningProcess {
     resources: Arc<ProcessResources>,
     worker_slot: WorkerSlot,

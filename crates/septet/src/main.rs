@@ -48,7 +48,8 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             output.print_error(&error);
-            if error.is::<ConfigurationError>() { ConfigurationError::EXIT_CODE.into() } else { ExitCode::FAILURE }
+            let is_permanent = error.is::<ConfigurationError>() || septet_node::validator::requires_operator(&error);
+            if is_permanent { ConfigurationError::EXIT_CODE.into() } else { ExitCode::FAILURE }
         }
     }
 }

@@ -7,11 +7,22 @@ use commonware_utils::SystemTimeExt as _;
 use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId};
 use septet_link::Watched;
+use septet_store::StoreError;
 
 use super::Hooks;
 
 /// Each bank's violations are logged at most once in this time.
 const MISBEHAVIOR_LOG_INTERVAL_MS: u64 = 10_000;
+
+/// The validator has stopped permanently, for the given reason.
+#[derive(Debug, thiserror::Error)]
+#[error("the validator has halted: {0}")]
+pub struct HaltError(pub String);
+
+/// Returns whether a validator that failed with `error` fails again at every start, until an operator acts.
+pub fn requires_operator(error: &anyhow::Error) -> bool {
+    error.is::<HaltError>() || matches!(error.downcast_ref(), Some(StoreError::UnsupportedRules(_)))
+}
 
 pub struct FaultReporter<E> {
     clock: E,

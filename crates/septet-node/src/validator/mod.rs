@@ -36,7 +36,7 @@ use septet_store::{BaseDownload, Disk, Store, StoreError, StoreOptions};
 use self::{
     certifier::Certifier,
     execution::{ChainExecutor, Fetcher},
-    faults::FaultReporter,
+    faults::{FaultReporter, HaltError},
     log::LogWriter,
     ordering::Orderer,
     peers::Peers,
@@ -46,11 +46,12 @@ use self::{
     service::LinkService,
 };
 pub use self::{
+    faults::requires_operator,
     hooks::Hooks,
     log::LogStatus,
     process::{
-        LogSummary, agree_to_restart, get_store_directory, initialize, initialize_log, read_log_summary, run,
-        run_with_hooks, seal_log,
+        LogSummary, agree_to_restart, get_store_directory, initialize, initialize_log, mark_log_incomplete,
+        prepare_rejoin, read_log_summary, run, run_with_hooks, seal_log,
     },
 };
 
@@ -106,7 +107,7 @@ pub async fn start<E: Environment>(
 ) -> Result<Infallible> {
     let (writer, blocks) = LogWriter::open(context.child("log")).await?;
     if let LogStatus::Halted { reason } = writer.get_log().read_state(|state| state.status.clone()) {
-        bail!("the validator has halted: {reason}");
+        bail!(HaltError(reason));
     }
     let services = Services {
         peers: Arc::new(Peers::connect(&context, &config)),
@@ -178,7 +179,7 @@ async fn run_tasks<E: Environment>(
     tokio::select! {
         biased;
         result = writer => result?,
-        () = log.wait_until_durable() => bail!("the validator has halted: {halt_reason}"),
+        () = log.wait_until_durable() => bail!(HaltError(halt_reason)),
     }
 }
 

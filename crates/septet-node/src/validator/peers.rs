@@ -11,7 +11,7 @@ use std::{
 
 use commonware_runtime::Clock;
 use futures::{Stream, StreamExt as _};
-use septet_crypto::BankId;
+use septet_crypto::{BankId, MAX_FAULTY_BANKS};
 use septet_link::{Client, Environment, find_first_success};
 use septet_messages::validator::{MAX_REQUEST_ITEMS, PeerMessage, Request, Response, ValidatorProtocol};
 
@@ -43,6 +43,19 @@ impl Peers {
 
     pub fn list_connected_banks(&self) -> impl Iterator<Item = BankId> {
         self.clients.iter().filter(|(_, client)| client.is_connected()).map(|(bank, _)| *bank)
+    }
+
+    /// Waits until at most two peers are connected. A connection to a faulty peer can outlast all others.
+    pub async fn wait_until_isolated(&self) {
+        loop {
+            let connected_clients = self.clients.iter().filter(|(_, client)| client.is_connected());
+            let losses: Vec<_> =
+                connected_clients.map(|(_, client)| Box::pin(client.wait_until_disconnected())).collect();
+            if losses.len() <= MAX_FAULTY_BANKS {
+                return;
+            }
+            futures::future::select_all(losses).await;
+        }
     }
 
     /// Calls `on_connection` whenever a connection to a peer is established.

@@ -13,6 +13,7 @@ use septet_store::{LocalDisk, StoreOptions};
 
 use super::{
     Hooks, ValidatorConfig,
+    faults::HaltError,
     log::{LogStatus, LogWriter, VoteState},
 };
 
@@ -53,13 +54,25 @@ pub async fn initialize_log(context: impl Environment) -> Result<()> {
 pub async fn seal_log(context: impl Environment, epoch: RestartEpoch) -> Result<()> {
     change_log(context, |state| {
         let last_epoch = match &state.status {
-            LogStatus::Halted { reason } => bail!("the validator has halted: {reason}"),
+            LogStatus::Halted { reason } => bail!(HaltError(reason.clone())),
             LogStatus::Sealed(consent) if consent.epoch == epoch => return Ok(()),
             LogStatus::Sealed(consent) => consent.epoch,
             LogStatus::Incomplete | LogStatus::Complete { .. } => state.get_epoch(),
         };
         ensure!(epoch > last_epoch, "epoch is {epoch}, expected more than {last_epoch}");
         state.status = LogStatus::Sealed(RestartConsent { epoch, signed_root: None });
+        Ok(())
+    })
+    .await
+}
+
+/// Declares that the log may lack votes, so that the validator votes only once five other banks finalize its nonce.
+pub async fn mark_log_incomplete(context: impl Environment) -> Result<()> {
+    change_log(context, |state| {
+        if let LogStatus::Halted { reason } = &state.status {
+            bail!(HaltError(reason.clone()));
+        }
+        state.status = LogStatus::Incomplete;
         Ok(())
     })
     .await
@@ -92,6 +105,11 @@ pub fn initialize(directory: &BankDirectory) -> Result<()> {
 /// Agrees to an all-bank restart in `epoch`. See [`seal_log`].
 pub fn agree_to_restart(directory: &BankDirectory, epoch: RestartEpoch) -> Result<()> {
     run_offline(directory, |context| seal_log(context, epoch))
+}
+
+/// Prepares a validator whose disk was restored from a copy. See [`mark_log_incomplete`].
+pub fn prepare_rejoin(directory: &BankDirectory) -> Result<()> {
+    run_offline(directory, mark_log_incomplete)
 }
 
 /// Reads the consensus log of a stopped validator.

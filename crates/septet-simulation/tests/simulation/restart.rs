@@ -3,14 +3,15 @@
 use std::{sync::Arc, time::Duration};
 
 use commonware_runtime::Clock as _;
+use futures::future::BoxFuture;
 use septet_api::ErrorCode;
 use septet_crypto::BankId;
 use septet_ledger::{Sequence, view::GetWalletOperation};
-use septet_messages::validator::{PeerMessage, RestartEpoch, VotingMode};
+use septet_messages::validator::{PeerMessage, Response, RestartEpoch, VotingMode};
 use septet_node::validator;
 use septet_simulation::{Cluster, CrashKind, DiskImages, ProcessId};
 
-use crate::{BANKS, run_scenario, settle_payments};
+use crate::{BANKS, assert_within, run_scenario, settle_payments};
 
 /// More than the writes and syncs that one validator makes for two blocks.
 const WRITE_BOUNDARY_COUNT: u64 = 16;
@@ -73,6 +74,69 @@ fn detects_outdated_disk_after_all_banks_lose_power() {
         cluster.replace_disks(&BANKS[..1], &backup);
         cluster.start_banks(&BANKS[1..5]);
         assert_observing(cluster, BANKS[0]).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn withholds_votes_after_rejoin_although_four_peers_confirm_the_log() {
+    run_scenario(0, async |cluster, _| {
+        cluster.crash_banks(&BANKS, CrashKind::PowerLoss);
+        validator::mark_log_incomplete(cluster.create_operator_context(BANKS[0])).await?;
+        cluster.start_banks(&BANKS[1..5]);
+        assert_observing(cluster, BANKS[0]).await;
+        Ok(())
+    });
+}
+
+/// Sends no messages, and reports none of the caller's votes.
+struct HiddenVotes;
+
+impl validator::Hooks for HiddenVotes {
+    fn edit_messages(&self, _: BankId, messages: &mut Vec<PeerMessage>) {
+        messages.clear();
+    }
+
+    fn edit_response<'a>(&'a self, _: BankId, response: &'a mut Response) -> BoxFuture<'a, ()> {
+        if let Response::VoteReport(report) = response {
+            report.caller_votes.clear();
+        }
+        Box::pin(async {})
+    }
+}
+
+#[test]
+fn stops_voting_when_a_late_peer_shows_that_its_log_is_outdated() {
+    run_scenario(0, async |cluster, clients| {
+        let backup = cluster.copy_disks();
+        settle_payments(clients, 3).await?;
+        cluster.crash_banks(&BANKS, CrashKind::PowerLoss);
+        cluster.replace_disks(&BANKS[..1], &backup);
+        cluster.set_hooks(BANKS[0], Arc::new(()));
+        BANKS[1..5].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(HiddenVotes)));
+        for (started_banks, mode) in [(&BANKS[..5], VotingMode::Voting), (&BANKS[5..], VotingMode::Observing)] {
+            cluster.start_banks(started_banks);
+            let has_mode = async || cluster.get_status(BANKS[0]).await.filter(|status| status.mode == mode);
+            cluster.wait_for(&format!("mode {mode:?} at bank 1"), has_mode).await?;
+        }
+        BANKS[1..5].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
+        cluster.crash_banks(&BANKS[1..5], CrashKind::Kill);
+        Ok(())
+    });
+}
+
+#[test]
+fn checks_its_log_again_after_losing_its_connections() {
+    run_scenario(0, async |cluster, clients| {
+        // A process that resumes from a snapshot of its memory finds all its connections broken, as bank 1 does here.
+        cluster.partition_banks(&BANKS[..1], false);
+        let is_observing =
+            async || cluster.get_status(BANKS[0]).await.filter(|status| status.mode == VotingMode::Observing);
+        cluster.wait_for("bank 1 to stop voting", is_observing).await?;
+        cluster.reset_conditions();
+        cluster.crash_banks(&BANKS[5..], CrashKind::Kill);
+        clients.select_banks(&BANKS[..5]);
+        assert_within("latency once bank 1 is needed again", clients.settle_payment().await?, 3_000);
         Ok(())
     });
 }

@@ -1,4 +1,4 @@
-//! `septet recovery`: inspects a stopped validator's consensus log, and agrees to an all-bank restart.
+//! `septet recovery`: inspects a stopped validator's consensus log, and prepares it after a restore or lost disks.
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -12,6 +12,14 @@ use crate::output::Output;
 pub enum RecoveryCommand {
     /// Show whether a stopped validator's consensus log permits voting
     Status {
+        #[command(flatten)]
+        directory: DirectoryOption,
+    },
+    /// Prepare a stopped validator whose disk or machine was restored from a backup or snapshot
+    ///
+    /// The restored consensus log lacks the votes that the bank sent after the copy was made. After this command the
+    /// validator does not rely on that log, and votes only once five other banks have finalized a new block.
+    Rejoin {
         #[command(flatten)]
         directory: DirectoryOption,
     },
@@ -30,10 +38,12 @@ pub enum RecoveryCommand {
 
 impl RecoveryCommand {
     pub fn run(self, output: Output) -> Result<()> {
-        let (Self::Status { directory } | Self::Restart { directory, .. }) = &self;
+        let (Self::Status { directory } | Self::Rejoin { directory } | Self::Restart { directory, .. }) = &self;
         let directory = directory.open()?;
-        if let Self::Restart { epoch, .. } = self {
-            validator::agree_to_restart(&directory, RestartEpoch(epoch))?;
+        match self {
+            Self::Status { .. } => {}
+            Self::Rejoin { .. } => validator::prepare_rejoin(&directory)?,
+            Self::Restart { epoch, .. } => validator::agree_to_restart(&directory, RestartEpoch(epoch))?,
         }
         print_summary(validator::read_log_summary(&directory)?, output)
     }

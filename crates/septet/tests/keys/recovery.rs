@@ -1,4 +1,4 @@
-//! `septet recovery` after three lost disks.
+//! `septet recovery` after two lost disks and a restored one.
 
 use crate::{common::TIMEOUT, consortium::Consortium};
 use septet_crypto::BankId;
@@ -10,7 +10,8 @@ async fn resumes_ledger_after_three_lost_disks() {
     consortium.assert_command_fails(1, "recovery restart --epoch 1", "in use by another process").await;
 
     consortium.cluster.kill_processes(|_| true);
-    BankId::ALL[..3].iter().for_each(|&bank| consortium.cluster.wipe_bank(bank).unwrap());
+    assert_eq!(consortium.run_command(3, "recovery rejoin").await["status"], "incomplete");
+    BankId::ALL[..2].iter().for_each(|&bank| consortium.cluster.wipe_bank(bank).unwrap());
     consortium.assert_command_fails(4, "recovery restart --epoch 0", "epoch is 0, expected more than 0").await;
     for number in 1..=7 {
         let expected_status = if number <= 3 { "incomplete" } else { "complete" };

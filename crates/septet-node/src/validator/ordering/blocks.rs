@@ -56,7 +56,9 @@ impl<E: Environment> Orderer<E> {
         if let Some(newest) = blocks.first() {
             self.progress.raise_finalized(newest.height, newest.time_ms);
         }
-        if let Some(block) = blocks.iter().find(|block| block.nonces.contains(&self.startup_nonce)) {
+        let nonce = self.nonce.lock().value;
+        if let Some(block) = blocks.iter().find(|block| block.nonces.contains(&nonce)) {
+            self.nonce.update(|nonce| _ = nonce.block.get_or_insert(block.clone()));
             self.progress.set_nonce_height(block.height);
         }
     }

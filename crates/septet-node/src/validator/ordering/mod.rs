@@ -22,7 +22,7 @@ use septet_messages::validator::{Block, EngineChannel, RestartEpoch, SignedResta
 use tokio::sync::Semaphore;
 
 pub use self::block::HashedBlock;
-use self::{chain::Chain, pool::Pool};
+use self::{chain::Chain, pool::Pool, startup::StartupNonce};
 use super::{
     Services, ValidatorConfig,
     consensus::{EngineClock, Inbox},
@@ -42,7 +42,7 @@ pub struct Orderer<E: Environment> {
     pub(super) config: Arc<ValidatorConfig>,
     pub(super) peers: Arc<Peers>,
     faults: Arc<FaultReporter<E>>,
-    startup_nonce: Digest,
+    nonce: Watched<StartupNonce>,
     admission_permits: [Semaphore; BANK_COUNT],
     relay_permits: [Semaphore; BANK_COUNT],
     bulk_response_permits: [Semaphore; BANK_COUNT],
@@ -59,14 +59,12 @@ pub struct Orderer<E: Environment> {
 impl<E: Environment> Orderer<E> {
     /// `logged_blocks` are the blocks that `log` held when it was opened.
     pub(super) fn new(
-        mut context: E,
+        context: E,
         services: &Services<E>,
         log: Arc<ConsensusLog>,
         logged_blocks: Vec<Arc<Block>>,
         fetcher: Arc<Fetcher<E>>,
     ) -> Self {
-        let mut startup_nonce = Digest::default();
-        context.fill_bytes(&mut startup_nonce.0);
         let mut chain = Chain::default();
         for block in logged_blocks.into_iter().chain([Arc::new(Block::create_genesis(&services.config.genesis))]) {
             chain.insert_block(HashedBlock::new(block));
@@ -77,7 +75,7 @@ impl<E: Environment> Orderer<E> {
             config: services.config.clone(),
             peers: services.peers.clone(),
             faults: services.faults.clone(),
-            startup_nonce,
+            nonce: Default::default(),
             admission_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
             relay_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
             bulk_response_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],

@@ -1,9 +1,10 @@
-//! Decides when a starting validator may vote.
+//! Decides when a validator may vote.
 //!
-//! It observes until one of two conditions holds:
+//! Its log, or the whole process, may have been restored from a snapshot. It therefore observes after a start and after
+//! it has lost all but two connections, until one of two conditions holds:
 //!
-//! 1. A block with a nonce from this process is finalized and executed. That block's view ended after this process
-//!    started, so no earlier process of this bank has voted in a later view.
+//! 1. A block with a new nonce is finalized and executed. That block's view ended after the nonce was drawn, so this
+//!    bank has not voted in a later view.
 //! 2. The ledger is stalled, the log is complete, and four peers with complete logs show no vote that the log lacks.
 
 use std::{
@@ -13,14 +14,14 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt as _, StreamExt as _};
-use septet_crypto::{BANK_COUNT, BankId, QUORUM};
+use futures::StreamExt as _;
+use septet_crypto::{BANK_COUNT, BankId, Digest, QUORUM};
 use septet_link::{Environment, run_with_timeout};
 use septet_messages::validator::{
     EngineChannel, PeerMessage, Request, Response, RestartEpoch, SignedRestart, View, VoteReport, VotingMode,
 };
 
-use super::Orderer;
+use super::{HashedBlock, Orderer};
 use crate::validator::{
     consensus::{Committee, run_engine},
     log::{LogStatus, RETAINED_PEER_VOTE_COUNT, VoteState},
@@ -32,6 +33,14 @@ const NONCE_RESEND_INTERVAL: Duration = Duration::from_millis(100);
 /// A peer that has not answered within this time counts as not voting.
 const STALL_TIMEOUT_MS: u64 = 750;
 
+/// The value whose finalization lets this validator vote.
+#[derive(Default)]
+pub(super) struct StartupNonce {
+    pub value: Digest,
+    /// The finalized block that holds `value`.
+    pub block: Option<Arc<HashedBlock>>,
+}
+
 /// The end of a validator's time as an observer.
 enum Transition {
     NonceFinalized,
@@ -40,12 +49,15 @@ enum Transition {
 }
 
 impl<E: Environment> Orderer<E> {
-    /// Runs the consensus engine, first as an observer and then as a signer.
+    /// Runs the consensus engine, alternately as an observer and as a signer.
     pub async fn run_consensus(self: Arc<Self>) -> anyhow::Result<Infallible> {
         loop {
             if let LogStatus::Sealed(consent) = self.log.read_state(|state| state.status.clone()) {
                 self.agree_on_restart(consent).await?;
             }
+            let mut value = Digest::default();
+            self.context.child("rng").fill_bytes(&mut value.0);
+            self.nonce.update(|nonce| *nonce = StartupNonce { value, block: None });
             self.finalize_block(self.log.read_state(|state| {
                 let finalized_digest = state.finalization.as_ref().and_then(|finalization| finalization.block_digest);
                 finalized_digest.unwrap_or_else(|| self.get_root_digest(state.restart.as_ref()))
@@ -71,19 +83,44 @@ impl<E: Environment> Orderer<E> {
                 Transition::LogConfirmed => tracing::info!("voting, because four peers confirm the consensus log"),
             }
             self.progress.set_mode(VotingMode::Voting);
-            // Readiness needs the nonce under either condition.
-            let finalize_nonce = self.wait_for_nonce().map(Ok);
-            return Ok(futures::future::try_join(run_engine(self.clone(), true), finalize_nonce).await?.0);
+            tokio::select! {
+                biased;
+                () = self.peers.wait_until_isolated() => tracing::warn!("not voting, because at most two peers are connected"),
+                () = self.wait_until_log_is_outdated() => {}
+                result = run_engine(self.clone(), true) => return result,
+            }
         }
     }
 
     async fn wait_for_nonce(&self) {
-        while self.progress.read().nonce_height.is_none() {
-            self.peers.broadcast_messages([PeerMessage::Nonce(self.startup_nonce)]);
-            let finalization = self.progress.wait_until(|progress| progress.nonce_height);
+        let block = loop {
+            if let Some(block) = self.nonce.lock().block.clone() {
+                break block;
+            }
+            self.peers.broadcast_messages([PeerMessage::Nonce(self.nonce.lock().value)]);
+            let finalization = self.nonce.wait_until(|nonce| nonce.block.as_ref().map(drop));
             run_with_timeout(&self.context, NONCE_RESEND_INTERVAL, finalization).await;
+        };
+        self.progress.wait_until(|progress| (progress.executed_height >= block.height).then_some(())).await;
+    }
+
+    /// Returns if a peer shows a vote that the log lacks before the nonce is finalized. Only four peers have confirmed
+    /// the log, and readiness needs the nonce in any case.
+    async fn wait_until_log_is_outdated(&self) {
+        let committee = Committee::new(&self.config.genesis, self.log.read_state(VoteState::get_epoch));
+        let check_reports = async {
+            let mut reports = self.peers.poll_peers(&self.context, Request::GetVoteReport, REPORT_POLL_INTERVAL);
+            while self.log.read_state(VoteState::is_complete) {
+                if let Some((bank, Response::VoteReport(report))) = reports.next().await {
+                    self.compare_reported_votes(&committee, bank, &report);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.wait_for_nonce() => std::future::pending().await,
+            () = check_reports => {}
         }
-        self.progress.wait_until(|progress| (progress.executed_height >= progress.nonce_height?).then_some(())).await;
     }
 
     async fn check_vote_reports(&self) -> Transition {
@@ -128,13 +165,19 @@ impl<E: Environment> Orderer<E> {
         }
     }
 
-    /// Passes the peer's finalization to the engine, and marks the log as incomplete if it lacks a reported vote.
+    /// Passes the peer's finalization to the engine, and compares its report with the log.
     ///
     /// Returns the view of that finalization, if it is valid.
     fn apply_vote_report(&self, committee: &Committee, bank: BankId, report: &VoteReport) -> Option<View> {
         if let Some(finalization) = report.finalization.clone() {
             self.inbox.lock().deliver_message(self.context.current(), bank, EngineChannel::Certificates, finalization);
         }
+        self.compare_reported_votes(committee, bank, report);
+        Some(committee.verify_certificate(&mut self.context.child("rng"), report.finalization.as_ref()?)?.round.view)
+    }
+
+    /// Marks the log as incomplete if it lacks a vote of this bank that `bank` reports.
+    fn compare_reported_votes(&self, committee: &Committee, bank: BankId, report: &VoteReport) {
         let mut rng = self.context.child("rng");
         for bytes in report.caller_votes.iter().take(RETAINED_PEER_VOTE_COUNT) {
             if let Some(vote) = committee.verify_vote(&mut rng, self.config.bank, bytes)
@@ -144,7 +187,6 @@ impl<E: Environment> Orderer<E> {
                 self.log.change_state(|state| state.status = LogStatus::Incomplete);
             }
         }
-        Some(committee.verify_certificate(&mut rng, report.finalization.as_ref()?)?.round.view)
     }
 
     /// Returns the durable consensus state, with the last votes of `caller`.
