@@ -20,4 +20,5 @@ pub mod resources;
 pub mod retry;
 pub mod run;
 pub mod simulator;
+pub mod stages;
 pub mod workload;

@@ -11,6 +11,7 @@ use crate::{
     checker::Violation,
     history::{History, OrderRecord, PaymentKind, PaymentRecord, ProofSource, Response},
     resources::RoleUsage,
+    stages::StageTimes,
     workload::Workload,
 };
 use septet_crypto::BankId;
@@ -56,6 +57,8 @@ pub struct Measurements {
     pub proving_time_ms: f64,
     /// By role. It includes the banks only if they ran on this machine.
     pub resources: BTreeMap<String, RoleUsage>,
+    /// Empty unless the banks ran on this machine.
+    pub stages: StageTimes,
     /// Growth of all local bank directories during the run.
     pub disk_bytes: Option<u64>,
 }

@@ -22,6 +22,10 @@ impl fmt::Display for Report {
             let (cpu_us, memory) = (usage.cpu_us_per_payment, HumanBytes(usage.peak_memory_bytes));
             writeln!(formatter, "{role:>10} {cpu_us:.0} us of CPU per payment in all, largest process {memory}")?;
         }
+        for (role, stages) in &self.measurements.stages {
+            let means: Vec<_> = stages.iter().map(|(stage, time)| format!("{stage} {:.1}", time.mean_ms)).collect();
+            writeln!(formatter, "{role:>10} stages, mean ms: {}", means.join(", "))?;
+        }
         for violation in &self.violations {
             let (promise, rule, count) = (violation.promise, violation.rule, violation.occurrence_count);
             writeln!(formatter, "VIOLATION  {promise:?} {rule:?} ({count} times): {}", violation.evidence[0])?;

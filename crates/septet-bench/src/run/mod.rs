@@ -18,6 +18,7 @@ use crate::{
     progress::start_progress,
     report::{Measurements, Report},
     resources::{GENERATOR_ROLE, ResourceMonitor, measure_directory_bytes},
+    stages::StageTotals,
     workload::{Action, Workload},
 };
 use anyhow::{Context, Result};
@@ -77,6 +78,11 @@ impl Run {
         let arrivals = self.arrivals.lock().take().context("the workload has already been executed")?;
         let measure_disk = || self.local_banks.as_ref().map(|_| measure_directory_bytes(&self.devnet.path));
         let initial_disk_bytes = measure_disk();
+        let read_stage_totals = async || match self.local_banks {
+            Some(_) => StageTotals::read_metrics(&self.devnet).await,
+            None => StageTotals::default(),
+        };
+        let initial_stage_totals = read_stage_totals().await;
         self.followers.send_start()?;
         let start_us = self.get_clock().read_us();
         let (start, duration) = (self.get_clock().to_instant(start_us), self.get_workload().get_duration());
@@ -94,7 +100,8 @@ impl Run {
             let disk_bytes = measure_disk().zip(initial_disk_bytes).map(|(end, start)| end.saturating_sub(start));
             let proving_time_ms = self.generator.assignment.proving_time.as_secs_f64() * 1e3;
             let history = History { start_us, status_queries: status_queries?, ..History::default() };
-            *self.results.lock() = (history, Measurements { proving_time_ms, resources, disk_bytes });
+            let stages = read_stage_totals().await.compute_means(&initial_stage_totals);
+            *self.results.lock() = (history, Measurements { proving_time_ms, resources, stages, disk_bytes });
             // An order must complete despite the remaining faults, unless it needs a bank that they have stopped.
             let _ = timeout(ORDER_GRACE_PERIOD, orders_finished.notified()).await;
             self.remove_faults()
