@@ -31,6 +31,12 @@ pub enum WalletError {
     /// `index` is that of the instruction within its batch.
     #[error("the payment request has expired; ask the payee for a new one")]
     ExpiredRequest { index: usize },
+    /// `index` is that of the instruction within its batch.
+    #[error(
+        "the payee's wallet would not find a payment to its bare address on a ledger of this size; ask the payee for \
+         a payment request, or pay with --receipts and send the payee the receipt"
+    )]
+    RequestRequired { index: usize },
     #[error("the banks are unavailable: {0}")]
     Unavailable(String),
     #[error("a payment is pending and may still commit; repeat the command, which does not pay twice ({0})")]
@@ -66,6 +72,7 @@ impl WalletError {
             Self::InsufficientFunds { .. } => "insufficient_funds",
             Self::IdConflict { .. } => "id_conflict",
             Self::ExpiredRequest { .. } => "expired_request",
+            Self::RequestRequired { .. } => "request_required",
             Self::Unavailable(_) => "unavailable",
             Self::Pending(_) => "pending",
             Self::Rejected(_) => "rejected",

@@ -2,6 +2,9 @@
 //!
 //! A payment has two inputs, of which the first must have the registration flag, so the number of flagged notes limits
 //! parallelism. A plan depends only on the notes and the outstanding amounts, so resuming needs no saved plan.
+//!
+//! Every round that pays spends the oldest flagged note. An older copy of the wallet therefore selects a spent note, and
+//! learns of the newer payments from the rejection before it can repeat one.
 
 use std::cmp::Reverse;
 
@@ -50,6 +53,7 @@ pub(crate) fn plan_earliest_round(notes: Vec<SpendableNote>, amounts: &[u64], an
 
 fn plan_round(mut notes: Vec<SpendableNote>, amounts: &[u64]) -> Option<Round> {
     notes.sort_by_key(|note| Reverse(note.amount));
+    let oldest = *notes.iter().filter(|note| note.is_registered).min_by_key(|note| note.position)?;
     let flagged_index = notes.iter().position(|note| note.is_registered)?;
     notes[..=flagged_index].rotate_right(1);
 
@@ -61,18 +65,32 @@ fn plan_round(mut notes: Vec<SpendableNote>, amounts: &[u64]) -> Option<Round> {
     let (required, spare) = notes.split_at(notes.iter().position(covers_shortfall)? + 1);
 
     let steps = match amounts {
-        [amount] if required.len() <= 2 => vec![plan_single_payment(&notes, *amount)],
-        _ if required.iter().all(|note| note.is_registered) => plan_distribution(&notes, amounts),
+        [amount] => plan_single_payment(oldest, &notes, *amount).into_iter().collect(),
+        _ if required.iter().all(|note| note.is_registered) => {
+            include_input(plan_distribution(&notes, amounts), oldest.position)
+        }
         _ => Vec::new(),
     };
     let remaining_count = amounts.len() + required.len().saturating_sub(amounts.len() + 1);
     Some(Round { steps: if steps.is_empty() { plan_merges(required, spare) } else { steps }, remaining_count })
 }
 
-/// Adds the smallest sufficient note to `notes[0]`, even if none is needed, so that paying reduces fragmentation.
-fn plan_single_payment(notes: &[SpendableNote], amount: u64) -> Step {
-    let second = notes[1..].iter().rfind(|note| note.amount >= amount.saturating_sub(notes[0].amount));
-    Step { inputs: (notes[0].position, second.map(|note| note.position)), action: Action::Pay(0) }
+/// Adds the smallest sufficient note to `first`, even if none is needed, so that paying reduces fragmentation.
+fn plan_single_payment(first: SpendableNote, notes: &[SpendableNote], amount: u64) -> Option<Step> {
+    let shortfall = amount.saturating_sub(first.amount);
+    let sufficient = notes.iter().filter(|note| note.position != first.position && note.amount >= shortfall);
+    let second = sufficient.min_by_key(|note| note.amount).map(|note| note.position);
+    (shortfall == 0 || second.is_some()).then_some(Step { inputs: (first.position, second), action: Action::Pay(0) })
+}
+
+/// Makes nonempty `steps` spend the flagged note at `position`.
+fn include_input(mut steps: Vec<Step>, position: u64) -> Vec<Step> {
+    if steps.is_empty() || steps.iter().any(|step| step.inputs.0 == position || step.inputs.1 == Some(position)) {
+        return steps;
+    }
+    steps.truncate(MAX_PARALLEL_PAYMENTS - 1);
+    steps.push(Step { inputs: (position, None), action: Action::Merge });
+    steps
 }
 
 /// Assigns each amount to a flagged note that can fund it. Each note then pays one amount, or splits to share its load.
@@ -145,6 +163,9 @@ mod tests {
             let steps = plan_round(spendable.collect(), &amounts)?.steps;
             assert!((1..=MAX_PARALLEL_PAYMENTS).contains(&steps.len()) && round_count < 1000);
             (round_count, payment_count) = (round_count + 1, payment_count + steps.len());
+            let oldest = notes.iter().find(|(_, (_, is_registered))| *is_registered).map(|(&position, _)| position);
+            let spends_oldest = steps.iter().any(|step| Some(step.inputs.0) == oldest || step.inputs.1 == oldest);
+            assert!(spends_oldest || !steps.iter().any(|step| matches!(step.action, Action::Pay(_))));
             for Step { inputs, action } in steps {
                 let (first_amount, is_registered) = notes.remove(&inputs.0).unwrap();
                 assert!(is_registered);

@@ -126,6 +126,11 @@ impl Account {
         self.state.restored_note_count.min(self.state.synced_note_count).saturating_sub(self.state.scanned_note_count)
     }
 
+    /// Returns the number of outputs among which the balance can lack a payment to the bare address.
+    pub fn count_unscanned_outputs(&self) -> u64 {
+        self.state.synced_note_count.saturating_sub(self.state.scanned_note_count)
+    }
+
     /// Returns the part of the balance that a restore finds only by a scan, until
     /// [`Wallet::record_untagged_notes`](crate::Wallet::record_untagged_notes) succeeds.
     pub fn get_unrecorded_amount(&self) -> u128 {
@@ -159,6 +164,12 @@ impl Account {
             Some(HistoryEntry { event: Event::Sent(transfer), .. }) => Some(transfer),
             _ => self.list_pending().find(|transfer| transfer.id == *id),
         }
+    }
+
+    /// Returns the latest ledger time that the wallet has recorded.
+    pub(crate) fn get_ledger_time_ms(&self) -> u64 {
+        let history_time_ms = self.list_history().next_back().map(|entry| entry.time_ms);
+        self.state.synced_time_ms.max(history_time_ms).unwrap_or_default()
     }
 
     pub(crate) fn derive_bank_order(&self) -> BankOrder {

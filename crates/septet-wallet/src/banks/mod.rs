@@ -57,9 +57,9 @@ pub(crate) fn reject_response(cause: impl ToString) -> ClientError {
     ClientError::InvalidResponse(cause.to_string())
 }
 
-/// Returns whether the local clock shows a checkpoint of ledger time `time_ms` to be outdated.
+/// Returns whether a checkpoint of ledger time `time_ms` may be outdated. A clock that is behind it proves nothing.
 pub(crate) fn is_outdated(time_ms: u64) -> bool {
-    (UNIX_EPOCH + Duration::from_millis(time_ms)).elapsed().is_ok_and(|age| age > MAX_CHECKPOINT_AGE)
+    UNIX_EPOCH.elapsed().unwrap_or_default().abs_diff(Duration::from_millis(time_ms)) > MAX_CHECKPOINT_AGE
 }
 
 /// Connections to every bank.

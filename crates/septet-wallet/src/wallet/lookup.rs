@@ -134,6 +134,8 @@ impl Account {
             (Scope::Deposits, _) => None,
             (_, Watch::Change(position)) if scope == Scope::AllChange || is_pending(position) => Some(MAX_PREFIX_BITS),
             (Scope::Sync, Watch::Request(_)) => Some(MAX_PREFIX_BITS),
+            // The old wallet can have paid after the checkpoint at which the restore ended.
+            (Scope::Sync, Watch::Change(_)) if self.state.restored_note_count > 0 => Some(MAX_PREFIX_BITS),
             (Scope::Sync, Watch::Change(_)) => Some(0),
             _ => None,
         }

@@ -1,5 +1,6 @@
 //! An account with its file and its connections to the banks.
 
+mod change;
 mod lookup;
 mod paths;
 mod payment;
@@ -54,6 +55,7 @@ pub struct Wallet {
     last_status: Option<(LedgerStatus, Instant)>,
     proving_key: Option<Arc<ProvingKey>>,
     prover: Prover,
+    delivers_receipts: bool,
     progress_handler: ProgressHandler,
 }
 
@@ -119,6 +121,11 @@ impl Wallet {
         self.banks.delay_handler = handler;
     }
 
+    /// Declares that the caller sends each payee its receipt, which allows paying a bare address on a ledger of any size.
+    pub fn set_receipt_delivery(&mut self, delivers_receipts: bool) {
+        self.delivers_receipts = delivers_receipts;
+    }
+
     /// Replaces [`septet_proof::prove`] with another implementation.
     pub fn set_prover(&mut self, prover: Prover) {
         self.prover = prover;
@@ -126,7 +133,16 @@ impl Wallet {
 
     fn from_parts(account: Account, storage: Storage, banks: Banks) -> Self {
         let prover: Prover = |key, inputs, witness| septet_proof::prove(key, inputs, witness, &mut rand::rng());
-        Self { account, storage, banks, last_status: None, proving_key: None, prover, progress_handler: Box::new(drop) }
+        Self {
+            account,
+            storage,
+            banks,
+            last_status: None,
+            proving_key: None,
+            prover,
+            delivers_receipts: false,
+            progress_handler: Box::new(drop),
+        }
     }
 
     fn create_files(

@@ -34,9 +34,20 @@ impl Wallet {
     }
 
     /// Adds the paths of the public notes among `positions` to the tree from which payments are proved.
-    pub(super) fn import_public_paths(&mut self, anchor: &Anchor, positions: &[u64]) {
-        let nodes = self.state.cohort.note_tree.extract_paths(positions, anchor.note_count);
+    ///
+    /// An incomplete tile of such a note would name the account, so only the cohort's route completes it.
+    pub(super) async fn import_public_paths(&mut self, anchor: &Anchor, positions: &[u64]) -> Result<()> {
+        let positions: Vec<_> = positions.iter().copied().filter(|&position| self.is_public_note(position)).collect();
+        let tree = &self.state.cohort.note_tree;
+        let frontier_tiles = tree.find_missing_tiles(&[], anchor.note_count);
+        if !tree.find_missing_tiles(&positions, anchor.note_count).is_subset(&frontier_tiles) {
+            let (tag, start) = (self.derive_tag(Watch::Account), self.state.watches[&Watch::Account]);
+            self.account.state.cohort.record_lookup(&tag, start.saturating_sub(1), &[]);
+            self.fetch_cohort_paths(anchor, PartialNoteTree::default()).await?;
+        }
+        let nodes = self.state.cohort.note_tree.extract_paths(&positions, anchor.note_count);
         self.account.state.note_tree.merge_nodes(nodes);
+        Ok(())
     }
 
     /// `tree` must not depend on the wallet's notes, because the requests show which tiles it lacks.

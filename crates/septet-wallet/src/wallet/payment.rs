@@ -2,6 +2,7 @@
 
 use super::lookup::Scope;
 use super::proving::FundedInstruction;
+use super::sync::SCANNED_PREFIX_LENGTH;
 use super::{Progress, SyncOptions, Wallet};
 use crate::banks::reject_response;
 use crate::planner::{Action, Round, Step, plan_earliest_round};
@@ -12,13 +13,16 @@ use septet_api::ApiClient;
 use septet_ledger::view::{CommittedOperation, GetWalletOperation, LedgerStatus};
 use septet_ledger::{Checkpoint, CommitCertificate, Operation, Payment, PaymentBody, PaymentReference};
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 /// How long a completed payment waits for the lookup of its change, beyond two failovers. Any later operation can also
 /// make that lookup.
 const CHANGE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long after its commit an equal instruction counts as a repetition of an unacknowledged payment.
+/// The ledger time after its commit for which an equal instruction counts as a repetition of an unacknowledged payment.
 const REPETITION_PERIOD: Duration = Duration::from_hours(24);
+
+/// The number of other people's outputs that may precede a payment to a bare address after its check.
+const CONCURRENT_OUTPUT_ALLOWANCE: u64 = 16_384;
 
 /// A committed payment with its verified certificate.
 #[derive(Clone, Debug)]
@@ -29,6 +33,8 @@ pub struct SettledPayment {
     pub body: PaymentBody,
     /// Five banks' proof that `body` is committed.
     pub certificate: CommitCertificate,
+    /// Whether the wallet found the payment on the ledger, instead of submitting it in this call.
+    pub was_already_paid: bool,
 }
 
 impl Wallet {
@@ -81,9 +87,10 @@ impl Wallet {
     /// repeating an interrupted command does not pay twice. A caller with ids of its own needs neither function.
     pub fn reuse_unacknowledged_id(&mut self, instruction: &mut Instruction) {
         let is_recent = |transfer: &Transfer| {
-            let commit_time =
-                self.find_payment(&transfer.id).map(|entry| UNIX_EPOCH + Duration::from_millis(entry.time_ms));
-            commit_time.is_none_or(|time| time.elapsed().unwrap_or_default() < REPETITION_PERIOD)
+            // A local clock that is ahead must not make the wallet forget a payment.
+            let is_recent =
+                |commit_time_ms| self.get_ledger_time_ms() < commit_time_ms + REPETITION_PERIOD.as_millis() as u64;
+            self.find_payment(&transfer.id).is_none_or(|entry| is_recent(entry.time_ms))
         };
         self.account.state.unacknowledged =
             self.state.unacknowledged.iter().filter(|transfer| is_recent(transfer)).cloned().collect();
@@ -202,6 +209,18 @@ impl Wallet {
         if let Some(index) = indexes.iter().copied().find(is_expired) {
             return Err(WalletError::ExpiredRequest { index });
         }
+        let needs_scan = |&index: &usize| {
+            let Instruction { request, encryption_key, .. } = &instructions[index];
+            request.is_none() && encryption_key.is_some_and(|key| key != self.keys.address.encryption_key)
+        };
+        // Each instruction can take a split and a payment, with two outputs each.
+        let end_position = checkpoint.note_count + 4 * indexes.len() as u64 + CONCURRENT_OUTPUT_ALLOWANCE;
+        if end_position > SCANNED_PREFIX_LENGTH
+            && !self.delivers_receipts
+            && let Some(index) = indexes.iter().copied().find(needs_scan)
+        {
+            return Err(WalletError::RequestRequired { index });
+        }
         let amounts: Vec<_> = indexes.iter().map(|&index| instructions[index].transfer.amount).collect();
         let Round { steps, remaining_count } =
             plan_earliest_round(self.list_spendable_notes(), &amounts, checkpoint.anchor.note_count)
@@ -233,7 +252,7 @@ impl Wallet {
                     if certificate.entry.to_reference() == reference =>
                 {
                     certificate.verify(self.get_genesis(), &body.compute_hash()).map_err(reject_response)?;
-                    Ok(SettledPayment { reference, body, certificate })
+                    Ok(SettledPayment { reference, body, certificate, was_already_paid: true })
                 }
                 _ => Err(reject_response("the entry is not the requested payment")),
             }

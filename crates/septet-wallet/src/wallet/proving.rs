@@ -51,7 +51,7 @@ impl Wallet {
         // A bank that has delayed the cohort's tiles would recognize their anchor in the payment.
         let status = self.refresh_status().await?;
         let checkpoint = &status.certified_checkpoint.checkpoint;
-        self.import_public_paths(&checkpoint.anchor, &positions);
+        self.import_public_paths(&checkpoint.anchor, &positions).await?;
         self.update_witnesses(checkpoint, &positions).await?;
         let Some(FreezeView { root, gap: Some(gap), .. }) = self.state.freeze_view.clone() else {
             self.save_state()?;

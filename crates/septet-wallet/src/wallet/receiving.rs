@@ -1,6 +1,6 @@
 //! Registration, payment requests and receipts.
 
-use super::submission::POLL_INTERVAL;
+use super::change::POLL_INTERVAL;
 use super::{SyncOptions, Wallet};
 use crate::note_encryption::decrypt_note;
 use crate::routing::Subject;
@@ -10,6 +10,16 @@ use crate::{
 };
 use septet_ledger::PaymentReference;
 use std::time::{Duration, Instant, UNIX_EPOCH};
+
+/// The part of a request's grace period that a local clock may use up by being ahead.
+const MAX_CLOCK_LEAD: Duration = Duration::from_hours(24);
+
+/// Returns `clock_time_ms`, unless it precedes `ledger_time_ms`, the last known ledger time, or could make the request
+/// payable after a restored wallet has stopped looking for it.
+fn check_issue_time(clock_time_ms: u64, ledger_time_ms: u64, lifetime: Duration) -> Option<u64> {
+    let max_lead_ms = (MAX_REQUEST_LIFETIME + MAX_CLOCK_LEAD - lifetime).as_millis() as u64;
+    (ledger_time_ms..=ledger_time_ms + max_lead_ms).contains(&clock_time_ms).then_some(clock_time_ms)
+}
 
 impl Wallet {
     /// Syncs until the home bank's registration is on the ledger, and then downloads the proving key.
@@ -34,7 +44,8 @@ impl Wallet {
     /// Creates a request that can be paid for `lifetime`, while the wallet is offline.
     ///
     /// It needs no bank, except after 64 requests of which the ledger shows nothing. The wallet then syncs and, if that
-    /// does not help, records its count in a payment to itself, so that a restore finds payments after any gap.
+    /// does not help, records its count in a payment to itself, so that a restore finds payments after any gap. It also
+    /// asks for the ledger time if the local clock is far from that of the last sync.
     pub async fn create_request(
         &mut self,
         amount: Option<u64>,
@@ -55,7 +66,11 @@ impl Wallet {
                 self.merge_note(None).await?;
             }
         }
-        let time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let clock_time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let time_ms = match check_issue_time(clock_time_ms, self.get_ledger_time_ms(), lifetime) {
+            Some(time_ms) => time_ms,
+            None => self.fetch_status().await?.certified_checkpoint.checkpoint.time_ms,
+        };
         let request = self.account.issue_request(amount, memo, time_ms, lifetime);
         self.save_state()?;
         Ok(request)
@@ -123,5 +138,20 @@ impl Wallet {
         self.prove_payments(vec![funded]).await?;
         self.submit_pending_payments().await?;
         self.locate_change().await.map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trusts_only_a_clock_that_keeps_the_request_restorable() {
+        const DAY_MS: u64 = 86_400_000;
+        let is_trusted = |(clock_day, lifetime_days): (u64, u64)| {
+            check_issue_time(clock_day * DAY_MS, 1_000 * DAY_MS, Duration::from_hours(24 * lifetime_days)).is_some()
+        };
+        assert_eq!([(1_000, 90), (1_001, 90), (1_061, 30)].map(is_trusted), [true; 3]);
+        assert_eq!([(999, 30), (1_002, 90), (1_062, 30)].map(is_trusted), [false; 3]);
     }
 }

@@ -1,16 +1,12 @@
 //! Takes each pending payment to a certificate, or to the certainty that it will never have one.
 
-use super::lookup::Scope;
 use super::{SettledPayment, Wallet};
 use crate::{PaymentId, Result, WalletError};
 use futures::future::join_all;
 use septet_api::{ApiError, ErrorCode};
-use septet_ledger::view::LedgerStatus;
-use septet_ledger::{Checkpoint, CommitCertificate};
-use std::{collections::BTreeMap, time::Duration};
-use tokio::time::{Instant, sleep};
-
-pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+use septet_ledger::CommitCertificate;
+use std::collections::BTreeMap;
+use tokio::time::Instant;
 
 /// A slow device can miss every interval of a run of freezes, so it keeps proving for this many timeouts.
 const FREEZE_TIMEOUT_FACTOR: u32 = 15;
@@ -44,32 +40,6 @@ impl Wallet {
         Ok(())
     }
 
-    /// Drops the payments that the ledger shows as committed, superseded or expired, and proves the stale ones again.
-    async fn recover_from_rejection(&mut self, code: ErrorCode) -> Result<()> {
-        let status = self.fetch_status().await?;
-        let Checkpoint { freeze_root, time_ms, .. } = status.certified_checkpoint.checkpoint;
-        let lifetime_ms = self.get_genesis().anchor_lifetime_ms;
-        let stale = self.state.pending.iter().filter(|pending| {
-            !pending.is_committed
-                && pending.payment.body.freeze_root != freeze_root
-                && !pending.is_expired(time_ms, lifetime_ms)
-        });
-        // No more than can be proved at once, or the next freeze could overtake all of them again.
-        let stale = stale.take(rayon::current_num_threads());
-        let stale: Vec<_> = stale.map(|pending| (pending.instruction.clone(), pending.inputs)).collect();
-        if !stale.is_empty() {
-            return self.prove_payments(stale).await;
-        }
-        self.find_outputs_and_paths(&status, Scope::PendingChange).await?;
-        if code == ErrorCode::SpentNullifier && self.state.pending.iter().any(|pending| !pending.is_committed) {
-            let status = self.refresh_status().await?;
-            self.find_outputs_and_paths(&status, Scope::AllChange).await?;
-        }
-        self.save_state()?;
-        sleep(POLL_INTERVAL).await;
-        Ok(())
-    }
-
     /// Submits the latest attempt of each uncommitted payment. Returns a rejection if there is any.
     async fn submit_once(&mut self, settled: &mut BTreeMap<PaymentId, SettledPayment>) -> Result<Option<ApiError>> {
         let indexes: Vec<_> =
@@ -97,29 +67,6 @@ impl Wallet {
         let (transfer, salt, body) = (pending.instruction.transfer.clone(), pending.salt, pending.payment.body.clone());
         let (id, reference) = (transfer.id, certificate.entry.to_reference());
         self.account.record_sent_payment(transfer, salt, (reference, certificate.entry.time_ms), None);
-        (id, SettledPayment { reference, body, certificate })
-    }
-
-    /// Finds the change of the payments that have committed.
-    pub(super) async fn locate_change(&mut self) -> Result<LedgerStatus> {
-        let status = self.fetch_status().await?;
-        if !self.state.pending.is_empty() || self.state.is_restoring {
-            self.find_outputs_and_paths(&status, Scope::PendingChange).await?;
-            self.save_state()?;
-        }
-        Ok(status)
-    }
-
-    /// Returns a status whose anchor covers `note_count` notes. A note is spendable about a second after it commits.
-    pub(super) async fn wait_for_anchor(&mut self, mut status: LedgerStatus, note_count: u64) -> Result<LedgerStatus> {
-        let deadline = Instant::now() + self.banks.get_timeout();
-        while status.certified_checkpoint.checkpoint.anchor.note_count < note_count {
-            if Instant::now() > deadline {
-                return Err(WalletError::Unavailable("the ledger does not advance".to_owned()));
-            }
-            sleep(POLL_INTERVAL).await;
-            status = self.fetch_status().await?;
-        }
-        Ok(status)
+        (id, SettledPayment { reference, body, certificate, was_already_paid: false })
     }
 }

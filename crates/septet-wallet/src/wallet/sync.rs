@@ -19,13 +19,15 @@ const MAX_CONCURRENT_QUERIES: usize = 32;
 /// Longest time whose progress an interrupted sync loses.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 const DEFAULT_MAX_SCAN_COUNT: u64 = 1024;
+/// Every sync finds the payments to the bare address below this position. A later one needs its receipt.
+pub(super) const SCANNED_PREFIX_LENGTH: u64 = 65_536;
 
 /// The extent of a sync.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SyncOptions {
     /// Payments to the bare address have no tag of the wallet. A sync downloads and trial-decrypts all outputs that it
-    /// has not scanned yet, about 830 bytes each, if there are at most this many. The default is 1,024, and 65,536
-    /// during a restore.
+    /// has not scanned yet, about 830 bytes each, if there are at most this many. The default is 1,024, and
+    /// also all of the ledger's first 65,536 outputs.
     pub max_scan_count: Option<u64>,
 }
 
@@ -188,9 +190,12 @@ impl Wallet {
 
     /// Trial-decrypts the unscanned outputs, unless they are more than `options` allows.
     pub(super) async fn scan_outputs(&mut self, note_count: u64, options: SyncOptions) -> Result<()> {
-        if note_count - self.state.scanned_note_count > options.max_scan_count.unwrap_or(DEFAULT_MAX_SCAN_COUNT) {
-            return Ok(());
-        }
+        let unscanned_count = note_count - self.state.scanned_note_count;
+        let note_count = match options.max_scan_count {
+            Some(max_count) if unscanned_count > max_count => return Ok(()),
+            None if unscanned_count > DEFAULT_MAX_SCAN_COUNT => note_count.min(SCANNED_PREFIX_LENGTH),
+            _ => note_count,
+        };
         let mut last_save = Instant::now();
         while self.state.scanned_note_count < note_count {
             let (entries, end) = self.fetch_next_pages(self.state.scanned_note_count, note_count).await?;

@@ -26,7 +26,7 @@ async fn pays_withdraws_and_proves_a_payment() {
 
     let address = payee.get_address().to_string();
     assert_eq!(payer.get_error_code(&["pay", &address, "--amount", "87.51"]).await, "insufficient_funds");
-    for option in ["--amount=12.51", "--amount=1,234", "--id=invoice"] {
+    for option in ["--amount=12.51", "--amount=1,234"] {
         assert_eq!(payer.get_error_code(&["pay", &request, option]).await, "invalid_input");
     }
     // An unset shell variable must not make every payment a repetition of the first.
@@ -119,9 +119,8 @@ async fn restores_wallet_from_seed() {
         user.interrupt_command(&RESTORE_WITHOUT_SCAN, move |exchange| wallet_path.exists() && is_late(exchange)).await
     );
     assert_eq!(user.run_command(&["balance"]).await["is_restore_complete"], false);
-    user.run_command(&["sync", "--max-scan-count", "0"]).await;
+    assert_ne!(user.run_command(&["sync", "--max-scan-count", "0"]).await["balance"]["unscanned_count"], 0);
     check_recovery().await;
-    assert_ne!(user.run_command(&["sync"]).await["unscanned_count"], 0);
 
     assert_eq!(user.run_command(&["pay", &request]).await["was_already_paid"], true);
     let new_request = user.create_requests(1).await.remove(0);
@@ -210,16 +209,61 @@ async fn pays_each_payroll_row_once() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pays_from_an_old_copy_of_the_wallet_file() {
     let network = Network::start().await;
-    let user = User::create(&network, 1_000).await;
+    let (user, payee) = tokio::join!(User::create(&network, 10_400), User::create(&network, 0));
+    let (account_id, address) = (user.get_address().account_id, payee.get_address().to_string());
+    // The payroll leaves several flagged notes, so that the two copies could select disjoint inputs.
+    user.write_file("payroll.csv", format!("payee,amount\n{}", format!("{address},1\n").repeat(4)));
+    user.run_command(&["pay", "--batch", "payroll.csv", "--id", "payroll"]).await;
+    let deposit_and_sync = async |amount| {
+        network.make_deposit(account_id, amount).await;
+        network.wait_for_anchor().await;
+        user.sync_balance().await
+    };
+    assert_eq!(deposit_and_sync(300).await, "103.00");
     let old_wallet_file = fs::read(user.get_path("septet-wallet/wallet.bin")).unwrap();
-    let withdraw =
-        async |id| user.run_command(&["withdraw", "--amount", "1", "--beneficiary", "IBAN 1", "--id", id]).await;
-    withdraw("first").await;
-    withdraw("second").await;
-    for (id, expected) in [("second", "8.00"), ("third", "7.00")] {
+
+    // The merge of a receipt makes the oldest flagged note's successor the largest note.
+    let mut wallet = user.open_wallet();
+    wallet.merge_note(None).await.unwrap();
+    drop(wallet);
+    assert_eq!(deposit_and_sync(20_000).await, "303.00");
+    let requests = [payee.create_request("20", "rent").await, payee.create_request("20", "rent").await];
+    assert_eq!(user.run_command(&["pay", &requests[0], "--id", "rent"]).await["was_already_paid"], false);
+
+    let commands = [
+        (vec!["pay", &requests[1], "--id", "rent"], true, "283.00"),
+        (vec!["pay", &requests[0]], true, "283.00"),
+        (vec!["pay", &address, "--amount", "1", "--id", "other"], false, "282.00"),
+        (vec!["pay", &address, "--amount", "1", "--id", "other"], true, "282.00"),
+    ];
+    for (arguments, was_already_paid, expected) in commands {
         user.write_file("septet-wallet/wallet.bin", &old_wallet_file);
-        assert_eq!(withdraw(id).await["balance"]["available"], expected);
+        let result = user.run_command(&arguments).await;
+        let actual = (&result["was_already_paid"], &result["balance"]["available"]);
+        assert_eq!(actual, (&was_already_paid.into(), &expected.into()), "{arguments:?}");
     }
+    network.wait_for_all_banks().await;
+    assert_eq!(payee.sync_balance().await, "25.00");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn finds_or_refuses_a_payment_to_the_bare_address() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
+    let address = payee.get_address().to_string();
+    let arguments = ["pay", &address, "--amount", "25"];
+    payer.run_command(&arguments).await;
+    network.commit_outputs(&vec![None; 33_000]).await;
+
+    let error = payer.try_command(&arguments).await.unwrap_err();
+    assert!(error["code"] == "request_required" && get_text(&error["message"]).contains("--receipts"), "{error}");
+    let payment = payer.run_command(&[&arguments[..], &["--receipts", "."]].concat()).await;
+    network.commit_outputs(&[None; 600]).await;
+    assert_eq!(payee.sync_balance().await, "25.00");
+    let text = String::from_utf8(payee.create_command(&["balance"]).output().await.unwrap().stdout).unwrap();
+    assert!(text.contains("may be incomplete"), "{text}");
+    let receipt = payer.get_path(&format!("{}.receipt", get_text(&payment["reference"])));
+    assert_eq!(payee.run_command(&["receive", receipt.to_str().unwrap()]).await["balance"]["available"], "50.00");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

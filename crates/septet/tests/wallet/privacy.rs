@@ -4,7 +4,7 @@ use crate::common::{TIMEOUT, wait_until};
 use crate::gateway::{Behavior, Exchange};
 use crate::network::{HOME_BANK, Network};
 use crate::traffic::create_output;
-use crate::user::{RESTORE_WITHOUT_SCAN, User, select_after};
+use crate::user::{RESTORE_WITHOUT_SCAN, SYNC_WITHOUT_SCAN, User, select_after};
 use fast_socks5::{server::Socks5ServerProtocol, util::target_addr::TargetAddr};
 use parking_lot::Mutex;
 use septet_api::ErrorCode;
@@ -147,7 +147,7 @@ async fn separates_the_account_from_its_payments_in_lookups() {
 
     // Among so few accounts a sync shows no bit of the account tag, and nothing of the next change tag.
     user.gateways.take_exchanges();
-    assert_eq!(user.sync_balance().await, "10.00");
+    assert_eq!(user.run_command(&SYNC_WITHOUT_SCAN).await["balance"]["available"], "10.00");
     assert_eq!(take_bucket_prefixes(&user), [(8, 0)].into());
 
     // A payment looks up its own change after it commits, and nothing else.
@@ -228,6 +228,22 @@ async fn sends_the_same_account_requests_for_a_whole_cohort() {
     users[2].gateways.take_exchanges();
     wallet.prepare_payment(&instruction).await.unwrap();
     assert_eq!(take_account_requests(&users[2]), [].into());
+}
+
+/// The registration's leaf tile is incomplete when `register` ends, and complete at the first payment.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sends_no_tile_of_a_public_note_to_a_payment_bank() {
+    let network = Network::start().await;
+    let user = User::create(&network, 1_000).await;
+    let is_account_bucket = |exchange: &Exchange| parse_bucket_prefix(exchange) == Some((8, 0));
+    let account_banks: BTreeSet<_> =
+        user.gateways.take_exchanges().into_iter().filter(is_account_bucket).map(|exchange| exchange.bank).collect();
+    network.commit_outputs(&[None; 300]).await;
+    network.wait_for_anchor().await;
+    user.open_wallet().pay(&create_withdrawal(1_000)).await.unwrap();
+    let mut exchanges = user.gateways.take_exchanges();
+    exchanges.retain(|exchange| exchange.path == format!("{}0/0/256", TILE.get_prefix()));
+    assert!(!exchanges.is_empty() && exchanges.iter().all(|exchange| account_banks.contains(&exchange.bank)));
 }
 
 fn create_withdrawal(amount: u64) -> Instruction {

@@ -2,7 +2,7 @@
 
 use crate::network::Network;
 use crate::traffic::{create_output, simulate_proof};
-use crate::user::{User, select_after};
+use crate::user::{SYNC_WITHOUT_SCAN, User, select_after};
 use septet_api::endpoint::{BUCKET, PAYMENTS, TILE};
 use septet_proof::circuit::synthesize_assignment;
 
@@ -21,9 +21,9 @@ async fn bounds_wallet_sync_cost() {
         }
         network.commit_outputs(&outputs).await;
         user.gateways.take_exchanges();
-        assert!(user.interrupt_command(&["sync"], select_after(0, TILE.get_prefix())).await);
+        assert!(user.interrupt_command(&SYNC_WITHOUT_SCAN, select_after(0, TILE.get_prefix())).await);
         let first_exchanges = user.gateways.take_exchanges();
-        assert_eq!(user.sync_balance().await, expected);
+        assert_eq!(user.run_command(&SYNC_WITHOUT_SCAN).await["balance"]["available"], expected);
         let second_exchanges = user.gateways.take_exchanges();
         assert!(
             !second_exchanges.iter().any(|exchange| exchange.path.starts_with(BUCKET.get_prefix())),

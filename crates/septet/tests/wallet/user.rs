@@ -13,6 +13,8 @@ use tokio::{process::Command, sync::Notify};
 const PASSPHRASE: &str = "test passphrase";
 /// Restores as on a ledger that is too large to download.
 pub const RESTORE_WITHOUT_SCAN: [&str; 5] = ["restore", "--seed-file", "seed.txt", "--max-scan-count", "0"];
+/// Syncs as on a ledger whose first outputs are scanned.
+pub const SYNC_WITHOUT_SCAN: [&str; 3] = ["sync", "--max-scan-count", "0"];
 
 pub fn get_text(value: &Value) -> String {
     value.as_str().unwrap_or_else(|| panic!("expected a string, found {value}")).to_owned()

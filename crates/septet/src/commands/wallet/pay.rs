@@ -24,10 +24,10 @@ pub struct Pay {
     /// Pay each row of a CSV or XLSX file with the columns payee, amount and optionally memo
     #[arg(long, value_name = "FILE", requires = "id", conflicts_with_all = ["payee", "amount", "memo"])]
     batch: Option<PathBuf>,
-    /// Your name for a batch or a payment to an address, such as 2027-01. Each name is paid once
+    /// Your name for the payment or the batch, such as 2027-01. Each name is paid once, even with a reissued request
     #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
     id: Option<String>,
-    /// Write each payment's receipt into this directory
+    /// Write each payment's receipt into this directory. The owner of a bare address may need it to find the payment
     #[arg(long, value_name = "DIRECTORY")]
     receipts: Option<PathBuf>,
 }
@@ -60,18 +60,17 @@ impl Pay {
                 .await;
         }
         let payee = self.payee.unwrap_or_default().parse()?;
-        ensure!(
-            self.id.is_none() || matches!(payee, Payee::Address(_)),
-            create_input_error("--id does not apply to a payment request, which identifies its own payment")
-        );
         let mut wallet = context.open_wallet()?;
         let (currency, id) = (&wallet.get_genesis().currency, choose_payment_id(self.id.as_deref()));
         let amount = self.amount.map(|text| currency.parse_amount(&text)).transpose()?;
         let mut instruction =
             create_instruction(&payee, amount, self.memo.unwrap_or_default(), id).map_err(create_input_error)?;
-        if self.id.is_none() && matches!(payee, Payee::Address(_)) {
+        if self.id.is_some() {
+            instruction = instruction.with_id(id);
+        } else if matches!(payee, Payee::Address(_)) {
             wallet.reuse_unacknowledged_id(&mut instruction);
         }
+        wallet.set_receipt_delivery(self.receipts.is_some());
         pay_instruction(context, wallet, &instruction, self.receipts.as_deref()).await
     }
 }
@@ -112,11 +111,11 @@ async fn pay_instruction(
     instruction: &Instruction,
     receipt_directory: Option<&Path>,
 ) -> Result<()> {
-    let id = &instruction.transfer().id;
-    let was_already_paid = wallet.find_payment(id).is_some();
     let progress = context.show_progress(&mut wallet, "Paying");
     let payment = wallet.pay(instruction).await?;
     drop(progress);
+    let id = &wallet.resolve_ids(std::slice::from_ref(instruction))[0].transfer().id.clone();
+    let was_already_paid = payment.was_already_paid;
     if let Some(directory) = receipt_directory {
         receipt::write_receipts(context, &mut wallet, directory, &[payment.reference]).await?;
     }

@@ -29,6 +29,8 @@ pub(super) struct BalanceReport {
     is_restore_complete: bool,
     is_restoring: bool,
     unrestored_output_count: u64,
+    /// The number of outputs among which a payment to the bare address would be missing.
+    unscanned_count: u64,
     /// The part of `available` that a restore would find only by a scan, if there is any.
     unrecorded: Option<String>,
 }
@@ -49,6 +51,7 @@ impl BalanceReport {
             is_restore_complete: !account.is_restoring() && account.count_unrestored_outputs() == 0,
             is_restoring: account.is_restoring(),
             unrestored_output_count: account.count_unrestored_outputs(),
+            unscanned_count: account.count_unscanned_outputs(),
             unrecorded: Some(account.get_unrecorded_amount())
                 .filter(|&amount| amount > 0)
                 .map(|amount| currency.format_number(amount)),
@@ -77,12 +80,11 @@ impl fmt::Display for BalanceReport {
             Some(time) => writeln!(formatter, "This balance may be outdated: the wallet is synced only to {time}.")?,
             None => writeln!(formatter, "This balance may be outdated: the wallet has never synced.")?,
         }
-        if self.unrestored_output_count > 0 {
+        if self.unscanned_count > 0 {
             writeln!(
                 formatter,
-                "This balance may be incomplete: the restore did not scan {} outputs. A payment to the bare address \
-                 that the old wallet had not recorded needs its receipt or `septet wallet sync --scan`.",
-                self.unrestored_output_count
+                "This balance may be incomplete: a payment to the bare address counts only after `septet wallet \
+                 receive` imports its receipt."
             )?;
         }
         if let Some(amount) = &self.unrecorded {

@@ -12,7 +12,7 @@ pub(super) struct ScanOptions {
     /// Look for payments to the bare address among any number of outputs, at about 830 bytes each
     #[arg(long)]
     scan: bool,
-    /// Look for them only if at most this many outputs are unscanned [default: 1024, or 65536 in a restore]
+    /// Look for them only if at most this many outputs are unscanned [default: 1024, and always the ledger's first 65536]
     #[arg(long, value_name = "COUNT", conflicts_with = "scan")]
     max_scan_count: Option<u64>,
 }
@@ -68,13 +68,6 @@ fn print_report(context: &Context, wallet: &Wallet, report: &SyncReport) -> Resu
     for transfer in &report.expired_payments {
         let amount = wallet.get_genesis().currency.format_amount(transfer.amount);
         writeln!(text, "A payment of {amount} expired without committing. The amount is available again.")?;
-    }
-    if report.unscanned_count > wallet.count_unrestored_outputs() {
-        let count = report.unscanned_count;
-        writeln!(
-            text,
-            "A payment to the bare address among the last {count} outputs needs its receipt or `sync --scan`."
-        )?;
     }
     let balance = BalanceReport::new(wallet);
     let value = json!({
