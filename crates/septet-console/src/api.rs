@@ -212,7 +212,7 @@ async fn withdraw_order(
     Path(order_id): Path<OrderId>,
     Body(request): Body<ReasonRequest>,
 ) -> Result<Json<()>> {
-    caller.console.withdraw_order(&caller.officer, order_id, &request.reason).map(Json)
+    caller.console.withdraw_order(&caller.officer, order_id, &request.reason).await.map(Json)
 }
 
 async fn get_result_rows(

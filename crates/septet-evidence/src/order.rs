@@ -54,7 +54,11 @@ impl ApprovedKeys {
                     encryption_keys[bank.to_index()] = encryption_key;
                 }
                 ResolutionAction::Reshare => keys.encryption_keys_by_epoch.push(encryption_keys),
-                _ => {}
+                ResolutionAction::SetIssuanceLimit { .. }
+                | ResolutionAction::AddCircuit { .. }
+                | ResolutionAction::ActivateRules { .. }
+                | ResolutionAction::RegisterCourtKey { .. }
+                | ResolutionAction::RemoveCourtKey { .. } => {}
             }
         }
         Ok(keys)

@@ -3,6 +3,7 @@
 pub mod batch;
 mod certificate;
 mod checkpoint;
+mod court_keys;
 mod currency;
 mod disclosure;
 pub mod execution;
@@ -17,12 +18,14 @@ mod quorum;
 mod reference;
 mod rejection;
 mod resolution;
+mod revocation;
 mod rule_version;
 pub mod view;
 mod withdrawal_claim;
 
 pub use certificate::{CertificateError, CommitCertificate, LedgerEntry, Sequence};
 pub use checkpoint::{Anchor, CertifiedCheckpoint, Checkpoint};
+pub use court_keys::CourtKeys;
 pub use currency::{AmountError, Currency};
 pub use disclosure::{DisclosureTarget, TargetLabel};
 pub use genesis::{
@@ -39,6 +42,7 @@ pub use quorum::{Approvable, Approved, BankSignatures, QuorumError};
 pub use reference::PaymentReference;
 pub use rejection::Rejection;
 pub use resolution::{Resolution, ResolutionAction};
+pub use revocation::compute_revocation_id;
 pub use rule_version::{RuleActivation, RuleSchedule, RuleVersion};
 pub use withdrawal_claim::WithdrawalClaim;
 

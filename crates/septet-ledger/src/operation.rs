@@ -3,7 +3,8 @@
 use crate::{ApprovedOrder, ApprovedResolution, Genesis, PaymentBody, ResolutionAction, RuleVersion, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
-    AccountId, AccountKey, BANK_COUNT, BankId, Digest, KeyEpoch, LedgerId, PublicKey, Signature, SigningKey, hash_value,
+    AccountId, AccountKey, BANK_COUNT, BankId, Digest, KeyEpoch, LedgerId, OrderId, PublicKey, Signature, SigningKey,
+    hash_value,
 };
 use septet_escrow::{BadShareEvidence, IdentityCiphertext};
 
@@ -46,6 +47,8 @@ pub enum BankAction {
     PostCeremonyPart(Vec<u8>),
     /// Notes that the bank pays out this withdrawal, so that it refuses the claim even after losing its own records.
     RecordPayout(Sequence),
+    /// Prevents the commit of an order that the bank has proposed, whatever approvals it has.
+    RevokeOrder(OrderId),
 }
 
 /// An action with its bank's signature. It applies at most once.
@@ -59,7 +62,7 @@ pub struct SignedAction {
     pub signature: Signature,
 }
 
-fn compute_action_digest(ledger_id: &LedgerId, bank: BankId, action: &BankAction) -> Digest {
+pub(crate) fn compute_action_digest(ledger_id: &LedgerId, bank: BankId, action: &BankAction) -> Digest {
     hash_value("septet/bank-action/v1", &(ledger_id, bank, action))
 }
 
@@ -83,7 +86,8 @@ impl SignedAction {
             | BankAction::Deposit(_)
             | BankAction::Blame(_)
             | BankAction::PostCeremonyPart(_)
-            | BankAction::RecordPayout(_) => &approval_keys[self.bank.to_index()],
+            | BankAction::RecordPayout(_)
+            | BankAction::RevokeOrder(_) => &approval_keys[self.bank.to_index()],
         };
         key.verify(&self.compute_signed_digest(&genesis.get_ledger_id()), &self.signature)
     }
@@ -120,6 +124,7 @@ impl Operation {
                 | BankAction::Blame(_)
                 | BankAction::PostCeremonyPart(_)
                 | BankAction::RecordPayout(_) => RuleVersion::V1,
+                BankAction::RevokeOrder(_) => RuleVersion::V2,
             },
             Self::Resolution(resolution) => match resolution.content.action {
                 ResolutionAction::SetIssuanceLimit { .. }
@@ -128,6 +133,7 @@ impl Operation {
                 | ResolutionAction::Reshare
                 | ResolutionAction::AddCircuit { .. }
                 | ResolutionAction::ActivateRules { .. } => RuleVersion::V1,
+                ResolutionAction::RegisterCourtKey { .. } | ResolutionAction::RemoveCourtKey { .. } => RuleVersion::V2,
             },
         }
     }

@@ -64,4 +64,10 @@ pub enum Rejection {
     WrongRuleVersion,
     #[error("the operation needs a rule version that the banks have not activated")]
     InactiveRule,
+    #[error("the proposer has revoked the order")]
+    RevokedOrder,
+    #[error("the order is committed or queued, and can no longer be revoked")]
+    CommittedOrder,
+    #[error("court_key is not registered for the order's court")]
+    UnknownCourtKey,
 }

@@ -3,7 +3,7 @@
 use crate::{Approvable, CircuitParameters, Height, RuleVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BankId, Digest, LedgerId, PublicKey, Signature, hash_value};
-use septet_escrow::EncryptionKey;
+use septet_escrow::{EncryptionKey, ResultPublicKey};
 use serde::{Deserialize, Serialize};
 
 /// What a resolution changes.
@@ -22,6 +22,10 @@ pub enum ResolutionAction {
     AddCircuit { circuit: CircuitParameters, transcript_hash: Digest },
     /// Executes blocks under `rule_version` from `height`, or from the next block if that height has passed.
     ActivateRules { rule_version: RuleVersion, height: Height },
+    /// Lets orders of `court` name `court_key` as a recipient.
+    RegisterCourtKey { court: String, court_key: ResultPublicKey },
+    /// Lets no later order name `court_key`.
+    RemoveCourtKey { court_key: ResultPublicKey },
 }
 
 /// A proposed change. It applies at most once.

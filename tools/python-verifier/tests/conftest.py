@@ -89,9 +89,9 @@ def run_bank_command(network: Network, bank: int, *arguments: object):
     return network.run_command(*arguments, "--directory", network.get_bank_directory(bank))
 
 
-def commit_resolution(network: Network, kind: str) -> None:
+def commit_resolution(network: Network, kind: str, *options: str) -> None:
     path = network.directory / f"{kind}.json"
-    run_bank_command(network, 2, "resolution", "propose", kind, "--output", path)
+    run_bank_command(network, 2, "resolution", "propose", kind, *options, "--output", path)
     for bank in range(1, 6):
         run_bank_command(network, bank, "resolution", "approve", path)
     run_bank_command(network, 2, "resolution", "submit", path)
@@ -115,6 +115,7 @@ def produce_outputs(network: Network) -> Outputs:
     commit_resolution(network, "reshare")
     wait_until(lambda: run_bank_command(network, 1, "key", "status")["key_set"]["epoch"] == 1)
     court_key = network.run_command("audit", "court-key", "--key", network.directory / "court.key")["court_key"]
+    commit_resolution(network, "court-key", "--court=Test Court", f"--court-key={court_key}")
     order_ids["identify"] = execute_order(network, "identify", "identify", account_ids[:2], f"--court-key={court_key}")
     return Outputs(network, payments, rows, order_ids)
 

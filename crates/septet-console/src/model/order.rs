@@ -18,7 +18,7 @@ pub const MAX_DOCUMENT_BYTES: usize = 32 << 20;
 /// Maximum number of orders in one approval request.
 pub const MAX_BULK_APPROVALS: usize = 10_000;
 
-/// What a reviewer must know of a court key. Nothing else stops a proposer from naming a key of its own.
+/// What a reviewer must know of a court key that is not known to be registered, as under rule version 1.
 pub const COURT_KEY_WARNING: &str =
     "Whoever holds the court key can read the result. Approve only if the court's document states exactly this key.";
 
@@ -169,7 +169,7 @@ define_text_enum! {
         Committed,
         /// Three or more banks have rejected it. It can still commit if some of them change their decisions.
         Rejected,
-        /// Its proposer has withdrawn it.
+        /// Its proposer has withdrawn it. [`OrderReview::revocation_sequence`] tells whether that is final.
         Withdrawn,
         /// Its approval period has ended.
         Expired,
@@ -248,6 +248,11 @@ impl OrderRecord {
     /// Returns whether the order still accepts decisions.
     pub fn is_open(&self) -> bool {
         matches!(self.status, OrderStatus::Draft | OrderStatus::Pending | OrderStatus::Rejected)
+    }
+
+    /// Returns the court's key, if the court receives the result directly.
+    pub fn get_court_key(&self) -> Option<ResultPublicKey> {
+        self.recipients.as_ref()?.court_key
     }
 
     /// Returns whether `bank` may read the order's result.
@@ -330,7 +335,13 @@ pub struct OrderReview {
     pub unregistered_count: usize,
     /// Number of those accounts that another freeze covers, and that stay frozen when this one is lifted.
     pub still_frozen_count: usize,
-    /// Why the ledger could not be read. Both counts are then zero.
+    /// Whether five banks have registered the court key of an open order for its court.
+    pub is_court_key_registered: bool,
+    /// Why the ledger will refuse the order's court key, if it will.
+    pub court_key_error: Option<String>,
+    /// The ledger entry that revokes a withdrawn order. Without it, the order can still commit with five approvals.
+    pub revocation_sequence: Option<u64>,
+    /// Why the ledger could not be read. Only `overlaps` is then complete.
     pub ledger_error: Option<String>,
 }
 

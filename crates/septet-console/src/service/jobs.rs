@@ -13,6 +13,7 @@ use super::{Console, failures::FailureTracker};
 use crate::{
     ErrorCode, Result,
     storage::{RowExt as _, query_rows},
+    time::get_time_ms,
 };
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -23,6 +24,7 @@ pub(super) enum Job {
     DownloadOrder(OrderId, BankId),
     IndexTargets(OrderId),
     SubmitOrder(OrderId),
+    RevokeOrder(OrderId),
     CollectResult(OrderId),
     SubmitOperation(Digest),
 }
@@ -34,6 +36,7 @@ impl Job {
             Self::DownloadOrder(..) => "download_order",
             Self::IndexTargets(_) => "index_targets",
             Self::SubmitOrder(_) => "submit_order",
+            Self::RevokeOrder(_) => "revoke_order",
             Self::CollectResult(_) => "collect_result",
             Self::SubmitOperation(_) => "submit_operation",
         }
@@ -48,6 +51,7 @@ pub(super) struct JobTable {
     download_permits: [Semaphore; BANK_COUNT],
     indexing_permits: Semaphore,
     order_permits: Semaphore,
+    revocation_permits: Semaphore,
     collection_permits: Semaphore,
     operation_permits: Semaphore,
 }
@@ -60,6 +64,7 @@ impl Default for JobTable {
             indexing_permits: Semaphore::new(2),
             // A queued freeze holds its permit until the end of the freeze interval.
             order_permits: Semaphore::new(2048),
+            revocation_permits: Semaphore::new(64),
             collection_permits: Semaphore::new(64),
             operation_permits: Semaphore::new(256),
         }
@@ -102,6 +107,7 @@ impl Console {
             Job::DownloadOrder(_, bank) => &self.jobs.download_permits[bank.to_index()],
             Job::IndexTargets(_) => &self.jobs.indexing_permits,
             Job::SubmitOrder(_) => &self.jobs.order_permits,
+            Job::RevokeOrder(_) => &self.jobs.revocation_permits,
             Job::CollectResult(_) => &self.jobs.collection_permits,
             Job::SubmitOperation(_) => &self.jobs.operation_permits,
         };
@@ -111,6 +117,7 @@ impl Console {
             Job::DownloadOrder(order_id, bank) => self.download_order(order_id, bank).boxed(),
             Job::IndexTargets(order_id) => return self.index_targets(order_id),
             Job::SubmitOrder(order_id) => self.submit_order(order_id).boxed(),
+            Job::RevokeOrder(order_id) => self.revoke_order(order_id).boxed(),
             Job::CollectResult(order_id) => self.collect_result(order_id).boxed(),
             Job::SubmitOperation(operation_id) => self.submit_stored_operation(operation_id).boxed(),
         };
@@ -135,6 +142,14 @@ impl Console {
                 row.parse_column("operation_id").map(Job::SubmitOperation)
             }),
         ];
+        let sql = "SELECT order_id FROM orders WHERE sequence IS NULL AND approval_deadline_ms >= ? AND proposer = ?
+                       AND withdrawal_reason NOTNULL AND NOT is_draft";
+        let read_revocation = |row: &Row<'_>| row.parse_column("order_id").map(Job::RevokeOrder);
+        for job in
+            records.read(|connection| query_rows(connection, sql, (get_time_ms(), self.bank.get()), read_revocation))?
+        {
+            self.start_job(job);
+        }
         for (database, sql, read_job) in sources {
             for job in database.read(|connection| query_rows(connection, sql, (), read_job))? {
                 self.start_job(job);

@@ -159,7 +159,7 @@ impl Executor {
             .collect();
         let outcome = self.state.apply_operation(&self.genesis, operation, prepared, &origins);
         if let Ok(Outcome::Accepted { .. }) = outcome {
-            let absent_keys = prepared.keys.iter().zip(origins).filter(|(_, origin)| origin.is_none());
+            let absent_keys = prepared.get_own_keys().iter().zip(origins).filter(|(_, origin)| origin.is_none());
             absent_keys.for_each(|(&key, _)| self.add_key(key, result));
         }
         let has_effect = matches!(

@@ -1,8 +1,9 @@
 //! The part of the ledger's state that the first release lacks.
 
 use super::freeze_run::FreezeRun;
-use crate::{RuleSchedule, RuleVersion};
+use crate::{CourtKeys, RuleSchedule, RuleVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::sync::Arc;
 
 /// The first field of [`LedgerState`](super::LedgerState), so that prefixing the first release's encoding of a state
 /// with that of `StateExtension::new(RuleVersion::V1)` migrates it.
@@ -10,12 +11,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub struct StateExtension {
     /// The rule version and its next change.
     pub rules: RuleSchedule,
+    /// The keys to which orders may send their results.
+    pub court_keys: Arc<CourtKeys>,
     pub(super) freeze_run: Option<FreezeRun>,
 }
 
 impl StateExtension {
     /// Returns the extension of a ledger that starts under `rule_version`.
     pub fn new(rule_version: RuleVersion) -> Self {
-        Self { rules: RuleSchedule { current: rule_version, pending: None }, freeze_run: None }
+        Self {
+            rules: RuleSchedule { current: rule_version, pending: None },
+            court_keys: Arc::default(),
+            freeze_run: None,
+        }
     }
 }

@@ -26,4 +26,5 @@ pub use index::{IndexKey, KeyOrigin, LedgerIndex};
 pub use issuance::Issuance;
 pub use keys::{BadDealer, CompletedEpoch, KeyState, OpenEpoch};
 pub use preparation::{Verification, list_outputs};
+pub(crate) use state::require;
 pub use state::{Blame, LedgerState, OrderSummary, PaymentProbe, PublicParameters};

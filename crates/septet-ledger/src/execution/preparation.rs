@@ -20,11 +20,13 @@ pub enum Verification {
 pub(super) struct PreparedOperation {
     pub hash: Digest,
     pub id: Digest,
-    /// A payment's two nullifiers. Otherwise the operation id, then the account of a registration or deposit.
+    /// A payment's two nullifiers. Otherwise the operation id, then the account of a registration or deposit, or the id
+    /// of a conflicting operation.
     pub keys: SmallVec<[IndexKey; 2]>,
     pub outputs: SmallVec<[(NoteCommitment, NoteTag); 2]>,
     pub authorization: Result<(), Rejection>,
     is_recorded_payment: bool,
+    has_conflicting_id: bool,
 }
 
 impl PreparedOperation {
@@ -38,20 +40,35 @@ impl PreparedOperation {
         let hash = operation.compute_hash();
         let public_note = get_public_note(operation);
         let account = public_note.map(|note| note.owner);
-        let (id, keys) = if let Operation::Payment(body) = operation {
+        let (id, mut keys): (_, SmallVec<_>) = if let Operation::Payment(body) = operation {
             (hash, body.nullifiers.each_ref().map(IndexKey::from_nullifier).into())
         } else {
             let id = operation.compute_id(&genesis.get_ledger_id());
             let account_key = account.as_ref().map(IndexKey::from_account);
             (id, [IndexKey::from_operation_id(&id)].into_iter().chain(account_key).collect())
         };
+        let conflicting_id = operation.compute_conflicting_id(&genesis.get_ledger_id(), id);
+        keys.extend(conflicting_id.as_ref().map(IndexKey::from_operation_id));
         let authorization = match verification {
             Verification::Full => verify_authorization(operation, account, genesis, approval_keys),
             Verification::Recorded => Ok(()),
         };
         let outputs = build_outputs(operation, public_note).iter().map(|note| (note.commitment, note.tag)).collect();
         let is_recorded_payment = verification == Verification::Recorded && matches!(operation, Operation::Payment(_));
-        Self { hash, id, keys, outputs, authorization, is_recorded_payment }
+        Self {
+            hash,
+            id,
+            keys,
+            outputs,
+            authorization,
+            is_recorded_payment,
+            has_conflicting_id: conflicting_id.is_some(),
+        }
+    }
+
+    /// Returns the keys that are in the index once the operation is accepted.
+    pub fn get_own_keys(&self) -> &[IndexKey] {
+        &self.keys[..self.keys.len() - usize::from(self.has_conflicting_id)]
     }
 
     /// Returns the keys that earlier blocks may hold. A payment is recorded only if its nullifiers were unspent.
@@ -88,7 +105,8 @@ fn get_public_note(operation: &Operation) -> Option<Note> {
         BankAction::Deal { .. }
         | BankAction::Blame(_)
         | BankAction::PostCeremonyPart(_)
-        | BankAction::RecordPayout(_) => None,
+        | BankAction::RecordPayout(_)
+        | BankAction::RevokeOrder(_) => None,
     }
 }
 

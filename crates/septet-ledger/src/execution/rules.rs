@@ -42,7 +42,7 @@ impl LedgerState {
         match operation {
             Operation::Payment(body) => self.apply_payment(body, prepared.hash, has_present_key),
             Operation::Bank(signed_action) => self.apply_bank_action(genesis, signed_action, has_present_key),
-            Operation::Order(order) => self.submit_order(OrderId(prepared.id), order),
+            Operation::Order(order) => self.submit_order(OrderId(prepared.id), order, has_present_key),
             Operation::Resolution(resolution) => self.apply_resolution(genesis, &resolution.content),
         }
     }
@@ -79,19 +79,20 @@ impl LedgerState {
         Ok(self.accept_operation())
     }
 
+    /// `has_present_key` tells whether the action's account is registered, or the order that it revokes is committed.
     fn apply_bank_action(
         &mut self,
         genesis: &Genesis,
         SignedAction { bank, action, .. }: &SignedAction,
-        is_registered: bool,
+        has_present_key: bool,
     ) -> Result<Outcome, Rejection> {
         match action {
             BankAction::Register(_) => {
                 require(self.parameters.escrow_key.is_some(), Rejection::KeyNotReady)?;
-                require(!is_registered, Rejection::AlreadyRegistered)?;
+                require(!has_present_key, Rejection::AlreadyRegistered)?;
             }
             BankAction::Deposit(deposit) => {
-                require(is_registered, Rejection::UnknownAccount)?;
+                require(has_present_key, Rejection::UnknownAccount)?;
                 self.issuance[bank.to_index()].add_deposit(deposit.amount)?;
             }
             BankAction::Deal { epoch, dealing } => {
@@ -100,6 +101,9 @@ impl LedgerState {
             }
             BankAction::PostCeremonyPart(part) => self.count_ceremony_part(*bank, part)?,
             BankAction::RecordPayout(_) => {}
+            BankAction::RevokeOrder(order_id) => {
+                require(!has_present_key && !self.freezes.is_queued(order_id), Rejection::CommittedOrder)?;
+            }
             BankAction::Blame(evidence) => return self.apply_blame(genesis, *bank, evidence),
         }
         Ok(self.accept_operation())
@@ -140,9 +144,18 @@ impl LedgerState {
         Ok(self.accept_operation())
     }
 
-    fn submit_order(&mut self, order_id: OrderId, order: &ApprovedOrder) -> Result<Outcome, Rejection> {
+    fn submit_order(
+        &mut self,
+        order_id: OrderId,
+        order: &ApprovedOrder,
+        is_revoked: bool,
+    ) -> Result<Outcome, Rejection> {
+        require(!is_revoked, Rejection::RevokedOrder)?;
         self.check_approval_scope(order.content.ledger_id, order.content.approval_deadline_ms)?;
         order.content.validate().map_err(|_| Rejection::InvalidOrder)?;
+        if self.get_rule_version() >= RuleVersion::V2 {
+            self.extension.court_keys.check_order(&order.content)?;
+        }
         if self.freezes.check_action(&order.content.action, self.checkpoint.time_ms, self.get_rule_version())? {
             Arc::make_mut(&mut self.freezes).enqueue_order(order_id, order);
             return Ok(Outcome::Queued);
@@ -180,6 +193,12 @@ impl LedgerState {
             }
             ResolutionAction::Reshare => self.update_keys(KeyState::start_resharing)?,
             ResolutionAction::AddCircuit { circuit, .. } => self.add_circuit(circuit)?,
+            ResolutionAction::RegisterCourtKey { court, court_key } => {
+                Arc::make_mut(&mut self.extension.court_keys).register_key(genesis, court, *court_key)?;
+            }
+            ResolutionAction::RemoveCourtKey { court_key } => {
+                Arc::make_mut(&mut self.extension.court_keys).remove_key(*court_key);
+            }
             &ResolutionAction::ActivateRules { rule_version, height } => {
                 self.extension.rules.schedule(RuleActivation { rule_version, height }, self.checkpoint.height + 1)?;
             }

@@ -137,3 +137,7 @@ pub struct GetIssuance;
 /// Asks for the rule version and its next change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GetRules;
+
+/// Asks for the registered court keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GetCourtKeys;

@@ -15,7 +15,7 @@ pub use bank::*;
 pub use history::*;
 pub use wallet::*;
 
-use crate::{Checkpoint, LedgerEntry, Operation, RuleSchedule, Sequence};
+use crate::{Checkpoint, CourtKeys, LedgerEntry, Operation, RuleSchedule, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BANK_COUNT, EscrowPoint, FieldElement, FreezeExcerpt, FreezeUpdate};
 
@@ -107,6 +107,7 @@ define_queries! {
     ListBlames -> Vec<Blame>,
     GetIssuance -> [Issuance; BANK_COUNT],
     GetRules -> RuleSchedule,
+    GetCourtKeys -> CourtKeys,
     GetEntries -> ProvenEntries,
     ListEntries -> Vec<(LedgerEntry, Operation)>,
     ListCheckpoints -> Vec<Checkpoint>,

@@ -172,6 +172,9 @@ impl MockLedger {
     }
 
     pub fn commit_order(&self, targets: &[KnownTarget], recipients: Recipients) -> OrderId {
+        if let Some(court_key) = recipients.court_key {
+            self.commit_resolution(ResolutionAction::RegisterCourtKey { court: "Court 1".into(), court_key });
+        }
         let order = self.build_order(targets, recipients);
         self.commit_operations(&[Operation::Order(self.approve_content(order.clone(), QUORUM))]);
         order.compute_id()

@@ -8,8 +8,8 @@ use septet_ledger::{
     execution::{IndexKey, KeyOrigin},
     view::{
         AccountStatus, CertifiedKeyState, CheckPayments, CommittedOperation, CommittedOrder, FindAccounts,
-        FindOperations, GetIssuance, GetKeyState, GetOrder, GetRules, GetStatus, ListBlames, ListFreezes, ListOrders,
-        ListResolutions, MAX_QUERY_ITEMS, OperationStatus, PaymentCheck, PaymentProbe, ReferenceError,
+        FindOperations, GetCourtKeys, GetIssuance, GetKeyState, GetOrder, GetRules, GetStatus, ListBlames, ListFreezes,
+        ListOrders, ListResolutions, MAX_QUERY_ITEMS, OperationStatus, PaymentCheck, PaymentProbe, ReferenceError,
         ResolveReferences,
     },
 };
@@ -102,6 +102,12 @@ impl Answer for ListResolutions {
 impl Answer for ListBlames {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<Self::Output> {
         Ok(view.state.blames.to_vec())
+    }
+}
+
+impl Answer for GetCourtKeys {
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<Self::Output> {
+        Ok((*view.state.extension.court_keys).clone())
     }
 }
 

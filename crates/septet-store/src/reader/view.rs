@@ -57,6 +57,7 @@ impl CertifiedView {
             Query::ListBlames(query) => self.wrap_answer(query),
             Query::GetIssuance(query) => self.wrap_answer(query),
             Query::GetRules(query) => self.wrap_answer(query),
+            Query::GetCourtKeys(query) => self.wrap_answer(query),
             Query::GetEntries(query) => self.wrap_answer(query),
             Query::ListEntries(query) => self.wrap_answer(query),
             Query::ListCheckpoints(query) => self.wrap_answer(query),

@@ -5,6 +5,7 @@ mod consortium;
 mod freezes;
 mod keys;
 mod model;
+mod orders;
 mod payments;
 mod preparer;
 mod queries;

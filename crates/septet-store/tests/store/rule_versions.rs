@@ -7,7 +7,7 @@ use septet_ledger::{
 };
 use septet_store::{MemoryDisk, StoreError};
 
-fn create_first_version_bank() -> TestBank {
+pub fn create_first_version_bank() -> TestBank {
     let content = GenesisContent { format_version: RuleVersion::V1, ..(*create_genesis(None)).clone() };
     let mut bank = TestBank::open(MemoryDisk::default(), &content.try_into().unwrap()).unwrap();
     bank.generate_escrow_key();

@@ -6,11 +6,13 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use jiff::Timestamp;
 use septet_config::{BankDirectory, SecretName, SecretStore, files};
+use septet_console::is_control_character;
 use septet_crypto::{BankId, Digest, PublicKey, QUORUM, Signature, SigningKey, hash_value};
+use septet_escrow::ResultPublicKey;
 use septet_ledger::{
-    Approvable, Approved, ApprovedResolution, BankSignatures, Genesis, Height, Operation, Resolution, ResolutionAction,
-    Role, RuleVersion,
-    view::{GetRules, GetStatus, PublicParameters, TypedQuery},
+    Approvable, Approved, ApprovedResolution, BankSignatures, CourtKeys, Genesis, Height, MAX_CASE_TEXT_BYTES,
+    Operation, Resolution, ResolutionAction, Role, RuleVersion,
+    view::{GetCourtKeys, GetRules, GetStatus, PublicParameters, TypedQuery},
 };
 use septet_process::BankConnection;
 use serde::{Deserialize, Serialize};
@@ -42,6 +44,8 @@ pub enum ResolutionCommand {
     },
     /// Print the ledger's rule version and its next change. Run it on the console's machine
     ShowRules(DirectoryOption),
+    /// Print the registered court keys. Run it on the console's machine
+    ShowCourtKeys(DirectoryOption),
 }
 
 #[derive(Args)]
@@ -79,6 +83,25 @@ pub enum Proposal {
     },
     /// Generate a new approval key for this bank. It is installed when this bank runs `submit`
     ApprovalKey(ProposalOptions),
+    /// Register a court's key, so that the court's orders can name it as a recipient
+    CourtKey {
+        #[command(flatten)]
+        options: ProposalOptions,
+        /// The court's name, exactly as its orders will state it
+        #[arg(long)]
+        court: String,
+        /// The public key that `septet audit court-key` printed at the court
+        #[arg(long)]
+        court_key: ResultPublicKey,
+    },
+    /// Remove a court's key for all later orders. It cannot be registered again
+    CourtKeyRemoval {
+        #[command(flatten)]
+        options: ProposalOptions,
+        /// The public key
+        #[arg(long)]
+        court_key: ResultPublicKey,
+    },
     /// Activate the next rule version. A bank whose software lacks it stops at its height
     Rules {
         #[command(flatten)]
@@ -125,7 +148,9 @@ impl ResolutionFile {
         let (bank, is_requested) = match content.action {
             ResolutionAction::SetIssuanceLimit { .. }
             | ResolutionAction::Reshare
-            | ResolutionAction::AddCircuit { .. } => return Ok(()),
+            | ResolutionAction::AddCircuit { .. }
+            | ResolutionAction::RemoveCourtKey { .. } => return Ok(()),
+            ResolutionAction::RegisterCourtKey { ref court, .. } => return check_court_name(court),
             ResolutionAction::ActivateRules { rule_version, .. } => return check_rule_version(rule_version),
             ResolutionAction::ReplaceEncryptionKey { bank, .. } => (bank, content.verify_owner_signature(genesis)),
             ResolutionAction::ReplaceApprovalKey { bank, .. } => {
@@ -143,6 +168,16 @@ fn check_rule_version(rule_version: RuleVersion) -> Result<()> {
     ensure!(
         rule_version.is_supported(),
         "rule_version is {rule_version}, but this software has versions 1 to {latest}"
+    );
+    Ok(())
+}
+
+fn check_court_name(court: &str) -> Result<()> {
+    let has_other_character = court
+        .contains(|character: char| is_control_character(character) || (character.is_whitespace() && character != ' '));
+    ensure!(
+        CourtKeys::is_valid_name(court) && !has_other_character,
+        "court is {court:?}, expected 1 to {MAX_CASE_TEXT_BYTES} bytes with single spaces and no control character"
     );
     Ok(())
 }
@@ -166,6 +201,11 @@ fn print_resolution(directory: &BankDirectory, resolution: &ApprovedResolution, 
             format!("Replace the approval key of bank {bank} with {approval_key}")
         }
         ResolutionAction::ReplaceEncryptionKey { bank, .. } => format!("Replace the decryption key of bank {bank}"),
+        ResolutionAction::RegisterCourtKey { court, court_key } => format!(
+            "Register {court_key} as a key of the court {court:?}.\nIts holder can read the results of that court's \
+             orders, so approve only a key that this bank has received from the court itself"
+        ),
+        ResolutionAction::RemoveCourtKey { court_key } => format!("Remove the court key {court_key}"),
         ResolutionAction::Reshare => "Refresh the shares of the escrow key".into(),
         ResolutionAction::AddCircuit { transcript_hash, .. } => format!("Add the parameters of {transcript_hash}"),
         ResolutionAction::ActivateRules { rule_version, height: Height::ZERO } => {
@@ -219,6 +259,8 @@ impl Proposal {
         let (Self::Reshare(options)
         | Self::IssuanceLimit { options, .. }
         | Self::ApprovalKey(options)
+        | Self::CourtKey { options, .. }
+        | Self::CourtKeyRemoval { options, .. }
         | Self::Rules { options, .. }) = self;
         let directory = options.bank.open()?;
         let action = match self {
@@ -232,6 +274,11 @@ impl Proposal {
                 check_rule_version(rule_version)?;
                 ResolutionAction::ActivateRules { rule_version, height: Height(height.unwrap_or_default()) }
             }
+            Self::CourtKey { court, court_key, .. } => {
+                check_court_name(court)?;
+                ResolutionAction::RegisterCourtKey { court: court.clone(), court_key: *court_key }
+            }
+            &Self::CourtKeyRemoval { court_key, .. } => ResolutionAction::RemoveCourtKey { court_key },
             Self::ApprovalKey(_) => {
                 let seed = SecretStore::generate_seed(&mut rand::rng());
                 let approval_key = SigningKey::from_seed(&seed).get_public_key();
@@ -323,12 +370,21 @@ fn print_rules(directory: &BankDirectory, output: Output) -> Result<()> {
     )
 }
 
+fn print_court_keys(directory: &BankDirectory, output: Output) -> Result<()> {
+    let query_keys = async |connection| query_validator(&connection, GetCourtKeys).await;
+    let court_keys = BankConnection::run(directory, Role::Console, query_keys)?;
+    let courts = court_keys.get_courts();
+    let lines: String = courts.iter().map(|(court_key, court)| format!("{court_key}  {court:?}\n")).collect();
+    output.print(&json!({ "courts_by_key": courts }), format_args!("{lines}Registered keys: {}", courts.len()))
+}
+
 impl ResolutionCommand {
     pub fn run(self, output: Output) -> Result<()> {
         let options = match &self {
             Self::Propose(proposal) => return proposal.run(output),
             Self::Submit { options, other_files } => return submit_resolution(options, other_files, output),
             Self::ShowRules(bank) => return print_rules(&bank.open()?, output),
+            Self::ShowCourtKeys(bank) => return print_court_keys(&bank.open()?, output),
             Self::Show(options) | Self::Approve(options) => options,
         };
         let directory = options.bank.open()?;

@@ -2,11 +2,16 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use commonware_runtime::Supervisor as _;
 use septet_config::BankDirectory;
 use septet_console::{ErrorCode, model::*, time::get_time_ms};
 use septet_crypto::{AccountId, Digest, OrderId};
-use septet_ledger::{CaseReference, Order, OrderAction, Role, TargetLabel};
+use septet_ledger::{
+    Approvable as _, Approved, CaseReference, Operation, Order, OrderAction, Rejection, Role, TargetLabel,
+};
+use septet_link::{Client, TokioContext};
 use septet_messages::console::*;
+use septet_messages::worker::{SubmitError, WorkerPool};
 use sha2::{Digest as _, Sha256};
 
 use crate::consoles::*;
@@ -89,10 +94,34 @@ async fn wait_for_downloads(consoles: &Consoles) {
     tokio::time::timeout(TIMEOUT, poll_downloads).await.unwrap();
 }
 
+/// Withdraws an order with four approvals. Bank 7 then adds the fifth, and submits the order to its own worker.
+async fn check_revocation(consoles: &Consoles, context: TokioContext, order_id: OrderId) {
+    consoles.get_checker(1).withdraw_order(order_id, "revoked").await.unwrap();
+    assert!(consoles.get_checker(1).get_order_review(order_id).await.unwrap().revocation_sequence.is_some());
+
+    let directory = consoles.devnet.get_bank(to_bank(7));
+    let console_key = directory.read_signing_key(Role::Console).unwrap();
+    let [proposer, faulty_bank] = [1, 7].map(|bank| directory.genesis.get_bank(to_bank(bank)));
+    let address = directory.config.get_addresses(proposer.bank).console;
+    let client =
+        Client::<ConsoleProtocol>::new(context.child("console"), console_key.clone(), address, proposer.console_key);
+    let response = client.call(ConsoleRequest::GetProposal(order_id), TIMEOUT).await.unwrap();
+    let ConsoleResponse::Proposal(signed_proposal, _) = response else { panic!("{response:?}") };
+    let content = signed_proposal.proposal.order;
+    let sign_order =
+        |bank| (bank, content.sign_approval(&consoles.devnet.get_bank(bank).secrets.read_approval_key().unwrap()));
+    let approvals = [1, 2, 3, 4, 7].map(to_bank).map(sign_order).into_iter().collect();
+
+    let addresses = &directory.config.get_addresses(faulty_bank.bank).workers;
+    let workers = WorkerPool::new(context, console_key, addresses, faulty_bank.worker_key);
+    let result = workers.submit_operation(Operation::Order(Approved { content, approvals }), TIMEOUT).await;
+    assert_eq!(result, Err(SubmitError::Rejected(Rejection::RevokedOrder)));
+}
+
 #[test]
 fn ignores_invalid_orders_and_statements() {
     let runtime_directory = tempfile::tempdir().unwrap();
-    let run_test = async |context| {
+    let run_test = async |context: TokioContext| {
         let mut consoles = Consoles::start().await;
         consoles.kill_console(7);
         let honest_id = consoles.propose_order(&create_freeze(9), &[1, 2, 3, 4]).await;
@@ -122,6 +151,7 @@ fn ignores_invalid_orders_and_statements() {
         let (mock, key) = (Arc::new(mock), directory.read_signing_key(Role::Console)?);
         let callers = directory.genesis.banks.iter().map(|bank| bank.console_key);
         let handler = move |_, request| mock.clone().answer_request(request);
+        let pool_context = context.child("pool");
         septet_link::serve::<ConsoleProtocol, _>(context, directory.config.console.listen, key, callers, handler)
             .await?;
 
@@ -141,6 +171,7 @@ fn ignores_invalid_orders_and_statements() {
         );
         let detail = consoles.wait_until(2, honest_id, |detail| detail.order.approval_count >= 4).await;
         assert_eq!((detail.order.status, detail.banks[6].decision), (OrderStatus::Pending, None));
+        check_revocation(&consoles, pool_context, honest_id).await;
         Ok(())
     };
     septet_link::run_process(runtime_directory.path(), 2, run_test).unwrap();

@@ -33,6 +33,18 @@ fn format_order_command(bank: u8, role: &str, arguments: &str) -> String {
     format!("order {arguments} --credentials bank-{bank}/officers/{role}-1.json")
 }
 
+pub fn register_court_key(consoles: &Consoles, court: &str, court_key: &str) {
+    let run_at_bank = |bank: u8, arguments: &str| {
+        run_successfully(consoles, &format!("resolution {arguments} --directory bank-{bank}"))
+    };
+    run_at_bank(1, &format!("propose court-key --court {court} --court-key {court_key} --output court.json"));
+    for bank in 1..=5 {
+        run_at_bank(bank, "approve court.json");
+    }
+    run_at_bank(1, "submit court.json");
+    assert_eq!(run_at_bank(1, "show-court-keys")["courts_by_key"][court_key], court);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn delivers_identities_that_only_the_court_can_read() {
     let consoles = &Consoles::start().await;
@@ -45,6 +57,9 @@ async fn delivers_identities_that_only_the_court_can_read() {
          --document genesis.json --deadline 2099-01-31 --court-key {court_key}"
     );
     let proposal = format_order_command(1, "maker", &arguments);
+    assert_eq!(run_command(consoles, &proposal, "").1, "invalid_input");
+    register_court_key(consoles, "Court", &court_key);
+    assert_eq!(run_command(consoles, &proposal.replace("--court Court", "--court Other"), "").1, "invalid_input");
     let (result, code) = run_command(consoles, &proposal, "");
     assert_eq!(code, "invalid_targets");
     assert_eq!(result["preview"]["invalid_rows"][0]["location"], "row 3");

@@ -6,7 +6,7 @@ use septet_devnet::ProcessId;
 use septet_escrow::ResultSecretKey;
 use septet_ledger::{OrderKind, Role};
 
-use crate::{common::wait_until, consoles::*};
+use crate::{commands::register_court_key, common::wait_until, consoles::*};
 
 async fn search_freezes(consoles: &Consoles, text: impl ToString) -> Result<usize, ErrorCode> {
     let filter = OrderFilter { view: OrderView::ActiveFreezes, ..OrderFilter::default() };
@@ -71,8 +71,13 @@ async fn reports_overlaps_and_stopped_processes() {
         assert_eq!(search_freezes(&consoles, text).await, expected, "{text}");
     }
 
-    let court_key = Some(ResultSecretKey::from_seed(&[7; 32]).get_public_key());
-    let request = OrderRequest { court_key, ..OrderRequest::new_sample(OrderKind::Identify, "I-1", [frozen_id]) };
+    let court_key = ResultSecretKey::from_seed(&[7; 32]).get_public_key();
+    register_court_key(&consoles, "Court", &court_key.to_string());
+    let request = OrderRequest {
+        court: "Court".into(),
+        court_key: Some(court_key),
+        ..OrderRequest::new_sample(OrderKind::Identify, "I-1", [frozen_id])
+    };
     let order_id = consoles.propose_order(&request, &[1, 2, 3, 4, 5]).await;
     consoles.wait_for_status(1, order_id, OrderStatus::Committed).await;
     wait_for_running_banks(&consoles, &[1, 2, 3, 4, 5, 6, 7]).await;

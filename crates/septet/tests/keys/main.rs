@@ -114,7 +114,11 @@ async fn reveal_to_court(consortium: &Consortium, payments: &[KnownPayment]) -> 
     let court_key = consortium.run_command(1, "audit court-key --key court.key").await["court_key"].take();
     assert_eq!(consortium.run_command(1, "audit court-key --key court.key").await["court_key"], court_key);
     let references = payments.iter().map(|(certificate, _)| certificate.entry.to_reference());
+    let options = format!("--court Court --court-key {} --output court.json", court_key.as_str().unwrap());
+    consortium.run_command(1, &format!("resolution propose court-key {options}")).await;
+    consortium.commit_resolution("court.json").await;
     let request = OrderRequest {
+        court: "Court".into(),
         recipient_banks: [].into(),
         court_key: serde_json::from_value(court_key).unwrap(),
         ..OrderRequest::new_sample(OrderKind::Reveal, "Case 1", references)

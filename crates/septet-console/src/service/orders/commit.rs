@@ -56,8 +56,16 @@ impl Console {
         };
         // Another bank may have submitted the order already.
         if !matches!(self.query_ledger(FindOperations(vec![order_id.0])).await?[..], [OperationStatus::Committed(_)]) {
+            let proposer = order.content.proposer;
             match self.workers.submit_operation(Operation::Order(order), SUBMIT_TIMEOUT).await {
                 Ok(_) => {}
+                Err(SubmitError::Rejected(Rejection::RevokedOrder)) => {
+                    let kind = StatementKind::Withdrawal("its reason has not reached this bank".into());
+                    self.storage.records.write(|connection| {
+                        insert_statement(connection, proposer, &Statement { order_id, kind })?;
+                        self.tally_statements(connection, order_id)
+                    })?;
+                }
                 Err(SubmitError::Rejected(rejection))
                     if !matches!(rejection, Rejection::InsufficientApprovals | Rejection::KeyNotReady) =>
                 {

@@ -162,33 +162,54 @@ impl Console {
         Ok(())
     }
 
-    /// Discards a draft, or asks the other banks not to approve or submit a proposed order.
-    pub fn withdraw_order(&self, officer: &Officer, order_id: OrderId, reason: &str) -> Result<()> {
+    /// Discards a draft, or revokes a published order on the ledger. Repeating a withdrawal is not an error.
+    pub async fn withdraw_order(self: &Arc<Self>, officer: &Officer, order_id: OrderId, reason: &str) -> Result<()> {
         officer.check_permission(Permission::DecideOrders)?;
         let reason = normalize_reason(reason)?;
-        self.storage.records.write(|connection| {
-            let order = load_order(connection, order_id)?;
-            require!(
-                order.proposer == self.bank,
-                Forbidden,
-                "only {}, the proposer, may withdraw the order",
-                self.get_bank_name(order.proposer)
-            );
-            check_open(&order)?;
-            self.log_action(connection, &officer.username, "withdraw_order", order_id, &reason)?;
-            let statement = Statement { order_id, kind: StatementKind::Withdrawal(reason) };
-            if order.status == OrderStatus::Draft {
-                insert_statement(connection, self.bank, &statement)?;
-                return self.tally_statements(connection, order_id).map(drop);
-            }
-            require!(
-                officer.role == OfficerRole::Checker,
-                Forbidden,
-                "only a checker may withdraw an order that the other banks have received"
-            );
-            self.publish_statement(connection, &statement)
-        })?;
+        let is_published =
+            self.storage.records.write(|connection| self.store_withdrawal(connection, officer, order_id, reason))?;
+        if !is_published {
+            return Ok(());
+        }
         self.feed_extended.notify_waiters();
-        Ok(())
+        self.start_job(Job::RevokeOrder(order_id));
+        self.submit_revocation(order_id).await
+    }
+
+    /// Returns whether the other banks have received the order.
+    fn store_withdrawal(
+        &self,
+        connection: &Connection,
+        officer: &Officer,
+        order_id: OrderId,
+        reason: String,
+    ) -> Result<bool> {
+        let order = load_order(connection, order_id)?;
+        require!(
+            order.proposer == self.bank,
+            Forbidden,
+            "only {}, the proposer, may withdraw the order",
+            self.get_bank_name(order.proposer)
+        );
+        let sql = "SELECT NOT is_draft FROM orders WHERE order_id = ?";
+        let is_published: bool = connection.query_one(sql, [order_id.to_string()], |row| row.get(0))?;
+        require!(
+            !is_published || officer.role == OfficerRole::Checker,
+            Forbidden,
+            "only a checker may withdraw an order that the other banks have received"
+        );
+        if order.status == OrderStatus::Withdrawn {
+            return Ok(is_published);
+        }
+        check_open(&order)?;
+        self.log_action(connection, &officer.username, "withdraw_order", order_id, &reason)?;
+        let statement = Statement { order_id, kind: StatementKind::Withdrawal(reason) };
+        if is_published {
+            self.publish_statement(connection, &statement)?;
+        } else {
+            insert_statement(connection, self.bank, &statement)?;
+            self.tally_statements(connection, order_id)?;
+        }
+        Ok(is_published)
     }
 }

@@ -116,6 +116,9 @@ impl Console {
         check_request(request)?;
         let (action, targets) = self.read_action(request).await?;
         let proposal = self.build_proposal(request, action, targets.invalid_rows.len() as u32)?;
+        if let Some(court_key) = request.court_key {
+            self.check_court_key(&proposal.order.case.court, court_key).await?;
+        }
         self.log_view(
             officer,
             "preview_order",

@@ -1,6 +1,7 @@
 //! Court orders: intake, the exchange of decisions with the other consoles, and submission to the ledger.
 
 mod commit;
+mod court_keys;
 mod decisions;
 mod download;
 mod feed;
@@ -10,6 +11,7 @@ mod overlap;
 mod queue;
 mod records;
 mod review;
+mod revocation;
 mod search;
 mod targets;
 

@@ -7,11 +7,16 @@ use septet_ledger::{OrderKind, TargetLabel, view::AccountStatus};
 
 use super::{commit::INTERACTIVE_QUERY_TIMEOUT, load_order, records::read_order};
 use crate::{
-    Result,
-    model::{OrderRecord, OrderReview, Overlap, Page, PageQuery},
+    ErrorCode, Result,
+    model::{OrderRecord, OrderReview, OrderStatus, Overlap, Page, PageQuery},
     service::{Console, Officer, Permission, to_ledger_error},
     storage::query_rows,
 };
+
+async fn limit_query_time<T>(query: impl Future<Output = Result<T>>) -> Result<T> {
+    let result = tokio::time::timeout(INTERACTIVE_QUERY_TIMEOUT, query).await;
+    result.map_err(|_| to_ledger_error(format_args!("no answer within {INTERACTIVE_QUERY_TIMEOUT:?}")))?
+}
 
 impl Console {
     /// Compares an order with the other orders and with the ledger.
@@ -25,23 +30,43 @@ impl Console {
             overlaps: self.list_other_orders(&order, &labels)?,
             unregistered_count: 0,
             still_frozen_count: 0,
+            is_court_key_registered: false,
+            court_key_error: None,
+            revocation_sequence: None,
             ledger_error: None,
         };
-        let freeze_id = match order.kind {
-            OrderKind::Freeze => order_id,
-            OrderKind::Unfreeze => order.lifts.unwrap_or(order_id),
-            OrderKind::Reveal | OrderKind::Identify => return Ok(review),
-        };
-        match self.query_target_accounts(&labels).await {
-            Ok(statuses) => {
+        let result = limit_query_time(self.compare_with_ledger(&order, &labels, &mut review)).await;
+        review.ledger_error = result.err().map(|error| error.message);
+        Ok(review)
+    }
+
+    async fn compare_with_ledger(
+        &self,
+        order: &OrderRecord,
+        labels: &[TargetLabel],
+        review: &mut OrderReview,
+    ) -> Result<()> {
+        if order.status == OrderStatus::Withdrawn {
+            review.revocation_sequence = self.find_revocation(order).await?;
+        }
+        match order.kind {
+            OrderKind::Freeze | OrderKind::Unfreeze => {
+                let statuses = self.query_target_accounts(labels).await?;
+                let freeze_id = order.lifts.unwrap_or(order.order_id);
                 let has_other_freeze =
                     |status: &&AccountStatus| status.freeze_order_ids.iter().any(|id| *id != freeze_id);
                 review.unregistered_count = statuses.iter().filter(|status| !status.is_registered).count();
                 review.still_frozen_count = statuses.iter().filter(has_other_freeze).count();
             }
-            Err(error) => review.ledger_error = Some(error.message),
+            OrderKind::Reveal | OrderKind::Identify => {
+                let Some(court_key) = order.get_court_key().filter(|_| order.is_open()) else { return Ok(()) };
+                match self.check_court_key(&order.court, court_key).await {
+                    Err(error) if error.code == ErrorCode::InvalidInput => review.court_key_error = Some(error.message),
+                    result => review.is_court_key_registered = result?,
+                }
+            }
         }
-        Ok(review)
+        Ok(())
     }
 
     /// Returns the ledger's state of each account among `labels`. It fails quickly, because an officer waits.
@@ -51,8 +76,7 @@ impl Console {
             TargetLabel::Payment(_) => None,
         };
         let account_ids: Vec<_> = labels.iter().filter_map(get_account).collect();
-        let statuses = tokio::time::timeout(INTERACTIVE_QUERY_TIMEOUT, self.query_accounts(&account_ids)).await;
-        statuses.map_err(|_| to_ledger_error(format_args!("no answer within {INTERACTIVE_QUERY_TIMEOUT:?}")))?
+        limit_query_time(self.query_accounts(&account_ids)).await
     }
 
     /// Returns the orders other than `order` that share `labels` or its document, or lift the same freeze.

@@ -107,11 +107,7 @@ impl Console {
     /// Each download collects anew, because only the court can tell whether it needs the shares of further banks.
     async fn export_court_package(&self, officer: &Officer, order: &OrderRecord) -> Result<WriteContent> {
         officer.check_permission(Permission::ViewResults)?;
-        require!(
-            order.recipients.as_ref().is_some_and(|recipients| recipients.court_key.is_some()),
-            NotFound,
-            "the order names no court key"
-        );
+        require!(order.get_court_key().is_some(), NotFound, "the order names no court key");
         require!(order.sequence.is_some(), Conflict, "the order is not committed");
         let directory = self.storage.create_temporary_directory()?;
         let path = directory.path().join(SHARES_EXTENSION);

@@ -5,7 +5,7 @@ use maud::{Markup, html};
 use septet_crypto::OrderId;
 
 use super::{
-    decision::{render_approval_form, render_court_key_warning},
+    decision::render_approval_form,
     detail::render_document_link,
     review::render_warnings,
     summary::{describe_scope, render_case_link, render_excluded_rows, render_recipients},
@@ -51,7 +51,6 @@ pub async fn confirm_selection(Submission(session, fields): Submission) -> Resul
                         (render_warnings(&order, &review))
                         @if let Some(recipients) = &order.recipients {
                             small { "Result for " (render_recipients(&session.console, recipients)) }
-                            (render_court_key_warning(&order))
                         }
                     }
                     td { (order.legal_basis) }

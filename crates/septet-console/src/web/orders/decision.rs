@@ -8,7 +8,7 @@ use super::summary::get_awaited_role;
 use crate::{
     Result,
     http::Path,
-    model::{COURT_KEY_WARNING, OfficerRole, OrderRecord, OrderStatus},
+    model::{OfficerRole, OrderRecord, OrderStatus},
     service::Permission,
     web::{
         components::render_error,
@@ -37,11 +37,6 @@ const REJECT: Refusal = Refusal {
     label: "Reject the order",
     hint: "The other banks will see it. Five of them can still approve the order.",
 };
-
-pub fn render_court_key_warning(order: &OrderRecord) -> Markup {
-    let court_key = order.recipients.as_ref().and_then(|recipients| recipients.court_key);
-    html! { @if let Some(key) = court_key { p.notice.warning { (COURT_KEY_WARNING) br; code { (key) } } } }
-}
 
 pub fn render_approval_form(session: &Session, order_ids: &[OrderId]) -> Markup {
     let (label, consequence) = match session.officer.role {
@@ -87,7 +82,7 @@ pub fn render_decision_card(session: &Session, order: &OrderRecord) -> Markup {
     html! {
         @if can_decide && (can_approve || refusal.is_some()) { section.card {
             h2 { "Your decision" }
-            @if can_approve { (render_court_key_warning(order)) (render_approval_form(session, &[order.order_id])) }
+            @if can_approve { (render_approval_form(session, &[order.order_id])) }
             @if let Some(refusal) = refusal { details {
                 summary { (refusal.label) "…" }
                 (render_reason_form(session, order.order_id, &refusal, &Fields::default()))
@@ -123,6 +118,6 @@ pub async fn reject_order(Path(order_id): Path<OrderId>, submission: Submission)
 
 pub async fn withdraw_order(Path(order_id): Path<OrderId>, submission: Submission) -> Response {
     let Submission(session, fields) = &submission;
-    let result = session.console.withdraw_order(&session.officer, order_id, fields.get_text("reason"));
+    let result = session.console.withdraw_order(&session.officer, order_id, fields.get_text("reason")).await;
     respond_to_refusal(submission, order_id, &WITHDRAW, result)
 }

@@ -106,7 +106,7 @@ pub fn render_blames(detail: &OrderDetail) -> Markup {
 
 fn render_outcome_links(session: &Session, OrderDetail { order, progress, .. }: &OrderDetail) -> Markup {
     let can_view_result = session.officer.has_permission(Permission::ViewResults);
-    let has_court_key = order.recipients.as_ref().is_some_and(|recipients| recipients.court_key.is_some());
+    let has_court_key = order.get_court_key().is_some();
     html! {
         .actions {
             @if can_view_result && progress.as_ref().is_some_and(|progress| progress.decrypted_ms.is_some()) {

@@ -5,7 +5,7 @@ use septet_ledger::OrderKind;
 
 use super::summary::{describe_scope, render_case_link, render_status};
 use crate::{
-    model::{OrderRecord, OrderReview, Overlap, Page},
+    model::{COURT_KEY_WARNING, OrderRecord, OrderReview, OrderStatus, Overlap, Page},
     web::{
         components::{capitalize, format_count, group_digits, render_table},
         session::Session,
@@ -17,7 +17,22 @@ pub fn render_warnings(order: &OrderRecord, review: &OrderReview) -> Markup {
     let is_lift = order.kind == OrderKind::Unfreeze;
     html! {
         @if let Some(error) = &review.ledger_error {
-            p.notice.warning { "The accounts were not checked. " (capitalize(error)) "." }
+            p.notice.warning { "The order was not compared with the ledger. " (capitalize(error)) "." }
+        }
+        @if let Some(error) = &review.court_key_error {
+            p.notice.error { strong { "The ledger will refuse this order. " } (capitalize(error)) "." }
+        } @else if review.is_court_key_registered {
+            p.notice.success { "Five banks have registered the court key for " (order.court) "." }
+        } @else if let Some(court_key) = order.get_court_key().filter(|_| order.is_open()) {
+            p.notice.warning { (COURT_KEY_WARNING) br; code { (court_key) } }
+        }
+        @if let Some(sequence) = review.revocation_sequence {
+            p.notice.success { "The withdrawal is final: ledger entry " (sequence) " revokes the order." }
+        } @else if order.status == OrderStatus::Withdrawn && order.approval_count > 0 {
+            p.notice.warning {
+                "The ledger had not recorded the withdrawal when this page was loaded. Until it does, five approvals "
+                "can still commit the order."
+            }
         }
         @if order.kind == OrderKind::Freeze && review.unregistered_count > 0 { p.notice.warning {
             "The freeze names " a href=(freeze_path) { (format_count(review.unregistered_count, "account")) }

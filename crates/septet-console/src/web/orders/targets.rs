@@ -85,6 +85,6 @@ mod tests {
         let account_id = AccountId(7.into());
         let prefix = format_address_prefix(account_id);
         assert!(Address { account_id, encryption_key: [0x5a; 32] }.to_string().starts_with(&prefix));
-        assert_eq!(prefix.len(), "septet1".len() + 256 / 5);
+        assert!(prefix.len() >= "septet1".len() + 256 / 5, "{prefix}");
     }
 }

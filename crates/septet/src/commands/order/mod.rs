@@ -59,7 +59,7 @@ enum Action {
     Approve(ApproveOptions),
     /// Reject another bank's order
     Reject(ReasonOptions),
-    /// Withdraw an order of this bank that has fewer than five approvals
+    /// Withdraw an order of this bank that has fewer than five approvals, and revoke it on the ledger
     Withdraw(ReasonOptions),
     /// Print or export the result of a reveal or identify order
     Result(result::ResultOptions),
@@ -151,7 +151,7 @@ async fn show_order(
         ensure!(detail.order.status == OrderStatus::Committed, "the order's status is {}", detail.order.status);
     }
     let review = client.get_order_review(order_id).await?;
-    let text = format!("{}\n{}", show::format_detail(&detail), show::format_review(&review));
+    let text = format!("{}\n{}", show::format_detail(&detail), show::format_review(&detail.order, &review));
     let mut report = serde_json::to_value(&detail)?;
     report["review"] = serde_json::to_value(&review)?;
     output.print(&report, text.trim_end())

@@ -6,7 +6,7 @@ use anyhow::{Context as _, Result};
 use clap::Args;
 use septet_config::files;
 use septet_console::{
-    model::{COURT_KEY_WARNING, ORDER_CERTIFICATE_VERSION, OrderDetail, OrderRecord, OrderReview, Page},
+    model::{COURT_KEY_WARNING, ORDER_CERTIFICATE_VERSION, OrderDetail, OrderRecord, OrderReview, OrderStatus, Page},
     time::{format_time, format_time_with_seconds},
 };
 use septet_crypto::{BankId, encoding::decode_versioned};
@@ -96,16 +96,29 @@ pub fn format_detail(OrderDetail { order, banks, progress }: &OrderDetail) -> St
         let note = bank.reason.iter().cloned().chain(blame).collect::<Vec<_>>().join("; ");
         [bank.bank.to_string(), bank.name.clone(), format_optional(bank.decision), format_optional(bank.shares), note]
     });
-    let has_court_key = recipients.is_some_and(|recipients| recipients.court_key.is_some());
-    let warning = format_optional((has_court_key && order.is_open()).then(|| format!("\n{COURT_KEY_WARNING}")));
-    format!("{fields}\n{}{warning}", format_table(["BANK", "NAME", "DECISION", "SHARES", "NOTE"], rows))
+    format!("{fields}\n{}", format_table(["BANK", "NAME", "DECISION", "SHARES", "NOTE"], rows))
 }
 
 /// Lists what a reviewer must know of the ledger and of other orders.
-pub fn format_review(review: &OrderReview) -> String {
+pub fn format_review(order: &OrderRecord, review: &OrderReview) -> String {
+    let court_key_note = match &review.court_key_error {
+        Some(error) => error,
+        None if review.is_court_key_registered => "registered for this court",
+        None if order.get_court_key().is_some() && order.is_open() => COURT_KEY_WARNING,
+        None => "",
+    };
+    let is_revocable = order.status == OrderStatus::Withdrawn && order.approval_count > 0;
+    let revocation_note = match review.revocation_sequence {
+        Some(sequence) => format!("final, in ledger entry {sequence}"),
+        None => {
+            format_optional(is_revocable.then_some("not in the ledger, so five approvals can still commit the order"))
+        }
+    };
     let format_count = |count: usize| format_optional((count > 0).then_some(count));
     let fields = format_fields(&[
-        ("Unchecked accounts", format_optional(review.ledger_error.as_ref())),
+        ("Court key check", court_key_note.into()),
+        ("Withdrawal", revocation_note),
+        ("Ledger error", format_optional(review.ledger_error.as_ref())),
         ("Not registered", format_count(review.unregistered_count)),
         ("In other freezes", format_count(review.still_frozen_count)),
     ]);

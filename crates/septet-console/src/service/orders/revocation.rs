@@ -1,0 +1,62 @@
+//! Records the withdrawal of a published order on the ledger, after which no bank can commit the order.
+
+use std::{sync::Arc, time::Duration};
+
+use septet_crypto::OrderId;
+use septet_ledger::{
+    BankAction, Rejection, RuleVersion, compute_revocation_id,
+    view::{FindOperations, GetRules, OperationStatus},
+};
+use septet_messages::worker::SubmitError;
+
+use super::load_order;
+use crate::{
+    ErrorCode, Result,
+    model::OrderRecord,
+    service::{Console, operations::SUBMIT_TIMEOUT},
+};
+
+const RULES_POLL_INTERVAL: Duration = Duration::from_secs(10);
+
+impl Console {
+    /// Returns whether the ledger has revocations and registered court keys.
+    pub(super) async fn has_second_rule_version(&self) -> Result<bool> {
+        Ok(self.query_ledger(GetRules).await?.current >= RuleVersion::V2)
+    }
+
+    /// Returns the sequence number of the proposer's revocation of `order`, if it is committed.
+    pub(super) async fn find_revocation(&self, order: &OrderRecord) -> Result<Option<u64>> {
+        let revocation_id = compute_revocation_id(&self.genesis.get_ledger_id(), order.proposer, order.order_id);
+        Ok(match self.query_ledger(FindOperations(vec![revocation_id])).await?.pop() {
+            Some(OperationStatus::Committed(certificate)) => Some(certificate.entry.sequence.0),
+            Some(OperationStatus::Absent | OperationStatus::Queued) | None => None,
+        })
+    }
+
+    /// Succeeds if the ledger has the revocation, or if its rule version has no revocations.
+    pub(super) async fn submit_revocation(&self, order_id: OrderId) -> Result<()> {
+        let operation = self.sign_action(BankAction::RevokeOrder(order_id))?;
+        match self.workers.submit_operation(operation, SUBMIT_TIMEOUT).await {
+            Ok(_) | Err(SubmitError::Rejected(Rejection::InactiveRule)) => Ok(()),
+            Err(SubmitError::Rejected(Rejection::CommittedOrder)) => Err(ErrorCode::LedgerRejected.with_message(
+                "the ledger accepted the order with five approvals before the withdrawal, so the order takes effect",
+            )),
+            Err(error) => Err(ErrorCode::Unavailable.with_message(format_args!(
+                "the withdrawal is stored, and is final once the ledger records it; the console keeps submitting it; \
+                 {error}"
+            ))),
+        }
+    }
+
+    /// The job that completes a withdrawal after a timeout, a restart or the activation of rule version 2.
+    pub(in crate::service) async fn revoke_order(self: &Arc<Self>, order_id: OrderId) -> Result<()> {
+        while !self.has_second_rule_version().await? {
+            tokio::time::sleep(RULES_POLL_INTERVAL).await;
+        }
+        let order = self.storage.records.read(|connection| load_order(connection, order_id))?;
+        if order.sequence.is_some() || self.find_revocation(&order).await?.is_some() {
+            return Ok(());
+        }
+        self.submit_revocation(order_id).await
+    }
+}

@@ -1,0 +1,95 @@
+//! The revocation of orders, and the registry of court keys.
+
+use crate::{consortium::*, rule_versions::create_first_version_bank, test_bank::*};
+use septet_crypto::{BankId, Digest};
+use septet_escrow::{ResultPublicKey, ResultSecretKey};
+use septet_ledger::{
+    BankAction, Disclosure, Operation, OrderAction, Recipients, Rejection, ResolutionAction, SignedAction,
+    execution::Outcome, view::GetCourtKeys,
+};
+use septet_store::MemoryDisk;
+
+fn create_revocation(bank: &TestBank, signer: BankId, order: &Operation) -> Operation {
+    let action = BankAction::RevokeOrder(bank.compute_order_id(order));
+    let key = derive_signing_key("approval", signer);
+    Operation::Bank(SignedAction::sign(&bank.genesis.get_ledger_id(), signer, action, &key))
+}
+
+fn derive_court_key(seed: u8) -> ResultPublicKey {
+    ResultSecretKey::from_seed(&[seed; 32]).get_public_key()
+}
+
+fn create_reveal(bank: &TestBank, case_number: u64, court: &str, court_key: ResultPublicKey) -> Operation {
+    let recipients = Recipients { banks: [].into(), court_key: Some(court_key) };
+    let disclosure = Disclosure { target_count: 1, chunk_digests: vec![Digest::default()], recipients };
+    let mut order = bank.create_order(case_number, OrderAction::Reveal(disclosure));
+    order.case.court = court.into();
+    Operation::Order(add_approvals(order))
+}
+
+fn create_registration(bank: &TestBank, court: &str, court_key: ResultPublicKey) -> Operation {
+    bank.create_resolution(ResolutionAction::RegisterCourtKey { court: court.into(), court_key })
+}
+
+#[test]
+fn commits_either_an_order_or_its_revocation() {
+    let mut bank = TestBank::with_escrow_key();
+    let [revoked, same_block, committed, queued] = [1, 2, 3, 4].map(|number| bank.create_freeze(number, [number]));
+    bank.assert_accepted(&create_revocation(&bank, BANK_1, &revoked));
+    let mut bank = bank.restart_copy();
+    bank.assert_rejected(&revoked, Rejection::RevokedOrder);
+    let outcomes = bank.commit_block(1, vec![create_revocation(&bank, BANK_1, &same_block), same_block]).outcomes;
+    assert_eq!(outcomes[1], Outcome::Rejected(Rejection::RevokedOrder));
+
+    // Another bank's revocation has no effect.
+    bank.assert_accepted(&create_revocation(&bank, BankId::ALL[1], &committed));
+    let late_revocation = create_revocation(&bank, BANK_1, &committed);
+    let outcomes = bank.commit_block(1, vec![committed, late_revocation.clone()]).outcomes;
+    assert!(matches!(outcomes[..], [Outcome::Accepted { .. }, Outcome::Rejected(Rejection::CommittedOrder)]));
+    bank.assert_rejected(&late_revocation, Rejection::CommittedOrder);
+
+    assert_eq!(bank.submit_operation(&queued), Outcome::Queued);
+    bank.assert_rejected(&create_revocation(&bank, BANK_1, &queued), Rejection::CommittedOrder);
+    let outcomes = bank.commit_block(10_000, vec![create_revocation(&bank, BANK_1, &queued)]).outcomes;
+    assert_eq!(outcomes, [Outcome::Rejected(Rejection::CommittedOrder)]);
+
+    let mut replica = TestBank::open(MemoryDisk::default(), &bank.genesis).unwrap();
+    replica.store.import_chunk(bank.run_query(replica.store.get_transfer_query())).unwrap();
+    assert_eq!(replica.store.get_checkpoint(), bank.store.get_checkpoint());
+    replica.assert_rejected(&revoked, Rejection::RevokedOrder);
+}
+
+#[test]
+fn accepts_only_the_registered_key_of_the_court() {
+    let mut bank = TestBank::with_escrow_key();
+    let [court_key, other_key] = [101, 102].map(derive_court_key);
+    let reveal = create_reveal(&bank, 1, "Court A", court_key);
+    bank.assert_rejected(&reveal, Rejection::UnknownCourtKey);
+    let bank_key = bank.genesis.get_bank(BANK_1).result_key;
+    for (court, key) in [("", court_key), ("Court  A", court_key), ("Court\nA", court_key), ("Court A", bank_key)] {
+        bank.assert_rejected(&create_registration(&bank, court, key), Rejection::InvalidResolution);
+    }
+    bank.assert_accepted(&create_registration(&bank, "Court A", court_key));
+    bank.assert_rejected(&create_registration(&bank, "Court B", court_key), Rejection::InvalidResolution);
+
+    let mut bank = bank.restart_copy();
+    bank.assert_accepted(&reveal);
+    bank.assert_rejected(&create_reveal(&bank, 2, "Court B", court_key), Rejection::UnknownCourtKey);
+    bank.assert_rejected(&create_reveal(&bank, 2, "Court A", other_key), Rejection::UnknownCourtKey);
+
+    for court_key in [court_key, other_key] {
+        bank.assert_accepted(&bank.create_resolution(ResolutionAction::RemoveCourtKey { court_key }));
+        bank.assert_rejected(&create_registration(&bank, "Court A", court_key), Rejection::InvalidResolution);
+        bank.assert_rejected(&create_reveal(&bank, 2, "Court A", court_key), Rejection::UnknownCourtKey);
+    }
+    assert!(bank.run_query(GetCourtKeys).get_courts().is_empty());
+}
+
+#[test]
+fn has_neither_rule_in_version_1() {
+    let mut bank = create_first_version_bank();
+    let reveal = create_reveal(&bank, 1, "Court A", derive_court_key(101));
+    bank.assert_rejected(&create_registration(&bank, "Court A", derive_court_key(101)), Rejection::InactiveRule);
+    bank.assert_rejected(&create_revocation(&bank, BANK_1, &reveal), Rejection::InactiveRule);
+    bank.assert_accepted(&reveal);
+}
