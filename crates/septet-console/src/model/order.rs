@@ -135,6 +135,15 @@ pub struct Overlap {
     pub has_same_document: bool,
 }
 
+/// A valid target of a list.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TargetRow {
+    /// The first row that names the target.
+    pub location: String,
+    /// The payment reference or the account id.
+    pub target: septet_ledger::TargetLabel,
+}
+
 /// What an [`OrderRequest`] would propose.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OrderPreview {
@@ -144,6 +153,8 @@ pub struct OrderPreview {
     pub targets_hash: Digest,
     /// Number of accounts in a freeze that no bank has registered.
     pub unregistered_count: usize,
+    /// The first 100 valid targets, in the order of the file.
+    pub first_targets: Vec<TargetRow>,
     /// Every row that is mistyped or names nothing in the ledger.
     pub invalid_rows: Vec<RowReport>,
     /// Every row that repeats an earlier row's target.

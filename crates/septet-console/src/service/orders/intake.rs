@@ -6,9 +6,10 @@ use rusqlite::Connection;
 use septet_crypto::{Digest, OrderId, hash_value};
 use septet_ledger::{
     CaseReference, MAX_CASE_TEXT_BYTES, MAX_DISCLOSURE_TARGETS, MAX_FREEZE_ACCOUNTS, MIN_RECIPIENT_BANKS, Order,
-    OrderAction, OrderKind, Recipients,
+    OrderAction, OrderKind, Recipients, TargetLabel,
 };
 use septet_messages::console::{IntakeDetails, Proposal, SignedProposal};
+use septet_table::RowLocation;
 use sha2::{Digest as _, Sha256};
 use tokio::task::block_in_place;
 
@@ -20,7 +21,9 @@ use super::{
 use crate::{
     ErrorCode, Result,
     error::require,
-    model::{MAX_DOCUMENT_BYTES, OrderPreview, OrderRecord, OrderRequest, OrderStatus, has_result},
+    model::{
+        MAX_DOCUMENT_BYTES, OrderPreview, OrderRecord, OrderRequest, OrderStatus, RowReport, TargetRow, has_result,
+    },
     service::{Console, Officer, Permission, jobs::Job, normalize_text},
     storage::query_rows,
     time::{DAY_MS, MAX_TIME_MS, get_time_ms},
@@ -28,6 +31,7 @@ use crate::{
 
 const DEFAULT_APPROVAL_PERIOD_MS: u64 = 14 * DAY_MS;
 const MAX_APPROVAL_PERIOD_DAYS: u64 = 90;
+const MAX_PREVIEWED_TARGETS: usize = 100;
 const MAX_LEGAL_BASIS_BYTES: usize = 1000;
 const MAX_DOCUMENT_NAME_BYTES: usize = 255;
 
@@ -35,12 +39,54 @@ const MAX_DOCUMENT_NAME_BYTES: usize = 255;
 pub(crate) struct PreparedOrder {
     pub preview: OrderPreview,
     content: OrderContent,
+    /// The first row of each target in `content`.
+    locations: Vec<RowLocation>,
+    /// Identifies an order that is entered again.
+    intake_hash: String,
+    has_explicit_approval_deadline: bool,
 }
 
 impl PreparedOrder {
     pub fn get_proposal(&self) -> &Proposal {
         &self.content.signed_proposal.proposal
     }
+
+    /// Returns the valid targets in the order of the file.
+    pub fn list_valid_rows(&self) -> impl Iterator<Item = TargetRow> {
+        sort_by_location(&self.locations, &self.content.targets)
+    }
+
+    /// Returns a detail in which `earlier_order`, which has the same intake hash, differs.
+    fn find_difference(&self, earlier_order: &OrderRecord) -> Option<&'static str> {
+        let Proposal { order, details } = self.get_proposal();
+        // `build_proposal` moves the approval deadline by a millisecond for each withdrawn order.
+        let has_other_period = self.has_explicit_approval_deadline
+            && earlier_order.approval_deadline_ms.abs_diff(order.approval_deadline_ms) >= 1000;
+        let differences = [
+            ("legal basis", earlier_order.legal_basis != details.legal_basis),
+            ("deadline", earlier_order.deadline_ms != details.deadline_ms),
+            ("time of service", earlier_order.served_ms != details.served_ms),
+            ("approval deadline", has_other_period),
+        ];
+        differences.into_iter().find_map(|(name, is_different)| is_different.then_some(name))
+    }
+
+    fn check_rows(&self, exclude_invalid_rows: bool) -> Result<()> {
+        let OrderPreview { invalid_rows, target_count, .. } = &self.preview;
+        if let Some(RowReport { location, cause, .. }) = invalid_rows.first().filter(|_| !exclude_invalid_rows) {
+            let count = invalid_rows.len();
+            return Err(ErrorCode::InvalidTargets
+                .with_message(format_args!("invalid rows: {count}; the first is {location}: {cause}")));
+        }
+        require!(*target_count > 0, InvalidTargets, "the list has no valid target");
+        Ok(())
+    }
+}
+
+fn sort_by_location(locations: &[RowLocation], labels: &[TargetLabel]) -> impl Iterator<Item = TargetRow> {
+    let mut rows: Vec<_> = locations.iter().zip(labels).collect();
+    block_in_place(|| rows.sort_unstable());
+    rows.into_iter().map(|(location, &target)| TargetRow { location: location.to_string(), target })
 }
 
 pub(super) fn hash_document(document: &[u8]) -> Digest {
@@ -77,6 +123,12 @@ pub(super) fn check_approval_deadline(approval_deadline_ms: u64) -> Result<()> {
 fn is_void(order: &OrderRecord) -> bool {
     order.lifted_by.is_some()
         || matches!(order.status, OrderStatus::Withdrawn | OrderStatus::Expired | OrderStatus::Failed)
+}
+
+/// Returns this bank's order with the same case, document and action as `prepared`, unless it is void.
+fn find_repeated_order(connection: &Connection, prepared: &PreparedOrder) -> Result<Option<OrderRecord>> {
+    let sql = "SELECT * FROM order_states WHERE intake_hash = ?";
+    Ok(query_rows(connection, sql, [&prepared.intake_hash], read_order)?.into_iter().find(|order| !is_void(order)))
 }
 
 fn check_request(request: &OrderRequest) -> Result<()> {
@@ -130,14 +182,20 @@ impl Console {
             targets_hash: hash_value("septet/console/target-list/v1", &targets.labels),
             unregistered_count: targets.unregistered_count,
             overlaps: self.find_overlaps(&targets.labels, proposal.order.document_hash)?,
+            first_targets: sort_by_location(&targets.locations, &targets.labels).take(MAX_PREVIEWED_TARGETS).collect(),
             invalid_rows: convert_reports(targets.invalid_rows),
             duplicate_rows: convert_reports(targets.duplicate_rows),
             skipped_rows: convert_reports(targets.skipped_rows),
         };
         let (order_id, signature) = (proposal.order.compute_id(), self.console_key.sign(&proposal.compute_digest()));
+        let Order { case, document_hash, action, .. } = &proposal.order;
+        let intake_hash = hash_value("septet/console/intake/v1", &(case, document_hash, action)).to_string();
         let signed_proposal = SignedProposal { proposal, signature };
         Ok(PreparedOrder {
             preview,
+            locations: targets.locations,
+            intake_hash,
+            has_explicit_approval_deadline: request.approval_deadline_ms.is_some(),
             content: OrderContent {
                 order_id,
                 signed_proposal,
@@ -209,6 +267,43 @@ impl Console {
         })
     }
 
+    /// Returns the other drafts of the same kind for the same case or document, of which `prepared` may be a correction.
+    pub fn list_similar_drafts(&self, prepared: &PreparedOrder) -> Result<Vec<OrderRecord>> {
+        let order = &prepared.get_proposal().order;
+        let (drafts, repeated_order) = self.storage.records.read(|connection| {
+            let sql = "SELECT * FROM order_states WHERE in_progress_until_ms >= ? AND status = 'draft'";
+            Ok((
+                query_rows(connection, sql, [get_time_ms() as i64], read_order)?,
+                find_repeated_order(connection, prepared)?,
+            ))
+        })?;
+        if repeated_order.is_some_and(|earlier_order| prepared.find_difference(&earlier_order).is_none()) {
+            return Ok(Vec::new());
+        }
+        let is_similar = |draft: &OrderRecord| {
+            let has_same_case = draft.court == order.case.court && draft.case_number == order.case.case_number;
+            draft.kind == order.get_kind() && (has_same_case || draft.document_hash == order.document_hash)
+        };
+        Ok(drafts.into_iter().filter(is_similar).collect())
+    }
+
+    /// Withdraws the draft `order_id`, and then stores `prepared`, so that a checker never finds both.
+    pub fn replace_draft(
+        self: &Arc<Self>,
+        officer: &Officer,
+        order_id: OrderId,
+        prepared: &PreparedOrder,
+        exclude_invalid_rows: bool,
+    ) -> Result<OrderRecord> {
+        officer.check_permission(Permission::EnterOrders)?;
+        prepared.check_rows(exclude_invalid_rows)?;
+        let new_id = prepared.content.order_id;
+        let is_new = self.storage.records.read(|connection| find_order(connection, new_id))?.is_none();
+        require!(is_new, Conflict, "the order of this preview has ended; enter the order again");
+        self.withdraw_order(officer, order_id, &format!("Replaced by order {new_id}"))?;
+        self.store_draft(officer, prepared, exclude_invalid_rows)
+    }
+
     /// Stores `prepared` as a draft that `officer` has reviewed.
     ///
     /// If this bank has already entered the same case, document and action, it returns that order instead.
@@ -219,22 +314,11 @@ impl Console {
         exclude_invalid_rows: bool,
     ) -> Result<OrderRecord> {
         officer.check_permission(Permission::EnterOrders)?;
-        let PreparedOrder { preview: OrderPreview { invalid_rows, target_count, .. }, content } = prepared;
-        if let Some(row) = invalid_rows.first().filter(|_| !exclude_invalid_rows) {
-            let (count, location, cause) = (invalid_rows.len(), &row.location, &row.cause);
-            return Err(ErrorCode::InvalidTargets
-                .with_message(format_args!("invalid rows: {count}; the first is {location}: {cause}")));
-        }
-        require!(*target_count > 0, InvalidTargets, "the list has no valid target");
-        let Proposal { order, details } = prepared.get_proposal();
-        let (order_id, intake_hash) = (
-            content.order_id,
-            hash_value("septet/console/intake/v1", &(&order.case, order.document_hash, &order.action)).to_string(),
-        );
-        let find_earlier_order = |connection: &Connection| {
-            let sql = "SELECT * FROM order_states WHERE intake_hash = ?";
-            Ok(query_rows(connection, sql, [&intake_hash], read_order)?.into_iter().find(|order| !is_void(order)))
-        };
+        prepared.check_rows(exclude_invalid_rows)?;
+        let PreparedOrder { preview: OrderPreview { invalid_rows, target_count, .. }, content, intake_hash, .. } =
+            prepared;
+        let order_id = content.order_id;
+        let find_earlier_order = |connection: &Connection| find_repeated_order(connection, prepared);
         let is_new = self.storage.records.read(find_earlier_order)?.is_none()
             && self.storage.records.read(|connection| find_order(connection, order_id))?.is_none();
         if is_new {
@@ -243,19 +327,18 @@ impl Console {
         }
         self.storage.records.write(|connection| {
             if let Some(earlier_order) = find_earlier_order(connection)? {
-                require!(
-                    (&earlier_order.legal_basis, &earlier_order.deadline_ms)
-                        == (&details.legal_basis, &details.deadline_ms),
-                    Conflict,
-                    "order {} differs only in its legal basis or deadline; withdraw it first",
-                    earlier_order.order_id
-                );
+                if let Some(name) = prepared.find_difference(&earlier_order) {
+                    let earlier_id = earlier_order.order_id;
+                    let message =
+                        format!("order {earlier_id} has the same content with another {name}; withdraw it first");
+                    return Err(ErrorCode::Conflict.with_message(message));
+                }
                 return Ok(earlier_order);
             }
             require!(is_new, Conflict, "the order of this preview has ended; enter the order again");
             self.insert_proposal(connection, content, None)?;
             let sql = "UPDATE orders SET is_draft = TRUE, maker = ?, intake_hash = ? WHERE order_id = ?";
-            connection.execute(sql, (&officer.username, &intake_hash, order_id.to_string()))?;
+            connection.execute(sql, (&officer.username, intake_hash, order_id.to_string()))?;
             let detail = format!("targets: {target_count}, excluded invalid rows: {}", invalid_rows.len());
             self.log_action(connection, &officer.username, "enter_order", order_id, detail)?;
             load_order(connection, order_id)

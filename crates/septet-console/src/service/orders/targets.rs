@@ -91,7 +91,7 @@ pub(super) struct TargetList {
     /// The distinct valid targets, sorted.
     pub labels: Vec<TargetLabel>,
     /// The first row of each of `labels`.
-    locations: Vec<RowLocation>,
+    pub locations: Vec<RowLocation>,
     /// The ciphertexts of `labels`, for a reveal or identify order.
     pub resolved_targets: Vec<DisclosureTarget>,
     pub unregistered_count: usize,

@@ -5,9 +5,12 @@ use maud::{Markup, html};
 use septet_ledger::{MAX_DISCLOSURE_TARGETS, MAX_FREEZE_ACCOUNTS, OrderKind};
 use septet_table::MAX_FILE_BYTES;
 
-use super::store::{Intake, UploadedFile};
+use super::{
+    store::{Intake, IntakeStore, UploadedFile},
+    ticket::Ticket,
+};
 use crate::{
-    ConsoleError, Result,
+    Result,
     model::{MAX_DOCUMENT_BYTES, has_result},
     time::get_time_zone_name,
     web::{
@@ -76,14 +79,19 @@ fn render_case_inputs(intake: &Intake) -> Markup {
 
 fn render_target_inputs(intake: &Intake, kind: OrderKind) -> Markup {
     let fields = &intake.fields;
-    let limit = if kind == OrderKind::Freeze { MAX_FREEZE_ACCOUNTS } else { MAX_DISCLOSURE_TARGETS };
-    let syntax =
-        if kind == OrderKind::Reveal { "References such as P1042-7F3A9C2B" } else { "Account ids or addresses" };
+    let (limit, syntax) = match kind {
+        OrderKind::Reveal => (MAX_DISCLOSURE_TARGETS, "References such as P1042-7F3A9C2B"),
+        OrderKind::Identify => (MAX_DISCLOSURE_TARGETS, "Account ids or addresses"),
+        OrderKind::Freeze | OrderKind::Unfreeze => (MAX_FREEZE_ACCOUNTS, "Account ids or addresses"),
+    };
     let file_label = "Upload a text, CSV or XLSX file";
     html! {
         .columns {
             div {
                 (render_file_input("targets_file", file_label, MAX_FILE_BYTES, intake.targets_file.as_ref(), false))
+                @if let Some(file) = &intake.targets_file { p { label.inline {
+                    input type="checkbox" name="remove_targets_file"; "Remove " (file.name)
+                } } }
                 (fields.create_input("column", "Column (optional)").with_required(false)
                     .with_hint("A heading or letter, if several columns contain targets."))
             }
@@ -124,13 +132,15 @@ pub fn render_lifted_freeze(session: &Session, fields: &Fields) -> Result<Markup
     Ok(html! { (format_count(freeze.target_count, "account")) " frozen in case " (render_case_link(&freeze)) })
 }
 
-pub fn render_form(session: &Session, intake: &Intake, error: Option<&ConsoleError>) -> Result<Response> {
+pub fn render_form(session: &Session, store: &IntakeStore, intake: &Intake) -> Result<Response> {
     let (kind, fields) = (intake.get_kind()?, &intake.fields);
     let (title, effect) = describe_kind(kind);
+    let error = intake.error.as_ref();
+    let ticket = Ticket { username: session.officer.username.clone(), form_id: intake.form_id.clone() };
     let content = html! {
         p.lead { (effect) }
         (render_error(error))
-        form method="post" action="/orders/new" enctype="multipart/form-data" {
+        form method="post" action={ "/orders/new?" (store.ticket_key.encode_ticket(&ticket)) } enctype="multipart/form-data" {
             (session.render_csrf_field())
             input type="hidden" name="intake_id" value=(intake.intake_id);
             input type="hidden" name="kind" value=(kind);

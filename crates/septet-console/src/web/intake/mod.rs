@@ -3,6 +3,7 @@
 mod form_page;
 mod preview_page;
 mod store;
+mod ticket;
 mod upload;
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -18,15 +19,15 @@ use septet_ledger::OrderKind;
 
 use self::{
     form_page::{render_form, render_kind_selection},
-    store::{Intake, IntakeStore, UploadedFile},
+    store::{Intake, IntakeStore, UploadedFile, generate_id},
 };
 use super::{
     Routes,
     form::{Fields, Submission},
-    session::Session,
+    session::{CSRF_FIELD, Session},
 };
 use crate::{
-    Result,
+    ErrorCode, Result,
     http::{MAX_UPLOAD_BYTES, Path},
     model::has_result,
     service::Permission,
@@ -63,9 +64,24 @@ fn format_accounts(accounts: BTreeSet<AccountId>) -> String {
     accounts.iter().map(|account_id| format!("{account_id}\n")).collect()
 }
 
-async fn start_intake(session: Session) -> Result<Response> {
+/// Shows the latest submission of the form `form_id`, if it has one.
+fn render_latest_form(session: &Session, store: &IntakeStore, form_id: &str) -> Option<Result<Response>> {
+    let intake = store.find_intake(&session.officer.username, |intake| intake.form_id == form_id)?;
+    Some(render_form(session, store, &intake))
+}
+
+async fn start_intake(Extension(store): Store, session: Session) -> Result<Response> {
     session.officer.check_permission(Permission::EnterOrders)?;
-    let (parameters, mut intake) = (Fields::from_query(&session.uri), Intake::default());
+    let mut parameters = Fields::from_query(&session.uri);
+    // The id in the address lets the browser's history return to this form's input.
+    if parameters.is_checked("kind") && !parameters.is_checked("form") {
+        parameters.set_text("form", generate_id());
+        return Ok(Redirect::to(&format!("/orders/new?{}", parameters.to_query())).into_response());
+    }
+    let mut intake = Intake { form_id: parameters.get_text("form").into(), ..Intake::default() };
+    if let Some(response) = render_latest_form(&session, &store, &intake.form_id) {
+        return response;
+    }
     intake.fields.set_text("kind", parameters.get_text("kind"));
     match intake.get_kind() {
         Err(_) => return Ok(render_kind_selection(&session).into_response()),
@@ -83,7 +99,7 @@ async fn start_intake(session: Session) -> Result<Response> {
         Ok(OrderKind::Freeze) => {}
         Ok(OrderKind::Reveal | OrderKind::Identify) => intake.fields.set_text("recipient", session.console.bank),
     }
-    render_form(&session, &intake, None)
+    render_form(&session, &store, &intake)
 }
 
 /// Starts an order on the selected accounts of a result.
@@ -93,7 +109,7 @@ async fn start_follow_up(
     Submission(session, fields): Submission,
 ) -> Result<Redirect> {
     session.officer.check_permission(Permission::EnterOrders)?;
-    let mut intake = Intake::default();
+    let mut intake = Intake { form_id: generate_id(), ..Intake::default() };
     intake.fields.set_text("kind", fields.get_text("kind"));
     copy_case(&session, &mut intake, order_id)?;
     let accounts = super::results::selection::read_selected_accounts(&session, order_id, &fields)?;
@@ -103,25 +119,46 @@ async fn start_follow_up(
     } else {
         intake.fields.set_text("targets", format_accounts(accounts));
     }
-    Ok(Redirect::to(&format!("/orders/new/{}/edit", store.insert_intake(&session.officer, intake).intake_id)))
+    Ok(Redirect::to(&format!("/orders/new/{}/edit", store.insert_intake(&session.officer.username, intake).intake_id)))
 }
 
-async fn check_intake(Extension(store): Store, session: Session, request: Request) -> Result<Response> {
-    session.officer.check_permission(Permission::EnterOrders)?;
-    let mut intake = upload::read_upload(&session, &store, request).await?;
-    let result =
-        async { session.console.prepare_order(&session.officer, &upload::build_request(&intake)?).await }.await;
-    let error = result.as_ref().err().cloned();
-    intake.prepared = result.ok();
-    let intake = store.insert_intake(&session.officer, intake);
-    match error {
-        Some(error) => render_form(&session, &intake, Some(&error)),
-        None => Ok(Redirect::to(&format!("/orders/new/{}", intake.intake_id)).into_response()),
+/// Stores a submission, and redirects to its preview or its error. One with a ticket survives the end of its session.
+async fn check_intake(Extension(store): Store, session: Result<Session>, request: Request) -> Result<Redirect> {
+    let ticket = store.ticket_key.verify_ticket(&Fields::from_query(request.uri()));
+    let username = match &ticket {
+        Some(ticket) => ticket.username.clone(),
+        None => {
+            let officer = &session.as_ref().map_err(Clone::clone)?.officer;
+            officer.check_permission(Permission::EnterOrders)?;
+            officer.username.clone()
+        }
+    };
+    let mut intake = upload::read_upload(&username, &store, request).await?;
+    let session =
+        session.and_then(|session| session.check_csrf_token(intake.fields.get_text(CSRF_FIELD)).map(|()| session));
+    match session {
+        Ok(session) if session.officer.username == username => {
+            let request = upload::build_request(&intake);
+            match async { session.console.prepare_order(&session.officer, &request?).await }.await {
+                Ok(prepared) => intake.prepared = Some(prepared),
+                Err(error) => intake.error = Some(error),
+            }
+        }
+        Err(error) if ticket.is_none() => return Err(error),
+        _ => {
+            let message = "your session had ended; check the order and choose Preview again";
+            intake.error = Some(ErrorCode::Conflict.with_message(message));
+        }
     }
+    intake.form_id = ticket.map_or_else(generate_id, |ticket| ticket.form_id);
+    let intake = store.insert_intake(&username, intake);
+    let suffix = if intake.error.is_some() { "/edit" } else { "" };
+    Ok(Redirect::to(&format!("/orders/new/{}{suffix}", intake.intake_id)))
 }
 
 async fn edit_intake(Extension(store): Store, session: Session, Path(intake_id): Path<String>) -> Result<Response> {
-    render_form(&session, &*store.get_intake(&session.officer, &intake_id)?, None)
+    let intake = store.get_intake(&session.officer, &intake_id)?;
+    render_latest_form(&session, &store, &intake.form_id).unwrap_or_else(|| render_form(&session, &store, &intake))
 }
 
 async fn store_draft(
@@ -130,10 +167,20 @@ async fn store_draft(
     Submission(session, fields): Submission,
 ) -> Result<Redirect> {
     let intake = store.get_intake(&session.officer, &intake_id)?;
-    let order = session.console.store_draft(
-        &session.officer,
-        intake.get_prepared()?,
-        fields.is_checked("exclude_invalid_rows"),
-    )?;
+    let prepared = intake.get_prepared()?;
+    let exclude_invalid_rows = fields.is_checked("exclude_invalid_rows");
+    let drafts = session.console.list_similar_drafts(prepared)?;
+    let order = match drafts.iter().find(|draft| fields.has_value("earlier_draft", draft.order_id)) {
+        Some(draft) => {
+            session.console.replace_draft(&session.officer, draft.order_id, prepared, exclude_invalid_rows)?
+        }
+        None if drafts.is_empty() && !fields.is_checked("earlier_draft")
+            || fields.has_value("earlier_draft", "keep") =>
+        {
+            session.console.store_draft(&session.officer, prepared, exclude_invalid_rows)?
+        }
+        // The drafts have changed since the preview was shown, which now lists the current ones.
+        None => return Ok(Redirect::to(&format!("/orders/new/{intake_id}"))),
+    };
     Ok(Redirect::to(&format!("/orders/{}", order.order_id)))
 }

@@ -10,13 +10,17 @@ use super::{Store, form_page::render_lifted_freeze, store::Intake};
 use crate::{
     Result,
     http::Path,
-    model::{OrderPreview, Overlap, Page, RowReport},
+    model::{OrderPreview, OrderRecord, RowReport},
     service::results::ExportedFile,
     time::format_time,
     web::{
         components::{capitalize, format_count, group_digits, render_statistic, render_table},
         layout::render_page,
-        orders::summary::{describe_scope, get_target_noun, render_case_link, render_recipients, render_status},
+        orders::{
+            review::render_overlaps,
+            summary::{describe_scope, get_target_noun, render_case_link, render_recipients},
+            targets::render_target,
+        },
         session::Session,
     },
 };
@@ -27,6 +31,13 @@ fn list_reports(preview: &OrderPreview) -> [(&'static str, &[RowReport]); 3] {
     [("Invalid", &preview.invalid_rows), ("Duplicate", &preview.duplicate_rows), ("Skipped", &preview.skipped_rows)]
 }
 
+fn render_download_link(intake: &Intake, listed_count: usize, total_count: usize) -> Markup {
+    html! { @if total_count > listed_count { p {
+        "These are the first " (listed_count) " of " (group_digits(total_count)) ". "
+        a href={ "/orders/new/" (intake.intake_id) "/rows" } { "Download every row as CSV" } "."
+    } } }
+}
+
 fn render_reported_rows(intake: &Intake, label: &str, rows: &[RowReport]) -> Markup {
     html! {
         h2 { (label) " rows" }
@@ -35,31 +46,19 @@ fn render_reported_rows(intake: &Intake, label: &str, rows: &[RowReport]) -> Mar
                 tr { td.nowrap { (capitalize(&row.location)) } td { (row.text) } td { (capitalize(&row.cause)) } }
             }
         }))
-        @if rows.len() > MAX_LISTED_ROWS { p {
-            "These are the first " (MAX_LISTED_ROWS) " of " (group_digits(rows.len())) ". "
-            a href={ "/orders/new/" (intake.intake_id) "/rows" } { "Download every reported row as CSV" } "."
-        } }
+        (render_download_link(intake, MAX_LISTED_ROWS, rows.len()))
     }
 }
 
-fn render_overlaps(session: &Session, overlaps: &Page<Overlap>) -> Markup {
+fn render_valid_rows(intake: &Intake, preview: &OrderPreview) -> Markup {
     html! {
-        h2 { "Overlap with earlier orders" }
-        (render_table(&["Case", "Order", "Proposed by", "In common", "Status"], html! {
-            @for Overlap { order, shared_target_count, has_same_document } in &overlaps.items { tr {
-                td { (render_case_link(order)) }
-                td { (describe_scope(order.kind, order.target_count)) }
-                td { (session.console.get_bank_name(order.proposer)) }
-                td {
-                    (format_count(*shared_target_count, "target"))
-                    @if *has_same_document { small.urgent { "Same document" } }
-                }
-                td { (render_status(session, order)) }
-            } }
+        h2 { "Valid targets" }
+        (render_table(&["Row", "Target"], html! {
+            @for row in &preview.first_targets {
+                tr { td.nowrap { (capitalize(&row.location)) } td { (render_target(&row.target)) } }
+            }
         }))
-        @if overlaps.total_count > overlaps.items.len() {
-            p { "These are the latest " (overlaps.items.len()) " of " (group_digits(overlaps.total_count)) "." }
-        }
+        (render_download_link(intake, preview.first_targets.len(), preview.target_count))
     }
 }
 
@@ -83,7 +82,21 @@ fn render_proposal(session: &Session, intake: &Intake, proposal: &Proposal) -> R
     })
 }
 
-fn render_confirmation(session: &Session, intake: &Intake, preview: &OrderPreview) -> Markup {
+fn render_draft_choice(drafts: &[OrderRecord]) -> Markup {
+    html! { fieldset {
+        legend { "This bank already has a draft for this case or document" }
+        @for draft in drafts { p { label.inline {
+            input type="radio" name="earlier_draft" value=(draft.order_id) required;
+            span {
+                "Replace the draft " (render_case_link(draft)) " · " (describe_scope(draft.kind, draft.target_count))
+                @if let Some(maker) = &draft.maker { " · entered by " (maker) }
+            }
+        } } }
+        p { label.inline { input type="radio" name="earlier_draft" value="keep" required; "Add this as a further order" } }
+    } }
+}
+
+fn render_confirmation(session: &Session, intake: &Intake, preview: &OrderPreview, drafts: &[OrderRecord]) -> Markup {
     html! {
         form.card method="post" {
             (session.render_csrf_field())
@@ -91,6 +104,7 @@ fn render_confirmation(session: &Session, intake: &Intake, preview: &OrderPrevie
                 input type="checkbox" name="exclude_invalid_rows" required;
                 "Leave out " (format_count(preview.invalid_rows.len(), "invalid row")) ". The audit log records this."
             } } }
+            @if preview.target_count > 0 && !drafts.is_empty() { (render_draft_choice(drafts)) }
             .actions {
                 @if preview.target_count > 0 { button.primary { "Send to a checker" } }
                 a.button href={ "/orders/new/" (intake.intake_id) "/edit" } { "Change the order" }
@@ -127,7 +141,8 @@ pub async fn show_preview(Extension(store): Store, session: Session, Path(intake
             @if !rows.is_empty() { (render_reported_rows(&intake, label, rows)) }
         }
         @if preview.overlaps.total_count > 0 { (render_overlaps(&session, &preview.overlaps)) }
-        (render_confirmation(&session, &intake, preview))
+        @if !preview.first_targets.is_empty() { (render_valid_rows(&intake, preview)) }
+        (render_confirmation(&session, &intake, preview, &session.console.list_similar_drafts(prepared)?))
     };
     Ok(render_page(&session, &format!("Preview: {}", describe_scope(kind, preview.target_count)), html! {}, content))
 }
@@ -138,9 +153,15 @@ pub async fn export_reported_rows(
     Path(intake_id): Path<String>,
 ) -> Result<ExportedFile> {
     let intake = store.get_intake(&session.officer, &intake_id)?;
-    let rows = list_reports(&intake.get_prepared()?.preview).into_iter().flat_map(|(label, rows)| {
+    let prepared = intake.get_prepared()?;
+    let rows = list_reports(&prepared.preview).into_iter().flat_map(|(label, rows)| {
         rows.iter().map(move |row| [label, &row.location, &row.text, &row.cause].map(Cell::from_text).into())
     });
+    let rows = rows.chain(
+        prepared
+            .list_valid_rows()
+            .map(|row| ["Valid", &row.location, &row.target.to_string(), ""].map(Cell::from_text).into()),
+    );
     let bytes = tokio::task::block_in_place(|| write_csv(&["Class", "Row", "Content", "Cause"], rows))?;
     session.console.log_export(&session.officer, "export_reported_rows", "", "")?;
     Ok(ExportedFile {

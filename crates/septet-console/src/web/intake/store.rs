@@ -10,8 +10,9 @@ use axum::body::Bytes;
 use parking_lot::Mutex;
 use septet_ledger::OrderKind;
 
+use super::ticket::TicketKey;
 use crate::{
-    ErrorCode, Result,
+    ConsoleError, ErrorCode, Result,
     model::parse_text,
     service::{Officer, orders::PreparedOrder},
     web::form::{Fields, to_field_error},
@@ -32,10 +33,14 @@ pub struct UploadedFile {
 #[derive(Default)]
 pub struct Intake {
     pub intake_id: String,
+    /// Shared by all submissions of one form, so that the browser's Back button leads to the latest.
+    pub form_id: String,
     pub fields: Fields,
     pub document: Option<UploadedFile>,
     pub targets_file: Option<UploadedFile>,
     pub prepared: Option<PreparedOrder>,
+    /// Why the submission has no preview.
+    pub error: Option<ConsoleError>,
 }
 
 impl Intake {
@@ -60,18 +65,22 @@ struct Entry {
 }
 
 #[derive(Default)]
-pub struct IntakeStore(Mutex<VecDeque<Entry>>);
+pub struct IntakeStore {
+    entries: Mutex<VecDeque<Entry>>,
+    pub ticket_key: TicketKey,
+}
+
+pub fn generate_id() -> String {
+    hex::encode(rand::random::<[u8; 16]>())
+}
 
 impl IntakeStore {
-    /// Stores `intake` under a new id, for `officer` alone.
-    pub fn insert_intake(&self, officer: &Officer, intake: Intake) -> Arc<Intake> {
-        let intake = Arc::new(Intake { intake_id: hex::encode(rand::random::<[u8; 16]>()), ..intake });
-        let (mut entries, mut byte_count) = (self.0.lock(), 0);
-        entries.push_front(Entry {
-            username: officer.username.clone(),
-            created: Instant::now(),
-            intake: intake.clone(),
-        });
+    /// Stores `intake` under a new id, for the officer with `username` alone.
+    pub fn insert_intake(&self, username: &str, intake: Intake) -> Arc<Intake> {
+        let intake = Arc::new(Intake { intake_id: generate_id(), ..intake });
+        let mut entries = self.entries.lock();
+        let mut byte_count = 0;
+        entries.push_front(Entry { username: username.to_owned(), created: Instant::now(), intake: intake.clone() });
         entries.truncate(MAX_INTAKE_COUNT);
         entries.retain(|entry| {
             byte_count += entry.intake.count_input_bytes();
@@ -80,13 +89,15 @@ impl IntakeStore {
         intake
     }
 
+    /// Returns the officer's latest intake for which `is_match` holds.
+    pub fn find_intake(&self, username: &str, is_match: impl Fn(&Intake) -> bool) -> Option<Arc<Intake>> {
+        let is_available = |entry: &&Entry| entry.username == username && entry.created.elapsed() < LIFETIME;
+        let entries = self.entries.lock();
+        entries.iter().filter(is_available).find(|entry| is_match(&entry.intake)).map(|entry| entry.intake.clone())
+    }
+
     pub fn get_intake(&self, officer: &Officer, intake_id: &str) -> Result<Arc<Intake>> {
-        let is_match = |entry: &&Entry| {
-            entry.intake.intake_id == intake_id
-                && entry.username == officer.username
-                && entry.created.elapsed() < LIFETIME
-        };
-        let intake = self.0.lock().iter().find(is_match).map(|entry| entry.intake.clone());
+        let intake = self.find_intake(&officer.username, |intake| intake.intake_id == intake_id);
         intake.ok_or_else(|| ErrorCode::NotFound.with_message("the preview has expired; enter the order again"))
     }
 }

@@ -5,21 +5,14 @@ use septet_escrow::ResultPublicKey;
 
 use super::store::{Intake, IntakeStore, UploadedFile};
 use crate::{
-    ErrorCode, Result,
-    error::require,
-    http::check_upload_size,
-    model::OrderRequest,
-    time::parse_time,
-    web::{
-        form::to_field_error,
-        session::{CSRF_FIELD, Session},
-    },
+    ErrorCode, Result, error::require, http::check_upload_size, model::OrderRequest, time::parse_time,
+    web::form::to_field_error,
 };
 
 const MAX_FIELD_COUNT: usize = 64;
 
 /// Reads a submission of the form. A file input that is left empty keeps the file of the previous submission.
-pub async fn read_upload(session: &Session, store: &IntakeStore, request: Request) -> Result<Intake> {
+pub async fn read_upload(username: &str, store: &IntakeStore, request: Request) -> Result<Intake> {
     check_upload_size(request.headers())?;
     let (mut multipart, mut intake) = (Multipart::from_request(request, &()).await?, Intake::default());
     while let Some(field) = multipart.next_field().await? {
@@ -36,17 +29,14 @@ pub async fn read_upload(session: &Session, store: &IntakeStore, request: Reques
             *file = Some(UploadedFile { name: name.to_owned(), bytes: field.bytes().await? });
         }
     }
-    session.check_csrf_token(intake.fields.get_text(CSRF_FIELD))?;
-    if let Ok(previous) = store.get_intake(&session.officer, intake.fields.get_text("intake_id")) {
-        let previous_targets = previous.targets_file.clone().filter(|_| !has_pasted_targets(&intake));
+    let previous_id = intake.fields.get_text("intake_id");
+    if let Some(previous) = store.find_intake(username, |previous| previous.intake_id == previous_id) {
+        let previous_targets =
+            previous.targets_file.clone().filter(|_| !intake.fields.is_checked("remove_targets_file"));
         intake.document = intake.document.or_else(|| previous.document.clone());
         intake.targets_file = intake.targets_file.or(previous_targets);
     }
     Ok(intake)
-}
-
-fn has_pasted_targets(intake: &Intake) -> bool {
-    !intake.fields.get_text("targets").trim().is_empty()
 }
 
 /// Ignores white space, because a key that is copied from a document can span lines.
@@ -62,9 +52,16 @@ pub fn build_request(intake: &Intake) -> Result<OrderRequest> {
     let fields = &intake.fields;
     let document =
         intake.document.as_ref().ok_or_else(|| ErrorCode::InvalidInput.with_message("upload the court's document"))?;
-    let (has_file, has_text) = (intake.targets_file.is_some(), has_pasted_targets(intake));
-    require!(has_file || has_text, InvalidInput, "the order has no targets; upload a file or paste the list");
-    require!(has_file != has_text, InvalidInput, "either upload a file of targets or paste them, but not both");
+    match (&intake.targets_file, fields.get_text("targets").trim()) {
+        (None, "") => Err("the order has no targets; upload a file or paste the list".to_owned()),
+        (None, _) | (_, "") => Ok(()),
+        (Some(file), _) => Err(format!(
+            "the order has both the file {} and a pasted list; remove the file and paste the whole list, or clear the \
+             pasted list and upload a corrected file",
+            file.name
+        )),
+    }
+    .map_err(|message| ErrorCode::InvalidInput.with_message(message))?;
     Ok(OrderRequest {
         kind: intake.get_kind()?,
         court: fields.get_text("court").into(),

@@ -62,21 +62,37 @@ pub struct ProposeOptions {
     /// Also freeze accounts that no bank has registered, instead of reporting them as mistyped
     #[arg(long)]
     allow_unregistered: bool,
-    /// Print the preview and store nothing
+    /// Print the preview with the first 100 valid targets, and store nothing
     #[arg(long)]
     dry_run: bool,
 }
 
 impl ProposeOptions {
     pub async fn propose_order(self, client: &ConsoleClient, output: Output) -> Result<()> {
-        let (is_dry_run, request) = (self.dry_run, self.read_request()?);
+        let is_dry_run = self.dry_run;
+        let has_time_of_service = self.served.is_some();
+        let mut request = self.read_request()?;
         let progress = output.start_progress("Checking the targets", None);
         let preview = client.preview_order(&request).await?;
+        // A repeated command keeps the default time of its first run.
+        let is_repetition = |overlap: &&Overlap| {
+            overlap.has_same_document
+                && overlap.order.kind == request.kind
+                && overlap.order.deadline_ms == request.deadline_ms
+                && overlap.order.target_count == preview.target_count
+                && overlap.order.status != OrderStatus::Withdrawn
+        };
+        if let Some(overlap) = preview.overlaps.items.iter().find(is_repetition).filter(|_| !has_time_of_service) {
+            request.served_ms = overlap.order.served_ms;
+        }
         let is_valid = preview.target_count > 0 && (preview.invalid_rows.is_empty() || request.exclude_invalid_rows);
         let order = if is_valid && !is_dry_run { Some(client.propose_order(&request).await?) } else { None };
         progress.finish_and_clear();
 
         let mut text = format_preview(&preview);
+        if is_dry_run {
+            text.extend(preview.first_targets.iter().map(|row| format!("Valid {}: {}\n", row.location, row.target)));
+        }
         if let Some(order) = order.as_ref().filter(|order| order.status != OrderStatus::Draft) {
             text += &format!("Order {} has the same content, and its status is {}.", order.order_id, order.status);
         } else if let Some(order) = &order {

@@ -1,0 +1,78 @@
+"""A maker who goes back, changes an order, or loses the session while entering it."""
+
+from urllib.parse import parse_qs, urlparse
+
+from playwright.sync_api import Page, expect
+
+from pages import (
+    Consoles,
+    check_page,
+    click_button,
+    click_link,
+    expect_text,
+    fill_case,
+    fill_form,
+    send_to_checker,
+    upload_file,
+)
+
+ACCOUNTS = [f"{number:02x}" + "00" * 31 for number in (0x21, 0x22)]
+
+
+def fill_freeze(consoles: Consoles, case_number: str) -> Page:
+    page = consoles.open_page(7, "maker", "/orders/new?kind=freeze")
+    fill_case(page, case_number)
+    upload_file(page, "Upload a text, CSV or XLSX file", "annex.csv", ACCOUNTS[0].encode())
+    page.get_by_label("Also freeze accounts that no bank has registered").check()
+    return page
+
+
+def test_input_survives_back_and_end_of_session(consoles: Consoles) -> None:
+    page = fill_freeze(consoles, "IN-1")
+    cookies = page.context.cookies()
+    page.context.clear_cookies()
+    click_button(page, "Preview")
+    expect(page.get_by_role("button", name="Sign in")).to_be_visible()
+    page.context.add_cookies([{"name": cookie["name"], "value": cookie["value"], "url": page.url} for cookie in cookies])
+    page.goto(parse_qs(urlparse(page.url).query)["next"][0])
+    expect_text(page, "Your session had ended")
+    click_button(page, "Preview")
+    expect(page.get_by_role("row", name="Row 1 ")).to_contain_text(ACCOUNTS[0])
+
+    page = fill_freeze(consoles, "IN-2")
+    click_button(page, "Preview")
+    check_page(page, "order-preview-targets", "septet1")
+    page.go_back()
+    expect(page.get_by_label("Case number")).to_have_value("IN-2")
+    expect_text(page, "Using annex.csv")
+
+
+def test_changed_order_replaces_its_draft(consoles: Consoles) -> None:
+    page = fill_freeze(consoles, "IN-3")
+    click_button(page, "Preview")
+    draft_paths = [send_to_checker(page)]
+    page.go_back()
+    click_link(page, "Change the order")
+    fill_form(page, {"Or paste the list": ACCOUNTS[1]})
+    click_button(page, "Preview")
+    check_page(page, "order-form-two-lists", "both the file annex.csv and a pasted list")
+    page.get_by_label("Remove annex.csv").check()
+    click_button(page, "Preview")
+    check_page(page, "order-preview-earlier-draft", ACCOUNTS[1])
+    page.get_by_label("Replace the draft").check()
+    draft_paths.append(send_to_checker(page))
+
+    page.go_back()
+    click_link(page, "Change the order")
+    fill_form(page, {"Time of service": "2020-01-02T03:04"})
+    click_button(page, "Preview")
+    page.get_by_label("Add this as a further order").check()
+    click_button(page, "Send to a checker")
+    expect_text(page, "the same content with another time of service")
+    page.go_back()
+    page.get_by_label("Replace the draft").check()
+    send_to_checker(page)
+    expect_text(page, "2020-01-02 03:04")
+    for path in draft_paths:
+        page.goto(path)
+        expect_text(page, "Replaced by order")
