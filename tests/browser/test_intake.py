@@ -33,7 +33,9 @@ def test_input_survives_back_and_end_of_session(consoles: Consoles) -> None:
     page.context.clear_cookies()
     click_button(page, "Preview")
     expect(page.get_by_role("button", name="Sign in")).to_be_visible()
-    page.context.add_cookies([{"name": cookie["name"], "value": cookie["value"], "url": page.url} for cookie in cookies])
+    page.context.add_cookies(
+        [{"name": cookie["name"], "value": cookie["value"], "url": page.url} for cookie in cookies]
+    )
     page.goto(parse_qs(urlparse(page.url).query)["next"][0])
     expect_text(page, "Your session had ended")
     click_button(page, "Preview")

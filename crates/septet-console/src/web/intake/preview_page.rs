@@ -140,7 +140,7 @@ pub async fn show_preview(Extension(store): Store, session: Session, Path(intake
         @for (label, rows) in list_reports(preview) {
             @if !rows.is_empty() { (render_reported_rows(&intake, label, rows)) }
         }
-        @if preview.overlaps.total_count > 0 { (render_overlaps(&session, &preview.overlaps)) }
+        @if preview.overlaps.total_count > 0 { h2 { "Overlap with earlier orders" } (render_overlaps(&session, &preview.overlaps)) }
         @if !preview.first_targets.is_empty() { (render_valid_rows(&intake, preview)) }
         (render_confirmation(&session, &intake, preview, &session.console.list_similar_drafts(prepared)?))
     };

@@ -102,11 +102,14 @@ impl Restore {
         let mut wallet = Wallet::restore(&context.directory, &passphrase, &network, &settings, &mnemonic, home_bank)?;
         let incomplete_message = "the restore is incomplete; `septet wallet sync` continues it";
         let report = sync::sync_wallet(context, &mut wallet, self.scan).await.context(incomplete_message)?;
-        if !wallet.is_registered() && self.home_bank.is_none() {
+        // Only a bank that both the user and the phrase name is certain without a registration.
+        if !wallet.is_registered() && self.home_bank != Some(derive_home_bank(&mnemonic)) {
             wallet.delete_file()?;
             bail!(
                 "bank {home_bank} of this network has not registered the seed phrase, so no wallet was created; if \
-                 another bank has, or the registration is still to come, name the bank with --home-bank"
+                 another bank has, name it with --home-bank; if `init` generated the phrase and the registration is \
+                 still to come, give --home-bank {}",
+                derive_home_bank(&mnemonic)
             );
         }
         sync::finish_sync(context, &mut wallet, report).await.context(incomplete_message)
