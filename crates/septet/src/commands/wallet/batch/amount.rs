@@ -1,7 +1,7 @@
 //! Reads the amount that a cell displays.
 
-use anyhow::{Result, bail, ensure};
-use septet_ledger::Currency;
+use anyhow::{Context as _, Result, bail, ensure};
+use septet_ledger::{AmountError, Currency};
 use septet_table::Field;
 
 /// The largest difference from a whole number of minor units that counts as the rounding error of a formula.
@@ -31,34 +31,42 @@ pub(super) fn check_heading(heading: &str, currency: &Currency) -> Result<()> {
     Ok(())
 }
 
+/// Returns the minor units of `number`, if it differs from a whole number of them by a rounding error at most.
+fn round_to_minor_units(number: f64, currency: &Currency) -> Option<u64> {
+    let scaled_number = number * 10f64.powi(currency.decimals.into());
+    let minor_units = scaled_number.round();
+    let is_whole = (scaled_number - minor_units).abs() <= MAX_ROUNDING_ERROR.max(minor_units * f64::EPSILON);
+    (is_whole && minor_units < MAX_MINOR_UNITS).then_some(minor_units as u64)
+}
+
 /// Returns the minor units of `field`. A number must be displayed as it is stored, and in no other unit.
 pub(super) fn parse_amount(field: Field<'_>, currency: &Currency) -> Result<u64> {
     let symbol = get_symbol(currency);
     let text = field.text.strip_prefix(symbol).or_else(|| field.text.strip_suffix(symbol)).unwrap_or(field.text);
-    let Some(number) = field.number else { return Ok(currency.parse_amount(text)?) };
+    let Some(number) = field.number else {
+        return match currency.parse_amount(text) {
+            // A CSV export can have a formula's rounding error, as in 50.0499999999997.
+            Err(error @ AmountError::TooPrecise { .. }) => {
+                let number = text.replace(',', ".").parse().ok();
+                Ok(number.and_then(|number| round_to_minor_units(number, currency)).ok_or(error)?)
+            }
+            result => Ok(result?),
+        };
+    };
 
     let digits = text.replace(&currency.code, "").replace(|c: char| c.is_whitespace() || ",'’".contains(c), "");
     let is_decimal = digits.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
     let Some(displayed_number) = digits.parse::<f64>().ok().filter(|_| is_decimal && number >= 0.0) else {
         bail!("the cell displays {:?}, which is not a positive amount in {}", field.text, currency.code);
     };
-    let scale = 10f64.powi(currency.decimals.into());
-    let minor_units = (number * scale).round();
+    let minor_units = round_to_minor_units(number, currency).with_context(|| {
+        let decimals = currency.decimals;
+        format!("the cell's value {number} has more than {decimals} decimals or 15 digits; round it with ROUND(..., {decimals})")
+    })?;
     ensure!(
-        minor_units < MAX_MINOR_UNITS,
-        "the number {number} has more digits than a spreadsheet keeps; enter it as text"
-    );
-    let is_equal =
-        |value: f64| (value * scale - minor_units).abs() <= MAX_ROUNDING_ERROR.max(minor_units * f64::EPSILON);
-    ensure!(
-        is_equal(number),
-        "the cell's value {number} has more than {0} decimals; round it, for example with ROUND(..., {0})",
-        currency.decimals
-    );
-    ensure!(
-        is_equal(displayed_number),
+        round_to_minor_units(displayed_number, currency) == Some(minor_units),
         "the cell displays {:?}, but its value is {number}; change its number format or its value",
         field.text
     );
-    Ok(minor_units as u64)
+    Ok(minor_units)
 }

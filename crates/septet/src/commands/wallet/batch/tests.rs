@@ -81,6 +81,15 @@ fn reports_each_invalid_row() {
 }
 
 #[test]
+fn accepts_only_a_rounding_error_in_text() {
+    assert_eq!(
+        list_amounts(&read_text("payee;amount\n$A;50.0499999999997\n$B;0,300000000000001", "").unwrap()),
+        [5005, 30]
+    );
+    assert_refusal(read_text("payee,amount\n$A,50.0499", ""), "more than 2 decimals");
+}
+
+#[test]
 fn checks_totals_and_reports_every_unpaid_row() {
     let text =
         "January\nname,payee,amount\nSales,,\na,$A,1\nb,$B,2\nSubtotal,,3\nc,$A,4\nSubtotal,,4\n,Total,7\nApproved,,";
