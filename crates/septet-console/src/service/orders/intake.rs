@@ -288,7 +288,7 @@ impl Console {
     }
 
     /// Withdraws the draft `order_id`, and then stores `prepared`, so that a checker never finds both.
-    pub fn replace_draft(
+    pub async fn replace_draft(
         self: &Arc<Self>,
         officer: &Officer,
         order_id: OrderId,
@@ -300,7 +300,7 @@ impl Console {
         let new_id = prepared.content.order_id;
         let is_new = self.storage.records.read(|connection| find_order(connection, new_id))?.is_none();
         require!(is_new, Conflict, "the order of this preview has ended; enter the order again");
-        self.withdraw_order(officer, order_id, &format!("Replaced by order {new_id}"))?;
+        self.withdraw_order(officer, order_id, &format!("Replaced by order {new_id}")).await?;
         self.store_draft(officer, prepared, exclude_invalid_rows)
     }
 

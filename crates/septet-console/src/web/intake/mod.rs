@@ -172,7 +172,7 @@ async fn store_draft(
     let drafts = session.console.list_similar_drafts(prepared)?;
     let order = match drafts.iter().find(|draft| fields.has_value("earlier_draft", draft.order_id)) {
         Some(draft) => {
-            session.console.replace_draft(&session.officer, draft.order_id, prepared, exclude_invalid_rows)?
+            session.console.replace_draft(&session.officer, draft.order_id, prepared, exclude_invalid_rows).await?
         }
         None if drafts.is_empty() && !fields.is_checked("earlier_draft")
             || fields.has_value("earlier_draft", "keep") =>

@@ -25,6 +25,7 @@ pub(super) async fn pay_file(
     let Payroll { instructions, locations, skipped_rows } =
         Payroll::read(&table, &wallet.get_genesis().currency, batch_name).map_err(create_input_error)?;
 
+    wallet.set_receipt_delivery(receipt_directory.is_some());
     let progress = context.show_progress(&mut wallet, "Paying");
     let result = wallet.pay_batch(&instructions).await;
     drop(progress);
@@ -35,7 +36,9 @@ pub(super) async fn pay_file(
             WalletError::IdConflict { index } => {
                 format!("{} differs from what this batch paid (a new batch needs a new --id)", locations[index])
             }
-            WalletError::ExpiredRequest { index } => locations[index].to_string(),
+            WalletError::ExpiredRequest { index } | WalletError::RequestRequired { index } => {
+                locations[index].to_string()
+            }
             _ => format!("{} of {} rows are paid", entries.len(), ids.len()),
         };
         anyhow::Error::new(error).context(description)
