@@ -1,12 +1,13 @@
 //! Calls between the banks' consoles, through which a court order gathers its approvals.
 //!
-//! Each console publishes its own statements in an append-only feed, and reads the feeds of the other six. It downloads
-//! an unknown order from any bank that has approved it. Nothing is pushed, so a reader sets its own rate.
+//! Each console publishes its own statements in an append-only feed, and reads the feeds of the other six. While it
+//! cannot reach a bank, it reads that bank's statements and orders from the other consoles. Nothing is pushed, so a
+//! reader sets its own rate.
 
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{Digest, OrderId, Signature, hash_value};
+use septet_crypto::{BankId, Digest, LedgerId, OrderId, PublicKey, Signature, SigningKey, hash_value};
 use septet_ledger::{Order, TargetLabel};
 
 use septet_link::Protocol;
@@ -24,7 +25,8 @@ impl Protocol for ConsoleProtocol {
     const VERSION: u16 = 2;
     // Fits the largest document, and a list of 1,000,000 accounts.
     const MAX_MESSAGE_SIZE: usize = 40 << 20;
-    const MAX_CALLS_IN_FLIGHT: usize = 16;
+    // A feed and four downloads for each of the seven authors.
+    const MAX_CALLS_IN_FLIGHT: usize = 48;
     type Request = ConsoleRequest;
     type Response = ConsoleResponse;
 }
@@ -32,11 +34,16 @@ impl Protocol for ConsoleProtocol {
 /// A request to a console.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub enum ConsoleRequest {
-    /// Waits for statements after a cursor. An absent or unknown cursor selects the start of the feed.
-    ReadFeed(Option<FeedCursor>),
-    /// Asks for an order that the bank has approved.
+    /// Waits for statements of one bank.
+    ReadFeed {
+        /// The called bank, or a bank whose statements it has received.
+        author: BankId,
+        /// The cursor of the previous page from this console. An absent or unknown one selects the start of the feed.
+        cursor: Option<FeedCursor>,
+    },
+    /// Asks for a published order.
     GetProposal(OrderId),
-    /// Asks for the document of an order that the bank has approved.
+    /// Asks for the document of a published order.
     GetDocument(OrderId),
     /// Asks how many of the bank's workers run.
     CountWorkers,
@@ -51,7 +58,7 @@ pub enum ConsoleResponse {
     Proposal(Box<SignedProposal>, Vec<TargetLabel>),
     /// Answers [`ConsoleRequest::GetDocument`].
     Document(Vec<u8>),
-    /// The bank has not approved the order.
+    /// The bank has no verified copy of the order, or has not published its draft.
     NotFound,
     /// The console cannot read its storage.
     Unavailable,
@@ -71,7 +78,7 @@ pub type FeedCursor = [u8; 16];
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub struct FeedPage {
     /// At most [`MAX_FEED_PAGE_SIZE`] statements.
-    pub statements: Vec<Statement>,
+    pub statements: Vec<SignedStatement>,
     /// The cursor of the last statement.
     pub cursor: FeedCursor,
 }
@@ -94,6 +101,39 @@ pub enum StatementKind {
     Rejection(String),
     /// The proposer's reason for retracting the order.
     Withdrawal(String),
+}
+
+/// A statement that another bank can relay but not forge.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SignedStatement {
+    /// The statement.
+    pub statement: Statement,
+    /// The signature of the author's console key. An approval has none, because it is a signature itself.
+    signature: Option<Signature>,
+}
+
+impl SignedStatement {
+    fn compute_digest(ledger_id: &LedgerId, statement: &Statement) -> Digest {
+        hash_value("septet/order-statement/v1", &(ledger_id, statement))
+    }
+
+    /// Signs `statement` with its author's `console_key`, unless it is an approval.
+    pub fn sign(ledger_id: &LedgerId, statement: Statement, console_key: &SigningKey) -> Self {
+        let signature = match statement.kind {
+            StatementKind::Approval(_) => None,
+            StatementKind::Rejection(_) | StatementKind::Withdrawal(_) => {
+                Some(console_key.sign(&Self::compute_digest(ledger_id, &statement)))
+            }
+        };
+        Self { statement, signature }
+    }
+
+    /// Returns whether `console_key` has signed this rejection or withdrawal.
+    #[must_use]
+    pub fn verify_signature(&self, ledger_id: &LedgerId, console_key: &PublicKey) -> bool {
+        let digest = Self::compute_digest(ledger_id, &self.statement);
+        self.signature.is_some_and(|signature| console_key.verify(&digest, &signature))
+    }
 }
 
 /// What reviewers see of an order beyond the content that the ledger records.

@@ -56,7 +56,8 @@ pub(crate) struct Console {
     peers: BTreeMap<BankId, Client<ConsoleProtocol>>,
     /// The banks' approval keys in the newest checkpoint that this console has seen.
     approval_keys: Mutex<[PublicKey; BANK_COUNT]>,
-    feed_extended: Notify,
+    /// For each bank, wakes the consoles that wait for its statements.
+    feeds_extended: [Notify; BANK_COUNT],
     order_committed: Notify,
     /// The block time up to which the console has recorded the ledger's orders.
     synchronized_ms: watch::Sender<u64>,
@@ -95,7 +96,7 @@ impl Console {
             ),
             peers: peers.collect(),
             approval_keys: Mutex::new(members.map(|(_, keys)| keys.approval_key)),
-            feed_extended: Notify::new(),
+            feeds_extended: Default::default(),
             order_committed: Notify::new(),
             synchronized_ms: watch::Sender::new(0),
             jobs: Default::default(),
@@ -118,9 +119,7 @@ impl Console {
         tokio::spawn(self.clone().sample_checkpoints());
         tokio::spawn(self.clone().export_order_metrics());
         failures::register_metrics();
-        for &bank in self.peers.keys() {
-            tokio::spawn(self.clone().follow_feed(bank));
-        }
+        self.follow_feeds();
         let console = self.clone();
         tokio::spawn(async move { console.index_customers() });
         self.reset_missing_results()?;

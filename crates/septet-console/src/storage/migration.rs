@@ -9,6 +9,7 @@ use rusqlite::{Connection, TransactionBehavior};
 pub(super) const RECORDS_STEPS: &[&str] = &[
     // Release 0.1.0.
     include_str!("schema/records_1.sql"),
+    include_str!("schema/records_relay.sql"),
 ];
 
 /// The steps of `content.sqlite`.

@@ -61,14 +61,19 @@ impl MockConsole {
 
     async fn answer_request(self: Arc<Self>, request: ConsoleRequest) -> ConsoleResponse {
         match request {
-            ConsoleRequest::ReadFeed(None) => {
-                ConsoleResponse::Feed(Some(FeedPage { statements: self.statements.clone(), cursor: [1; 16] }))
+            // It serves its own statements as those of every author.
+            ConsoleRequest::ReadFeed { cursor: None, .. } => {
+                let key = self.directory.read_signing_key(Role::Console).unwrap();
+                let ledger_id = self.directory.genesis.get_ledger_id();
+                let sign_statement = |statement: &Statement| SignedStatement::sign(&ledger_id, statement.clone(), &key);
+                let statements = self.statements.iter().map(sign_statement).collect();
+                ConsoleResponse::Feed(Some(FeedPage { statements, cursor: [1; 16] }))
             }
-            ConsoleRequest::ReadFeed(Some(_)) => {
+            ConsoleRequest::ReadFeed { cursor: Some(_), .. } => {
                 tokio::time::sleep(Duration::from_secs(1)).await;
                 ConsoleResponse::NotFound
             }
-            ConsoleRequest::GetProposal(order_id) => {
+            ConsoleRequest::GetProposal(order_id) if self.offers.contains_key(&order_id) => {
                 let Offer { proposal, targets, .. } = &self.offers[&order_id];
                 let signature =
                     self.directory.read_signing_key(Role::Console).unwrap().sign(&proposal.compute_digest());
@@ -92,6 +97,17 @@ async fn wait_for_downloads(consoles: &Consoles) {
         }
     };
     tokio::time::timeout(TIMEOUT, poll_downloads).await.unwrap();
+}
+
+/// Stops the proposer's console, so that bank 2 reads the mock's withdrawal of `order_id` as a relayed one of bank 1.
+async fn check_forged_relay(consoles: &mut Consoles, order_id: OrderId) {
+    consoles.kill_console(1);
+    let database = septet_console::open_records(consoles.devnet.get_bank(to_bank(2))).unwrap();
+    let sql = "SELECT 1 FROM relay_cursors WHERE relay = 7 AND author = 1";
+    crate::common::wait_until("the relayed page", async || database.prepare(sql).unwrap().exists(()).unwrap()).await;
+    assert_eq!(consoles.get_maker(2).get_order(order_id).await.unwrap().order.status, OrderStatus::Pending);
+    consoles.start_console(1);
+    consoles.wait_for_status(1, order_id, OrderStatus::Pending).await;
 }
 
 /// Withdraws an order with four approvals. Bank 7 then adds the fifth, and submits the order to its own worker.
@@ -171,6 +187,7 @@ fn ignores_invalid_orders_and_statements() {
         );
         let detail = consoles.wait_until(2, honest_id, |detail| detail.order.approval_count >= 4).await;
         assert_eq!((detail.order.status, detail.banks[6].decision), (OrderStatus::Pending, None));
+        check_forged_relay(&mut consoles, honest_id).await;
         check_revocation(&consoles, pool_context, honest_id).await;
         Ok(())
     };

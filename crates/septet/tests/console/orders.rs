@@ -97,10 +97,12 @@ async fn completes_order_without_its_proposer_and_after_disk_loss() {
     consoles.get_maker(1).make_deposit(&deposit).await.unwrap();
     let request = OrderRequest::new_sample(OrderKind::Identify, "CR-2027-0114", [account_id]);
     consoles.kill_console(3);
-    let order_id = consoles.propose_order(&request, &[1, 2]).await;
+    let order_id = consoles.propose_order(&request, &[1]).await;
+    consoles.wait_until(2, order_id, |_| true).await;
     consoles.kill_console(1);
     consoles.start_console(3);
-    consoles.approve_order(order_id, &[3, 4, 5]).await;
+    // No bank that has approved the order is reachable.
+    consoles.approve_order(order_id, &[3, 2, 4, 5]).await;
     assert_eq!(list_names(&consoles, 3, order_id).await, ["Customer 1"]);
 
     let account_text = account_id.to_string();
@@ -115,6 +117,9 @@ async fn completes_order_without_its_proposer_and_after_disk_loss() {
     }
     assert!(!is_stored_as_plaintext(&consoles, 3, &septet_crypto::encode(&account_id)), "bank 3 stores the target");
 
+    let withdrawn_id = consoles.propose_order(&create_freeze(2), &[3, 2]).await;
+    consoles.get_checker(3).withdraw_order(withdrawn_id, "revoked").await.unwrap();
+    consoles.wait_for_status(2, withdrawn_id, OrderStatus::Withdrawn).await;
     let directory = consoles.get_data_directory(3);
     for lost_directory in [None, Some(directory.join("results")), Some(directory)] {
         consoles.kill_console(3);
@@ -124,6 +129,9 @@ async fn completes_order_without_its_proposer_and_after_disk_loss() {
         consoles.start_console(3);
         assert_eq!(list_names(&consoles, 3, order_id).await, ["Customer 1"]);
     }
+    let has_own_statements =
+        |detail: &OrderDetail| detail.order.status == OrderStatus::Withdrawn && detail.order.own_decision.is_some();
+    consoles.wait_until(3, withdrawn_id, has_own_statements).await;
     // The other consoles hold cursors into the lost feed of bank 3.
     let freeze_id = consoles.propose_order(&create_freeze(1), &[3, 2, 4, 5, 6]).await;
     consoles.start_console(1);

@@ -51,5 +51,5 @@ async fn reports_expired_certificate_and_unreachable_bank() {
     let metrics = client.get(url).send().await.unwrap().text().await.unwrap();
     let expiry = metrics.lines().find(|line| line.starts_with("septet_tls_certificate_expiry_time_seconds{")).unwrap();
     assert!(expiry.ends_with(" 1577836800"), "{expiry}");
-    wait_for_problems(path, 7, &["of 0 other banks are connected to it"; 3]).await;
+    wait_for_problems(path, 7, &["of 0 other banks are connected to it"; 4]).await;
 }

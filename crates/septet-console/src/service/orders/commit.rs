@@ -28,7 +28,7 @@ use crate::{
     model::OrderStatus,
     service::{Console, failures::FailureTracker, jobs::Job, operations::SUBMIT_TIMEOUT, to_ledger_error},
     storage::{RowExt as _, query_rows},
-    time::get_time_ms,
+    time::get_system_time_ms,
 };
 
 const LEDGER_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -60,7 +60,7 @@ impl Console {
             match self.workers.submit_operation(Operation::Order(order), SUBMIT_TIMEOUT).await {
                 Ok(_) => {}
                 Err(SubmitError::Rejected(Rejection::RevokedOrder)) => {
-                    let kind = StatementKind::Withdrawal("its reason has not reached this bank".into());
+                    let kind = StatementKind::Withdrawal("the ledger has its revocation".into());
                     self.storage.records.write(|connection| {
                         insert_statement(connection, proposer, &Statement { order_id, kind })?;
                         self.tally_statements(connection, order_id)
@@ -157,10 +157,10 @@ impl Console {
 
     /// Waits until this bank's ledger has a block that was proposed after this call began.
     pub(in crate::service) async fn wait_for_current_ledger(&self) -> Result<()> {
-        let start_ms = get_time_ms();
+        let start_ms = get_system_time_ms();
         while self.refresh_ledger_status().await? < start_ms {
             require!(
-                get_time_ms() < start_ms + MAX_CATCH_UP_WAIT_MS,
+                get_system_time_ms() < start_ms + MAX_CATCH_UP_WAIT_MS,
                 Unavailable,
                 "this bank's ledger is not advancing"
             );
@@ -171,7 +171,7 @@ impl Console {
 
     /// Waits until the console has recorded every order that was committed before this call began.
     pub(super) async fn wait_for_synchronization(&self) -> Result<()> {
-        let start_ms = get_time_ms();
+        let start_ms = get_system_time_ms();
         let mut synchronized_ms = self.synchronized_ms.subscribe();
         let wait = synchronized_ms.wait_for(|&time_ms| time_ms >= start_ms);
         require!(
@@ -185,7 +185,7 @@ impl Console {
 
     /// Returns whether the ledger may have orders that the console has not recorded.
     pub fn has_stale_orders(&self) -> bool {
-        *self.synchronized_ms.borrow() + MAX_SYNCHRONIZATION_AGE_MS < get_time_ms()
+        *self.synchronized_ms.borrow() + MAX_SYNCHRONIZATION_AGE_MS < get_system_time_ms()
     }
 
     pub(in crate::service) async fn follow_ledger(self: Arc<Self>) {

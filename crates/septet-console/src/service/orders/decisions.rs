@@ -23,8 +23,8 @@ pub(super) fn normalize_reason(reason: &str) -> Result<String> {
     normalize_text("the reason", reason, 500)
 }
 
-/// Stores what `bank` says of an order. The caller has validated `statement`.
-pub(super) fn insert_statement(connection: &Connection, bank: BankId, statement: &Statement) -> Result<()> {
+/// Stores what `bank` says of an order, and returns whether that is new. The caller has validated `statement`.
+pub(super) fn insert_statement(connection: &Connection, bank: BankId, statement: &Statement) -> Result<bool> {
     let (approval, rejection_reason, withdrawal_reason) = match &statement.kind {
         StatementKind::Approval(signature) => (Some(signature.0), None, None),
         StatementKind::Rejection(reason) => (None, Some(reason), None),
@@ -35,9 +35,12 @@ pub(super) fn insert_statement(connection: &Connection, bank: BankId, statement:
              approval = coalesce(?3, approval),
              rejection_reason = coalesce(?4, rejection_reason),
              withdrawal_reason = coalesce(withdrawal_reason, ?5),
-             received_ms = iif(approval IS NULL, ?6, received_ms)",
+             received_ms = iif(approval IS NULL, ?6, received_ms)
+         WHERE (?3 NOTNULL AND approval IS NOT ?3)
+             OR (?4 NOTNULL AND rejection_reason IS NOT ?4)
+             OR (?5 NOTNULL AND withdrawal_reason IS NULL)",
     )?;
-    upsert.execute((
+    let row_count = upsert.execute((
         statement.order_id.to_string(),
         bank.get(),
         approval,
@@ -45,7 +48,7 @@ pub(super) fn insert_statement(connection: &Connection, bank: BankId, statement:
         withdrawal_reason,
         get_time_ms(),
     ))?;
-    Ok(())
+    Ok(row_count > 0)
 }
 
 fn check_open(order: &OrderRecord) -> Result<()> {
@@ -65,6 +68,8 @@ impl Console {
                          FILTER (WHERE bank = ?2),
                      max(statements.withdrawal_reason) FILTER (WHERE bank = proposer)
                  FROM statements WHERE order_id = ?1
+             ), is_draft = is_draft AND NOT EXISTS (
+                 SELECT 1 FROM statements WHERE order_id = ?1 AND bank = ?2 AND approval NOTNULL
              ) WHERE order_id = ?1",
         )?;
         update.execute((order_id.to_string(), self.bank.get()))?;
@@ -96,7 +101,7 @@ impl Console {
                 }
                 outcomes.push(ApprovalOutcome { order_id, error: result.err() });
             }
-            self.feed_extended.notify_waiters();
+            self.notify_readers(self.bank);
         }
         Ok(outcomes)
     }
@@ -131,10 +136,7 @@ impl Console {
             MakerReviewRequired,
             "a maker at this bank must review the order before a checker approves it"
         );
-        connection.execute(
-            "UPDATE orders SET checker = ?, is_draft = FALSE WHERE order_id = ?",
-            (username, order_id.to_string()),
-        )?;
+        connection.execute("UPDATE orders SET checker = ? WHERE order_id = ?", (username, order_id.to_string()))?;
         let signature = approval_key.sign(&Order::derive_approval_digest(&order_id));
         self.publish_statement(connection, &Statement { order_id, kind: StatementKind::Approval(signature) })?;
         self.log_action(connection, username, "approve_order", order_id, "")?;
@@ -158,7 +160,7 @@ impl Console {
             self.log_action(connection, &officer.username, "reject_order", order_id, &reason)?;
             self.publish_statement(connection, &Statement { order_id, kind: StatementKind::Rejection(reason) })
         })?;
-        self.feed_extended.notify_waiters();
+        self.notify_readers(self.bank);
         Ok(())
     }
 
@@ -171,7 +173,7 @@ impl Console {
         if !is_published {
             return Ok(());
         }
-        self.feed_extended.notify_waiters();
+        self.notify_readers(self.bank);
         self.start_job(Job::RevokeOrder(order_id));
         self.submit_revocation(order_id).await
     }

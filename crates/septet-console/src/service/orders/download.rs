@@ -1,4 +1,4 @@
-//! Downloads an order from a bank that has approved it, and verifies it before any officer sees it.
+//! Downloads an order that a bank has approved, and verifies it before any officer sees it.
 
 use std::{sync::Arc, time::Duration};
 
@@ -6,6 +6,7 @@ use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::{BankId, OrderId};
 use septet_evidence::{is_target_of, resolve_targets};
 use septet_ledger::{Order, OrderAction, OrderKind, TargetLabel, view::GetOrder};
+use septet_link::find_first_success;
 use septet_messages::console::{ConsoleRequest, ConsoleResponse, SignedProposal};
 
 use super::{
@@ -24,6 +25,8 @@ use crate::{
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(1800);
 /// A failed attempt keeps its permit for this long, which bounds the rate of attempts per bank.
 const FAILURE_DELAY: Duration = Duration::from_millis(200);
+/// A relay that stalls a download delays it by this much, after which the next relay is asked too.
+const RELAY_HEDGE_DELAY: Duration = Duration::from_secs(10);
 /// Bytes that one bank can make this console store per day. Past it, that bank's feed waits until the next day.
 const DAILY_QUOTA_BYTES: usize = 4 << 30;
 /// With the quota, this limits one bank to about 65,000 orders per day.
@@ -68,7 +71,6 @@ fn finish_download(connection: &Connection, order_id: OrderId, bank: BankId) -> 
 
 impl Console {
     pub(in crate::service) async fn download_order(self: &Arc<Self>, order_id: OrderId, bank: BankId) -> Result<()> {
-        self.peers[&bank].wait_until_connected().await;
         let order = self.storage.records.read(|connection| find_order(connection, order_id))?;
         if needs_download(order.as_ref()) {
             // A committed order is exempt from the quota, so that a console with an empty disk recovers all of them.
@@ -95,9 +97,12 @@ impl Console {
         }
         // Without the validator the targets cannot be checked, and the download would be wasted.
         self.refresh_ledger_status().await?;
-        let mut content = self.fetch_content(order_id, bank).await?;
+        let (mut content, target_error) = if self.peers.get(&bank).is_some_and(|peer| peer.is_connected()) {
+            self.fetch_checked_content(order_id, bank).await?
+        } else {
+            (self.fetch_from_relays(order_id, bank).await?, None)
+        };
         let byte_count = borsh::object_length(&(&content.signed_proposal, &content.targets))? + content.document.len();
-        let target_error = self.verify_targets(&content.signed_proposal.proposal.order, &content.targets).await?;
         if target_error.is_some() {
             content.targets.clear();
         }
@@ -117,6 +122,27 @@ impl Console {
             self.start_job(Job::SubmitOrder(order_id));
         }
         Ok(())
+    }
+
+    /// Returns the order as `bank` serves it, and why its target list is wrong, if it is.
+    async fn fetch_checked_content(&self, order_id: OrderId, bank: BankId) -> Result<(OrderContent, Option<String>)> {
+        let content = self.fetch_content(order_id, bank).await?;
+        let target_error = self.verify_targets(&content.signed_proposal.proposal.order, &content.targets).await?;
+        Ok((content, target_error))
+    }
+
+    /// Returns the first entirely valid copy. A relay has not vouched for the order, so its failure ends no download.
+    async fn fetch_from_relays(&self, order_id: OrderId, approver: BankId) -> Result<OrderContent> {
+        let fetch_copy = async |relay: BankId| match self.fetch_checked_content(order_id, relay).await {
+            Ok((content, None)) => Some(content),
+            Ok((_, Some(_))) | Err(_) => None,
+        };
+        let attempts = self.peers.keys().copied().filter(|&relay| relay != approver).map(fetch_copy).collect();
+        find_first_success(attempts, || tokio::time::sleep(RELAY_HEDGE_DELAY)).await.ok_or_else(|| {
+            ErrorCode::Unavailable.with_message(format_args!(
+                "the console of bank {approver} is unreachable, and no other console has the order"
+            ))
+        })
     }
 
     async fn fetch_content(&self, order_id: OrderId, bank: BankId) -> Result<OrderContent> {

@@ -1,171 +1,183 @@
-//! Serves this bank's statements to the other consoles, and reads theirs.
+//! Reads each bank's statements: from its own console, and from the other consoles while that one is unreachable.
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use commonware_runtime::Supervisor as _;
 use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::{BankId, OrderId, Signature, encode};
 use septet_ledger::Order;
 use septet_messages::console::{
-    ConsoleProtocol, ConsoleRequest, ConsoleResponse, FEED_POLL_TIMEOUT, FeedCursor, FeedPage, MAX_FEED_PAGE_SIZE,
-    Statement, StatementKind,
+    ConsoleRequest, ConsoleResponse, FEED_POLL_TIMEOUT, FeedCursor, MAX_FEED_PAGE_SIZE, SignedStatement, Statement,
+    StatementKind,
 };
 
 use super::{
     decisions::{insert_statement, normalize_reason},
     download::{charge_quota, check_quota, needs_download, request_download},
-    records::find_order,
 };
 use crate::{
     ErrorCode, Result,
     error::require,
-    model::{Decision, OrderStatus, WorkerHealth},
-    service::{Console, jobs::Job},
-    storage::{RowExt as _, query_rows},
+    model::OrderStatus,
+    service::{Console, failures::FailureTracker, jobs::Job},
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Limits how often one bank can make this console sync its database.
 const MIN_PAGE_INTERVAL: Duration = Duration::from_millis(10);
-/// The feed of a bank is not read while this many downloads of uncommitted orders from it are pending.
+/// A longer wait for a connection to a console counts as a failure.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// The feed of a bank is not read while this many downloads of uncommitted orders that it approved are pending.
 const MAX_PENDING_DOWNLOADS: usize = 2 * MAX_FEED_PAGE_SIZE;
 const BYTES_CHARGED_PER_STATEMENT: usize = 1 << 10;
 /// The bank that gives the fifth approval submits at once. The others wait, which usually saves six submissions.
 const BACKUP_SUBMISSION_DELAY: Duration = Duration::from_millis(100);
 
-/// Limits the proposals and documents that one bank downloads.
-type ReadLimiter = septet_link::ReadLimiter<{ 32 << 20 }>;
+/// The statements of `author` as the console of `server` has them.
+#[derive(Clone, Copy, Debug)]
+struct FeedSource {
+    server: BankId,
+    author: BankId,
+}
+
+impl FeedSource {
+    fn is_relayed(self) -> bool {
+        self.server != self.author
+    }
+
+    fn read_cursor(self, connection: &Connection) -> Result<Option<FeedCursor>> {
+        let sql = "SELECT cursor FROM peer_cursors WHERE bank = ?1 AND ?1 = ?2
+                   UNION ALL SELECT cursor FROM relay_cursors WHERE relay = ?1 AND author = ?2";
+        let key = (self.server.get(), self.author.get());
+        Ok(connection.prepare_cached(sql)?.query_one(key, |row| row.get(0)).optional()?)
+    }
+
+    fn write_cursor(self, connection: &Connection, cursor: FeedCursor) -> Result<()> {
+        let sql = if self.is_relayed() {
+            "REPLACE INTO relay_cursors VALUES (?1, ?2, ?3)"
+        } else {
+            "REPLACE INTO peer_cursors VALUES (?2, ?3)"
+        };
+        Ok(connection.prepare_cached(sql)?.execute((self.server.get(), self.author.get(), cursor)).map(drop)?)
+    }
+}
+
+fn check_capacity(connection: &Connection, author: BankId) -> Result<()> {
+    check_quota(connection, author)?;
+    let sql =
+        "SELECT count(*) FROM pending_downloads LEFT JOIN orders USING (order_id) WHERE bank = ? AND sequence IS NULL";
+    let download_count: usize = connection.prepare_cached(sql)?.query_one([author.get()], |row| row.get(0))?;
+    require!(download_count < MAX_PENDING_DOWNLOADS, Unavailable, "{download_count} downloads are pending");
+    Ok(())
+}
 
 impl Console {
-    /// Records a statement of this bank and appends it to the feed. Notify `feed_extended` after the commit.
+    /// Records a statement of this bank and appends it to the feed. Call [`Self::notify_readers`] after the commit.
     pub(super) fn publish_statement(&self, connection: &Connection, statement: &Statement) -> Result<()> {
-        connection.execute("INSERT INTO feed (statement) VALUES (?)", [encode(statement)])?;
+        append_own_statement(connection, statement)?;
         insert_statement(connection, self.bank, statement)?;
         self.tally_statements(connection, statement.order_id).map(drop)
     }
 
-    pub async fn serve_peers(self: &Arc<Self>, address: SocketAddr) -> anyhow::Result<()> {
-        let allowed_keys = self.peers.keys().map(|&bank| self.genesis.get_bank(bank).console_key);
-        let console = self.clone();
-        let limiters: BTreeMap<_, Arc<ReadLimiter>> = allowed_keys.clone().map(|key| (key, Arc::default())).collect();
-        let handler = move |key, request| {
-            let (console, limiter) = (console.clone(), limiters[&key].clone());
-            async move { console.answer_peer(request, &limiter).await.unwrap_or(ConsoleResponse::Unavailable) }
-        };
-        septet_link::serve::<ConsoleProtocol, _>(
-            self.context.child("server"),
-            address,
-            self.console_key.clone(),
-            allowed_keys,
-            handler,
-        )
-        .await?;
-        Ok(())
+    /// Wakes the consoles that wait for statements of `author`.
+    pub(super) fn notify_readers(&self, author: BankId) {
+        self.feeds_extended[author.to_index()].notify_waiters();
     }
 
-    async fn answer_peer(&self, request: ConsoleRequest, limiter: &ReadLimiter) -> Result<ConsoleResponse> {
-        let order_id = match request {
-            ConsoleRequest::ReadFeed(cursor) => {
-                let page = tokio::time::timeout(FEED_POLL_TIMEOUT, self.wait_for_page(cursor)).await;
-                return page.ok().transpose().map(ConsoleResponse::Feed);
-            }
-            ConsoleRequest::CountWorkers => {
-                let WorkerHealth { connected_count, total_count } = self.count_workers();
-                return Ok(ConsoleResponse::Workers { connected_count, total_count });
-            }
-            ConsoleRequest::GetProposal(order_id) | ConsoleRequest::GetDocument(order_id) => order_id,
-        };
-        let order = self.storage.records.read(|connection| find_order(connection, order_id))?;
-        let read_content = async {
-            Ok(match order.filter(|order| order.own_decision == Some(Decision::Approved)) {
-                None => ConsoleResponse::NotFound,
-                Some(order) if matches!(request, ConsoleRequest::GetDocument(_)) => {
-                    ConsoleResponse::Document(self.load_document(order.document_hash)?)
-                }
-                Some(_) => {
-                    ConsoleResponse::Proposal(Box::new(self.load_proposal(order_id)?), self.load_targets(order_id)?)
-                }
-            })
-        };
-        limiter.run_read(&self.context, read_content).await
-    }
-
-    async fn wait_for_page(&self, cursor: Option<FeedCursor>) -> Result<FeedPage> {
-        let sql = "SELECT * FROM feed WHERE number > coalesce((SELECT number FROM feed WHERE cursor = ?), 0)
-                   ORDER BY number LIMIT ?";
-        loop {
-            let feed_extended = self.feed_extended.notified();
-            let entries: Vec<(FeedCursor, Statement)> = self.storage.records.read(|connection| {
-                query_rows(connection, sql, (cursor, MAX_FEED_PAGE_SIZE), |row| {
-                    Ok((row.get("cursor")?, row.decode_column("statement")?))
-                })
-            })?;
-            if let Some(&(cursor, _)) = entries.last() {
-                return Ok(FeedPage {
-                    statements: entries.into_iter().map(|(_, statement)| statement).collect(),
-                    cursor,
-                });
-            }
-            feed_extended.await;
-        }
-    }
-
-    /// Waits for a connection to the console of `bank`, and calls it.
+    /// Calls the console of `bank`, and fails at once if it is not connected.
     pub(super) async fn call_peer(
         &self,
         bank: BankId,
         request: ConsoleRequest,
         timeout: Duration,
     ) -> Result<ConsoleResponse> {
-        self.peers[&bank].wait_until_connected().await;
         let response = self.peers[&bank].call(request, timeout).await;
         response
             .map_err(|error| ErrorCode::Unavailable.with_message(format_args!("the console of bank {bank}: {error}")))
     }
 
-    pub(in crate::service) async fn follow_feed(self: Arc<Self>, bank: BankId) {
+    pub(in crate::service) fn follow_feeds(self: &Arc<Self>) {
+        for &server in self.peers.keys() {
+            for author in BankId::ALL {
+                let source = FeedSource { server, author };
+                match author {
+                    _ if author == server => tokio::spawn(self.clone().follow_author(source)),
+                    _ if author == self.bank => tokio::spawn(self.clone().recover_own_statements(source)),
+                    _ => tokio::spawn(self.clone().follow_relay(source)),
+                };
+            }
+        }
+    }
+
+    async fn follow_author(self: Arc<Self>, source: FeedSource) {
+        let mut failures = FailureTracker::new("follow_feed", source.author);
         loop {
-            let result =
-                self.read_feed_page(bank).await.inspect_err(|error| tracing::debug!(%bank, %error, "no feed page"));
+            let _ = tokio::time::timeout(CONNECTION_TIMEOUT, self.peers[&source.server].wait_until_connected()).await;
+            let result = self.read_feed_page(source).await;
+            failures.record_result(&result);
             tokio::time::sleep(if result.is_ok() { MIN_PAGE_INTERVAL } else { RETRY_DELAY }).await;
         }
     }
 
-    async fn read_feed_page(self: &Arc<Self>, bank: BankId) -> Result<()> {
+    /// Reads from the relay only while the author is unreachable, so a healthy consortium reads each statement once.
+    async fn follow_relay(self: Arc<Self>, source: FeedSource) {
+        loop {
+            self.peers[&source.author].wait_until_disconnected().await;
+            self.read_relay_page(source).await;
+        }
+    }
+
+    /// Reads back the statements that this bank has lost with its disk, or made after its backup.
+    async fn recover_own_statements(self: Arc<Self>, source: FeedSource) {
+        while self.read_relay_page(source).await.is_none_or(|statement_count| statement_count == MAX_FEED_PAGE_SIZE) {}
+    }
+
+    /// Returns the number of statements, or `None` after a failure. [`Self::follow_author`] reports a failing console.
+    async fn read_relay_page(self: &Arc<Self>, source: FeedSource) -> Option<usize> {
+        self.peers[&source.server].wait_until_connected().await;
+        let result = self.read_feed_page(source).await;
+        tokio::time::sleep(RETRY_DELAY).await;
+        result.inspect_err(|error| tracing::debug!(?source, %error, "no relayed feed page")).ok()
+    }
+
+    /// Reads and stores one page, and returns its number of statements.
+    async fn read_feed_page(self: &Arc<Self>, source: FeedSource) -> Result<usize> {
+        let FeedSource { server, author } = source;
         let cursor = self.storage.records.read(|connection| {
-            check_quota(connection, bank)?;
-            let sql = "SELECT count(*) FROM pending_downloads LEFT JOIN orders USING (order_id)
-                       WHERE bank = ? AND sequence IS NULL";
-            let download_count: usize = connection.query_one(sql, [bank.get()], |row| row.get(0))?;
-            require!(download_count < MAX_PENDING_DOWNLOADS, Unavailable, "{download_count} downloads are pending");
-            Ok(connection
-                .query_one("SELECT cursor FROM peer_cursors WHERE bank = ?", [bank.get()], |row| row.get(0))
-                .optional()?)
+            check_capacity(connection, author)?;
+            source.read_cursor(connection)
         })?;
-        let mut page = match self.call_peer(bank, ConsoleRequest::ReadFeed(cursor), 3 * FEED_POLL_TIMEOUT).await? {
-            ConsoleResponse::Feed(None) => return Ok(()),
+        let request = ConsoleRequest::ReadFeed { author, cursor };
+        let mut page = match self.call_peer(server, request, 3 * FEED_POLL_TIMEOUT).await? {
+            ConsoleResponse::Feed(None) => return Ok(0),
             ConsoleResponse::Feed(Some(page)) if (1..=MAX_FEED_PAGE_SIZE).contains(&page.statements.len()) => page,
             _ => return Err(ErrorCode::Unavailable.with_message("the response is not a valid feed page")),
         };
-        let charged_bytes = page.statements.len() * BYTES_CHARGED_PER_STATEMENT;
-        self.remove_invalid_statements(bank, &mut page.statements).await?;
-        let jobs = self.storage.records.write(|connection| {
-            charge_quota(connection, bank, charged_bytes)?;
-            connection.execute("REPLACE INTO peer_cursors VALUES (?, ?)", (bank.get(), page.cursor))?;
-            page.statements
-                .iter()
-                .map(|statement| self.apply_statement(connection, bank, statement))
-                .collect::<Result<Vec<_>>>()
+        let statement_count = page.statements.len();
+        self.remove_invalid_statements(author, &mut page.statements).await?;
+        let mut jobs = Vec::new();
+        self.storage.records.write(|connection| {
+            let mut new_count = 0;
+            for signed_statement in &page.statements {
+                if self.store_statement(connection, source, signed_statement)? {
+                    new_count += 1;
+                    jobs.extend(self.apply_statement(connection, author, &signed_statement.statement)?);
+                }
+            }
+            // A relay could repeat statements to exhaust their author's quota.
+            let charged_count = if source.is_relayed() { new_count } else { statement_count };
+            charge_quota(connection, author, charged_count * BYTES_CHARGED_PER_STATEMENT)?;
+            source.write_cursor(connection, page.cursor)
         })?;
-        let (submissions, downloads): (Vec<_>, _) =
-            jobs.into_iter().flatten().partition(|job| matches!(job, Job::SubmitOrder(_)));
-        downloads.into_iter().for_each(|job| self.start_job(job));
+        self.notify_readers(author);
+        let (submissions, other_jobs): (Vec<_>, _) =
+            jobs.into_iter().partition(|job| matches!(job, Job::SubmitOrder(_)));
+        other_jobs.into_iter().for_each(|job| self.start_job(job));
         let console = self.clone();
         tokio::spawn(async move {
             tokio::time::sleep(BACKUP_SUBMISSION_DELAY).await;
             submissions.into_iter().for_each(|job| console.start_job(job));
         });
-        Ok(())
+        Ok(statement_count)
     }
 
     pub(super) fn is_valid_approval(&self, bank: BankId, order_id: OrderId, signature: &Signature) -> bool {
@@ -173,11 +185,13 @@ impl Console {
         approval_key.verify(&Order::derive_approval_digest(&order_id), signature)
     }
 
-    async fn remove_invalid_statements(&self, bank: BankId, statements: &mut Vec<Statement>) -> Result<()> {
-        let is_valid = |statement: &Statement| match &statement.kind {
-            StatementKind::Approval(signature) => self.is_valid_approval(bank, statement.order_id, signature),
+    async fn remove_invalid_statements(&self, author: BankId, statements: &mut Vec<SignedStatement>) -> Result<()> {
+        let console_key = &self.genesis.get_bank(author).console_key;
+        let is_valid = |signed: &SignedStatement| match &signed.statement.kind {
+            StatementKind::Approval(signature) => self.is_valid_approval(author, signed.statement.order_id, signature),
             StatementKind::Rejection(reason) | StatementKind::Withdrawal(reason) => {
                 normalize_reason(reason).as_ref() == Ok(reason)
+                    && signed.verify_signature(&self.genesis.get_ledger_id(), console_key)
             }
         };
         if !tokio::task::block_in_place(|| statements.iter().all(is_valid)) {
@@ -188,13 +202,54 @@ impl Console {
         Ok(())
     }
 
-    /// Stores `statement` and returns the job that it makes necessary.
-    fn apply_statement(&self, connection: &Connection, bank: BankId, statement: &Statement) -> Result<Option<Job>> {
-        insert_statement(connection, bank, statement)?;
-        let order = self.tally_statements(connection, statement.order_id)?;
-        if matches!(statement.kind, StatementKind::Approval(_)) && needs_download(order.as_ref()) {
-            return request_download(connection, statement.order_id, bank).map(Some);
+    /// Stores a valid statement and offers it to the other consoles, if it is new. Returns whether it is.
+    fn store_statement(&self, connection: &Connection, source: FeedSource, signed: &SignedStatement) -> Result<bool> {
+        let FeedSource { author, .. } = source;
+        let statement = &signed.statement;
+        // Relays could pass two reasons or two signatures around for ever, so only the author replaces either.
+        if source.is_relayed() && has_statement_of_kind(connection, author, statement)? {
+            return Ok(false);
         }
-        Ok(order.filter(|order| order.status == OrderStatus::Approved).map(|order| Job::SubmitOrder(order.order_id)))
+        if !insert_statement(connection, author, statement)? {
+            return Ok(false);
+        }
+        if author == self.bank {
+            append_own_statement(connection, statement)?;
+        } else {
+            let sql = "INSERT INTO relayed_statements (author, number, signed_statement)
+                       SELECT ?1, coalesce(max(number), 0) + 1, ?2 FROM relayed_statements WHERE author = ?1";
+            connection.prepare_cached(sql)?.execute((author.get(), encode(signed)))?;
+        }
+        Ok(true)
     }
+
+    /// Updates the order of a new statement, and returns the job that the statement makes necessary.
+    fn apply_statement(&self, connection: &Connection, author: BankId, statement: &Statement) -> Result<Option<Job>> {
+        let order_id = statement.order_id;
+        let order = self.tally_statements(connection, order_id)?;
+        match statement.kind {
+            StatementKind::Approval(_) if needs_download(order.as_ref()) => {
+                request_download(connection, order_id, author).map(Some)
+            }
+            StatementKind::Approval(_) => {
+                Ok(order.filter(|order| order.status == OrderStatus::Approved).map(|_| Job::SubmitOrder(order_id)))
+            }
+            StatementKind::Withdrawal(_) if author == self.bank => Ok(Some(Job::RevokeOrder(order_id))),
+            StatementKind::Withdrawal(_) | StatementKind::Rejection(_) => Ok(None),
+        }
+    }
+}
+
+fn append_own_statement(connection: &Connection, statement: &Statement) -> Result<()> {
+    Ok(connection.prepare_cached("INSERT INTO feed (statement) VALUES (?)")?.execute([encode(statement)]).map(drop)?)
+}
+
+fn has_statement_of_kind(connection: &Connection, author: BankId, statement: &Statement) -> Result<bool> {
+    let column = match statement.kind {
+        StatementKind::Approval(_) => "approval",
+        StatementKind::Rejection(_) => "rejection_reason",
+        StatementKind::Withdrawal(_) => "withdrawal_reason",
+    };
+    let sql = format!("SELECT 1 FROM statements WHERE order_id = ? AND bank = ? AND {column} NOTNULL");
+    Ok(connection.prepare_cached(&sql)?.exists((statement.order_id.to_string(), author.get()))?)
 }

@@ -8,6 +8,7 @@ mod feed;
 mod intake;
 mod monitoring;
 mod overlap;
+mod peer_service;
 mod queue;
 mod records;
 mod review;

@@ -47,7 +47,7 @@ impl Console {
         review: &mut OrderReview,
     ) -> Result<()> {
         if order.status == OrderStatus::Withdrawn {
-            review.revocation_sequence = self.find_revocation(order).await?;
+            review.revocation_sequence = self.find_revocation(order.proposer, order.order_id).await?;
         }
         match order.kind {
             OrderKind::Freeze | OrderKind::Unfreeze => {

@@ -1,18 +1,16 @@
 //! Records the withdrawal of a published order on the ledger, after which no bank can commit the order.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use septet_crypto::OrderId;
+use septet_crypto::{BankId, OrderId};
 use septet_ledger::{
     BankAction, Rejection, RuleVersion, compute_revocation_id,
     view::{FindOperations, GetRules, OperationStatus},
 };
 use septet_messages::worker::SubmitError;
 
-use super::load_order;
 use crate::{
     ErrorCode, Result,
-    model::OrderRecord,
     service::{Console, operations::SUBMIT_TIMEOUT},
 };
 
@@ -24,9 +22,9 @@ impl Console {
         Ok(self.query_ledger(GetRules).await?.current >= RuleVersion::V2)
     }
 
-    /// Returns the sequence number of the proposer's revocation of `order`, if it is committed.
-    pub(super) async fn find_revocation(&self, order: &OrderRecord) -> Result<Option<u64>> {
-        let revocation_id = compute_revocation_id(&self.genesis.get_ledger_id(), order.proposer, order.order_id);
+    /// Returns the sequence number of the revocation of `order_id` by its `proposer`, if it is committed.
+    pub(super) async fn find_revocation(&self, proposer: BankId, order_id: OrderId) -> Result<Option<u64>> {
+        let revocation_id = compute_revocation_id(&self.genesis.get_ledger_id(), proposer, order_id);
         Ok(match self.query_ledger(FindOperations(vec![revocation_id])).await?.pop() {
             Some(OperationStatus::Committed(certificate)) => Some(certificate.entry.sequence.0),
             Some(OperationStatus::Absent | OperationStatus::Queued) | None => None,
@@ -49,12 +47,11 @@ impl Console {
     }
 
     /// The job that completes a withdrawal after a timeout, a restart or the activation of rule version 2.
-    pub(in crate::service) async fn revoke_order(self: &Arc<Self>, order_id: OrderId) -> Result<()> {
+    pub(in crate::service) async fn revoke_order(&self, order_id: OrderId) -> Result<()> {
         while !self.has_second_rule_version().await? {
             tokio::time::sleep(RULES_POLL_INTERVAL).await;
         }
-        let order = self.storage.records.read(|connection| load_order(connection, order_id))?;
-        if order.sequence.is_some() || self.find_revocation(&order).await?.is_some() {
+        if self.find_revocation(self.bank, order_id).await?.is_some() {
             return Ok(());
         }
         self.submit_revocation(order_id).await

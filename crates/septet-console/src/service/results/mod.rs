@@ -2,7 +2,6 @@
 
 mod collection;
 mod files;
-mod pattern;
 mod result_set;
 mod selection;
 

@@ -11,8 +11,10 @@ use septet_crypto::AccountId;
 use septet_ledger::Currency;
 use tokio::task::block_in_place;
 
-use super::pattern::Pattern;
-use crate::model::{CounterpartyTotal, Page, PageQuery, ResultRow};
+use crate::{
+    matching::SearchPattern,
+    model::{CounterpartyTotal, Page, PageQuery, ResultRow},
+};
 
 /// The payments from one account to another. `None` stands for all accounts that are not listed separately.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +28,19 @@ pub(crate) struct ResultSet {
     pub rows: Vec<ResultRow>,
     totals: OnceLock<Vec<CounterpartyTotal>>,
     accounts: OnceLock<BTreeSet<AccountId>>,
+}
+
+fn matches_row(pattern: &SearchPattern, reference_prefix: &str, row: &ResultRow) -> bool {
+    match row {
+        ResultRow::Payment { reference, sender, recipient, amount, withdrawal_amount, .. } => {
+            pattern.get_amounts().contains(amount)
+                || (*withdrawal_amount > 0 && pattern.get_amounts().contains(withdrawal_amount))
+                || [sender, recipient].into_iter().any(|account_id| pattern.matches_account(account_id))
+                || (reference_prefix.starts_with('P') && reference.to_string().starts_with(reference_prefix))
+        }
+        ResultRow::Identity { account, record: Some(record), .. } => pattern.matches_identity(account, record),
+        ResultRow::Identity { account, record: None, .. } => pattern.matches_account(account),
+    }
 }
 
 impl ResultSet {
@@ -58,13 +73,16 @@ impl ResultSet {
         block_in_place(|| payments.fold((0, 0), |(count, sum), (_, _, amount, _)| (count + 1, sum + amount)))
     }
 
-    /// Finds rows by the start of a reference or an account, by an exact amount, or by part of an identity record.
+    /// Finds rows by the start of a reference or an account, by an exact amount, or by words of an identity record.
     pub fn search_rows(&self, query: &PageQuery, currency: &Currency) -> Page<ResultRow> {
-        let pattern = Pattern::new(&query.search, currency);
+        let pattern = SearchPattern::new(&query.search, currency);
         if pattern.is_empty() {
             return query.select_page(&self.rows);
         }
-        let rows: Vec<_> = block_in_place(|| self.rows.par_iter().filter(|row| pattern.matches_row(row)).collect());
+        let reference_prefix = query.search.trim().to_uppercase();
+        let rows: Vec<_> = block_in_place(|| {
+            self.rows.par_iter().filter(|row| matches_row(&pattern, &reference_prefix, row)).collect()
+        });
         query.select_page(rows)
     }
 
@@ -104,12 +122,12 @@ impl ResultSet {
 
     /// Finds totals by the start of an account, or by an exact sum other than zero.
     pub fn search_totals(&self, query: &PageQuery, currency: &Currency) -> Page<CounterpartyTotal> {
-        let pattern = Pattern::new(&query.search, currency);
+        let pattern = SearchPattern::new(&query.search, currency);
         let is_match = |total: &&CounterpartyTotal| {
             let amounts = [total.sent_amount, total.received_amount, total.withdrawn_amount];
             pattern.is_empty()
                 || pattern.matches_account(&total.account_id)
-                || amounts.into_iter().any(|amount| amount > 0 && pattern.matches_amount(amount))
+                || pattern.get_amounts().iter().any(|&amount| amount > 0 && amounts.contains(&amount.into()))
         };
         query.select_page(self.get_totals().iter().filter(is_match))
     }
@@ -140,7 +158,10 @@ impl ResultSet {
 
 #[cfg(test)]
 mod tests {
+    use septet_crypto::BankId;
+
     use super::*;
+    use crate::model::IdentityRecord;
 
     fn create_account(number: u64) -> AccountId {
         AccountId(number.into())
@@ -176,6 +197,26 @@ mod tests {
         flows.sort();
         let [first, second] = [1, 2].map(|number| Some(create_account(number)));
         assert_eq!(flows, [(5, None, second), (500, None, None), (large_amount, first, second)]);
+    }
+
+    #[test]
+    fn reports_self_payments_that_complete_the_totals() {
+        assert_eq!(create_result().sum_self_payments(), (1, 900));
+    }
+
+    #[test]
+    fn searches_identities_by_the_rule_for_customers() {
+        let create_row = |name: &str| {
+            let [date_of_birth, identity_number, address] = ["1985-03-04", "T22", "1 Street"].map(String::from);
+            let record = Some(IdentityRecord { name: name.into(), date_of_birth, identity_number, address });
+            ResultRow::Identity { account: create_account(1), home_bank: BankId::ALL[0], record }
+        };
+        let result = ResultSet::new(["Müller", "Rene\u{301}e"].map(create_row).into());
+        let currency = Currency { code: "EUR".into(), decimals: 2 };
+        for (search, expected_count) in [("Muller", 1), ("Renée", 1), ("1985-03-04", 2), ("1985-04-03", 0)] {
+            let query = PageQuery { search: search.into(), ..PageQuery::default() };
+            assert_eq!(result.search_rows(&query, &currency).total_count, expected_count, "{search}");
+        }
     }
 
     #[test]
