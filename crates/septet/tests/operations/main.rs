@@ -6,6 +6,7 @@ mod demo;
 mod devnet;
 mod readiness;
 mod systemd;
+mod upgrade;
 
 use serde_json::Value;
 use std::{fs, path::Path, process::Command};

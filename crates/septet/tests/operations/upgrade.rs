@@ -1,0 +1,173 @@
+//! The data of a release, which `tests/release-data/create` archived after all seven banks crashed.
+
+use crate::{create_command, run_successfully};
+use septet_bench::simulator::PROVING_KEY;
+use septet_config::BankLayout;
+use septet_crypto::BANK_COUNT;
+use septet_devnet::{Devnet, PortReservation};
+use septet_ledger::CircuitParameters;
+use serde_json::Value;
+use std::{
+    fs,
+    path::Path,
+    process::Command,
+    time::{Duration, Instant},
+};
+use tempfile::TempDir;
+
+const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/release-data/0cf39a3.tar.xz");
+const ARCHIVED_BASE_PORT: u16 = 7_000;
+const TIMEOUT: Duration = Duration::from_secs(300);
+const GENESIS: &str = "--genesis devnet/genesis.json";
+
+/// The unpacked archive on free ports. Its banks stop on drop.
+struct ReleaseData {
+    directory: TempDir,
+    _ports: PortReservation,
+}
+
+/// Moves the addresses in every settings file under `path` to the ports from `base_port`.
+fn replace_ports(path: &Path, base_port: u16) {
+    if path.is_dir() {
+        fs::read_dir(path).unwrap().for_each(|entry| replace_ports(&entry.unwrap().path(), base_port));
+    } else if path.extension().is_some_and(|extension| extension == "json" || extension == "toml") {
+        let replace_port = |text: String, offset| {
+            text.replace(
+                &format!("127.0.0.1:{}", ARCHIVED_BASE_PORT + offset),
+                &format!("127.0.0.1:{}", base_port + offset),
+            )
+        };
+        let offsets = 0..(BANK_COUNT * BankLayout::count_ports(1)) as u16;
+        fs::write(path, offsets.fold(fs::read_to_string(path).unwrap(), replace_port)).unwrap();
+    }
+}
+
+fn format_credentials(bank: u8, role: &str) -> String {
+    format!("--credentials devnet/bank-{bank}/officers/{role}-1.json")
+}
+
+fn get_text<'a>(value: &'a Value, key: &str) -> &'a str {
+    value[key].as_str().unwrap_or_else(|| panic!("{value} has no text at {key}"))
+}
+
+impl ReleaseData {
+    fn unpack() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        assert!(Command::new("tar").args(["-xf", ARCHIVE]).current_dir(&directory).status().unwrap().success());
+        let ports = PortReservation::acquire().unwrap();
+        replace_ports(directory.path(), ports.get_base_port());
+        let (circuit, bytes) = CircuitParameters::encode_proving_key(&PROVING_KEY);
+        for bank in Devnet::open(&directory.path().join("devnet")).unwrap().banks {
+            fs::write(bank.get_proving_key_path(&circuit.proving_key_hash), &bytes).unwrap();
+        }
+        Self { directory, _ports: ports }
+    }
+
+    fn run(&self, arguments: &str) -> Value {
+        run_successfully(self.directory.path(), arguments)
+    }
+
+    fn assert_fails(&self, arguments: &str, expected_message: &str) {
+        crate::assert_fails(self.directory.path(), arguments, expected_message);
+    }
+
+    fn retry_until_success(&self, arguments: &str) {
+        let start = Instant::now();
+        while let output = create_command(self.directory.path(), arguments).output().unwrap()
+            && !output.status.success()
+        {
+            assert!(start.elapsed() < TIMEOUT, "septet {arguments}: {}", String::from_utf8_lossy(&output.stderr));
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    }
+
+    fn read_text(&self, name: &str) -> String {
+        fs::read_to_string(self.directory.path().join(name)).unwrap()
+    }
+
+    fn read_json(&self, name: &str) -> Value {
+        serde_json::from_str(&self.read_text(name)).unwrap()
+    }
+
+    fn sync_balance(&self, wallet: &str) -> String {
+        get_text(&self.run(&format!("wallet sync --wallet {wallet}"))["balance"], "available").to_owned()
+    }
+
+    fn check_offline_files(&self) {
+        let payment = self.read_json("payment.json");
+        let reference = get_text(&payment, "reference");
+        fs::write(self.directory.path().join("payment.certificate"), get_text(&payment, "certificate")).unwrap();
+        self.run(&format!("audit certificate payment.certificate --reference {reference} {GENESIS}"));
+        self.run(&format!("wallet verify-receipt receipts/{reference}.receipt --network devnet/network.json"));
+        self.run(&format!("order verify freeze.certificate {GENESIS}"));
+        self.run(&format!("audit verify evidence.bundle {GENESIS}"));
+        self.run(&format!("officer verify-log audit.log --bank 1 {GENESIS}"));
+    }
+
+    fn check_wallets(&self) {
+        assert_eq!([self.sync_balance("payer"), self.sync_balance("payee")], ["65.00", "130.00"]);
+        let [payer, payee] = ["payer.json", "payee.json"].map(|name| self.read_json(name));
+        let pay_rent = format!("wallet pay {} --amount 10 --id rent --wallet payer", get_text(&payee, "address"));
+        assert_eq!(self.run(&pay_rent)["was_already_paid"], true);
+        let request = self.run("wallet request --amount 125 --wallet payer");
+        self.run(&format!("wallet pay {} --wallet payee", get_text(&request, "request")));
+        assert_eq!([self.sync_balance("payer"), self.sync_balance("payee")], ["190.00", "5.00"]);
+        self.assert_fails(&format!("wallet pay {} --amount 1 --wallet frozen", get_text(&payer, "address")), "frozen");
+    }
+
+    /// Repeats the deposits around the crash. Each must be credited once, whether or not it had committed.
+    fn check_transfers(&self) {
+        let maker = format_credentials(1, "maker");
+        let parse_balance = || self.sync_balance("frozen").parse::<f64>().unwrap();
+        assert!(parse_balance() >= 100.0 + self.read_text("confirmed-deposits.txt").lines().count() as f64);
+        let account = get_text(&self.read_json("frozen.json"), "address").to_owned();
+        for index in 1..=40 {
+            self.run(&format!("customer deposit {maker} --account {account} --amount 1 --reference crash-{index}"));
+        }
+        assert_eq!(parse_balance(), 140.0);
+        let claim = get_text(&self.read_json("withdrawal.json"), "withdrawal_claim").to_owned();
+        self.assert_fails(&format!("customer pay-out {claim} {maker}"), "already");
+    }
+
+    fn check_reveals(&self) {
+        let maker = format_credentials(1, "maker");
+        let reference = get_text(&self.read_json("unseen-payment.json"), "reference").to_owned();
+        let deadline = jiff::Timestamp::now() + Duration::from_secs(86_400);
+        let proposal = self.run(&format!(
+            "order propose reveal {reference} --court Court --case-number reveal-2 --legal-basis Act --document order.txt \
+             --deadline {deadline:.0} --recipients 1,2,3 {maker}"
+        ));
+        let order_id = get_text(&proposal["order"], "order_id");
+        for (bank, role) in (1..=5).flat_map(|bank| [(bank, "maker"), (bank, "checker")]).skip(1) {
+            self.retry_until_success(&format!("order approve {order_id} {}", format_credentials(bank, role)));
+        }
+        let accounts =
+            ["payer.json", "payee.json"].map(|name| get_text(&self.read_json(name), "account_id").to_owned());
+        for (order_id, amount) in [(get_text(&self.read_json("orders.json"), "reveal"), "10.00"), (order_id, "20.00")] {
+            self.retry_until_success(&format!("order result {order_id} --output {order_id}.csv {maker}"));
+            let rows = self.read_text(&format!("{order_id}.csv"));
+            assert!(rows.contains(amount) && accounts.iter().all(|account| rows.contains(account)), "{rows}");
+        }
+    }
+}
+
+impl Drop for ReleaseData {
+    fn drop(&mut self) {
+        create_command(self.directory.path(), "devnet down --directory devnet").output().unwrap();
+    }
+}
+
+#[test]
+fn opens_all_data_of_the_release() {
+    let data = ReleaseData::unpack();
+    data.check_offline_files();
+    data.run("devnet up --directory devnet");
+    let rules = data.run("resolution show-rules --directory devnet/bank-1");
+    assert_eq!(rules["current"], rules["latest_supported"]);
+    data.check_wallets();
+    data.check_transfers();
+    data.check_reveals();
+    data.run("audit ledger --directory devnet/bank-1");
+    data.run(&format!("officer export-log --output new-audit.log {}", format_credentials(1, "auditor")));
+    assert!(data.read_text("new-audit.log").starts_with(&data.read_text("audit.log")));
+}
