@@ -48,6 +48,20 @@ impl Checkpoint {
     pub fn compute_hash(&self) -> Digest {
         hash_value("septet/checkpoint/v1", self)
     }
+
+    /// Checks that this checkpoint is of the ledger of `genesis`, and that five of its validators signed `digest`.
+    pub(crate) fn verify_signatures(
+        &self,
+        digest: &Digest,
+        signatures: &BankSignatures,
+        genesis: &Genesis,
+    ) -> Result<(), CertificateError> {
+        let (actual, expected) = (self.ledger_id, genesis.get_ledger_id());
+        if actual != expected {
+            return Err(CertificateError::WrongLedger { actual, expected });
+        }
+        Ok(signatures.verify_quorum(digest, |bank| &genesis.get_bank(bank).consensus_key)?)
+    }
 }
 
 /// A checkpoint with the signatures of at least five banks' consensus keys.
@@ -62,11 +76,6 @@ pub struct CertifiedCheckpoint {
 impl CertifiedCheckpoint {
     /// Checks that five banks of `genesis` signed this checkpoint for that ledger.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), CertificateError> {
-        let (actual, expected) = (self.checkpoint.ledger_id, genesis.get_ledger_id());
-        if actual != expected {
-            return Err(CertificateError::WrongLedger { actual, expected });
-        }
-        let digest = self.checkpoint.compute_hash();
-        Ok(self.signatures.verify_quorum(&digest, |bank| &genesis.get_bank(bank).consensus_key)?)
+        self.checkpoint.verify_signatures(&self.checkpoint.compute_hash(), &self.signatures, genesis)
     }
 }

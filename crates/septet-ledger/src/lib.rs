@@ -20,6 +20,7 @@ mod rejection;
 mod resolution;
 mod revocation;
 mod rule_version;
+mod snapshot;
 pub mod view;
 mod withdrawal_claim;
 
@@ -44,6 +45,7 @@ pub use rejection::Rejection;
 pub use resolution::{Resolution, ResolutionAction};
 pub use revocation::compute_revocation_id;
 pub use rule_version::{RuleActivation, RuleSchedule, RuleVersion};
+pub use snapshot::{CertifiedSnapshot, SnapshotId};
 pub use withdrawal_claim::WithdrawalClaim;
 
 /// A court order with the approvals that commit it.

@@ -42,6 +42,11 @@ impl Frontier {
         self.leaf_count
     }
 
+    /// Returns the level, the index and the hash of each subtree's root.
+    pub fn list_nodes(&self) -> impl Iterator<Item = (u32, u64, Digest)> {
+        list_subtrees(0, self.leaf_count).zip(&self.subtree_roots).map(|((level, index), root)| (level, index, *root))
+    }
+
     /// Appends a leaf, and calls `store_node(level, index, hash)` for the leaf and each node that it completes.
     pub fn append(&mut self, leaf_hash: Digest, mut store_node: impl FnMut(u32, u64, Digest)) {
         let mut node = leaf_hash;

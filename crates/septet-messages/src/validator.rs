@@ -56,10 +56,11 @@ impl Protocol for ValidatorProtocol {
                 prefix: vec![encode(&Response::Blocks(Vec::new()))[0]],
             },
             Request::Query(query) if query.is_for_state_transfer() => {
-                let mut prefix = encode(&Response::Query(Ok(QueryResult::GetBaseChunk(Box::default()))));
+                let mut prefix = encode(&Response::Query(Ok(QueryResult::GetSnapshotPart(Box::default()))));
                 // A result has the variant index of its query.
                 prefix.splice(2.., [encode(query)[0]]);
-                ResponseLimit { max_size: Self::MAX_MESSAGE_SIZE, prefix }
+                let is_small = matches!(**query, Query::GetSnapshotStatus(_));
+                ResponseLimit { max_size: if is_small { 1 << 16 } else { Self::MAX_MESSAGE_SIZE }, prefix }
             }
             // Only the own bank's validator gets these.
             Request::GetResults { .. } | Request::Query(_) | Request::WalletQueries(_) => {
@@ -151,6 +152,8 @@ pub struct CertifiedResults {
     pub is_lagging: bool,
     /// The block time between `checkpoint` and the newest finalized block.
     pub execution_delay_ms: u64,
+    /// The block time up to which the validator can serve certified blocks after a power loss.
+    pub durable_time_ms: u64,
 }
 
 /// A validator's part in consensus.
@@ -273,11 +276,11 @@ mod tests {
 
     #[test]
     fn accepts_large_transfer_result_only_for_its_query() {
-        use septet_ledger::view::{GetBaseChunk, GetBlocks};
-        let response = encode(&Response::Query(Ok(QueryResult::GetBaseChunk(vec![0; 1 << 20].into()))));
+        use septet_ledger::view::{GetBlocks, GetSnapshotPart};
+        let response = encode(&Response::Query(Ok(QueryResult::GetSnapshotPart(vec![0; 1 << 20].into()))));
         let is_accepted =
             |query: Query| ValidatorProtocol::get_response_limit(&Request::Query(query.into())).accepts(&response);
-        assert!(is_accepted(GetBaseChunk::Manifest.into()));
+        assert!(is_accepted(GetSnapshotPart::BaseChunk { index: 0 }.into()));
         assert!(!is_accepted(GetBlocks { first_height: Height(1) }.into()));
     }
 

@@ -3,7 +3,9 @@
 use crate::{
     disk::Directory,
     error::Result,
-    frame::{HEADER_SIZE, append_frame, append_value, decode_frame, get_frame_size, has_valid_checksum},
+    frame::{
+        FIRST_FORMAT_VERSION, HEADER_SIZE, append_frame, append_value, decode_frame, get_frame_size, has_valid_checksum,
+    },
     segmented_file::SegmentedFile,
 };
 use borsh::BorshDeserialize;
@@ -29,7 +31,7 @@ pub(crate) fn encode_block(buffer: &mut Vec<u8>, result: &BlockResult) -> Vec<Ra
     let released_count =
         result.entries.iter().filter(|entry| matches!(entry.source, OperationSource::Queue(_))).count();
     let mut entry_ranges = Vec::with_capacity(result.entries.len());
-    append_frame(buffer, |buffer| {
+    append_frame(buffer, FIRST_FORMAT_VERSION, |buffer| {
         let header = (result.checkpoint.compute_hash(), height, time_ms, consensus_data, operations.len() as u32);
         append_value(buffer, &header);
         let ranges: Vec<_> = operations.iter().map(|operation| append_operation(buffer, operation)).collect();

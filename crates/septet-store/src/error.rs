@@ -21,9 +21,12 @@ pub enum StoreError {
     /// The store was written for another genesis, base state or format version.
     #[error("{file} is incompatible: {cause}")]
     Incompatible { file: String, cause: String },
-    /// The genesis names a base state that the directory does not hold. [`BaseDownload`](crate::BaseDownload) gets it.
+    /// The genesis names a base state that the directory does not hold. [`Install`](crate::Install) gets it.
     #[error("the genesis names a base state, but {file} is missing")]
     BaseMissing { file: String },
+    /// A read needs history that the store lacks at present. This error alone leaves the store usable.
+    #[error("{file} lacks the history at offset {offset}")]
+    HistoryUnavailable { file: String, offset: u64 },
     /// The caller passed a block or certificate that does not extend the executed blocks.
     #[error("invalid store input: {0}")]
     InvalidInput(String),

@@ -12,7 +12,8 @@ use std::ops::Range;
 
 /// The version of every file format of the store.
 const FORMAT_VERSION: u8 = 5;
-/// The version of the first release. Only its manifest has another payload.
+/// The version of the first release. Only its manifest has another payload. Blocks are still written with it, so
+/// that banks have equal logs whenever each was upgraded.
 pub(crate) const FIRST_FORMAT_VERSION: u8 = 4;
 pub(crate) const HEADER_SIZE: usize = 9;
 
@@ -38,20 +39,20 @@ pub(crate) fn append_value(buffer: &mut Vec<u8>, value: &impl BorshSerialize) {
 }
 
 /// Appends one frame to `buffer`. Its payload is what `write_payload` appends.
-pub(crate) fn append_frame(buffer: &mut Vec<u8>, write_payload: impl FnOnce(&mut Vec<u8>)) {
+pub(crate) fn append_frame(buffer: &mut Vec<u8>, version: u8, write_payload: impl FnOnce(&mut Vec<u8>)) {
     let start = buffer.len();
     buffer.resize(start + HEADER_SIZE, 0);
     write_payload(buffer);
     let frame = &mut buffer[start..];
     let payload_size = u32::try_from(frame.len() - HEADER_SIZE).expect("a frame is smaller than 4 GiB");
     frame[4..8].copy_from_slice(&payload_size.to_le_bytes());
-    frame[8] = FORMAT_VERSION;
+    frame[8] = version;
     write_checksum(frame);
 }
 
 pub(crate) fn encode_frame(value: &impl BorshSerialize) -> Vec<u8> {
     let mut frame = Vec::new();
-    append_frame(&mut frame, |payload| append_value(payload, value));
+    append_frame(&mut frame, FORMAT_VERSION, |payload| append_value(payload, value));
     frame
 }
 

@@ -6,12 +6,14 @@
 //!
 //! `docs/storage.md` describes the files.
 
+mod backfill;
 mod base;
 mod block_log;
 mod certificates;
 mod disk;
 mod error;
 mod frame;
+mod gap;
 mod index;
 mod maintenance;
 mod manifest;
@@ -20,14 +22,18 @@ mod reader;
 mod record_array;
 mod recovery;
 mod segmented_file;
+mod snapshot;
 mod store;
+mod streams;
 mod tables;
 mod tiles;
 mod write_batch;
 
-pub use base::{BaseDownload, BaseSource, build_base, link_base};
+pub use backfill::Backfill;
+pub use base::{BaseSource, build_base, link_base};
 pub use disk::{Disk, DiskFile, LocalDisk, MemoryDisk};
 pub use error::{ImportError, StoreError};
 pub use preparer::{PreparedBlock, Preparer};
 pub use reader::Reader;
+pub use snapshot::{Install, InstallTask, SnapshotBuilder};
 pub use store::{ExecutedBlock, Store, StoreOptions, TransferProgress};

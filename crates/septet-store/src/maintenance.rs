@@ -1,11 +1,7 @@
 //! Snapshots, compaction and writeback. Each has its own thread, so a long compaction never delays a snapshot.
 
 use crate::{
-    disk::BACKGROUND_SYNC_SIZE,
-    error::Result,
-    index::{Index, RunChange},
-    manifest::{Manifest, Snapshot},
-    segmented_file::SegmentedFile,
+    disk::BACKGROUND_SYNC_SIZE, error::Result, index::Index, manifest::Snapshot, segmented_file::SegmentedFile,
     tables::Tables,
 };
 use parking_lot::Mutex;
@@ -27,20 +23,13 @@ pub(crate) struct Maintenance {
 
 struct SharedState {
     tables: Arc<Tables>,
-    /// The set of runs changes only under this lock.
-    manifest: Mutex<Manifest>,
     array_sync_lock: Mutex<()>,
     is_cancelled: AtomicBool,
 }
 
 impl Maintenance {
-    pub fn new(tables: Arc<Tables>, manifest: Manifest, use_background_threads: bool) -> Self {
-        let shared = Arc::new(SharedState {
-            tables,
-            manifest: Mutex::new(manifest),
-            array_sync_lock: Mutex::default(),
-            is_cancelled: false.into(),
-        });
+    pub fn new(tables: Arc<Tables>, use_background_threads: bool) -> Self {
+        let shared = Arc::new(SharedState { tables, array_sync_lock: Mutex::default(), is_cancelled: false.into() });
         Self { shared, use_background_threads, snapshot_thread: None, compaction_thread: None, writeback_thread: None }
     }
 
@@ -48,10 +37,14 @@ impl Maintenance {
         is_running(&self.snapshot_thread)
     }
 
+    pub fn wait_for_snapshot(&mut self) -> Result<()> {
+        join_thread(&mut self.snapshot_thread);
+        self.shared.tables.check_failure()
+    }
+
     /// Waits for the previous snapshot, seals the overlays, and starts to write them with `snapshot`.
     pub fn start_snapshot(&mut self, snapshot: Snapshot) -> Result<()> {
-        join_thread(&mut self.snapshot_thread);
-        self.shared.tables.check_failure()?;
+        self.wait_for_snapshot()?;
         self.shared.list_indexes().into_iter().for_each(Index::seal_overlay);
         self.snapshot_thread = self.start_task(|shared| shared.write_snapshot(snapshot));
         Ok(())
@@ -130,12 +123,7 @@ impl SharedState {
         let changes = self.list_indexes().into_iter().map(write_overlay).collect::<Result<_>>()?;
         self.tables.sync_log()?;
         self.sync_arrays(self.tables.list_array_files())?;
-        let mut manifest = self.manifest.lock();
-        manifest.snapshot = snapshot;
-        self.commit_changes(&mut manifest, changes)?;
-        metrics::gauge!("septet_store_snapshot_height")
-            .set(manifest.snapshot.executor.state.checkpoint.height.0 as f64);
-        Ok(())
+        self.tables.commit_changes(Some(snapshot), changes)
     }
 
     fn compact_indexes(&self) -> Result<()> {
@@ -147,17 +135,7 @@ impl SharedState {
             if changes.is_empty() {
                 return Ok(());
             }
-            self.commit_changes(&mut self.manifest.lock(), changes)?;
+            self.tables.commit_changes(None, changes)?;
         }
-    }
-
-    fn commit_changes(&self, manifest: &mut Manifest, changes: Vec<(&Index, RunChange)>) -> Result<()> {
-        let Tables { directory, keys, tags, .. } = &*self.tables;
-        let obsolete_files: Vec<_> =
-            changes.into_iter().flat_map(|(index, change)| index.apply_change(change)).collect();
-        (manifest.key_runs, manifest.tag_runs) = (keys.list_runs(), tags.list_runs());
-        manifest.write_file(directory)?;
-        metrics::gauge!("septet_store_index_runs").set((manifest.key_runs.len() + manifest.tag_runs.len()) as f64);
-        obsolete_files.iter().try_for_each(|name| directory.remove_file(name))
     }
 }

@@ -10,18 +10,24 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::NoteFrontier;
 use septet_ledger::{
-    Genesis, RuleVersion,
+    Checkpoint, Genesis, RuleVersion,
     execution::{Executor, ExecutorSnapshot, StateExtension},
 };
 
 const FILE_NAME: &str = "manifest";
 
 /// The state at one height, at which all arrays were synced.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Snapshot {
     pub executor: ExecutorSnapshot,
     /// The offset of the next block's frame.
     pub log_size: u64,
+}
+
+impl Snapshot {
+    pub fn get_checkpoint(&self) -> &Checkpoint {
+        &self.executor.state.checkpoint
+    }
 }
 
 /// The runs hold exactly the keys and tags of the blocks up to the snapshot.
@@ -33,25 +39,38 @@ pub(crate) struct Manifest {
 }
 
 impl Manifest {
-    /// Reads the manifest, or writes that of height 0 if the store is new.
-    pub fn read_or_create(directory: &Directory, genesis: &Genesis, base_notes: &NoteFrontier) -> Result<Self> {
-        if directory.open_file_if_exists(FILE_NAME)?.is_none() && BlockLog::open(directory)?.file.get_size() == 0 {
-            let executor = Executor::new(genesis.clone(), base_notes.clone()).to_snapshot();
-            let snapshot = Snapshot { executor, log_size: 0 };
-            let manifest = Self { snapshot, key_runs: Vec::new(), tag_runs: Vec::new() };
-            manifest.write_file(directory)?;
-            return Ok(manifest);
+    pub fn exists(directory: &Directory) -> Result<bool> {
+        Ok(directory.open_file_if_exists(FILE_NAME)?.is_some())
+    }
+
+    /// Writes the manifest of height 0. `notes` and `key_runs` are empty unless `genesis` names a base state.
+    pub fn create_file(
+        directory: &Directory,
+        genesis: &Genesis,
+        notes: NoteFrontier,
+        key_runs: Vec<RunDescriptor>,
+    ) -> Result<Self> {
+        let snapshot = Snapshot { executor: Executor::new(genesis.clone(), notes).to_snapshot(), log_size: 0 };
+        let manifest = Self { snapshot, key_runs, tag_runs: Vec::new() };
+        manifest.write_file(directory)?;
+        Ok(manifest)
+    }
+
+    /// Returns `None` if the store is new.
+    pub fn read_file(directory: &Directory, genesis: &Genesis) -> Result<Option<Self>> {
+        if !Self::exists(directory)? && BlockLog::open(directory)?.file.get_size() == 0 {
+            return Ok(None);
         }
-        let manifest = Self::read_file(&directory.open_file(FILE_NAME)?)?;
-        let (actual, expected) = (manifest.snapshot.executor.state.checkpoint.ledger_id, genesis.get_ledger_id());
+        let manifest = Self::decode_file(&directory.open_file(FILE_NAME)?)?;
+        let (actual, expected) = (manifest.snapshot.get_checkpoint().ledger_id, genesis.get_ledger_id());
         if actual != expected {
             let cause = format!("it is of ledger {actual}, but the genesis is of ledger {expected}");
             return Err(StoreError::Incompatible { file: directory.get_path(FILE_NAME), cause });
         }
-        Ok(manifest)
+        Ok(Some(manifest))
     }
 
-    fn read_file(file: &File) -> Result<Self> {
+    fn decode_file(file: &File) -> Result<Self> {
         let frame = file.read_bytes(0, file.get_size()? as usize)?;
         let (version, payload) = split_frame(&frame, file.get_path())?;
         if version == FIRST_FORMAT_VERSION {

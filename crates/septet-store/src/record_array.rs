@@ -7,26 +7,33 @@ use crate::{
     segmented_file::SegmentedFile,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::{marker::PhantomData, ops::Range};
+use std::{collections::BTreeMap, ops::Range};
 
 /// A value whose encoding always has `SIZE` bytes.
-pub(crate) trait Record: BorshSerialize + BorshDeserialize {
+pub(crate) trait Record: Clone + BorshSerialize + BorshDeserialize {
     const SIZE: usize;
 }
 
 pub(crate) struct RecordArray<T> {
     pub file: SegmentedFile,
-    record_type: PhantomData<fn() -> T>,
+    /// Records that [`Self::read_record`] returns without reading the file.
+    pinned_records: BTreeMap<u64, T>,
 }
 
 impl<T: Record> RecordArray<T> {
     const STRIDE: usize = size_of::<u32>() + T::SIZE;
 
-    /// Opens the array and discards the records from index `length` on, which may be torn.
-    pub fn open(directory: &Directory, name: &str, length: u64) -> Result<Self> {
-        let file = SegmentedFile::open(directory, name)?;
-        file.truncate(length * Self::STRIDE as u64)?;
-        Ok(Self { file, record_type: PhantomData })
+    pub fn open(directory: &Directory, name: &str) -> Result<Self> {
+        Ok(Self { file: SegmentedFile::open(directory, name)?, pinned_records: BTreeMap::new() })
+    }
+
+    /// Returns the offset of record `index` in the file.
+    pub fn get_offset(&self, index: u64) -> u64 {
+        index * Self::STRIDE as u64
+    }
+
+    pub fn pin_record(&mut self, index: u64, record: T) {
+        self.pinned_records.insert(index, record);
     }
 
     pub fn len(&self) -> u64 {
@@ -44,6 +51,9 @@ impl<T: Record> RecordArray<T> {
     }
 
     pub fn read_record(&self, index: u64) -> Result<T> {
+        if let Some(record) = self.pinned_records.get(&index) {
+            return Ok(record.clone());
+        }
         self.decode_record(index, &self.file.read_bytes(index * Self::STRIDE as u64, Self::STRIDE)?)
     }
 

@@ -5,9 +5,12 @@ use crate::{
     error::{Result, StoreError},
 };
 use parking_lot::RwLock;
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 const SEGMENT_SIZE: u64 = if cfg!(test) { 1_000 } else { 1 << 36 };
@@ -19,6 +22,9 @@ pub(crate) struct SegmentedFile {
     segments: RwLock<Vec<Arc<File>>>,
     size: AtomicU64,
     synced_size: AtomicU64,
+    max_size: AtomicU64,
+    /// A hole whose bytes cannot be read.
+    missing_range: RwLock<Range<u64>>,
 }
 
 impl SegmentedFile {
@@ -37,6 +43,8 @@ impl SegmentedFile {
             segments: RwLock::new(segments),
             size: size.into(),
             synced_size: 0.into(),
+            max_size: u64::MAX.into(),
+            missing_range: RwLock::default(),
         })
     }
 
@@ -72,17 +80,40 @@ impl SegmentedFile {
         Ok(())
     }
 
+    /// Durably extends a shorter stream to `size`, with a hole that takes no space.
+    pub fn extend_to(&self, size: u64) -> Result<()> {
+        while self.get_size() < size {
+            let offset = self.get_size();
+            let segment_size = (size - offset + offset % SEGMENT_SIZE).min(SEGMENT_SIZE);
+            let segment = self.get_or_create_segment(offset)?;
+            segment.set_size(segment_size)?;
+            segment.sync_data()?;
+            self.size.store(offset - offset % SEGMENT_SIZE + segment_size, Ordering::Release);
+        }
+        Ok(())
+    }
+
+    /// Makes reads of `range`, and of no other bytes, fail with [`StoreError::HistoryUnavailable`].
+    pub fn set_missing_range(&self, range: Range<u64>) {
+        *self.missing_range.write() = range;
+    }
+
+    /// Makes this handle end at the start of the hole `range`, and append only up to its end.
+    pub fn append_within(&self, range: Range<u64>) {
+        self.size.store(range.start, Ordering::Release);
+        self.synced_size.store(range.start, Ordering::Release);
+        self.max_size.store(range.end, Ordering::Release);
+    }
+
     pub fn append(&self, mut bytes: &[u8]) -> Result<()> {
+        let max_size = self.max_size.load(Ordering::Acquire);
+        if self.get_size() + bytes.len() as u64 > max_size {
+            return Err(self.report_corruption(max_size, format!("its earlier blocks exceed offset {max_size}")));
+        }
         while !bytes.is_empty() {
             let offset = self.get_size();
-            let index = get_segment_index(offset);
-            if index == self.segments.read().len() {
-                let segment = self.directory.create_file(&format_segment_name(&self.name, index))?;
-                self.directory.sync_directory()?;
-                self.segments.write().push(Arc::new(segment));
-            }
             let (part, remainder) = bytes.split_at(limit_to_segment(offset, bytes.len()));
-            self.get_segment(offset).write_at(offset % SEGMENT_SIZE, part)?;
+            self.get_or_create_segment(offset)?.write_at(offset % SEGMENT_SIZE, part)?;
             self.size.store(offset + part.len() as u64, Ordering::Release);
             bytes = remainder;
         }
@@ -102,6 +133,10 @@ impl SegmentedFile {
 
     pub fn read_bytes(&self, mut offset: u64, size: usize) -> Result<Vec<u8>> {
         self.check_size(offset + size as u64)?;
+        let missing = self.missing_range.read().clone();
+        if missing.start.max(offset) < missing.end.min(offset + size as u64) {
+            return Err(StoreError::HistoryUnavailable { file: self.get_path(offset), offset });
+        }
         let mut bytes = vec![0; size];
         let mut unread = bytes.as_mut_slice();
         while !unread.is_empty() {
@@ -117,19 +152,29 @@ impl SegmentedFile {
     pub fn sync_data(&self) -> Result<()> {
         let (size, synced_size) = (self.get_size(), self.synced_size.load(Ordering::Acquire));
         if size > synced_size {
-            let segments = self.segments.read()[get_segment_index(synced_size)..].to_vec();
+            let segments = self.segments.read()[get_segment_index(synced_size)..=get_segment_index(size - 1)].to_vec();
             segments.iter().try_for_each(|segment| segment.sync_data())?;
             self.synced_size.fetch_max(size, Ordering::AcqRel);
         }
         Ok(())
     }
 
-    fn check_size(&self, minimum_size: u64) -> Result<()> {
+    pub fn check_size(&self, minimum_size: u64) -> Result<()> {
         let size = self.get_size();
         if size < minimum_size {
             return Err(self.report_corruption(size, format!("it ends at offset {size}, expected {minimum_size}")));
         }
         Ok(())
+    }
+
+    fn get_or_create_segment(&self, offset: u64) -> Result<Arc<File>> {
+        let index = get_segment_index(offset);
+        if index == self.segments.read().len() {
+            let segment = self.directory.create_file(&format_segment_name(&self.name, index))?;
+            self.directory.sync_directory()?;
+            self.segments.write().push(Arc::new(segment));
+        }
+        Ok(self.get_segment(offset))
     }
 
     fn get_segment(&self, offset: u64) -> Arc<File> {

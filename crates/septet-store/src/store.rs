@@ -1,17 +1,11 @@
 //! The single writer.
 
 use crate::{
-    Disk, ImportError, LocalDisk, PreparedBlock, Preparer, Reader, StoreError,
-    base::Base,
-    disk::Directory,
-    error::Result,
-    maintenance::Maintenance,
-    manifest::{Manifest, Snapshot},
-    tables::Tables,
-    write_batch::WriteBatch,
+    Disk, ImportError, LocalDisk, PreparedBlock, Preparer, Reader, StoreError, disk::Directory, error::Result,
+    maintenance::Maintenance, manifest::Snapshot, tables::Tables, write_batch::WriteBatch,
 };
 use septet_ledger::{
-    Checkpoint, Genesis, Height, LedgerEntry,
+    Checkpoint, Genesis, Height, LedgerEntry, SnapshotId,
     execution::{Block, ExecutorSnapshot, LedgerState, Outcome, Verification},
     merkle_log::Frontier,
     view::{BlockChunk, GetBlocks},
@@ -29,23 +23,36 @@ pub struct StoreOptions {
     /// Growth of the block log between two snapshots. The overlays and the replay after a restart are bounded by
     /// about five times this much.
     pub snapshot_interval_bytes: u64,
-    /// The highest index level whose filters are kept in memory, at 1.5 bytes per key. A lookup reads one page from
-    /// each run of a higher level. Levels 0 to 6 hold at most 4 billion keys, and each level less a quarter as many.
+    /// The highest index level whose filters are kept in memory, at 1.5 bytes per key. A lookup reads one page for
+    /// all higher levels. Levels 0 to 6 hold at most 4 billion keys, and each level less a quarter as many.
     pub max_filtered_level: u8,
+    /// Entries and blocks between two certified snapshots. Five banks can sign one only if they have the same value.
+    pub certified_snapshot_interval: u64,
     /// If false, snapshots are due at fixed log sizes, and maintenance runs inside the call that makes it due.
     pub use_background_threads: bool,
 }
 
 impl Default for StoreOptions {
     fn default() -> Self {
-        Self { snapshot_interval_bytes: 96 << 20, max_filtered_level: 6, use_background_threads: true }
+        Self {
+            snapshot_interval_bytes: 96 << 20,
+            max_filtered_level: 6,
+            certified_snapshot_interval: 1 << 18,
+            use_background_threads: true,
+        }
     }
 }
 
 impl StoreOptions {
-    /// Returns the options for simulation: equal calls cause equal writes, and a short run reaches compaction.
+    /// Returns the options for simulation: equal calls cause equal writes, and a short run reaches compaction
+    /// and certified snapshots.
     pub fn deterministic() -> Self {
-        Self { snapshot_interval_bytes: 64 << 10, use_background_threads: false, ..Self::default() }
+        Self {
+            snapshot_interval_bytes: 64 << 10,
+            certified_snapshot_interval: 48,
+            use_background_threads: false,
+            ..Self::default()
+        }
     }
 
     /// All banks have equal logs. A random phase keeps them from writing snapshots and compacting at the same time.
@@ -106,7 +113,7 @@ pub struct Store {
     pub(crate) batch: WriteBatch,
     reader: Reader,
     maintenance: Maintenance,
-    options: StoreOptions,
+    pub(crate) options: StoreOptions,
     /// The result of [`Self::get_replay_cost`] at which the next snapshot is due.
     next_snapshot_cost: u64,
 }
@@ -119,20 +126,21 @@ impl Store {
 
     /// Opens or creates the store on `disk`, and recovers every block that was synced.
     pub fn open_on(disk: Arc<dyn Disk>, genesis: Genesis, options: StoreOptions) -> Result<Self> {
-        let directory = Directory::new(disk);
-        // A killed process may have left a manifest whose name is not durable, while the old one's runs get removed.
-        directory.sync_directory()?;
-        let base = Base::open(&directory, &genesis, options.max_filtered_level)?;
-        let manifest = Manifest::read_or_create(&directory, &genesis, base.get_note_frontier())?;
-        let tables = Arc::new(Tables::open(directory, base, &manifest, options.max_filtered_level)?);
+        let tables = Arc::new(Tables::open(Directory::new(disk), genesis, &options)?);
+        Self::from_tables(tables.clone(), Reader::new(tables), options)
+    }
+
+    /// Resumes from the manifest of `tables`, which `reader` must read.
+    pub(crate) fn from_tables(tables: Arc<Tables>, reader: Reader, options: StoreOptions) -> Result<Self> {
+        let Snapshot { executor, log_size } = tables.get_snapshot();
         let mut store = Self {
-            snapshot: manifest.snapshot.executor.clone(),
-            batch: WriteBatch::new(manifest.snapshot.log_size),
-            reader: Reader::new(tables.clone(), manifest.snapshot.executor.state.clone())?,
-            maintenance: Maintenance::new(tables.clone(), manifest, options.use_background_threads),
+            snapshot: executor,
+            batch: WriteBatch::new(log_size),
+            reader,
+            maintenance: Maintenance::new(tables.clone(), options.use_background_threads),
             options,
             next_snapshot_cost: 0,
-            genesis,
+            genesis: tables.genesis.clone(),
             tables,
         };
         store.next_snapshot_cost = store.get_replay_cost() + options.draw_first_interval();
@@ -254,10 +262,22 @@ impl Store {
                 write_files()
             })?;
         }
+        self.find_snapshot_candidate(blocks);
         self.snapshot = last.snapshot.clone();
         self.reader.add_executed_states(blocks.iter().map(|block| block.snapshot.state.clone()));
         metrics::gauge!("septet_store_log_bytes").set(self.batch.get_log_size() as f64);
         Ok(())
+    }
+
+    /// Hands the state of the last of `blocks` that has a certified snapshot to the [`Reader`], which hashes it later.
+    fn find_snapshot_candidate(&self, blocks: &[Arc<PreparedBlock>]) {
+        let mut parent = &self.snapshot.state.checkpoint;
+        for block in blocks {
+            if SnapshotId::is_due(parent, &block.result.checkpoint, self.options.certified_snapshot_interval) {
+                self.tables.snapshots.set_candidate(block.snapshot.clone());
+            }
+            parent = &block.result.checkpoint;
+        }
     }
 
     fn check_parents(&self, blocks: &[Arc<PreparedBlock>]) -> Result<()> {
@@ -277,13 +297,23 @@ impl Store {
         let interval = self.options.snapshot_interval_bytes;
         let postponement = if self.maintenance.is_writing_snapshot() { 3 * interval } else { 0 };
         if self.get_replay_cost() >= self.next_snapshot_cost + postponement {
-            let snapshot = Snapshot { executor: self.snapshot.clone(), log_size: self.batch.get_log_size() };
-            self.maintenance.start_snapshot(snapshot)?;
-            self.next_snapshot_cost = self.get_replay_cost() + interval;
+            self.start_snapshot()?;
         }
         self.maintenance.start_compaction_if_needed();
         self.maintenance.start_writeback_if_needed();
         Ok(())
+    }
+
+    fn start_snapshot(&mut self) -> Result<()> {
+        self.next_snapshot_cost = self.get_replay_cost() + self.options.snapshot_interval_bytes;
+        self.maintenance
+            .start_snapshot(Snapshot { executor: self.snapshot.clone(), log_size: self.batch.get_log_size() })
+    }
+
+    /// Brings the manifest to the last committed block.
+    pub(crate) fn write_snapshot(&mut self) -> Result<()> {
+        self.start_snapshot()?;
+        self.maintenance.wait_for_snapshot()
     }
 
     /// Returns the work of replaying the whole log, in bytes.

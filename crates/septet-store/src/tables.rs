@@ -1,37 +1,41 @@
 //! The block log with the arrays and indexes that are derived from it.
 
 use crate::{
-    base::Base,
-    block_log::BlockLog,
+    StoreOptions,
+    base::{Base, get_base_digest},
     certificates::Certificates,
     disk::Directory,
     error::{Result, StoreError},
     frame::compute_checksum,
-    index::{Index, IndexEntry, KeyKind},
-    manifest::Manifest,
-    record_array::{Record, RecordArray},
-    segmented_file::SegmentedFile,
-    tiles::Tiles,
+    gap::Gap,
+    index::{Index, IndexEntry, KeyKind, RunChange},
+    manifest::{Manifest, Snapshot},
+    record_array::Record,
+    snapshot::{Catalog, open_manifest},
+    streams::Streams,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use septet_crypto::Digest;
 use septet_ledger::{
-    Checkpoint, Height, LedgerEntry, Operation, Sequence,
+    Checkpoint, Genesis, LedgerEntry, Operation, Sequence,
     execution::{BlockResult, IndexKey, KeyOrigin, LedgerIndex},
     view::BucketKey,
 };
-use std::{ops::Range, sync::OnceLock};
+use std::{
+    ops::{Deref, Range},
+    sync::{Arc, OnceLock, atomic::AtomicBool},
+};
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BlockRecord {
     pub checkpoint: Checkpoint,
     /// The block's frame in the log. It is empty at height 0.
     pub log_range: Range<u64>,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct EntryRecord {
     pub body_offset: u64,
     pub body_size: u32,
@@ -40,7 +44,7 @@ pub(crate) struct EntryRecord {
     pub first_note_position: u64,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct NoteRecord {
     pub tag_prefix: u32,
     pub sequence: Sequence,
@@ -72,72 +76,94 @@ pub(crate) struct StoredEntry {
 /// Every table is append-only, so readers share them with the writer and ignore what is not yet certified.
 pub(crate) struct Tables {
     pub directory: Directory,
+    pub genesis: Genesis,
     pub base: Base,
-    pub log: BlockLog,
-    /// By height.
-    pub blocks: RecordArray<BlockRecord>,
-    /// By sequence number.
-    pub entries: RecordArray<EntryRecord>,
-    /// By note position, less the number of base notes.
-    pub notes: RecordArray<NoteRecord>,
-    /// By [`get_node_index`].
-    pub ledger_nodes: RecordArray<Digest>,
-    /// By [`get_node_index`].
-    pub history_nodes: RecordArray<Digest>,
-    pub tiles: Tiles,
-    /// From [`IndexKey`] to sequence number.
+    streams: Streams,
+    /// From [`IndexKey`] to the value that [`Self::count_key_values`] gives for the sequence number.
     pub keys: Index,
     /// From tag prefix to note position.
     pub tags: Index,
     pub certificates: Certificates,
+    pub snapshots: Arc<Catalog>,
+    /// Whether a [`Gap`] is not yet filled.
+    pub has_gap: AtomicBool,
+    /// The set of runs changes only under this lock.
+    manifest: Mutex<Manifest>,
     log_sync_lock: Mutex<()>,
     first_failure: OnceLock<StoreError>,
 }
 
-/// Returns the number of complete nodes in a Merkle log of `leaf_count` leaves.
-fn count_nodes(leaf_count: u64) -> u64 {
-    2 * leaf_count - u64::from(leaf_count.count_ones())
-}
+impl Deref for Tables {
+    type Target = Streams;
 
-/// Returns the post-order index of a complete node: `level` after that of its last leaf.
-pub(crate) fn get_node_index(level: u32, index: u64) -> u64 {
-    count_nodes(((index + 1) << level) - 1) + u64::from(level)
+    fn deref(&self) -> &Streams {
+        &self.streams
+    }
 }
 
 impl Tables {
-    /// Opens the derived tables as they were at the snapshot in `manifest`, and the whole log.
-    pub fn open(directory: Directory, base: Base, manifest: &Manifest, max_filtered_level: u8) -> Result<Self> {
-        let Checkpoint { height: Height(height), entry_count, note_count, .. } =
-            manifest.snapshot.executor.state.checkpoint;
-        let open_index =
-            |name, key_kind, runs: &[_]| Index::open(&directory, name, key_kind, runs.to_vec(), max_filtered_level);
-        let tables = Self {
-            log: BlockLog::open(&directory)?,
-            blocks: RecordArray::open(&directory, "blocks", if height == 0 { 0 } else { height + 1 })?,
-            entries: RecordArray::open(&directory, "entries", entry_count)?,
-            notes: RecordArray::open(&directory, "notes", note_count - base.get_note_count())?,
-            ledger_nodes: RecordArray::open(&directory, "ledger-nodes", count_nodes(entry_count))?,
-            history_nodes: RecordArray::open(&directory, "history-nodes", count_nodes(height))?,
-            tiles: Tiles::open(&directory, "tiles", base.get_note_count()..note_count)?,
+    /// Opens the derived tables as they were at the manifest's snapshot, and the whole log.
+    pub fn open(directory: Directory, genesis: Genesis, options: &StoreOptions) -> Result<Self> {
+        // A killed process may have left a manifest whose name is not durable, while the old one's runs get removed.
+        directory.sync_directory()?;
+        let manifest = open_manifest(&directory, &genesis)?;
+        let base = Base::open(&directory, &genesis)?;
+        let checkpoint = *manifest.snapshot.get_checkpoint();
+        let open_index = |name, key_kind, runs: &[_]| {
+            Index::open(&directory, name, key_kind, runs.to_vec(), options.max_filtered_level)
+        };
+        let tags = open_index("tags", KeyKind::Repeated, &manifest.tag_runs)?;
+        let mut streams = Streams::open(&directory, base.get_note_count())?;
+        let gap = Gap::read_file(&directory)?;
+        if let Some(gap) = &gap {
+            gap.apply_to(&mut streams)?;
+            // Each note has one tag, and the backfill adds the missing ones in ascending order.
+            let tag_count: u64 = manifest.tag_runs.iter().map(|run| run.entry_count).sum();
+            let missing_count = checkpoint.note_count - base.get_note_count() - tag_count;
+            tags.set_missing_values(gap.end.checkpoint.note_count - missing_count..gap.end.checkpoint.note_count);
+        }
+        streams.truncate_arrays(&checkpoint)?;
+        Ok(Self {
             keys: open_index("keys", KeyKind::Unique, &manifest.key_runs)?,
-            tags: open_index("tags", KeyKind::Repeated, &manifest.tag_runs)?,
             certificates: Certificates::open(&directory)?,
+            snapshots: Arc::new(Catalog::open(&directory)?),
+            has_gap: gap.is_some().into(),
+            manifest: Mutex::new(manifest),
             log_sync_lock: Mutex::default(),
             first_failure: OnceLock::new(),
+            tags,
+            streams,
             base,
+            genesis,
             directory,
-        };
-        if height == 0 {
-            let checkpoint = manifest.snapshot.executor.state.checkpoint;
-            tables.blocks.append(&[BlockRecord { checkpoint, log_range: 0..0 }])?;
-        }
-        Ok(tables)
+        })
     }
 
-    pub fn list_array_files(&self) -> impl Iterator<Item = &SegmentedFile> {
-        let Self { blocks, entries, notes, ledger_nodes, history_nodes, tiles, .. } = self;
-        let files = [&blocks.file, &entries.file, &notes.file, &ledger_nodes.file, &history_nodes.file];
-        files.into_iter().chain(tiles.list_files())
+    /// Returns the snapshot in the manifest.
+    pub fn get_snapshot(&self) -> Snapshot {
+        self.manifest.lock().snapshot.clone()
+    }
+
+    /// Applies `changes`, writes the manifest with them and with a new `snapshot`, and removes the replaced runs.
+    pub fn commit_changes(&self, snapshot: Option<Snapshot>, changes: Vec<(&Index, RunChange)>) -> Result<()> {
+        let mut manifest = self.manifest.lock();
+        let obsolete_files: Vec<_> =
+            changes.into_iter().flat_map(|(index, change)| index.apply_change(change)).collect();
+        if let Some(snapshot) = snapshot {
+            manifest.snapshot = snapshot;
+        }
+        manifest.key_runs = self.keys.list_runs();
+        manifest.tag_runs = self.tags.list_runs();
+        manifest.write_file(&self.directory)?;
+        metrics::gauge!("septet_store_snapshot_height").set(manifest.snapshot.get_checkpoint().height.0 as f64);
+        metrics::gauge!("septet_store_index_runs").set((manifest.key_runs.len() + manifest.tag_runs.len()) as f64);
+        obsolete_files.iter().try_for_each(|name| self.directory.remove_file(name))
+    }
+
+    /// Returns the number of values that the key index has after `entry_count` entries, which is also the next entry's
+    /// value. The keys of a base state have value 0.
+    pub fn count_key_values(&self, entry_count: u64) -> u64 {
+        entry_count + u64::from(get_base_digest(&self.genesis).is_some())
     }
 
     pub fn read_entry(&self, sequence: Sequence) -> Result<StoredEntry> {
@@ -187,7 +213,10 @@ impl LedgerIndex for Tables {
 
 impl Tables {
     pub fn insert_keys(&self, result: &BlockResult) {
-        let entries = result.keys.iter().map(|(key, sequence)| IndexEntry { key: key.0, value: sequence.0 });
+        let entries = result
+            .keys
+            .iter()
+            .map(|(key, sequence)| IndexEntry { key: key.0, value: self.count_key_values(sequence.0) });
         self.keys.insert_entries(entries.collect());
     }
 
@@ -199,10 +228,10 @@ impl Tables {
 
     fn find_origins(&self, keys: &[IndexKey]) -> Result<Vec<Option<KeyOrigin>>> {
         let keys: Vec<_> = keys.iter().map(|key| key.0).collect();
-        let values = self.keys.find_values(&keys)?.into_iter().zip(self.base.keys.find_values(&keys)?);
-        let to_origin = |(sequence, base_value): (Option<u64>, Option<u64>)| {
-            sequence.map(Sequence).map(KeyOrigin::Entry).or(base_value.map(|_| KeyOrigin::BaseState))
+        let first_value = self.count_key_values(0);
+        let to_origin = |value: u64| {
+            value.checked_sub(first_value).map_or(KeyOrigin::BaseState, |sequence| KeyOrigin::Entry(Sequence(sequence)))
         };
-        Ok(values.map(to_origin).collect())
+        Ok(self.keys.find_values(&keys)?.into_iter().map(|value| value.map(to_origin)).collect())
     }
 }

@@ -25,12 +25,16 @@ pub(crate) fn count_tile_nodes(tile_level: usize, note_count: u64) -> u64 {
 }
 
 impl Tiles {
-    pub fn open(directory: &Directory, name: &str, positions: Range<u64>) -> Result<Self> {
-        let levels = (0..TILE_LEVEL_COUNT).map(|level| {
-            let length = count_tile_nodes(level, positions.end) - count_tile_nodes(level, positions.start);
-            RecordArray::open(directory, &format!("{name}-{level}"), length)
-        });
-        Ok(Self { first_position: positions.start, levels: levels.collect::<Result<_>>()? })
+    pub fn open(directory: &Directory, name: &str, first_position: u64) -> Result<Self> {
+        let levels = (0..TILE_LEVEL_COUNT).map(|level| RecordArray::open(directory, &format!("{name}-{level}")));
+        Ok(Self { first_position, levels: levels.collect::<Result<_>>()? })
+    }
+
+    /// Returns the size of each of [`Self::list_files`] in a tree of `note_count` notes.
+    pub fn list_sizes(&self, note_count: u64) -> impl Iterator<Item = u64> {
+        self.levels.iter().enumerate().map(move |(level, array)| {
+            array.get_offset(count_tile_nodes(level, note_count) - count_tile_nodes(level, self.first_position))
+        })
     }
 
     pub fn append(&self, completed: &[CompletedNodes]) -> Result<()> {

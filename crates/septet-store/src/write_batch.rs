@@ -6,7 +6,8 @@ use crate::{
     error::Result,
     frame::compute_checksum,
     store::BlockSource,
-    tables::{BlockRecord, EntryRecord, NoteRecord, Tables},
+    streams::Streams,
+    tables::{BlockRecord, EntryRecord, NoteRecord},
 };
 use septet_crypto::Digest;
 use septet_ledger::{execution::BlockResult, view::BucketKey};
@@ -40,11 +41,11 @@ impl WriteBatch {
     }
 
     /// Adds the records of `blocks`, and appends their frames without a sync unless the log is their `source`.
-    pub fn add_blocks(&mut self, tables: &Tables, blocks: &[Arc<PreparedBlock>], source: BlockSource) -> Result<()> {
+    pub fn add_blocks(&mut self, streams: &Streams, blocks: &[Arc<PreparedBlock>], source: BlockSource) -> Result<()> {
         self.log_offset = self.get_log_size();
         self.frames.clear();
         blocks.iter().for_each(|block| self.add_block(&block.result));
-        if source == BlockSource::Log { Ok(()) } else { tables.log.file.append(&self.frames) }
+        if source == BlockSource::Log { Ok(()) } else { streams.log.file.append(&self.frames) }
     }
 
     fn add_block(&mut self, result: &BlockResult) {
@@ -66,13 +67,13 @@ impl WriteBatch {
         records.history_nodes.extend(&result.history_nodes);
     }
 
-    /// Moves the records to `tables`, without syncing them.
-    pub fn write_records(&mut self, tables: &Tables) -> Result<()> {
+    /// Moves the records to `streams`, without syncing them.
+    pub fn write_records(&mut self, streams: &Streams) -> Result<()> {
         let records = take(&mut self.records);
-        tables.blocks.append(&records.blocks)?;
-        tables.entries.append(&records.entries)?;
-        tables.notes.append(&records.notes)?;
-        tables.ledger_nodes.append(&records.ledger_nodes)?;
-        tables.history_nodes.append(&records.history_nodes)
+        streams.blocks.append(&records.blocks)?;
+        streams.entries.append(&records.entries)?;
+        streams.notes.append(&records.notes)?;
+        streams.ledger_nodes.append(&records.ledger_nodes)?;
+        streams.history_nodes.append(&records.history_nodes)
     }
 }

@@ -92,7 +92,9 @@ impl Hooks for FaultySource {
                     block.time_ms += u64::from(block.operations.pop().is_none());
                 }
             }
-            Response::Query(Ok(QueryResult::GetBaseChunk(bytes))) => bytes.reverse(),
+            Response::Query(Ok(QueryResult::GetSnapshotPart(bytes))) => {
+                bytes.iter_mut().rev().take(1).for_each(|byte| *byte ^= 1)
+            }
             _ => return Box::pin(async {}),
         }
         count_faulty_action();

@@ -20,6 +20,8 @@ pub enum PaymentCheck {
     Committed(Box<CommitCertificate>),
     /// Execution would reject it.
     Rejected(Rejection),
+    /// A nullifier is spent by an entry that this bank cannot read at present, which may be this very payment.
+    Unknown,
 }
 
 /// Asks for bank actions, orders or resolutions by their [ids](Operation::compute_id).

@@ -2,14 +2,15 @@
 
 use super::{AnswerError, MAX_QUERY_ITEMS, RESULT_SIZE_TARGET};
 use crate::{
-    CertificateError, CertifiedCheckpoint, Checkpoint, Genesis, Height, LedgerEntry, Operation, Sequence,
+    CertificateError, CertifiedCheckpoint, CertifiedSnapshot, Checkpoint, Genesis, Height, LedgerEntry, Operation,
+    Sequence, SnapshotId,
     execution::{Block, LedgerState},
     merkle_log::compute_path_root,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
-use septet_crypto::{Digest, encoding::DecodeError};
-use std::io;
+use septet_crypto::{Digest, Signature, encoding::DecodeError};
+use std::{io, ops::Range};
 
 /// Asks for entries with their inclusion paths under one checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -134,13 +135,28 @@ impl BlockChunk {
     }
 }
 
-/// Asks for a part of a test network's base state.
+/// Asks which snapshots a bank has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum GetBaseChunk {
-    /// The list of files and chunk hashes, whose digest is in genesis.
-    Manifest,
-    /// The chunk with this index in the manifest.
-    Chunk(u32),
+pub struct GetSnapshotStatus;
+
+/// A bank's newest snapshots.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotStatus {
+    /// The newest snapshot for which the bank has five signatures.
+    pub certified: Option<CertifiedSnapshot>,
+    /// The newest snapshot that the bank has hashed, with its own signature.
+    pub signed: Option<(SnapshotId, Signature)>,
+}
+
+/// Asks for a part of a snapshot, in the store's encoding.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum GetSnapshotPart {
+    /// The state and the digests of all other parts. A test network's base state has height 0.
+    Description { height: Height },
+    /// The first entries of the key index from `first_key` to `last_key` whose value is within `values`.
+    Keys { first_key: u128, last_key: u128, values: Range<u64> },
+    /// A chunk of the base state's notes.
+    BaseChunk { index: u32 },
 }
 
 #[cfg(test)]

@@ -39,6 +39,9 @@ pub enum QueryError {
     /// The result is that of another kind of query.
     #[error("the result does not match the query")]
     UnexpectedResult,
+    /// The answer needs history that this bank cannot read at present. Another bank can answer.
+    #[error("the bank cannot read this part of the history at present")]
+    HistoryUnavailable,
 }
 
 /// A query with the type of its result.
@@ -112,13 +115,14 @@ define_queries! {
     ListEntries -> Vec<(LedgerEntry, Operation)>,
     ListCheckpoints -> Vec<Checkpoint>,
     GetBlocks -> BlockChunk,
-    GetBaseChunk -> Vec<u8>,
+    GetSnapshotStatus -> SnapshotStatus,
+    GetSnapshotPart -> Vec<u8>,
 }
 
 impl Query {
     /// Returns whether another bank's validator may ask.
     pub fn is_for_state_transfer(&self) -> bool {
-        matches!(self, Self::GetBlocks(_) | Self::GetBaseChunk(_))
+        matches!(self, Self::GetBlocks(_) | Self::GetSnapshotStatus(_) | Self::GetSnapshotPart(_))
     }
 
     /// Returns whether anyone may ask: the cost is small and bounded, and the result tells nothing of any order

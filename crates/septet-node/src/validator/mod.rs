@@ -31,7 +31,7 @@ use futures::{FutureExt as _, future::BoxFuture};
 use septet_crypto::{BANK_COUNT, BankId, SigningKey};
 use septet_ledger::Genesis;
 use septet_link::{Environment, PeerAddress};
-use septet_store::{BaseDownload, Disk, Store, StoreError, StoreOptions};
+use septet_store::{Disk, Store, StoreError, StoreOptions};
 
 use self::{
     certifier::Certifier,
@@ -116,7 +116,7 @@ pub async fn start<E: Environment>(
         config: Arc::new(config),
     };
     let genesis = Genesis::clone(&services.config.genesis);
-    transfer::download_base(&context, &services.peers, BaseDownload::new(disk.clone(), &genesis)?).await?;
+    transfer::install_base(&context, &services, &disk).await?;
     let store = septet_link::run_blocking(&context, move || Store::open_on(disk, genesis, options)).await?;
 
     let results = Arc::new(RecentResults::default());
@@ -146,12 +146,26 @@ pub async fn start<E: Environment>(
         ("consensus", orderer.clone().run_consensus().boxed()),
         ("connections", consensus::watch_connections(orderer.clone()).boxed()),
         ("backfill", orderer.clone().backfill_blocks().boxed()),
-        ("execution", executor.execute_chain(store).boxed()),
+        (
+            "snapshots",
+            transfer::certify_snapshots(context.child("signer"), services.clone(), store.get_reader()).boxed(),
+        ),
+        ("history", transfer::restore_history(context.child("restorer"), services.clone(), store.get_reader()).boxed()),
+        ("execution", run_execution(executor, store).boxed()),
         ("certification", certifier.clone().certify_checkpoints().boxed()),
         ("poller", certifier.poll_peer_checkpoints().boxed()),
         ("maintenance", run_maintenance(service).boxed()),
     ];
     run_tasks(context, &services.faults, orderer, writer, tasks).await
+}
+
+async fn run_execution<E: Environment>(executor: ChainExecutor<E>, store: Store) -> Result<Infallible> {
+    let height = store.get_checkpoint().height;
+    let store = transfer::resume_install(&executor.context, &executor.services, store).await?;
+    if store.get_checkpoint().height != height {
+        executor.certifier.publish_store_state(&store);
+    }
+    executor.execute_chain(store).await
 }
 
 /// Runs `writer` and `tasks` until one fails. A halt stops `tasks` and is then recorded in the log.

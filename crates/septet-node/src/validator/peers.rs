@@ -95,6 +95,11 @@ impl Peers {
         self.send_messages(&messages.into_iter().map(|message| (None, message)).collect::<Vec<_>>());
     }
 
+    /// Returns the response of `bank` to `request`, or `None` after an error or `timeout`.
+    pub async fn call_peer(&self, bank: BankId, request: Request, timeout: Duration) -> Option<Response> {
+        self.clients.iter().find(|(peer, _)| *peer == bank)?.1.call(request, timeout).await.ok()
+    }
+
     /// Returns the first response to `request` that `accept_response` accepts, or `None` if no peer gives one.
     ///
     /// Another peer is asked after each failure and each `hedge_delay`. Successive calls start at different peers.

@@ -29,6 +29,10 @@ impl<E: Environment> QueryService<E> {
         }
     }
 
+    pub fn get_durable_time_ms(&self) -> u64 {
+        self.reader.get_durable_time_ms()
+    }
+
     pub async fn answer_own_bank(&self, query: Query) -> Answer {
         let is_admission = matches!(query, Query::CheckPayments(_));
         let permits = if is_admission { &self.admission_permits } else { &self.own_bank_permits };

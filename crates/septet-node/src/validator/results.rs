@@ -46,7 +46,12 @@ impl RecentResults {
     }
 
     /// Waits for a certified checkpoint above `after_height`, and returns it with the retained blocks that lead to it.
-    pub async fn wait_for_results(&self, progress: &ProgressTracker, after_height: Option<Height>) -> CertifiedResults {
+    pub async fn wait_for_results(
+        &self,
+        progress: &ProgressTracker,
+        after_height: Option<Height>,
+        durable_time_ms: u64,
+    ) -> CertifiedResults {
         let is_new = |height| Some(height) > after_height;
         let certified = progress
             .wait_until(|progress| progress.certified.clone().filter(|certified| is_new(certified.checkpoint.height)))
@@ -61,6 +66,7 @@ impl RecentResults {
             frontier: blocks.first().map(|block| block.frontier_before.clone()).unwrap_or_default(),
             entries: blocks.iter().flat_map(|block| &block.entries).copied().collect(),
             batches: blocks.iter().flat_map(|block| &block.batches).cloned().collect(),
+            durable_time_ms,
             is_lagging: progress.is_lagging(),
         }
     }

@@ -133,6 +133,7 @@ impl<E: Environment> Worker<E> {
             match check {
                 PaymentCheck::Admissible => admissible.push(submission),
                 PaymentCheck::Committed(certificate) => self.submissions.complete_payment(submission, Ok(*certificate)),
+                PaymentCheck::Unknown => self.submissions.fail_payments([submission], failure_code),
                 PaymentCheck::Rejected(rejection)
                     if view.may_lag_behind(&submission.payment.body, rejection, self.get_time_ms()) =>
                 {

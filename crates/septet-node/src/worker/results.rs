@@ -124,9 +124,9 @@ impl<E: Environment> Worker<E> {
             credits.release_acknowledged();
         }
         drop(credits);
+        self.log.set_certified_time(results.durable_time_ms);
         self.ledger.notify_subscribers(results);
         self.ledger.subscribers.lock().retain(|_, (expiry_ms, _)| !has_gap && checkpoint.time_ms <= *expiry_ms);
-        self.log.set_certified_time(checkpoint.time_ms);
         Ok(())
     }
 

@@ -6,6 +6,7 @@ mod byzantine;
 mod duplicates;
 mod random;
 mod restart;
+mod snapshots;
 mod timing;
 
 use std::{sync::Arc, time::Duration};

@@ -1,18 +1,18 @@
-//! Bulk loading of a base state, and sharing it by hard links.
+//! Bulk loading of a base state as a complete install, and sharing it by hard links.
 
-use super::{BaseManifest, Chunk, KEYS_NAME, MANIFEST_FILE_NAME, TILES_NAME, hash_chunk};
+use super::{BaseNotes, Chunk, TILES_NAME, hash_chunk};
 use crate::{
     LocalDisk,
     disk::Directory,
     error::{Result, StoreError},
-    frame::decode_frame,
-    index::{IndexEntry, Key, KeyKind, Partition, RunDescriptor, RunWriter, format_run_name},
+    index::{IndexEntry, Key, KeyKind, Partition, RunDescriptor, RunWriter},
+    snapshot::{Description, InstallRecord, KeyDigests, format_installed_run_name},
     tiles::Tiles,
 };
 use rayon::prelude::*;
-use septet_crypto::{AccountId, Digest, NoteCommitment, NoteFrontier, Nullifier};
-use septet_ledger::{execution::IndexKey, view::RESULT_SIZE_TARGET};
-use std::{fs, path::Path, sync::Arc};
+use septet_crypto::{AccountId, Digest, NoteCommitment, NoteFrontier, Nullifier, encode};
+use septet_ledger::{Height, execution::IndexKey, view::RESULT_SIZE_TARGET};
+use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc};
 
 /// The level that a billion keys reach by compaction. It has 64 partitions.
 const KEY_LEVEL: u8 = 6;
@@ -46,23 +46,31 @@ pub fn build_base(path: &Path, source: &impl BaseSource, report_progress: impl F
         return Err(StoreError::InvalidInput(format!("the directory {} is not empty", path.display())));
     }
     let builder = BaseBuilder { directory, source, report_progress };
-    let (note_frontier, key_runs) = (builder.write_tiles()?, builder.write_key_runs()?);
-    let manifest = BaseManifest { note_frontier, key_runs, chunks: hash_files(&builder.directory)? };
-    manifest.write_file(&builder.directory)?;
-    Ok(manifest.compute_digest())
+    let notes = BaseNotes { frontier: builder.write_tiles()?, chunks: hash_files(&builder.directory)? };
+    let mut keys = KeyDigests::from_entries(std::iter::empty(), 1);
+    let mut completed_tasks = BTreeMap::new();
+    for (index, (run, digests)) in (0..).zip(builder.write_key_runs()?) {
+        keys.merge(digests);
+        completed_tasks.insert(index, Some(run));
+    }
+    let height = Height::ZERO;
+    let digest = Description { height, keys, state: encode(&notes) }.write_file(&builder.directory)?;
+    let task_count = completed_tasks.len() as u32;
+    InstallRecord { start_height: height, height, task_count, completed_tasks }.write_file(&builder.directory)?;
+    Ok(digest)
 }
 
 /// Adds the base state at `base_path` to the store directory at `store_path`, on the same file system.
 pub fn link_base(base_path: &Path, store_path: &Path) -> Result<()> {
-    let manifest_path = base_path.join(MANIFEST_FILE_NAME).display().to_string();
-    let frame = fs::read(&manifest_path).map_err(|error| StoreError::from_io(&manifest_path, error))?;
-    let manifest: BaseManifest = decode_frame(&frame, &manifest_path)?;
     let directory = Directory::new(Arc::new(LocalDisk::open(store_path)?));
-    for name in manifest.list_files() {
-        let result = fs::hard_link(base_path.join(name), store_path.join(name));
-        result.map_err(|error| StoreError::from_io(directory.get_path(name), error))?;
+    let list_names = || fs::read_dir(base_path)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>();
+    let mut names = list_names().map_err(|error| StoreError::from_io(base_path.display(), error))?;
+    names.sort_by_key(|name| name == InstallRecord::FILE_NAME);
+    for name in names {
+        let result = fs::hard_link(base_path.join(&name), store_path.join(&name));
+        result.map_err(|error| StoreError::from_io(store_path.join(&name).display(), error))?;
     }
-    manifest.write_file(&directory)
+    directory.sync_directory()
 }
 
 struct BaseBuilder<'a, S, P> {
@@ -86,7 +94,7 @@ impl<S: BaseSource, P: Fn(u64) + Sync> BaseBuilder<'_, S, P> {
     }
 
     fn write_tiles(&self) -> Result<NoteFrontier> {
-        let tiles = Tiles::open(&self.directory, TILES_NAME, 0..0)?;
+        let tiles = Tiles::open(&self.directory, TILES_NAME, 0)?;
         let mut frontier = NoteFrontier::default();
         for notes in self.generate_batches(self.source.note_count(), |position| self.source.get_note(position)) {
             tiles.append(&frontier.append(&notes))?;
@@ -95,7 +103,7 @@ impl<S: BaseSource, P: Fn(u64) + Sync> BaseBuilder<'_, S, P> {
         Ok(frontier)
     }
 
-    fn write_key_runs(&self) -> Result<Vec<RunDescriptor>> {
+    fn write_key_runs(&self) -> Result<Vec<(RunDescriptor, KeyDigests)>> {
         let mut partitions = vec![Vec::new(); 1 << Partition::for_key(KEY_LEVEL, 0).get_prefix_bits()];
         let generate_key = |index| IndexKey::from_account(&self.source.get_account(index)).0;
         for key in self.generate_batches(self.source.account_count(), generate_key).flatten() {
@@ -108,7 +116,7 @@ impl<S: BaseSource, P: Fn(u64) + Sync> BaseBuilder<'_, S, P> {
     }
 
     /// Adds the nullifiers of `partition` to its account `keys`, and writes them as one run.
-    fn write_run(&self, partition: Partition, mut keys: Vec<Key>) -> Result<RunDescriptor> {
+    fn write_run(&self, partition: Partition, mut keys: Vec<Key>) -> Result<(RunDescriptor, KeyDigests)> {
         let account_count = keys.len();
         let is_in_partition = |key| Partition::for_key(KEY_LEVEL, key) == partition;
         let first_bytes = (0..256).filter(|&byte| is_in_partition(Key::from(byte) << (Key::BITS - 8)));
@@ -125,11 +133,13 @@ impl<S: BaseSource, P: Fn(u64) + Sync> BaseBuilder<'_, S, P> {
         let nullifier_count = keys.len() - account_count;
         keys.sort_unstable();
         keys.dedup();
-        let file_name = format_run_name(KEYS_NAME, partition.prefix);
+        let file_name = format_installed_run_name(Height::ZERO, partition.prefix);
         let mut writer = RunWriter::create(&self.directory, file_name, KeyKind::Unique, partition, keys.len() as u64)?;
-        keys.into_iter().try_for_each(|key| writer.push(IndexEntry { key, value: 0 }))?;
+        let mut entries = keys.iter().map(|&key| IndexEntry { key, value: 0 });
+        let digests = KeyDigests::from_entries(entries.clone(), 1);
+        entries.try_for_each(|entry| writer.push(entry))?;
         (self.report_progress)(nullifier_count as u64);
-        writer.finish()
+        Ok((writer.finish()?, digests))
     }
 }
 
@@ -143,7 +153,7 @@ fn hash_files(directory: &Directory) -> Result<Vec<Chunk>> {
         }
     }
     let add_hash = |chunk: Chunk| {
-        let hash = hash_chunk(&chunk.read_bytes(&directory.open_file(&chunk.file_name)?)?);
+        let hash = hash_chunk(&chunk.read_bytes(directory)?);
         Ok(Chunk { hash, ..chunk })
     };
     chunks.into_par_iter().map(add_hash).collect()

@@ -1,64 +1,68 @@
-//! The base state of a test network: accounts, notes and nullifiers that exist at height 0.
+//! The snapshot at height 0 of a test network: accounts, notes and nullifiers that no block has created.
 //!
-//! Its files are immutable and independent of the ledger id, so banks on one machine can share them by hard links.
-//! They have the formats of the live indexes and tiles, and are read by the same code.
+//! Its keys are installed into the key index like those of any snapshot. Its notes cannot be derived from blocks, so
+//! the description lists their tiles. All its files are immutable, and banks on one machine can share them by hard links.
 
 mod build;
-mod download;
+mod migration;
 
 pub use build::{BaseSource, build_base, link_base};
-pub use download::BaseDownload;
+pub(crate) use migration::migrate_base;
 
 use crate::{
-    disk::{Directory, File},
-    error::{Result, StoreError},
-    frame::{encode_frame, read_frame_file},
-    index::{Index, KeyKind, RunDescriptor},
+    ImportError,
+    disk::Directory,
+    error::Result,
+    manifest::Manifest,
+    snapshot::{Description, InstallRecord},
     tiles::Tiles,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{Digest, Hasher, NoteFrontier, encode, hash_value};
-use septet_ledger::{Genesis, view::GetBaseChunk};
+use septet_crypto::{Digest, Hasher, NoteFrontier};
+use septet_ledger::{Genesis, Height, view::AnswerError};
 
-/// Written last, so the base state is complete if this file exists.
-const MANIFEST_FILE_NAME: &str = "base-manifest";
-const KEYS_NAME: &str = "base-keys";
 const TILES_NAME: &str = "base-tiles";
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-struct BaseManifest {
-    note_frontier: NoteFrontier,
-    key_runs: Vec<RunDescriptor>,
-    /// The parts of all other files, file by file.
-    chunks: Vec<Chunk>,
+pub(crate) struct BaseNotes {
+    pub frontier: NoteFrontier,
+    /// The parts of the tiles' files, file by file.
+    pub chunks: Vec<Chunk>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Chunk {
+pub(crate) struct Chunk {
     file_name: String,
     offset: u64,
     size: u32,
     hash: Digest,
 }
 
-impl BaseManifest {
-    /// Returns the digest that genesis names.
-    fn compute_digest(&self) -> Digest {
-        hash_value("septet/base-state/v1", self)
+impl BaseNotes {
+    pub fn read_file(directory: &Directory) -> Result<Self> {
+        Description::read_file(directory, Height::ZERO)?.decode_state(directory)
     }
 
-    fn list_files(&self) -> impl Iterator<Item = &str> {
-        self.chunks.iter().filter(|chunk| chunk.offset == 0).map(|chunk| chunk.file_name.as_str())
-    }
-
-    fn write_file(&self, directory: &Directory) -> Result<()> {
-        directory.replace_file(MANIFEST_FILE_NAME, &encode_frame(self))
+    /// Creates the files that the chunks are written to, unless they exist.
+    pub fn create_files(&self, directory: &Directory) -> Result<()> {
+        let mut first_chunks = self.chunks.iter().filter(|chunk| chunk.offset == 0);
+        first_chunks.try_for_each(|chunk| directory.open_or_create_file(&chunk.file_name).map(drop))
     }
 }
 
 impl Chunk {
-    fn read_bytes(&self, file: &File) -> Result<Vec<u8>> {
-        file.read_bytes(self.offset, self.size as usize)
+    fn read_bytes(&self, directory: &Directory) -> Result<Vec<u8>> {
+        directory.open_file(&self.file_name)?.read_bytes(self.offset, self.size as usize)
+    }
+
+    /// Verifies `bytes`, and writes them durably.
+    pub fn write_bytes(&self, directory: &Directory, bytes: &[u8]) -> Result<(), ImportError> {
+        if hash_chunk(bytes) != self.hash {
+            return Err(AnswerError::NotCommitted("base notes").into());
+        }
+        let file = directory.open_file(&self.file_name)?;
+        file.write_at(self.offset, bytes)?;
+        Ok(file.sync_data()?)
     }
 }
 
@@ -66,47 +70,37 @@ fn hash_chunk(bytes: &[u8]) -> Digest {
     Hasher::new("septet/base-chunk/v1").update(bytes).finalize()
 }
 
-fn get_base_digest(genesis: &Genesis) -> Option<Digest> {
+pub(crate) fn get_base_digest(genesis: &Genesis) -> Option<Digest> {
     genesis.test_network.as_ref()?.base_state
 }
 
-/// An open base state. It is empty if genesis names none.
+/// Returns whether `directory` holds a store, or a complete base state from which one can be created.
+pub(crate) fn has_base(directory: &Directory) -> Result<bool> {
+    Ok(Manifest::exists(directory)?
+        || directory.open_file_if_exists(migration::FILE_NAME)?.is_some()
+        || InstallRecord::read_file(directory)?.is_some_and(|record| record.is_complete()))
+}
+
+/// The notes that exist at height 0. There are none unless genesis names a base state.
 pub(crate) struct Base {
-    manifest: BaseManifest,
-    pub keys: Index,
+    notes: BaseNotes,
     pub tiles: Tiles,
 }
 
 impl Base {
-    pub fn open(directory: &Directory, genesis: &Genesis, max_filtered_level: u8) -> Result<Self> {
-        let file = directory.open_file_if_exists(MANIFEST_FILE_NAME)?;
-        let manifest: Option<BaseManifest> = file.as_ref().map(read_frame_file).transpose()?;
-        if manifest.as_ref().map(BaseManifest::compute_digest) != get_base_digest(genesis) {
-            let file = directory.get_path(MANIFEST_FILE_NAME);
-            return Err(match manifest {
-                None => StoreError::BaseMissing { file },
-                Some(_) => StoreError::Incompatible { file, cause: "the genesis does not name this base state".into() },
-            });
-        }
-        let manifest = manifest.unwrap_or_default();
-        Ok(Self {
-            keys: Index::open(directory, KEYS_NAME, KeyKind::Unique, manifest.key_runs.clone(), max_filtered_level)?,
-            tiles: Tiles::open(directory, TILES_NAME, 0..manifest.note_frontier.note_count())?,
-            manifest,
-        })
-    }
-
-    pub fn get_note_frontier(&self) -> &NoteFrontier {
-        &self.manifest.note_frontier
+    pub fn open(directory: &Directory, genesis: &Genesis) -> Result<Self> {
+        let notes = get_base_digest(genesis).map(|_| BaseNotes::read_file(directory)).transpose()?.unwrap_or_default();
+        let tiles = Tiles::open(directory, TILES_NAME, 0)?;
+        let sizes = tiles.list_sizes(notes.frontier.note_count());
+        tiles.list_files().zip(sizes).try_for_each(|(file, size)| file.check_size(size))?;
+        Ok(Self { notes, tiles })
     }
 
     pub fn get_note_count(&self) -> u64 {
-        self.get_note_frontier().note_count()
+        self.notes.frontier.note_count()
     }
 
-    pub fn read_chunk(&self, directory: &Directory, query: GetBaseChunk) -> Result<Option<Vec<u8>>> {
-        let GetBaseChunk::Chunk(index) = query else { return Ok(Some(encode(&self.manifest))) };
-        let chunk = self.manifest.chunks.get(index as usize);
-        chunk.map(|chunk| chunk.read_bytes(&directory.open_file(&chunk.file_name)?)).transpose()
+    pub fn read_chunk(&self, directory: &Directory, index: u32) -> Result<Option<Vec<u8>>> {
+        self.notes.chunks.get(index as usize).map(|chunk| chunk.read_bytes(directory)).transpose()
     }
 }

@@ -18,11 +18,14 @@ pub(crate) use partition::Partition;
 pub(crate) use run::RunDescriptor;
 pub(crate) use run_writer::RunWriter;
 
-use crate::{disk::Directory, error::Result};
+use crate::{
+    disk::Directory,
+    error::{Result, StoreError},
+};
 use overlay::Overlay;
 use parking_lot::RwLock;
 use rayon::prelude::*;
-use run::Run;
+use run::{Run, merge_entries};
 use run_set::RunSet;
 use std::{
     collections::BTreeSet,
@@ -64,12 +67,21 @@ struct Contents {
     /// The previous overlay, until its run replaces it.
     sealed_overlay: Option<Arc<Overlay>>,
     runs: Arc<RunSet>,
+    /// The values of an index of repeated keys whose entries are not yet inserted.
+    missing_values: Range<u64>,
 }
 
-/// New, synced runs and the runs that they replace. If they replace no run, they replace the sealed overlay.
+/// New, synced runs and what they replace.
 pub(crate) struct RunChange {
     added: Vec<Run>,
-    removed: Vec<RunDescriptor>,
+    source: RunSource,
+}
+
+enum RunSource {
+    SealedOverlay,
+    Runs(Vec<RunDescriptor>),
+    /// This many of the lowest missing values.
+    MissingValues(u64),
 }
 
 impl Index {
@@ -100,9 +112,10 @@ impl Index {
                 overlay: Overlay::new(key_kind),
                 sealed_overlay: None,
                 runs: Arc::default(),
+                missing_values: 0..0,
             }),
         };
-        index.apply_change(RunChange { added: index.open_runs(descriptors)?, removed: Vec::new() });
+        index.apply_change(RunChange { added: index.open_runs(descriptors)?, source: RunSource::SealedOverlay });
         Ok(index)
     }
 
@@ -123,11 +136,15 @@ impl Index {
     /// Returns the smallest `limit` values within `value_range` whose key is within `keys`, in ascending order.
     pub fn scan_values(&self, keys: RangeInclusive<Key>, value_range: Range<u64>, limit: usize) -> Result<Vec<u64>> {
         let is_in_range = |value: &u64| value_range.contains(value);
+        let overlaps = |range: &Range<u64>| overlaps(range, &value_range);
         let contents = self.contents.read();
+        if overlaps(&contents.missing_values) {
+            let (file, offset) = (self.directory.get_path(self.name), value_range.start);
+            return Err(StoreError::HistoryUnavailable { file, offset });
+        }
         let mut values: Vec<_> = contents.scan_overlays(keys.clone()).filter(is_in_range).collect();
         let runs = contents.runs.clone();
         drop(contents);
-        let overlaps = |range: &Range<u64>| range.start < value_range.end && value_range.start < range.end;
         let mut runs: Vec<_> = runs.iter().filter(|run| overlaps(&run.descriptor.value_range)).collect();
         runs.sort_unstable_by_key(|run| run.descriptor.value_range.start);
         for run in runs {
@@ -142,6 +159,48 @@ impl Index {
         retain_smallest(&mut values, limit);
         values.sort_unstable();
         Ok(values)
+    }
+
+    /// Passes the entries within `keys` to `consume` in ascending order: all with a value in `values`, and some others.
+    pub fn read_sorted<T>(
+        &self,
+        keys: RangeInclusive<Key>,
+        values: Range<u64>,
+        consume: impl FnOnce(&mut dyn Iterator<Item = IndexEntry>) -> T,
+    ) -> Result<T> {
+        let is_in_range = |entry: &IndexEntry| values.contains(&entry.value);
+        let contents = self.contents.read();
+        let mut recent_entries: Vec<_> = contents.overlay.list_entries(&keys).filter(is_in_range).collect();
+        let sealed_overlay = contents.sealed_overlay.clone();
+        let runs = contents.runs.clone();
+        drop(contents);
+        recent_entries
+            .extend(sealed_overlay.iter().flat_map(|overlay| overlay.list_entries(&keys)).filter(is_in_range));
+        recent_entries.sort_unstable();
+        let is_needed = |run: &&Arc<Run>| {
+            run.descriptor.partition.overlaps(&keys) && overlaps(&run.descriptor.value_range, &values)
+        };
+        merge_entries(runs.iter().filter(is_needed), keys.clone(), recent_entries, consume)
+    }
+
+    pub fn get_missing_values(&self) -> Range<u64> {
+        self.contents.read().missing_values.clone()
+    }
+
+    /// Makes scans of `values` fail until [`Self::write_missing_values`] has supplied them.
+    pub fn set_missing_values(&self, values: Range<u64>) {
+        self.contents.write().missing_values = values;
+    }
+
+    /// Writes the sorted `entries` of the lowest missing values as a run that is never merged.
+    pub fn write_missing_values(&self, mut entries: impl Iterator<Item = IndexEntry>) -> Result<RunChange> {
+        let mut writer = self.create_run(Partition { level: partition::LAST_UNPARTITIONED_LEVEL, prefix: 0 }, 0)?;
+        entries.try_for_each(|entry| writer.push(entry))?;
+        let descriptor = writer.finish()?;
+        Ok(RunChange {
+            source: RunSource::MissingValues(descriptor.entry_count),
+            added: self.open_runs(vec![descriptor])?,
+        })
     }
 
     /// Starts a new overlay. The previous sealed overlay must have been replaced by its run.
@@ -161,7 +220,7 @@ impl Index {
             overlay.iterate_sorted().try_for_each(|entry| writer.push(entry))?;
             descriptors.push(writer.finish()?);
         }
-        Ok(RunChange { added: self.open_runs(descriptors)?, removed: Vec::new() })
+        Ok(RunChange { added: self.open_runs(descriptors)?, source: RunSource::SealedOverlay })
     }
 
     /// Makes `change` visible to lookups. Returns the files to remove once a manifest without them is durable.
@@ -169,14 +228,17 @@ impl Index {
         let mut contents = self.contents.write();
         // The last references to the replaced data are dropped after the lock is released.
         let _replaced = (contents.runs.clone(), contents.sealed_overlay.clone());
-        if change.removed.is_empty() {
-            contents.sealed_overlay = None;
+        let mut removed = Vec::new();
+        match change.source {
+            RunSource::SealedOverlay => contents.sealed_overlay = None,
+            RunSource::Runs(descriptors) => removed = descriptors,
+            RunSource::MissingValues(count) => contents.missing_values.start += count,
         }
         let runs = Arc::make_mut(&mut contents.runs);
-        change.removed.iter().for_each(|descriptor| runs.remove(descriptor));
+        removed.iter().for_each(|descriptor| runs.remove(descriptor));
         change.added.into_iter().for_each(|run| runs.insert(run));
         drop(contents);
-        change.removed.into_iter().map(|descriptor| descriptor.file_name).collect()
+        removed.into_iter().map(|descriptor| descriptor.file_name).collect()
     }
 
     pub fn list_runs(&self) -> Vec<RunDescriptor> {
@@ -201,7 +263,11 @@ impl Contents {
     }
 }
 
-pub(crate) fn format_run_name(index_name: &str, number: u64) -> String {
+fn overlaps(left: &Range<u64>, right: &Range<u64>) -> bool {
+    left.start.max(right.start) < left.end.min(right.end)
+}
+
+fn format_run_name(index_name: &str, number: u64) -> String {
     format!("{index_name}.{number:06}")
 }
 

@@ -58,13 +58,20 @@ impl Overlay {
         }
     }
 
-    pub fn iterate_sorted(&self) -> impl Iterator<Item = IndexEntry> {
-        match self {
+    /// Returns the entries within `keys`, in any order.
+    pub fn list_entries(&self, keys: &RangeInclusive<Key>) -> impl Iterator<Item = IndexEntry> {
+        let entries = match self {
             Self::Unique(shards) => {
-                Either::Left(shards.iter().flatten().map(|(&key, &value)| IndexEntry { key, value }).sorted_unstable())
+                let shards = &shards[get_shard_index(*keys.start())..=get_shard_index(*keys.end())];
+                Either::Left(shards.iter().flatten().map(|(&key, &value)| IndexEntry { key, value }))
             }
             Self::Repeated(entries) => Either::Right(entries.iter().copied()),
-        }
+        };
+        entries.filter(|entry| keys.contains(&entry.key))
+    }
+
+    pub fn iterate_sorted(&self) -> impl Iterator<Item = IndexEntry> {
+        self.list_entries(&(0..=Key::MAX)).sorted_unstable()
     }
 }
 

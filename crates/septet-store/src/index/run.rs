@@ -11,7 +11,12 @@ use crate::{
     frame::read_frame,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::ops::{Range, RangeInclusive};
+use itertools::{Either, Itertools};
+use std::{
+    cell::OnceCell,
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 /// Number of pages in one read of a sequential scan.
 const SCAN_PAGE_COUNT: usize = 32;
@@ -76,4 +81,22 @@ impl Run {
         }
         Ok(entries)
     }
+}
+
+/// Passes the entries of `runs` within `keys` and the sorted `other_entries` to `consume`, in ascending order.
+///
+/// A read error ends that run's entries, and is returned instead of the result.
+pub(super) fn merge_entries<'a, T>(
+    runs: impl Iterator<Item = &'a Arc<Run>>,
+    keys: RangeInclusive<Key>,
+    other_entries: Vec<IndexEntry>,
+    consume: impl FnOnce(&mut dyn Iterator<Item = IndexEntry>) -> T,
+) -> Result<T> {
+    let read_error = OnceCell::new();
+    let scans = runs.map(|run| {
+        let batches = run.scan_entries(keys.clone());
+        Either::Left(batches.map_while(|batch| batch.map_err(|error| read_error.get_or_init(|| error)).ok()).flatten())
+    });
+    let output = consume(&mut scans.chain([Either::Right(other_entries.into_iter())]).kmerge());
+    read_error.into_inner().map_or(Ok(output), Err)
 }

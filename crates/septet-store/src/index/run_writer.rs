@@ -4,7 +4,7 @@ use super::{IndexEntry, Key, KeyKind, Partition, RunDescriptor, filter::Filter, 
 use crate::{
     disk::{BACKGROUND_SYNC_SIZE, Directory, File},
     error::Result,
-    frame::{append_frame, append_value},
+    frame::encode_frame,
 };
 use std::ops::Range;
 
@@ -39,10 +39,6 @@ impl RunWriter {
         })
     }
 
-    pub fn get_partition(&self) -> Partition {
-        self.descriptor.partition
-    }
-
     pub fn push(&mut self, entry: IndexEntry) -> Result<()> {
         while !self.page.try_push(entry) {
             self.first_keys.extend(self.page.flush_page(&mut self.buffer));
@@ -63,9 +59,9 @@ impl RunWriter {
     pub fn finish(mut self) -> Result<RunDescriptor> {
         self.first_keys.extend(self.page.flush_page(&mut self.buffer));
         let first_keys_offset = self.get_size();
-        append_frame(&mut self.buffer, |payload| append_value(payload, &self.first_keys));
+        self.buffer.extend(encode_frame(&self.first_keys));
         self.descriptor.first_keys_range = first_keys_offset..self.get_size();
-        append_frame(&mut self.buffer, |payload| append_value(payload, &self.filter));
+        self.buffer.extend(encode_frame(&self.filter));
         self.flush_buffer()?;
         Ok(self.descriptor)
     }

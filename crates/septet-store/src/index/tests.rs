@@ -26,12 +26,30 @@ fn build_index(key_kind: KeyKind, entries: &[IndexEntry], batch_size: usize, max
 fn finds_every_key_in_partitioned_levels() -> Result<()> {
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let entries: Vec<_> = (0..30_000).map(|value| IndexEntry { key: rng.random(), value }).collect();
-    let index = build_index(KeyKind::Unique, &entries, 20, 4)?;
+    let index = build_index(KeyKind::Unique, &entries, 20, 5)?;
     assert_eq!(index.list_runs().iter().filter(|run| run.partition.level == 5).count(), 16);
 
     let keys: Vec<_> = entries.iter().flat_map(|entry| [entry.key, entry.key ^ (1 << 60)]).collect();
     let expected: Vec<_> = entries.iter().flat_map(|entry| [Some(entry.value), None]).collect();
     assert_eq!(index.find_values(&keys)?, expected);
+    Ok(())
+}
+
+#[test]
+fn keeps_one_run_without_a_filter_for_each_key() -> Result<()> {
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let entries: Vec<_> = (0..30_000).map(|value| IndexEntry { key: rng.random(), value }).collect();
+    for max_filtered_level in [1, 4] {
+        let index = build_index(KeyKind::Unique, &entries, 8, max_filtered_level)?;
+        let mut runs = index.list_runs();
+        runs.retain(|run| run.partition.level > max_filtered_level);
+        assert!(runs.len() >= 64, "the unfiltered keys were not split");
+        for entry in &entries[..1_000] {
+            assert_eq!(runs.iter().filter(|run| run.partition.get_key_range().contains(&entry.key)).count(), 1);
+        }
+        let values = index.find_values(&Vec::from_iter(entries.iter().map(|entry| entry.key)))?;
+        assert!(values.into_iter().eq(entries.iter().map(|entry| Some(entry.value))));
+    }
     Ok(())
 }
 

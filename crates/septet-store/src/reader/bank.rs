@@ -1,6 +1,7 @@
 //! Answers to the queries of workers, custodians and consoles.
 
-use super::view::{Answer, CertifiedView, ReadResult, check_item_count};
+use super::view::{Answer, CertifiedView, ReadError, ReadResult, check_item_count};
+use crate::StoreError;
 use itertools::Itertools;
 use septet_crypto::{AccountId, EscrowPoint, OrderId};
 use septet_ledger::{
@@ -19,7 +20,11 @@ impl Answer for CheckPayments {
         check_item_count(self.0.len())?;
         let origins =
             view.find_keys(self.0.iter().flat_map(|probe| &probe.nullifiers).map(IndexKey::from_nullifier))?;
-        self.0.iter().zip(origins.as_chunks().0).map(|(probe, &origins)| view.check_payment(probe, origins)).collect()
+        let check_payment = |(probe, &origins)| match view.check_payment(probe, origins) {
+            Err(ReadError::Store(StoreError::HistoryUnavailable { .. })) => Ok(PaymentCheck::Unknown),
+            result => result,
+        };
+        self.0.iter().zip(origins.as_chunks().0).map(check_payment).collect()
     }
 }
 

@@ -3,13 +3,17 @@
 use super::view::{
     Answer, CertifiedView, ReadResult, check_item_count, create_node_reader, require_certified, require_valid,
 };
-use crate::tables::{EntryRecord, StoredEntry, Tables};
+use crate::{
+    frame::has_valid_checksum,
+    snapshot::{Description, read_key_page},
+    tables::{EntryRecord, StoredEntry, Tables},
+};
 use septet_ledger::{
     Height, Sequence,
     merkle_log::Frontier,
     view::{
-        BlockChunk, GetBaseChunk, GetBlocks, GetEntries, ListCheckpoints, ListEntries, MAX_QUERY_ITEMS, ProvenEntries,
-        ProvenEntry, QueryError, RESULT_SIZE_TARGET,
+        BlockChunk, GetBlocks, GetEntries, GetSnapshotPart, GetSnapshotStatus, ListCheckpoints, ListEntries,
+        MAX_QUERY_ITEMS, ProvenEntries, ProvenEntry, QueryError, RESULT_SIZE_TARGET, SnapshotStatus,
     },
 };
 use std::ops::Range;
@@ -76,10 +80,29 @@ pub(super) fn read_block_chunk(tables: &Tables, GetBlocks { first_height }: GetB
     Ok(BlockChunk { certified_checkpoint, blocks: blocks.collect::<ReadResult<_>>()?, path: path.unwrap_or_default() })
 }
 
-impl Answer for GetBaseChunk {
+impl Answer for GetSnapshotStatus {
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<SnapshotStatus> {
+        Ok(view.tables.snapshots.get_status())
+    }
+}
+
+impl Answer for GetSnapshotPart {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<Vec<u8>> {
-        let chunk = view.tables.base.read_chunk(&view.tables.directory, self)?;
-        Ok(chunk.ok_or_else(|| QueryError::Invalid(format!("the base state has no {self:?}")))?)
+        let tables = &view.tables;
+        let part = match self.clone() {
+            Self::Description { height } => {
+                // A damaged description must not make this bank look faulty.
+                let frame =
+                    Description::read_frame(&tables.directory, height)?.filter(|frame| has_valid_checksum(frame));
+                Some(frame.ok_or(QueryError::HistoryUnavailable)?)
+            }
+            Self::Keys { first_key, last_key, values } => {
+                require_certified(values.end <= tables.count_key_values(view.state.checkpoint.entry_count))?;
+                read_key_page(&tables.keys, first_key..=last_key, values)?
+            }
+            Self::BaseChunk { index } => tables.base.read_chunk(&tables.directory, index)?,
+        };
+        Ok(part.ok_or_else(|| QueryError::Invalid(format!("no snapshot has the part {self:?}")))?)
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod bank;
 mod history;
+mod snapshots;
 mod view;
 mod wallet;
 
@@ -44,7 +45,8 @@ impl RecentStates {
 pub struct Reader(Arc<SharedState>);
 
 struct SharedState {
-    tables: Arc<Tables>,
+    /// An install replaces them, before it adds its state to `executed`.
+    tables: RwLock<Arc<Tables>>,
     /// Always ends with the last committed block.
     executed: Mutex<RecentStates>,
     certified: RwLock<Option<Arc<CertifiedView>>>,
@@ -52,20 +54,37 @@ struct SharedState {
 }
 
 impl Reader {
-    pub(crate) fn new(tables: Arc<Tables>, state: LedgerState) -> Result<Self> {
+    pub(crate) fn new(tables: Arc<Tables>) -> Self {
+        let state = tables.get_snapshot().executor.state;
         let synced_height = Mutex::new(state.checkpoint.height);
         let executed = Mutex::new(RecentStates([state].into()));
-        Ok(Self(Arc::new(SharedState { tables, executed, certified: RwLock::default(), synced_height })))
+        Self(Arc::new(SharedState {
+            tables: RwLock::new(tables),
+            executed,
+            certified: RwLock::default(),
+            synced_height,
+        }))
+    }
+
+    pub(crate) fn get_tables(&self) -> Arc<Tables> {
+        self.0.tables.read().clone()
+    }
+
+    /// Continues from the snapshot of `tables`. Queries read the old ones until a later checkpoint is certified.
+    pub(crate) fn replace_tables(&self, tables: Arc<Tables>) {
+        let state = tables.get_snapshot().executor.state;
+        *self.0.tables.write() = tables;
+        *self.0.executed.lock() = RecentStates([state].into());
     }
 
     /// Answers `query` as of the newest certified checkpoint. It blocks on disk reads.
     ///
     /// After [`QueryError::StorageFailure`], the store's next write returns the cause.
     pub fn answer(&self, query: Query) -> Result<QueryResult, QueryError> {
-        self.0.tables.check_failure().map_err(|_| QueryError::StorageFailure)?;
+        self.get_tables().check_failure().map_err(|_| QueryError::StorageFailure)?;
         let result = match query {
             // The saved certificate can be older than every state in memory, and other banks may depend on it.
-            Query::GetBlocks(query) => history::read_block_chunk(&self.0.tables, query).map(GetBlocks::wrap_output),
+            Query::GetBlocks(query) => history::read_block_chunk(&self.get_tables(), query).map(GetBlocks::wrap_output),
             query => {
                 let view = self.0.certified.read().clone();
                 view.ok_or(QueryError::NotCertified)?.answer_query(query)
@@ -73,8 +92,9 @@ impl Reader {
         };
         result.map_err(|error| match error {
             ReadError::Query(error) => error,
+            ReadError::Store(StoreError::HistoryUnavailable { .. }) => QueryError::HistoryUnavailable,
             ReadError::Store(error) => {
-                self.0.tables.record_failure(&error);
+                self.get_tables().record_failure(&error);
                 QueryError::StorageFailure
             }
         })
@@ -93,38 +113,43 @@ impl Reader {
     /// Returns this bank's own checkpoint at `height`, if that block is committed.
     pub fn get_checkpoint(&self, height: Height) -> Result<Option<Checkpoint>> {
         let is_executed = height <= self.get_executed_height();
-        is_executed.then(|| Ok(self.0.tables.blocks.read_record(height.0)?.checkpoint)).transpose()
+        is_executed.then(|| Ok(self.get_tables().blocks.read_record(height.0)?.checkpoint)).transpose()
     }
 
     /// Returns the newest certificate of a synced block. A power loss can revert it to that of [`Self::get_durable_time_ms`].
     pub fn get_certified(&self) -> Option<CertifiedCheckpoint> {
-        self.0.tables.certificates.get_newest()
+        self.get_tables().certificates.get_newest()
     }
 
     /// Returns the block time up to which this bank can serve certified blocks to others, even after a power loss.
     pub fn get_durable_time_ms(&self) -> u64 {
-        self.0.tables.certificates.get_durable_time_ms()
+        self.get_tables().certificates.get_durable_time_ms()
     }
 
     /// Compares `certified_checkpoint` with this bank's own, and answers queries from it unless a newer one is known.
     ///
     /// The caller must have verified its signatures and executed its block.
     pub fn record_certified(&self, certified_checkpoint: CertifiedCheckpoint) -> Result<()> {
-        self.publish_view(certified_checkpoint).inspect_err(|error| self.0.tables.record_failure(error))
+        self.publish_view(certified_checkpoint).inspect_err(|error| self.get_tables().record_failure(error))
     }
 
     fn publish_view(&self, certified_checkpoint: CertifiedCheckpoint) -> Result<()> {
         let height = certified_checkpoint.checkpoint.height;
         let not_executed = || StoreError::InvalidInput(format!("certified height {height} has not been executed"));
-        if self.get_checkpoint(height)?.ok_or_else(not_executed)? != certified_checkpoint.checkpoint {
+        let own_checkpoint = match self.get_checkpoint(height) {
+            // An installed snapshot is newer.
+            Err(StoreError::HistoryUnavailable { .. }) => return Ok(()),
+            result => result?.ok_or_else(not_executed)?,
+        };
+        if own_checkpoint != certified_checkpoint.checkpoint {
             return Err(StoreError::ConflictingCheckpoint { height });
         }
         if height <= *self.0.synced_height.lock() {
-            self.0.tables.certificates.save_newest(&certified_checkpoint)?;
+            self.get_tables().certificates.save_newest(&certified_checkpoint)?;
         }
         let mut executed = self.0.executed.lock();
         let Some(state) = executed.advance_to(height) else { return Ok(()) };
-        let view = CertifiedView { tables: self.0.tables.clone(), certified_checkpoint, state };
+        let view = CertifiedView { tables: self.get_tables(), certified_checkpoint, state };
         let _replaced = self.0.certified.write().replace(Arc::new(view));
         drop(executed);
         Ok(())
@@ -132,9 +157,10 @@ impl Reader {
 
     /// Makes the committed blocks durable, saves their newest certificate, and returns the last one's checkpoint.
     pub fn sync_blocks(&self) -> Result<Checkpoint> {
-        let SharedState { tables, executed, certified, synced_height, .. } = &*self.0;
+        let SharedState { executed, certified, synced_height, .. } = &*self.0;
         let view = certified.read().clone();
         let checkpoint = executed.lock().0.back().expect("the last state is never discarded").checkpoint;
+        let tables = self.get_tables();
         tables.sync_log()?;
         let mut synced_height = synced_height.lock();
         *synced_height = checkpoint.height.max(*synced_height);

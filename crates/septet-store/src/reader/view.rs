@@ -2,11 +2,7 @@
 //!
 //! A query reads entries on its caller's thread, so that execution does not wait behind it in the thread pool.
 
-use crate::{
-    StoreError,
-    record_array::RecordArray,
-    tables::{Tables, get_node_index},
-};
+use crate::{StoreError, record_array::RecordArray, streams::get_node_index, tables::Tables};
 use septet_crypto::Digest;
 use septet_ledger::{
     CertifiedCheckpoint, CommitCertificate, LedgerEntry, Sequence,
@@ -62,7 +58,8 @@ impl CertifiedView {
             Query::ListEntries(query) => self.wrap_answer(query),
             Query::ListCheckpoints(query) => self.wrap_answer(query),
             Query::GetBlocks(query) => self.wrap_answer(query),
-            Query::GetBaseChunk(query) => self.wrap_answer(query),
+            Query::GetSnapshotStatus(query) => self.wrap_answer(query),
+            Query::GetSnapshotPart(query) => self.wrap_answer(query),
         }
     }
 

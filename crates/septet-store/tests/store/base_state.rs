@@ -1,14 +1,12 @@
 //! Preloaded state: building, sharing and downloading it.
 
-use crate::{consortium::*, queries::assert_tiles_match_anchor, test_bank::*};
+use crate::{consortium::*, queries::assert_tiles_match_anchor, snapshots::run_task_with_false_answers, test_bank::*};
 use septet_crypto::Digest;
 use septet_ledger::{
-    BankAction, Deposit, Genesis, Operation, Rejection,
-    view::{FindPayment, GetBaseChunk, GetBucket, NullifierStatus},
+    BankAction, Deposit, Genesis, Height, Operation, Rejection,
+    view::{FindPayment, GetBucket, GetSnapshotPart, NullifierStatus},
 };
-use septet_store::{
-    BaseDownload, BaseSource, ImportError, MemoryDisk, Reader, Store, StoreError, build_base, link_base,
-};
+use septet_store::{BaseSource, Install, MemoryDisk, Reader, Store, StoreError, build_base, link_base};
 use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering},
@@ -16,26 +14,21 @@ use std::sync::{
 
 const SOURCE: SyntheticBase = SyntheticBase { account_count: 700, nullifier_count: 50_001 };
 
-/// Downloads the base state from `peer`, with a false answer before each true one and a crash after 40 chunks.
+/// Installs the base state from `peer`, with a false answer before each true one and a power loss after 10 tasks.
 fn download_base(peer: &Reader, genesis: &Genesis) -> MemoryDisk {
     let mut disk = MemoryDisk::default();
-    for (expected_missing_count, chunk_count) in [(66, 40), (26, 26)] {
+    let frame = peer.run_query(GetSnapshotPart::Description { height: Height::ZERO }).unwrap();
+    assert!(Install::start_base(Arc::new(disk.clone()), genesis, &frame[1..]).is_err());
+    for (expected_task_count, completed_count) in [(18, 10), (8, 8)] {
         assert!(matches!(TestBank::open(disk.clone(), genesis), Err(StoreError::BaseMissing { .. })));
-        disk = disk.copy_after_process_crash();
-        let mut download = BaseDownload::new(Arc::new(disk.clone()), genesis).unwrap();
-        for _ in 0..=chunk_count {
-            let query = *download.list_queries(3).last().unwrap();
-            let mut bytes = peer.run_query(query).unwrap();
-            *bytes.last_mut().unwrap() ^= 1;
-            assert!(matches!(download.import_chunk(query, &bytes), Err(ImportError::InvalidChunk(_))));
-            download.import_chunk(query, &peer.run_query(query).unwrap()).unwrap();
-            if query == GetBaseChunk::Manifest {
-                assert_eq!(download.list_queries(usize::MAX).len(), expected_missing_count);
-            }
-        }
-        assert_eq!(download.is_complete(), chunk_count == expected_missing_count);
+        assert!(Install::needs_base(Arc::new(disk.clone()), genesis).unwrap());
+        let tasks = Install::start_base(Arc::new(disk.clone()), genesis, &frame).unwrap().tasks;
+        assert_eq!(tasks.len(), expected_task_count);
+        tasks.into_iter().rev().take(completed_count).for_each(|task| run_task_with_false_answers(task, peer));
+        disk = disk.copy_after_power_loss();
     }
-    disk.copy_after_power_loss()
+    assert!(!Install::needs_base(Arc::new(disk.clone()), genesis).unwrap());
+    disk
 }
 
 #[test]

@@ -11,5 +11,6 @@ mod preparer;
 mod queries;
 mod recovery;
 mod rule_versions;
+mod snapshots;
 mod test_bank;
 mod transfer;

@@ -173,7 +173,7 @@ fn refuses_out_of_range_queries_without_failing_the_store() {
         GetBucket { prefix: 0, prefix_bits: 0, positions: std::ops::Range { start: u64::MAX, end: 0 } }.into(),
         FindAccounts(vec![derive_account(0); MAX_QUERY_ITEMS + 1]).into(),
         GetBlocks { first_height: Height::ZERO }.into(),
-        GetBaseChunk::Chunk(0).into(),
+        GetSnapshotPart::BaseChunk { index: 0 }.into(),
     ];
     for query in invalid_queries {
         assert!(matches!(reader.answer(query), Err(QueryError::Invalid(_))));

@@ -24,7 +24,11 @@ pub struct TestBank {
 
 impl TestBank {
     pub fn open(disk: MemoryDisk, genesis: &Genesis) -> Result<Self, StoreError> {
-        let options = StoreOptions { snapshot_interval_bytes: 10_000, ..StoreOptions::deterministic() };
+        let options = StoreOptions {
+            snapshot_interval_bytes: 10_000,
+            certified_snapshot_interval: 16,
+            ..StoreOptions::deterministic()
+        };
         let store = Store::open_on(Arc::new(disk.clone()), genesis.clone(), options)?;
         Ok(Self { genesis: genesis.clone(), disk, store })
     }

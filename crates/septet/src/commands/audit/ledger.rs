@@ -8,10 +8,10 @@ use clap::Args;
 use septet_evidence::LedgerSource;
 use septet_evidence::format_time;
 use septet_ledger::execution::Outcome;
-use septet_ledger::view::{GetOrder, GetStatus};
-use septet_ledger::{CertifiedCheckpoint, Genesis, Rejection, Role};
+use septet_ledger::view::{GetOrder, GetSnapshotPart, GetStatus};
+use septet_ledger::{CertifiedCheckpoint, Genesis, Height, Rejection, Role};
 use septet_process::BankConnection;
-use septet_store::{BaseDownload, LocalDisk, Store};
+use septet_store::{Install, LocalDisk, Store};
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -43,9 +43,14 @@ impl LedgerOptions {
 }
 
 async fn download_base_state(ledger: &impl LedgerSource, genesis: &Genesis, path: &Path) -> Result<()> {
-    let mut download = BaseDownload::new(Arc::new(LocalDisk::open(path)?), genesis)?;
-    while let Some(query) = download.list_queries(1).pop() {
-        download.import_chunk(query, &ledger.query(query).await?)?;
+    let disk = Arc::new(LocalDisk::open(path)?);
+    if Install::needs_base(disk.clone(), genesis)? {
+        let frame = ledger.query(GetSnapshotPart::Description { height: Height::ZERO }).await?;
+        for mut task in Install::start_base(disk, genesis, &frame)?.tasks {
+            while let Some(query) = task.get_query() {
+                task.import_answer(&ledger.query(query).await?)?;
+            }
+        }
     }
     Ok(())
 }

@@ -1,64 +1,57 @@
-//! State transfer: downloads the ledger from peers in chunks that the store verifies against certified checkpoints.
+//! State transfer: a bank that is far behind installs a certified snapshot, then executes the blocks that follow it.
+//!
+//! The store verifies every answer of a peer against five banks' signatures.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+mod backfill;
+mod install;
+mod snapshots;
+mod sources;
+
+use std::{collections::BTreeMap, time::Duration};
 
 use commonware_runtime::AbortOnDrop;
-use futures::{StreamExt as _, TryStreamExt as _, stream};
-use parking_lot::Mutex;
+use futures::{Stream, StreamExt as _};
 use septet_crypto::BankId;
 use septet_ledger::{
     Height,
-    view::{BlockChunk, GetBaseChunk, GetBlocks, TypedQuery},
+    view::{BlockChunk, GetBlocks, GetSnapshotStatus, SnapshotStatus, TypedQuery},
 };
 use septet_link::{Environment, run_blocking};
 use septet_messages::validator::{Request, Response};
-use septet_store::{BaseDownload, ImportError, Store};
+use septet_store::{ImportError, Store};
 
+pub(super) use self::{
+    backfill::restore_history,
+    install::{install_base, resume_install},
+    snapshots::certify_snapshots,
+};
 use super::{Services, certifier::Certifier, ordering::FinalizedChain, peers::Peers};
 
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Transfer stops this many blocks below the highest certified checkpoint if the next block is at hand.
 const HANDOVER_LAG: u64 = 32;
-/// Number of chunks of a base state that are downloaded at once.
-const BASE_DOWNLOAD_CONCURRENCY: usize = 6;
+/// The peers are asked for a snapshot again after this many chunks.
+const CHUNKS_PER_SNAPSHOT_SEARCH: u64 = 32;
 /// Number of chunks of blocks that are downloaded ahead of the one being imported.
 const PREFETCH_COUNT: usize = 5;
 
 /// Dropping it cancels the download.
 type ChunkDownload = AbortOnDrop<Option<(BankId, BlockChunk)>>;
 
-/// Completes the download of a test network's base state, which the store needs before it can open.
-pub async fn download_base(context: &impl Environment, peers: &Peers, download: BaseDownload) -> anyhow::Result<()> {
-    let download = Arc::new(Mutex::new(download));
-    while !download.lock().is_complete() {
-        let queries = download.lock().list_queries(usize::MAX);
-        tracing::info!(chunk_count = queries.len(), "downloading the base state");
-        let imports = stream::iter(queries).map(|query| import_base_chunk(context, peers, &download, query));
-        imports.buffer_unordered(BASE_DOWNLOAD_CONCURRENCY).try_collect::<()>().await?;
-    }
-    Ok(())
-}
-
-async fn import_base_chunk(
-    context: &impl Environment,
-    peers: &Peers,
-    download: &Arc<Mutex<BaseDownload>>,
-    query: GetBaseChunk,
-) -> anyhow::Result<()> {
-    let mut faulty_banks = Vec::new();
-    loop {
-        let Some((bank, bytes)) = fetch_chunk(context, peers, query, HEDGE_DELAY, &faulty_banks).await else {
-            continue;
-        };
-        let download = download.clone();
-        match run_blocking(context, move || download.lock().import_chunk(query, &bytes)).await {
-            Ok(()) => return Ok(()),
-            Err(ImportError::Store(error)) => return Err(error.into()),
-            Err(error) => tracing::warn!(%bank, %error, "a chunk of the base state is invalid"),
-        }
-        faulty_banks.push(bank);
-    }
+/// Yields each peer's unverified snapshot status, again `interval` after each answer.
+fn poll_snapshot_statuses<'a, E: Environment>(
+    context: &'a E,
+    services: &'a Services<E>,
+    interval: Duration,
+) -> impl Stream<Item = (BankId, SnapshotStatus)> + Unpin {
+    let responses = services.peers.poll_peers(context, Request::Query(Box::new(GetSnapshotStatus.into())), interval);
+    responses.filter_map(|(bank, response)| {
+        std::future::ready(match response {
+            Response::Query(Ok(result)) => GetSnapshotStatus::extract_output(result).ok().map(|status| (bank, status)),
+            _ => None,
+        })
+    })
 }
 
 /// Returns an unverified answer from a peer outside `faulty_banks`, or `None` after a delay if there is none.
@@ -108,8 +101,16 @@ impl<E: Environment> StateTransfer<'_, E> {
     /// Imports chunks until `store` has caught up or no peer supplies one.
     pub async fn transfer_state(&self, mut store: Store) -> anyhow::Result<Store> {
         tracing::info!(height = %store.get_checkpoint().height, "starting state transfer");
-        let (mut faulty_banks, mut downloads) = (Vec::new(), BTreeMap::new());
-        loop {
+        let (mut faulty_banks, mut downloads) = (Vec::new(), BTreeMap::<_, ChunkDownload>::new());
+        for chunk_index in 0.. {
+            if chunk_index % CHUNKS_PER_SNAPSHOT_SEARCH == 0 {
+                let height = store.get_checkpoint().height;
+                store = install::install_snapshot(self.context, self.services, store).await?;
+                if store.get_checkpoint().height != height {
+                    downloads.clear();
+                    self.certifier.publish_store_state(&store);
+                }
+            }
             let next_height = store.get_transfer_query().first_height;
             let prefetch = downloads.extract_if(..=next_height, |_, _| true).last();
             let (first_height, download) =

@@ -1,0 +1,149 @@
+//! Downloads a snapshot from all peers at once. The store verifies each part before it writes it.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use futures::{StreamExt as _, TryStreamExt as _, stream};
+use septet_ledger::{CertifiedSnapshot, Genesis, Height, view::GetSnapshotPart};
+use septet_link::{Environment, run_blocking, run_with_timeout};
+use septet_store::{Disk, ImportError, Install, InstallTask, Store};
+
+use super::{poll_snapshot_statuses, sources::Sources};
+use crate::validator::Services;
+
+/// Three requests for each peer keep a connection busy while the answers are verified.
+const TASK_CONCURRENCY: usize = 18;
+/// The newest snapshot is chosen among the answers that arrive within this time.
+const OFFER_TIMEOUT: Duration = Duration::from_millis(500);
+/// Peers keep only their newest description, so after this many failures a newer snapshot may exist.
+const MAX_DESCRIPTION_ATTEMPTS: usize = 6;
+
+/// Installs the base state that a test network's genesis names, which the store needs before it can open.
+pub(in crate::validator) async fn install_base<E: Environment>(
+    context: &E,
+    services: &Services<E>,
+    disk: &Arc<dyn Disk>,
+) -> Result<()> {
+    if !Install::needs_base(disk.clone(), &services.config.genesis)? {
+        return Ok(());
+    }
+    let sources = Sources::new(services);
+    loop {
+        let query = GetSnapshotPart::Description { height: Height::ZERO };
+        let Some((bank, frame)) = sources.fetch_answer(context, query, None).await else { continue };
+        let disk = disk.clone();
+        let genesis = Genesis::clone(&services.config.genesis);
+        match run_blocking(context, move || Install::start_base(disk, &genesis, &frame)).await {
+            Ok(install) => return run_tasks(context, &sources, install).await,
+            Err(ImportError::Store(error)) => return Err(error.into()),
+            Err(error) => sources.exclude_bank(bank, &error)?,
+        }
+    }
+}
+
+/// Completes an install that a crash has interrupted. Executing a block first would discard its progress.
+pub(in crate::validator) async fn resume_install<E: Environment>(
+    context: &E,
+    services: &Services<E>,
+    mut store: Store,
+) -> Result<Store> {
+    let (install, store) =
+        run_blocking(context, move || store.resume_install().map(|install| (install, store))).await?;
+    finish_install(context, &Sources::new(services), store, install).await
+}
+
+/// Installs the peers' newest snapshot if that is faster than executing its blocks.
+pub(super) async fn install_snapshot<E: Environment>(
+    context: &E,
+    services: &Services<E>,
+    store: Store,
+) -> Result<Store> {
+    let peer_certified = services.progress.read().peer_certified.clone();
+    if peer_certified.is_some_and(|certified| store.should_install(&certified.checkpoint))
+        && let Some(certified) = find_newest_snapshot(context, services).await
+        && store.should_install(&certified.id.checkpoint)
+    {
+        let sources = Sources::new(services);
+        let (install, store) = start_install(context, &sources, store, certified).await?;
+        return finish_install(context, &sources, store, install).await;
+    }
+    Ok(store)
+}
+
+async fn finish_install<E: Environment>(
+    context: &E,
+    sources: &Sources<E>,
+    store: Store,
+    install: Option<Install>,
+) -> Result<Store> {
+    let Some(install) = install else { return Ok(store) };
+    run_tasks(context, sources, install).await?;
+    Ok(run_blocking(context, move || store.finish_install()).await?)
+}
+
+async fn find_newest_snapshot<E: Environment>(context: &E, services: &Services<E>) -> Option<CertifiedSnapshot> {
+    let mut offers = Vec::new();
+    let statuses = poll_snapshot_statuses(context, services, OFFER_TIMEOUT);
+    let collect_offers = statuses.for_each(|(_, status)| {
+        offers.extend(status.certified);
+        async {}
+    });
+    run_with_timeout(context, OFFER_TIMEOUT, collect_offers).await;
+    offers.sort_by_key(|offer| offer.id.checkpoint.height);
+    offers.into_iter().rfind(|offer| offer.verify(&services.config.genesis).is_ok())
+}
+
+async fn start_install<E: Environment>(
+    context: &E,
+    sources: &Sources<E>,
+    mut store: Store,
+    certified: CertifiedSnapshot,
+) -> Result<(Option<Install>, Store)> {
+    for _ in 0..MAX_DESCRIPTION_ATTEMPTS {
+        let query = GetSnapshotPart::Description { height: certified.id.checkpoint.height };
+        let Some((bank, frame)) = sources.fetch_answer(context, query, None).await else { continue };
+        let certified = certified.clone();
+        let result;
+        (result, store) = run_blocking(context, move || (store.start_install(certified, &frame), store)).await;
+        match result {
+            Ok(install) => return Ok((Some(install), store)),
+            Err(ImportError::Store(error)) => return Err(error.into()),
+            Err(error) => sources.exclude_bank(bank, &error)?,
+        }
+    }
+    Ok((None, store))
+}
+
+async fn run_tasks<E: Environment>(
+    context: &E,
+    sources: &Sources<E>,
+    Install { height, tasks }: Install,
+) -> Result<()> {
+    tracing::info!(%height, task_count = tasks.len(), "installing a snapshot");
+    let remaining_tasks = metrics::gauge!("septet_snapshot_install_remaining_tasks");
+    remaining_tasks.set(tasks.len() as f64);
+    let results = stream::iter(tasks).map(|task| run_task(context, sources, task)).buffer_unordered(TASK_CONCURRENCY);
+    results.map_ok(|()| remaining_tasks.decrement(1)).try_collect::<()>().await?;
+    tracing::info!(%height, "installed a snapshot");
+    Ok(())
+}
+
+async fn run_task<E: Environment>(context: &E, sources: &Sources<E>, mut task: InstallTask) -> Result<()> {
+    let mut last_bank = None;
+    while let Some(query) = task.get_query() {
+        let required_bank = last_bank.filter(|_| task.has_unverified_answers());
+        let Some((bank, answer)) = sources.fetch_answer(context, query, required_bank).await else {
+            task.discard_unverified_answers();
+            continue;
+        };
+        last_bank = Some(bank);
+        let result;
+        (result, task) = run_blocking(context, move || (task.import_answer(&answer), task)).await;
+        match result {
+            Ok(()) => {}
+            Err(ImportError::Store(error)) => return Err(error.into()),
+            Err(error) => sources.exclude_bank(bank, &error)?,
+        }
+    }
+    Ok(())
+}

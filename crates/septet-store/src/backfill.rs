@@ -1,0 +1,153 @@
+//! Fills a [`Gap`] by executing its blocks, beside the execution of new ones.
+
+use crate::{
+    ImportError, Preparer,
+    error::{Result, StoreError},
+    gap::Gap,
+    index::IndexEntry,
+    manifest::Snapshot,
+    store::BlockSource,
+    streams::Streams,
+    tables::Tables,
+    write_batch::WriteBatch,
+};
+use septet_ledger::{
+    Height,
+    execution::{Block, ExecutorSnapshot, Verification},
+    view::{BlockChunk, GetBlocks},
+};
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
+};
+
+/// The start of the gap is saved after this many bytes of log. A restart downloads at most this much again.
+const SAVE_INTERVAL_BYTES: u64 = 64 << 20;
+/// Number of notes in one run of the tag index. Sorting them takes 64 MiB.
+const NOTES_PER_TAG_RUN: u64 = 1 << 23;
+const NOTES_PER_READ: u64 = 1 << 16;
+
+/// Restores the history that an installed snapshot has skipped. Every call blocks.
+pub struct Backfill {
+    tables: Arc<Tables>,
+    /// Other handles on the files of `tables`, which append within the gap.
+    streams: Streams,
+    gap: Gap,
+    /// The state after the last written block.
+    executor: ExecutorSnapshot,
+    batch: WriteBatch,
+    is_complete: bool,
+}
+
+impl Backfill {
+    pub(crate) fn open(tables: Arc<Tables>) -> Result<Option<Self>> {
+        // The file of a gap exists before the tables that have it.
+        if !tables.has_gap.load(Ordering::Acquire) {
+            return Ok(None);
+        }
+        let Some(gap) = Gap::read_file(&tables.directory)? else { return Ok(None) };
+        let streams = Streams::open(&tables.directory, tables.base.get_note_count())?;
+        streams.list_files().zip(gap.list_ranges(&streams)).for_each(|(file, range)| file.append_within(range));
+        let mut backfill = Self {
+            executor: gap.start.executor.clone(),
+            batch: WriteBatch::new(gap.start.log_size),
+            is_complete: false,
+            tables,
+            streams,
+            gap,
+        };
+        backfill.publish_progress()?;
+        Ok((!backfill.is_complete).then_some(backfill))
+    }
+
+    /// Returns the heights of the blocks that are still missing.
+    pub fn get_missing_heights(&self) -> Range<Height> {
+        self.executor.state.checkpoint.height + 1..self.gap.end.checkpoint.height + 1
+    }
+
+    /// Returns the query whose answer, from any bank, [`Self::import_chunk`] needs next, unless no block is missing.
+    pub fn get_query(&self) -> Option<GetBlocks> {
+        (!self.is_complete).then(|| GetBlocks { first_height: self.get_missing_heights().start })
+    }
+
+    /// Verifies a chunk from another bank, and makes its missing blocks readable.
+    pub fn import_chunk(&mut self, mut chunk: BlockChunk) -> Result<(), ImportError> {
+        chunk.verify(&self.tables.genesis, &self.executor.state)?;
+        chunk.blocks.retain(|block| block.height <= self.gap.end.checkpoint.height);
+        self.tables.check_failure()?;
+        let result = self.write_blocks(chunk.blocks).and_then(|()| self.publish_progress());
+        Ok(result.inspect_err(|error| self.tables.record_failure(error))?)
+    }
+
+    fn write_blocks(&mut self, blocks: Vec<Block>) -> Result<()> {
+        let mut preparer = Preparer::new(self.tables.genesis.clone(), self.tables.clone(), self.executor.clone());
+        let last_height = blocks.last().map(|block| block.height);
+        let execute_block = |block: Block| {
+            let is_last = Some(block.height) == last_height;
+            preparer.execute_block(block, Verification::Recorded, is_last)
+        };
+        let blocks: Vec<_> = blocks.into_iter().map(execute_block).collect::<Result<_>>()?;
+        let Some(last) = blocks.last() else { return Ok(()) };
+        self.batch.add_blocks(&self.streams, &blocks, BlockSource::Network)?;
+        self.batch.write_records(&self.streams)?;
+        self.streams.tiles.append(&last.tile_nodes)?;
+        self.executor = last.snapshot.clone();
+        self.streams.list_files().try_for_each(|file| file.sync_data())
+    }
+
+    /// Lets queries read the written blocks, indexes their tags, and saves or removes the gap.
+    fn publish_progress(&mut self) -> Result<()> {
+        let checkpoint = self.executor.state.checkpoint;
+        let log_size = self.batch.get_log_size();
+        let has_all_blocks = checkpoint.height == self.gap.end.checkpoint.height;
+        if has_all_blocks && (checkpoint, log_size) != (self.gap.end.checkpoint, self.gap.end.log_size) {
+            return Err(StoreError::ConflictingCheckpoint { height: checkpoint.height });
+        }
+        let ranges = self.streams.list_files().zip(self.gap.list_ranges(&self.streams));
+        for (shared_file, (file, range)) in self.tables.list_files().zip(ranges) {
+            shared_file.set_missing_range(file.get_size()..range.end);
+        }
+        self.index_tags(checkpoint.note_count)?;
+        metrics::gauge!("septet_store_missing_blocks").set((self.gap.end.checkpoint.height - checkpoint.height) as f64);
+        if has_all_blocks {
+            Gap::remove_file(&self.tables.directory)?;
+            self.tables.has_gap.store(false, Ordering::Release);
+            self.is_complete = true;
+        } else if log_size >= self.gap.start.log_size + SAVE_INTERVAL_BYTES {
+            self.gap.start = Snapshot { executor: self.executor.clone(), log_size };
+            self.gap.write_file(&self.tables.directory)?;
+        }
+        Ok(())
+    }
+
+    /// Adds a run to the tag index for each complete group of missing notes below `note_count`.
+    fn index_tags(&self, note_count: u64) -> Result<()> {
+        loop {
+            let missing = self.tables.tags.get_missing_values();
+            let positions = missing.start..missing.end.min(missing.start + NOTES_PER_TAG_RUN);
+            if positions.is_empty() || positions.end > note_count {
+                return Ok(());
+            }
+            let tags = self.read_sorted_tags(positions.clone())?.into_iter();
+            let to_entry = |(prefix, offset): (u32, u32)| IndexEntry {
+                key: prefix.into(),
+                value: positions.start + u64::from(offset),
+            };
+            let change = self.tables.tags.write_missing_values(tags.map(to_entry))?;
+            self.tables.commit_changes(None, vec![(&self.tables.tags, change)])?;
+        }
+    }
+
+    /// Returns the tag prefix of each note at `positions`, with its offset from the first.
+    fn read_sorted_tags(&self, positions: Range<u64>) -> Result<Vec<(u32, u32)>> {
+        let [start, end] =
+            [positions.start, positions.end].map(|position| position - self.tables.base.get_note_count());
+        let mut tags = Vec::with_capacity((end - start) as usize);
+        for index in (start..end).step_by(NOTES_PER_READ as usize) {
+            let notes = self.tables.notes.read_records(index..end.min(index + NOTES_PER_READ))?;
+            tags.extend(notes.iter().map(|note| note.tag_prefix).zip((index - start) as u32..));
+        }
+        tags.sort_unstable();
+        Ok(tags)
+    }
+}

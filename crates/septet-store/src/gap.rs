@@ -1,0 +1,82 @@
+//! The blocks that an installed snapshot has skipped, and that the backfill has yet to write.
+//!
+//! Each stream has a hole for them. The key index has none, so execution does not depend on a gap.
+
+use crate::{
+    disk::Directory,
+    error::Result,
+    frame::{encode_frame, read_frame_file},
+    manifest::Snapshot,
+    streams::{Streams, get_node_index},
+    tables::BlockRecord,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_ledger::{Checkpoint, merkle_log::Frontier};
+use std::ops::Range;
+
+const FILE_NAME: &str = "gap";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Gap {
+    /// The state before the first missing block.
+    pub start: Snapshot,
+    pub end: GapEnd,
+}
+
+/// The installed snapshot, without the state that only execution needs.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct GapEnd {
+    pub checkpoint: Checkpoint,
+    pub log_size: u64,
+    ledger: Frontier,
+    history: Frontier,
+}
+
+impl Gap {
+    pub fn new(start: Snapshot, end: &Snapshot) -> Self {
+        let state = &end.executor.state;
+        let end = GapEnd {
+            checkpoint: state.checkpoint,
+            log_size: end.log_size,
+            ledger: state.ledger.clone(),
+            history: state.history.clone(),
+        };
+        Self { start, end }
+    }
+
+    pub fn read_file(directory: &Directory) -> Result<Option<Self>> {
+        directory.open_file_if_exists(FILE_NAME)?.as_ref().map(read_frame_file).transpose()
+    }
+
+    pub fn write_file(&self, directory: &Directory) -> Result<()> {
+        directory.replace_file(FILE_NAME, &encode_frame(self))
+    }
+
+    pub fn remove_file(directory: &Directory) -> Result<()> {
+        directory.remove_file(FILE_NAME)?;
+        directory.sync_directory()
+    }
+
+    /// Returns the missing bytes of each of [`Streams::list_files`].
+    pub fn list_ranges(&self, streams: &Streams) -> Vec<Range<u64>> {
+        let starts = streams.list_sizes(self.start.get_checkpoint(), self.start.log_size);
+        starts.zip(streams.list_sizes(&self.end.checkpoint, self.end.log_size)).map(|(start, end)| start..end).collect()
+    }
+
+    /// Extends `streams` to the gap's end, and marks its bytes as missing.
+    ///
+    /// The last checkpoint and the roots of the Merkle logs' subtrees stay readable, since the paths of all later
+    /// entries and blocks contain them.
+    pub fn apply_to(&self, streams: &mut Streams) -> Result<()> {
+        for (file, range) in streams.list_files().zip(self.list_ranges(streams)) {
+            file.extend_to(range.end)?;
+            file.set_missing_range(range);
+        }
+        let GapEnd { checkpoint, log_size, ref ledger, ref history } = self.end;
+        streams.blocks.pin_record(checkpoint.height.0, BlockRecord { checkpoint, log_range: log_size..log_size });
+        for (array, frontier) in [(&mut streams.ledger_nodes, ledger), (&mut streams.history_nodes, history)] {
+            frontier.list_nodes().for_each(|(level, index, node)| array.pin_record(get_node_index(level, index), node));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,157 @@
+//! Installs a snapshot from banks that may lie: a certified one into an open store, or a base state before it opens.
+
+use super::{
+    Description, InstallRecord, InstallTask, KeyDigests, format_file_name,
+    key_digests::KeyHasher,
+    key_page::MIN_QUERY_PREFIX_BITS,
+    task::{TaskContext, TaskKind},
+};
+use crate::{
+    Disk, ImportError, Store,
+    base::{BaseNotes, get_base_digest, has_base},
+    disk::Directory,
+    error::{Result, StoreError},
+    frame::decode_frame,
+    index::Partition,
+    tables::Tables,
+};
+use parking_lot::Mutex;
+use septet_crypto::Digest;
+use septet_ledger::{CertifiedSnapshot, Checkpoint, Genesis, Height, view::AnswerError};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering},
+};
+
+/// The parts of a snapshot that the store lacks. Its tasks can run in any order, on any threads.
+///
+/// A completed task is durable, so an install that is resumed after a crash repeats only those that were running.
+pub struct Install {
+    /// The snapshot's height.
+    pub height: Height,
+    /// The tasks that are not complete.
+    pub tasks: Vec<InstallTask>,
+}
+
+impl Install {
+    /// Returns whether the store on `disk` can open only after [`Self::start_base`] and its tasks.
+    pub fn needs_base(disk: Arc<dyn Disk>, genesis: &Genesis) -> Result<bool> {
+        Ok(get_base_digest(genesis).is_some() && !has_base(&Directory::new(disk))?)
+    }
+
+    /// Starts or resumes the install of the base state. `frame` is a bank's description of the snapshot at height 0.
+    pub fn start_base(disk: Arc<dyn Disk>, genesis: &Genesis, frame: &[u8]) -> Result<Self, ImportError> {
+        let directory = Directory::new(disk);
+        let description = save_description(&directory, Height::ZERO, get_base_digest(genesis), frame)?;
+        let notes: BaseNotes = description.decode_state(&directory)?;
+        notes.create_files(&directory)?;
+        let chunk_tasks = (0..).zip(notes.chunks).map(|(index, chunk)| TaskKind::BaseChunk { index, chunk }).collect();
+        Ok(Self::plan_tasks(directory, Height::ZERO, KeyDigests::default(), description, chunk_tasks)?)
+    }
+
+    /// `own_keys` are the digests of the index at `start_height`.
+    fn plan_tasks(
+        directory: Directory,
+        start_height: Height,
+        own_keys: KeyDigests,
+        Description { height, keys, .. }: Description,
+        mut kinds: Vec<TaskKind>,
+    ) -> Result<Self> {
+        let is_prefix = own_keys.buckets.iter().all(|(&bucket, &own)| {
+            let expected = keys.get_digest(bucket);
+            own.key_count < expected.key_count || own == expected
+        });
+        if !is_prefix {
+            let cause = format!("its keys differ from those of the certified snapshot at height {height}");
+            return Err(StoreError::Corrupt { file: directory.get_path("keys"), cause });
+        }
+        let level = Partition::find_level(
+            Partition::get_min_level(MIN_QUERY_PREFIX_BITS),
+            keys.count_keys() - own_keys.count_keys(),
+        );
+        let partitions =
+            (0..1 << Partition { level, prefix: 0 }.get_prefix_bits()).map(|prefix| Partition { level, prefix });
+        kinds.extend(partitions.filter_map(|partition| TaskKind::plan_keys(partition, &own_keys, &keys)));
+
+        let task_count = kinds.len() as u32;
+        let is_same = |record: &InstallRecord| (record.start_height, record.height) == (start_height, height);
+        let record = InstallRecord::read_file(&directory)?.filter(is_same);
+        let record =
+            record.unwrap_or(InstallRecord { start_height, height, task_count, completed_tasks: BTreeMap::new() });
+        record.write_file(&directory)?;
+        let kinds: Vec<_> = (0..).zip(kinds).filter(|(index, _)| !record.completed_tasks.contains_key(index)).collect();
+        let context = Arc::new(TaskContext { directory, height, own_keys, keys, record: Mutex::new(record) });
+        let tasks = kinds.into_iter().map(|(index, kind)| InstallTask::new(context.clone(), index, kind)).collect();
+        Ok(Self { height, tasks })
+    }
+}
+
+fn save_description(
+    directory: &Directory,
+    height: Height,
+    expected_digest: Option<Digest>,
+    frame: &[u8],
+) -> Result<Description, ImportError> {
+    if Some(Description::hash_frame(frame)) != expected_digest {
+        return Err(AnswerError::NotCommitted("snapshot description").into());
+    }
+    let file_name = format_file_name(height);
+    let description = decode_frame(frame, &directory.get_path(&file_name))?;
+    directory.replace_file(&file_name, frame)?;
+    Ok(description)
+}
+
+impl Store {
+    /// Returns whether installing a snapshot at `checkpoint` saves more work than it takes.
+    ///
+    /// A store has at most one gap, so it executes blocks instead until its backfill is complete.
+    pub fn should_install(&self, checkpoint: &Checkpoint) -> bool {
+        let min_entry_count = self.get_checkpoint().entry_count + self.options.certified_snapshot_interval;
+        checkpoint.entry_count >= min_entry_count && !self.tables.has_gap.load(Ordering::Acquire)
+    }
+
+    /// Starts to install `certified`. `frame` is a bank's description of it. No block may be executed meanwhile.
+    pub fn start_install(&mut self, certified: CertifiedSnapshot, frame: &[u8]) -> Result<Install, ImportError> {
+        certified.verify(&self.tables.genesis).map_err(AnswerError::from)?;
+        let height = certified.id.checkpoint.height;
+        if !self.should_install(&certified.id.checkpoint) {
+            return Err(StoreError::InvalidInput(format!("the store cannot install the snapshot at {height}")).into());
+        }
+        let description = save_description(&self.tables.directory, height, Some(certified.id.digest), frame)?;
+        self.get_reader().record_certified_snapshot(certified)?;
+        Ok(self.plan_install(description)?)
+    }
+
+    /// Returns the install that was interrupted at the store's present height, if there is one.
+    pub fn resume_install(&mut self) -> Result<Option<Install>> {
+        let own_height = self.get_checkpoint().height;
+        let record = InstallRecord::read_file(&self.tables.directory)?;
+        let Some(record) = record.filter(|record| record.start_height == own_height) else { return Ok(None) };
+        self.plan_install(Description::read_file(&self.tables.directory, record.height)?).map(Some)
+    }
+
+    fn plan_install(&mut self, description: Description) -> Result<Install> {
+        self.write_snapshot()?;
+        let (tables, checkpoint) = (&self.tables, self.get_checkpoint());
+        let digests = Description::read_newest_keys(&tables.directory, checkpoint.height)?;
+        let mut hasher = KeyHasher::new(digests, tables.count_key_values(checkpoint.entry_count));
+        let own_keys = loop {
+            if let Some(own_keys) = hasher.hash_buckets(&tables.keys)? {
+                break own_keys;
+            }
+        };
+        Install::plan_tasks(tables.directory.clone(), checkpoint.height, own_keys, description, Vec::new())
+    }
+
+    /// Returns the store at the height of the install whose tasks are complete. Existing readers follow it.
+    pub fn finish_install(self) -> Result<Self> {
+        let (old_tables, reader, options) = (self.tables.clone(), self.get_reader(), self.options);
+        drop(self);
+        old_tables.check_failure()?;
+        let mut tables = Tables::open(old_tables.directory.clone(), old_tables.genesis.clone(), &options)?;
+        tables.snapshots = old_tables.snapshots.clone();
+        let tables = Arc::new(tables);
+        reader.replace_tables(tables.clone());
+        Self::from_tables(tables, reader, options)
+    }
+}

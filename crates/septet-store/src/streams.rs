@@ -1,0 +1,89 @@
+//! The block log and the arrays that are derived from it. Every bank has the same bytes at the same offsets.
+
+use crate::{
+    block_log::BlockLog,
+    disk::Directory,
+    error::Result,
+    record_array::RecordArray,
+    segmented_file::SegmentedFile,
+    tables::{BlockRecord, EntryRecord, NoteRecord},
+    tiles::Tiles,
+};
+use septet_crypto::Digest;
+use septet_ledger::{Checkpoint, Height};
+
+pub(crate) struct Streams {
+    pub log: BlockLog,
+    /// By height.
+    pub blocks: RecordArray<BlockRecord>,
+    /// By sequence number.
+    pub entries: RecordArray<EntryRecord>,
+    /// By note position, less the number of base notes.
+    pub notes: RecordArray<NoteRecord>,
+    /// By [`get_node_index`].
+    pub ledger_nodes: RecordArray<Digest>,
+    /// By [`get_node_index`].
+    pub history_nodes: RecordArray<Digest>,
+    pub tiles: Tiles,
+    base_note_count: u64,
+}
+
+/// Returns the number of complete nodes in a Merkle log of `leaf_count` leaves.
+fn count_nodes(leaf_count: u64) -> u64 {
+    2 * leaf_count - u64::from(leaf_count.count_ones())
+}
+
+/// Returns the post-order index of a complete node: `level` after that of its last leaf.
+pub(crate) fn get_node_index(level: u32, index: u64) -> u64 {
+    count_nodes(((index + 1) << level) - 1) + u64::from(level)
+}
+
+impl Streams {
+    /// Opens the files with their present sizes.
+    pub fn open(directory: &Directory, base_note_count: u64) -> Result<Self> {
+        Ok(Self {
+            log: BlockLog::open(directory)?,
+            blocks: RecordArray::open(directory, "blocks")?,
+            entries: RecordArray::open(directory, "entries")?,
+            notes: RecordArray::open(directory, "notes")?,
+            ledger_nodes: RecordArray::open(directory, "ledger-nodes")?,
+            history_nodes: RecordArray::open(directory, "history-nodes")?,
+            tiles: Tiles::open(directory, "tiles", base_note_count)?,
+            base_note_count,
+        })
+    }
+
+    /// Discards the records after the block of `checkpoint`, which may be torn. That of height 0 is written again.
+    pub fn truncate_arrays(&self, checkpoint: &Checkpoint) -> Result<()> {
+        if checkpoint.height == Height::ZERO {
+            self.blocks.file.truncate(0)?;
+            self.blocks.append(&[BlockRecord { checkpoint: *checkpoint, log_range: 0..0 }])?;
+        }
+        self.list_files().zip(self.list_sizes(checkpoint, 0)).skip(1).try_for_each(|(file, size)| file.truncate(size))
+    }
+
+    /// Returns every stream, starting with the log.
+    pub fn list_files(&self) -> impl Iterator<Item = &SegmentedFile> {
+        std::iter::once(&self.log.file).chain(self.list_array_files())
+    }
+
+    pub fn list_array_files(&self) -> impl Iterator<Item = &SegmentedFile> {
+        let Self { blocks, entries, notes, ledger_nodes, history_nodes, tiles, .. } = self;
+        let files = [&blocks.file, &entries.file, &notes.file, &ledger_nodes.file, &history_nodes.file];
+        files.into_iter().chain(tiles.list_files())
+    }
+
+    /// Returns the size of each of [`Self::list_files`] after the block of `checkpoint`, whose frame ends at `log_size`.
+    pub fn list_sizes(&self, checkpoint: &Checkpoint, log_size: u64) -> impl Iterator<Item = u64> {
+        let Checkpoint { height: Height(height), entry_count, note_count, .. } = *checkpoint;
+        let sizes = [
+            log_size,
+            self.blocks.get_offset(height + 1),
+            self.entries.get_offset(entry_count),
+            self.notes.get_offset(note_count - self.base_note_count),
+            self.ledger_nodes.get_offset(count_nodes(entry_count)),
+            self.history_nodes.get_offset(count_nodes(height)),
+        ];
+        sizes.into_iter().chain(self.tiles.list_sizes(note_count))
+    }
+}

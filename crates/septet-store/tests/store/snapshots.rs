@@ -1,0 +1,235 @@
+//! Certified snapshots: their digests, their install from banks that may lie, and the backfill of skipped blocks.
+
+use crate::{
+    consortium::*,
+    recovery::{create_history, read_all_tables},
+    test_bank::*,
+};
+use rayon::prelude::*;
+use septet_crypto::{BankId, Digest, Nullifier};
+use septet_ledger::{
+    CertifiedSnapshot, Height, Operation, Rejection, Role, Sequence, SnapshotId,
+    execution::{Outcome, PaymentProbe},
+    view::*,
+};
+use septet_store::{Disk, ImportError, Install, InstallTask, MemoryDisk, Reader, Store, StoreOptions};
+use std::{io, sync::Arc};
+
+/// Hashes the newest snapshot of `reader`.
+fn hash_snapshot(reader: &Reader) -> SnapshotId {
+    let mut builder = reader.start_snapshot().unwrap().expect("a snapshot is due");
+    std::iter::repeat_with(|| builder.run_step().unwrap()).flatten().next().unwrap()
+}
+
+pub fn certify_snapshot(bank: &TestBank) -> CertifiedSnapshot {
+    let id = hash_snapshot(&bank.store.get_reader());
+    let sign = |bank| (bank, derive_link_key(bank, Role::Validator).sign(&id.compute_hash()));
+    CertifiedSnapshot { id, signatures: BankId::ALL.into_iter().take(5).map(sign).collect() }
+}
+
+fn read_description(peer: &TestBank, certified: &CertifiedSnapshot) -> Vec<u8> {
+    peer.run_query(GetSnapshotPart::Description { height: certified.id.checkpoint.height })
+}
+
+pub fn run_task_with_false_answers(mut task: InstallTask, peer: &Reader) {
+    while let Some(query) = task.get_query() {
+        let answer = peer.run_query(query).unwrap();
+        let flip_bit = |index: usize| [&answer[..index], &[answer[index] ^ 1], &answer[index + 1..]].concat();
+        let last_index = answer.len() - 1;
+        for false_answer in [flip_bit(0), flip_bit(1), flip_bit(last_index), answer[..last_index].into(), Vec::new()] {
+            assert!(matches!(task.import_answer(&false_answer), Err(ImportError::InvalidChunk(_))));
+        }
+        task.import_answer(&answer).unwrap();
+    }
+}
+
+fn run_tasks(install: Install, peer: &TestBank) -> Result<(), ImportError> {
+    for mut task in install.tasks {
+        while let Some(query) = task.get_query() {
+            task.import_answer(&peer.run_query(query))?;
+        }
+    }
+    Ok(())
+}
+
+/// Does what is left of the install of `certified` and of the blocks after it.
+pub fn catch_up(mut bank: TestBank, peer: &TestBank, certified: &CertifiedSnapshot) -> Result<TestBank, ImportError> {
+    if bank.store.should_install(&certified.id.checkpoint) {
+        let install = match bank.store.resume_install()? {
+            Some(install) => install,
+            None => bank.store.start_install(certified.clone(), &read_description(peer, certified))?,
+        };
+        run_tasks(install, peer)?;
+        bank.store = bank.store.finish_install()?;
+    }
+    while !bank.store.import_chunk(peer.run_query(bank.store.get_transfer_query()))?.is_complete {}
+    Ok(bank)
+}
+
+pub fn fill_gap(bank: &TestBank, peer: &TestBank) -> Result<(), ImportError> {
+    let Some(mut backfill) = bank.store.get_reader().start_backfill()? else { return Ok(()) };
+    while let Some(query) = backfill.get_query() {
+        backfill.import_chunk(peer.run_query(query))?;
+    }
+    Ok(())
+}
+
+/// Returns the bank of [`create_history`] after one more block, with its snapshot below that block.
+fn create_peer() -> (TestBank, CertifiedSnapshot) {
+    let (_, mut peer) = create_history();
+    let certified = certify_snapshot(&peer);
+    peer.commit_block(1, peer.create_payments(100..103));
+    (peer, certified)
+}
+
+fn read_streams(disk: &MemoryDisk) -> Vec<(String, Vec<u8>)> {
+    let read_file = |name: String| {
+        let file = disk.open_file(&name).unwrap();
+        let mut bytes = vec![0; file.get_size().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        (name, bytes)
+    };
+    let is_stream = |name: &String| name.ends_with(".000000") && !name.starts_with("keys") && !name.starts_with("tags");
+    disk.list_files().unwrap().into_iter().filter(is_stream).map(read_file).collect()
+}
+
+#[test]
+fn computes_one_digest_whatever_the_runs_and_the_earlier_snapshots() {
+    let (blocks, reference) = create_history();
+    let expected = hash_snapshot(&reference.store.get_reader());
+
+    let mut incremental = TestBank::with_escrow_key();
+    let mut ids = Vec::new();
+    for block in blocks {
+        incremental.commit_block(400, block.operations);
+        let reader = incremental.store.get_reader();
+        ids.extend(reader.is_snapshot_due().then(|| hash_snapshot(&reader)));
+    }
+    assert!(ids.len() > 2);
+    assert_eq!(ids.last(), Some(&expected));
+
+    let options = StoreOptions { certified_snapshot_interval: 16, ..StoreOptions::default() };
+    let mut replica = Store::open_on(Arc::new(MemoryDisk::default()), reference.genesis.clone(), options).unwrap();
+    replica.import_chunk(reference.run_query(replica.get_transfer_query())).unwrap();
+    assert_eq!(hash_snapshot(&replica.get_reader()), expected);
+}
+
+#[test]
+fn refuses_false_snapshots_and_parts() {
+    let (peer, certified) = create_peer();
+    let frame = read_description(&peer, &certified);
+    let mut bank = TestBank::at_genesis();
+    let alterations: [fn(&mut CertifiedSnapshot, &mut Vec<u8>); 4] = [
+        |certified, _| certified.signatures.0.retain(|&signer, _| signer != BANK_1),
+        |certified, _| certified.id.digest = Digest::default(),
+        |certified, _| certified.id.checkpoint.entry_count += 1,
+        |_, frame| frame[30] ^= 1,
+    ];
+    let write_count = bank.disk.get_write_count();
+    for alter in alterations {
+        let (mut certified, mut frame) = (certified.clone(), frame.clone());
+        alter(&mut certified, &mut frame);
+        assert!(matches!(bank.store.start_install(certified, &frame), Err(ImportError::InvalidChunk(_))));
+    }
+    assert_eq!(bank.disk.get_write_count(), write_count);
+
+    let tasks = bank.store.start_install(certified.clone(), &frame).unwrap().tasks;
+    tasks.into_iter().for_each(|task| run_task_with_false_answers(task, &peer.store.get_reader()));
+    assert_eq!(bank.store.finish_install().unwrap().get_checkpoint(), certified.id.checkpoint);
+}
+
+#[test]
+fn executes_and_certifies_before_the_backfill_and_never_answers_from_the_gap() {
+    let (mut peer, certified) = create_peer();
+    let mut bank = catch_up(TestBank::at_genesis(), &peer, &certified).unwrap();
+    let spent = create_payment_body(peer.store.get_state(), 7);
+    let mut operations = peer.create_payments(200..230);
+    operations.push(Operation::Payment(spent.clone()));
+    let executed = bank.commit_block(1, operations.clone());
+    assert_eq!(executed, peer.commit_block(1, operations));
+    assert_eq!(executed.outcomes[30], Outcome::Rejected(Rejection::SpentNullifier));
+    assert_eq!(certify_snapshot(&bank), certify_snapshot(&peer));
+
+    let new_entries =
+        GetEntries { sequences: vec![Sequence(certified.id.checkpoint.entry_count)], certified_checkpoint: None };
+    assert_eq!(bank.run_query(new_entries.clone()), peer.run_query(new_entries));
+    let new_blocks = GetBlocks { first_height: certified.id.checkpoint.height + 1 };
+    assert_eq!(bank.run_query(new_blocks), peer.run_query(new_blocks));
+    let probes = [spent, create_payment_body(peer.store.get_state(), 999)]
+        .map(|body| PaymentProbe::new(&body, body.compute_hash()));
+    assert_eq!(bank.run_query(CheckPayments(probes.into())), [PaymentCheck::Unknown, PaymentCheck::Admissible]);
+    let answers = read_all_tables(&bank);
+    assert_eq!(answers[..4], vec![Err(QueryError::HistoryUnavailable); 4]);
+    for (answer, expected) in answers.iter().zip(read_all_tables(&peer)) {
+        assert!(*answer == expected || *answer == Err(QueryError::HistoryUnavailable));
+    }
+    let old_checkpoint = peer.store.get_reader().get_checkpoint(Height(2)).unwrap().unwrap();
+    bank.store.get_reader().record_certified(certify_checkpoint(old_checkpoint)).unwrap();
+
+    fill_gap(&bank, &peer).unwrap();
+    assert!(read_all_tables(&bank) == read_all_tables(&peer));
+    assert!(read_streams(&bank.disk) == read_streams(&peer.disk));
+}
+
+#[test]
+fn recovers_from_power_loss_at_every_write_of_install_and_backfill() {
+    let (peer, certified) = create_peer();
+    let expected = read_all_tables(&peer);
+    let mut outdated = TestBank::with_escrow_key();
+    outdated.commit_block(400, create_history().0.remove(0).operations);
+    let recover = |bank| catch_up(bank, &peer, &certified).and_then(|bank| fill_gap(&bank, &peer).map(|()| bank));
+    let first_write = outdated.restart_copy().disk.get_write_count();
+    let last_write = recover(outdated.restart_copy()).unwrap().disk.get_write_count();
+    (first_write..last_write).into_par_iter().for_each(|write_count| {
+        let bank = outdated.restart_copy();
+        let disk = bank.disk.clone();
+        disk.fail_writes_from(write_count, io::ErrorKind::StorageFull);
+        assert!(recover(bank).is_err(), "write_count is {write_count}");
+        for disk in [disk.copy_after_power_loss(), disk.copy_after_torn_writes(write_count)] {
+            let bank = recover(TestBank::open(disk, &peer.genesis).unwrap()).unwrap();
+            assert!(read_all_tables(&bank) == expected, "write_count is {write_count}");
+            let restarted = TestBank::open(bank.disk.copy_after_power_loss(), &peer.genesis).unwrap();
+            assert!(read_streams(&restarted.disk) == read_streams(&peer.disk), "write_count is {write_count}");
+            assert!(!restarted.store.get_reader().has_gap());
+        }
+    });
+}
+
+/// Payers can search for nullifiers of one bucket, and a bucket of a year's ledger has eleven pages too.
+#[test]
+fn installs_a_bucket_of_several_pages_and_restores_the_tag_index() {
+    let mut peer = TestBank::with_escrow_key();
+    let template = create_payment_body(peer.store.get_state(), 0);
+    let create_payment = |index: u64| {
+        let mut body = template.clone();
+        body.nullifiers = [0, 1].map(|side| Nullifier(septet_crypto::FieldElement::from((2 * index + side) << 16)));
+        Operation::Payment(body)
+    };
+    let options = StoreOptions { certified_snapshot_interval: 16, ..StoreOptions::default() };
+    peer.store = Store::open_on(Arc::new(peer.disk.copy_after_process_crash()), peer.genesis.clone(), options).unwrap();
+    for first_index in (0..135_000).step_by(5_000) {
+        peer.commit_block(1, (first_index..first_index + 5_000).map(create_payment).collect());
+    }
+    let certified = certify_snapshot(&peer);
+    let mut bank = TestBank::at_genesis();
+    let mut install = bank.store.start_install(certified.clone(), &read_description(&peer, &certified)).unwrap();
+    let task = &mut install.tasks[0];
+    let import_page = |task: &mut InstallTask, mask: u8| {
+        let mut page = peer.run_query(task.get_query().unwrap());
+        *page.last_mut().unwrap() ^= mask;
+        task.import_answer(&page).is_ok()
+    };
+    assert!(import_page(task, 1) && task.has_unverified_answers());
+    assert!(!import_page(task, 0) && !task.has_unverified_answers());
+    run_tasks(install, &peer).unwrap();
+    bank.store = bank.store.finish_install().unwrap();
+    bank.assert_rejected(&create_payment(134_999), Rejection::SpentNullifier);
+
+    let prefix = BucketKey::for_payment(&template.outputs[0].tag).0;
+    let bucket = GetBucket { prefix, prefix_bits: 32, positions: 100_000..200_000 };
+    assert_eq!(bank.store.get_reader().run_query(bucket.clone()), Err(QueryError::HistoryUnavailable));
+    fill_gap(&bank, &peer).unwrap();
+    let expected = peer.run_query(bucket.clone());
+    assert_eq!(expected.entries.len(), MAX_BUCKET_ENTRIES);
+    assert_eq!(bank.run_query(bucket), expected);
+}

@@ -1,0 +1,60 @@
+# Certified snapshots
+
+## Problem
+
+A bank that lost its disk executed the whole ledger again: about two weeks for each year of history, during which it
+counted as one of the two faults ([state-transfer-by-replay.md](state-transfer-by-replay.md)). That entry rejected
+snapshots because they would contain every body. The mistake was to treat the store as one thing. To vote and sign, a bank
+needs only the executor's state and the key index, which are 40 of the 1,088 bytes per payment.
+
+## The whole design
+
+| Part | Needed to vote | Gets there by | Verified by |
+|---|---|---|---|
+| Executor state | Yes | The snapshot's description | Five signatures |
+| Key index | Yes | Pages from any peer's live index | The description's bucket digests |
+| Blocks after the snapshot | Yes | Replay, as before | `history_root` |
+| Log and arrays before the snapshot | No | Backfill by replay, or the bank's archive | `history_root` |
+| Tag index before the snapshot | No | Sorting the backfilled notes | Derived |
+
+The log and the arrays have the same bytes at the same offsets at every bank. An install therefore only leaves a hole in
+each file. The backfill, the archive and repair all work on byte ranges of those files, below every query.
+
+## Who certifies
+
+**A digest in later checkpoints.** The first plan, and not built. A deterministic rule must name the block that carries the
+digest, and that block waits if the hash is late. It is late after an upgrade, when the whole index must be read once, and
+after any damaged page. The rule would also make the encoding of the state in memory a consensus rule, so that one
+non-canonical field would halt the ledger. Passing the digest through consensus avoids the wait, but needs five signatures
+as its input anyway.
+
+**Five signatures over the checkpoint and the digest.** Chosen. Only the snapshot's height is deterministic. A slow bank
+signs late or not at all, and a disagreement costs a snapshot, not the ledger. It needs no new rule version.
+
+**Three equal answers from peers, and remote lookups until the index is copied.** Not built. A bank would vote within a
+minute at any size, but would not check old nullifiers itself for the first hour.
+
+## What commits to the keys
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Hashes of the run files | Banks compact at different times, on purpose | No common layout |
+| A Merkle tree over sorted keys | Rehashes a bucket whenever it gains a key: the whole index for each snapshot | Too slow |
+| A homomorphic set hash | A curve operation or 2 KiB of expansion per key, at both ends | Too slow for 190 billion |
+| A hash chain for each 16-bit prefix, in ledger order | One SHA-256 block per new key; 2.7 MB of digests | Chosen |
+
+The index stores each key's sequence number, so the chains can be computed from the index alone. One function extends the
+digests from one snapshot to the next, computes the first ones of an upgraded ledger, and gives an outdated bank the
+digests from which it downloads only the keys that it lacks. A sender retains nothing for a download, however long it takes:
+it filters its live index by sequence number.
+
+## The base state
+
+A test network's preloaded state is now the snapshot at height 0, which genesis names instead of five signatures. Its keys
+are runs of the one key index. Only its notes remain a separate kind of file, because no block can derive them.
+
+## Lookups at 190 billion keys
+
+Tiering left up to nine runs without a filter for a key. Runs that leave the filtered levels are now merged with all
+higher runs of their keys, which leaves one. The price is a rewrite of the index for every 4 billion new keys: 3.8 TB in
+7.7 days at the end of the first year, or 6 MB/s.
