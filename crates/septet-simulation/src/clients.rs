@@ -88,7 +88,16 @@ impl Clients {
         let mut rng = self.cluster.context.child("rng");
         let [sender, recipient] = rng.random::<[u64; 2]>().map(|value| AccountId(value.into()));
         let plaintext = EscrowPlaintext { sender, recipient, amount: rng.random() };
-        self.fetch_roots().await.0.draft_payments(&[plaintext], &mut rng).remove(0)
+        let mut draft = self.fetch_roots().await.0.draft_payments(&[plaintext], &mut rng).remove(0);
+        // A run with seed 0 repeats the random numbers of the run that made its initial state, but not its times.
+        let time_ms =
+            self.cluster.context.current().duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_millis();
+        draft.nullifiers = draft.nullifiers.map(|nullifier| {
+            let hash = septet_crypto::hash_value("simulation/nullifier", &(nullifier, time_ms));
+            let index = u64::from_le_bytes(hash.0.as_chunks().0[0]);
+            septet_crypto::Nullifier(septet_fixtures::derive_element("simulation/nullifier", index))
+        });
+        draft
     }
 
     async fn prove_payment(&self, draft: &Draft) -> Payment {
