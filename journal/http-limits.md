@@ -17,6 +17,9 @@ queue is empty, so empty responses are held until such a poll. The library's own
 are covered by charging 96 bytes for each byte read during a poll that ends blocked; without that charge, the test's
 `CONNECT` case keeps its connection open.
 
+Twenty connections that sent `HEAD /v1/status` until the socket blocked took a worker from 56 MB to 1,018 MB before, and to
+170 MB after (resident memory, one run each on a devnet).
+
 ## The connection limit
 
 Each new connection closed the oldest, active or not. With more clients than the limit, every closed client reconnected and

@@ -12,12 +12,13 @@ use std::{
 
 use reqwest::{Certificate, Client, RequestBuilder, Response, header::CONTENT_TYPE, redirect};
 use septet_crypto::Digest;
-use septet_ledger::{CommitCertificate, Payment};
+use septet_ledger::{CommitCertificate, Payment, view::LedgerStatus};
 use url::{Host, Url};
 
 use crate::{
-    ClientError, WalletQuery,
+    ClientError, HEALTHY_BANKS_HEADER, HealthyBanks, WalletQuery,
     endpoint::{self, BINARY_MEDIA_TYPE, Purpose},
+    format_submission_path,
     proxy::{create_proxy, refuses_credentials},
     response::{decode_error, decode_response},
 };
@@ -85,7 +86,12 @@ impl ApiClient {
 
     /// Submits `payment` and returns its unverified certificate. Submitting again, to any bank, is always safe.
     pub async fn submit_payment(&self, payment: &Payment) -> Result<CommitCertificate, ClientError> {
-        let url = format!("{}{}", self.get_url(), endpoint::PAYMENTS.path);
+        self.submit_with_hold(payment, Duration::ZERO).await
+    }
+
+    /// Like [`Self::submit_payment`], but the bank starts `payment` only if no other bank has within `hold`.
+    pub async fn submit_with_hold(&self, payment: &Payment, hold: Duration) -> Result<CommitCertificate, ClientError> {
+        let url = format!("{}{}", self.get_url(), format_submission_path(hold));
         let build_request =
             |pool: Client| pool.post(&url).header(CONTENT_TYPE, BINARY_MEDIA_TYPE).body(payment.to_bytes());
         let response = self.send_request(endpoint::PAYMENTS.purpose, build_request).await?;
@@ -97,6 +103,14 @@ impl ApiClient {
         let url = format!("{}{}", self.get_url(), query.to_path());
         let response = self.send_request(Q::ENDPOINT.purpose, |pool| pool.get(&url)).await?;
         decode_response(200, &read_body(response, Q::ENDPOINT.max_response_bytes, |_, _| {}).await?)
+    }
+
+    /// Returns the bank's unverified status, and the banks that it reports as healthy if it reports any list.
+    pub async fn get_status_with_health(&self) -> Result<(LedgerStatus, Option<HealthyBanks>), ClientError> {
+        let url = format!("{}{}", self.get_url(), endpoint::STATUS.path);
+        let response = self.send_request(endpoint::STATUS.purpose, |pool| pool.get(&url)).await?;
+        let banks = response.headers().get(HEALTHY_BANKS_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+        Ok((decode_response(200, &read_body(response, endpoint::STATUS.max_response_bytes, |_, _| {}).await?)?, banks))
     }
 
     /// Downloads a proving key, which the caller checks against `hash`.

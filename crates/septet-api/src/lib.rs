@@ -10,9 +10,11 @@ mod openapi;
 mod proxy;
 mod query;
 mod response;
+mod submission;
 
 pub use client::{ApiClient, ClientOptions};
 pub use error::{ApiError, ClientError, ErrorCode};
 pub use openapi::generate_openapi_document;
 pub use query::WalletQuery;
 pub use response::{decode_response, encode_response};
+pub use submission::{HEALTHY_BANKS_HEADER, HealthyBanks, format_submission_path, parse_hold, select_entry_worker};

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use crate::{
     ErrorCode,
     endpoint::{self, BINARY_MEDIA_TYPE, Endpoint, JSON_MEDIA_TYPE},
+    submission::{HEALTHY_BANKS_HEADER, HOLD_PARAMETER, MAX_HOLD_MS},
 };
 
 /// Returns the OpenAPI 3.1 description of every endpoint and error code.
@@ -37,9 +38,20 @@ fn describe_path(endpoint: &Endpoint) -> Value {
             "default": error_response,
         },
     });
+    if *endpoint == endpoint::STATUS {
+        let description = "The numbers of the banks that should settle a payment promptly, between commas.";
+        operation["responses"]["200"]["headers"] =
+            json!({ HEALTHY_BANKS_HEADER: { "description": description, "schema": { "type": "string" } } });
+    }
     if *endpoint != endpoint::PAYMENTS {
         return json!({ "get": operation });
     }
+    operation["parameters"] = json!([{
+        "name": HOLD_PARAMETER,
+        "in": "query",
+        "description": "Marks a backup: the bank starts the payment only if no other bank has within this time.",
+        "schema": { "type": "integer", "minimum": 0, "maximum": MAX_HOLD_MS, "default": 0 },
+    }]);
     operation["responses"]["202"] = error_response;
     operation["requestBody"] = json!({
         "description": format!("`Payment`: exactly {} bytes.", Payment::WIRE_SIZE),

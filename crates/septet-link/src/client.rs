@@ -1,6 +1,12 @@
 //! The calling end of a link.
 
-use std::{collections::BTreeMap, marker::PhantomData, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    marker::PhantomData,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::Context as _;
 use bytes::Bytes;
@@ -68,6 +74,7 @@ struct ClientInner {
     status: Arc<SharedStatus>,
     /// The runtime's timer, type-erased so that `Client` has no runtime parameter.
     sleep: Box<dyn Fn(Duration) -> BoxFuture<'static, ()> + Send + Sync>,
+    get_time: Box<dyn Fn() -> SystemTime + Send + Sync>,
     task: Mutex<Handle<()>>,
 }
 
@@ -89,7 +96,11 @@ impl<P: Protocol> Client<P> {
     ) -> Self {
         let address = address.into();
         let status = Arc::new(SharedStatus(Watched::new(Status::Starting)));
-        let clock = context.child("clock");
+        let clock = Arc::new(context.child("clock"));
+        let get_time = Box::new({
+            let clock = clock.clone();
+            move || clock.current()
+        });
         let dialer = Dialer {
             handshake: create_handshake(&signing_key),
             address,
@@ -99,7 +110,7 @@ impl<P: Protocol> Client<P> {
         };
         let task = Mutex::new(context.spawn(|context| dialer.maintain_connection::<P, E>(context)));
         let sleep = Box::new(move |duration| clock.sleep(duration).boxed());
-        Self { inner: Arc::new(ClientInner { address, status, sleep, task }), protocol: PhantomData }
+        Self { inner: Arc::new(ClientInner { address, status, sleep, get_time, task }), protocol: PhantomData }
     }
 
     /// Sends `request` and waits at most `timeout` for the response.
@@ -114,8 +125,14 @@ impl<P: Protocol> Client<P> {
 
     /// Like [`Client::call`], for a request that is already encoded.
     pub async fn call_encoded(&self, request: EncodedRequest<P>, timeout: Duration) -> Result<P::Response, LinkError> {
-        let exchange =
-            async { self.inner.status.wait_for_first_attempt().await?.exchange_messages(request.payload).await };
+        let exchange = async {
+            self.inner
+                .status
+                .wait_for_first_attempt()
+                .await?
+                .exchange_messages(request.payload, (self.inner.get_time)())
+                .await
+        };
         let response = tokio::select! {
             biased;
             response = exchange => response.ok_or_else(|| LinkError::Disconnected(self.inner.address.into()))?,
@@ -157,6 +174,15 @@ impl<P: Protocol> Client<P> {
     /// Returns whether a connection is established.
     pub fn is_connected(&self) -> bool {
         matches!(*self.inner.status.0.lock(), Status::Connected(_))
+    }
+
+    /// Returns how long the server has sent no response since a call, or `None` if there is no connection.
+    ///
+    /// A call counts even if it was cancelled. The result is zero if the server has responded since the last call.
+    pub fn get_response_delay(&self) -> Option<Duration> {
+        let Status::Connected(session) = self.inner.status.0.lock().clone() else { return None };
+        let start_time = session.calls.lock().unanswered_since;
+        Some(start_time.and_then(|time| (self.inner.get_time)().duration_since(time).ok()).unwrap_or_default())
     }
 
     /// Waits, without a timeout, until a connection is established.
@@ -208,6 +234,8 @@ struct Session {
 struct PendingCalls {
     next_call_id: u64,
     response_count: u64,
+    /// The time of the first call after the last response.
+    unanswered_since: Option<SystemTime>,
     responders: BTreeMap<u64, oneshot::Sender<Message>>,
 }
 
@@ -234,22 +262,23 @@ impl Session {
     }
 
     /// Sends `payload` and returns the response, or `None` if the session closes first.
-    async fn exchange_messages(&self, payload: Bytes) -> Option<Message> {
+    async fn exchange_messages(&self, payload: Bytes, now: SystemTime) -> Option<Message> {
         let _permit = self.call_permits.acquire().await.ok()?;
         let reservation = self.byte_budget.reserve(payload.len()).await?;
         let (responder, response) = oneshot::channel();
-        let guard = self.register_call(responder)?;
+        let guard = self.register_call(responder, now)?;
         self.outbox.push(Message { kind: MessageKind::Payload, call_id: guard.call_id, payload }, reservation);
         response.await.ok()
     }
 
-    fn register_call(&self, responder: oneshot::Sender<Message>) -> Option<CallGuard<'_>> {
+    fn register_call(&self, responder: oneshot::Sender<Message>, now: SystemTime) -> Option<CallGuard<'_>> {
         let mut calls = self.calls.lock();
         if self.call_permits.is_closed() {
             return None;
         }
         let call_id = calls.next_call_id;
         calls.next_call_id += 1;
+        calls.unanswered_since.get_or_insert(now);
         calls.responders.insert(call_id, responder);
         Some(CallGuard { session: self, call_id })
     }
@@ -261,6 +290,7 @@ impl Session {
             let _ = responder.send(response);
         }
         calls.response_count += 1;
+        calls.unanswered_since = None;
         calls.response_count <= calls.next_call_id
     }
 

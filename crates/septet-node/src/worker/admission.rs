@@ -20,6 +20,8 @@ const RATE_TIME_CONSTANTS_MS: [f64; 2] = [500.0, 4_000.0];
 const MIN_WINDOW: usize = 1_024;
 /// The limit for all workers of a bank. It is half of the credit that the bank has with a peer.
 const MAX_WINDOW_PER_BANK: usize = 48 << 10;
+/// The latency that a worker assumes until it has settled a payment.
+const INITIAL_LATENCY_MS: u64 = 200;
 
 /// Identifies the payments that arrived between two seals.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,6 +52,15 @@ impl Throughput {
     }
 }
 
+/// What delays payments outside this worker.
+#[derive(Clone, Copy, Default)]
+pub struct Backlog {
+    /// The block time by which execution is behind consensus.
+    pub execution_delay_ms: u64,
+    /// Whether acknowledgements wait for absent banks. Admitting payments meanwhile queues them in order of age.
+    pub awaits_quorum: bool,
+}
+
 #[derive(Default)]
 pub struct AdmissionWindow {
     max_window: usize,
@@ -62,21 +73,22 @@ pub struct AdmissionWindow {
     verification: Throughput,
     execution: Throughput,
     last_latency_ms: u64,
+    last_acknowledgement_latency_ms: u64,
 }
 
 impl AdmissionWindow {
     pub fn new(worker_count: usize) -> Self {
-        Self { max_window: MAX_WINDOW_PER_BANK / worker_count, ..Self::default() }
+        Self { max_window: MAX_WINDOW_PER_BANK / worker_count, last_latency_ms: INITIAL_LATENCY_MS, ..Self::default() }
     }
 
     /// Returns whether one more payment may join the `in_flight_count` that have no result yet.
-    pub fn has_capacity(&self, in_flight_count: usize, execution_delay_ms: u64, now_ms: u64) -> bool {
-        let is_verification_late =
-            self.unacknowledged_groups.values().next().is_some_and(|start_ms| start_ms + LATE_DELAY_MS <= now_ms);
+    pub fn has_capacity(&self, in_flight_count: usize, backlog: Backlog, now_ms: u64) -> bool {
+        let is_verification_late = !backlog.awaits_quorum
+            && self.unacknowledged_groups.values().next().is_some_and(|start_ms| start_ms + LATE_DELAY_MS <= now_ms);
         let unacknowledged_count = in_flight_count.saturating_sub(self.acknowledged_count);
         let is_verification_full = is_verification_late
             && unacknowledged_count >= self.verification.compute_window(ACKNOWLEDGEMENT_TARGET_MS, now_ms);
-        let is_execution_full = execution_delay_ms >= LATE_DELAY_MS
+        let is_execution_full = backlog.execution_delay_ms >= LATE_DELAY_MS
             && in_flight_count >= self.execution.compute_window(RESULT_TARGET_MS, now_ms);
         in_flight_count < self.max_window && !is_verification_full && !is_execution_full
     }
@@ -86,6 +98,17 @@ impl AdmissionWindow {
         let acknowledged_start_ms = self.acknowledged_groups.values().next().map(|(start_ms, _)| start_ms);
         let start_times_ms = self.unacknowledged_groups.values().take(1).chain(acknowledged_start_ms);
         start_times_ms.map(|start_ms| now_ms.saturating_sub(*start_ms)).fold(self.last_latency_ms, u64::max)
+    }
+
+    /// Returns the time that the last acknowledged group took to its fifth acknowledgement.
+    pub fn get_acknowledgement_latency_ms(&self) -> u64 {
+        self.last_acknowledgement_latency_ms
+    }
+
+    /// Returns that time, or the age of the oldest group without five acknowledgements if that is more.
+    pub fn estimate_acknowledgement_latency_ms(&self, now_ms: u64) -> u64 {
+        let age_ms = self.unacknowledged_groups.values().next().map(|start_ms| now_ms.saturating_sub(*start_ms));
+        age_ms.unwrap_or_default().max(self.last_acknowledgement_latency_ms)
     }
 
     pub fn count_groups(&self) -> usize {
@@ -103,6 +126,7 @@ impl AdmissionWindow {
         if let Some(start_ms) = self.unacknowledged_groups.remove(&group_id) {
             self.acknowledged_groups.insert(group_id, (start_ms, payment_count));
             self.acknowledged_count += payment_count;
+            self.last_acknowledgement_latency_ms = now_ms.saturating_sub(start_ms);
             self.verification.add_payments(payment_count, now_ms);
         }
     }
@@ -138,7 +162,11 @@ mod tests {
         for now_ms in 0..DURATION_MS {
             let delay_ms = unexecuted.front().map_or(0, |(_, _, finalized_ms)| now_ms.saturating_sub(*finalized_ms));
             for _ in 0..offered_per_ms {
-                if window.has_capacity(unverified.len() + unexecuted.len(), delay_ms, now_ms) {
+                if window.has_capacity(
+                    unverified.len() + unexecuted.len(),
+                    Backlog { execution_delay_ms: delay_ms, awaits_quorum: false },
+                    now_ms,
+                ) {
                     unverified.push_back((window.start_group(now_ms), now_ms));
                 } else {
                     refused_count += 1;

@@ -15,10 +15,10 @@ use septet_ledger::{
     BankSignatures,
     batch::{BATCH_LIFETIME_MS, Batch, BatchBuilder, BatchCertificate, BatchHeader},
 };
-use septet_link::{EncodedRequest, Environment};
+use septet_link::{EncodedRequest, Environment, run_with_timeout};
 use septet_messages::worker::{WorkerProtocol, WorkerRequest, WorkerResponse, select_worker_index};
 
-use super::{Worker, WorkerConfig, results::BatchResult};
+use super::{Worker, WorkerConfig, health::BatchAnswer, results::BatchResult};
 
 const BATCH_LIFETIME: Duration = Duration::from_millis(BATCH_LIFETIME_MS);
 const MAX_BACKDATING_MS: usize = 256;
@@ -36,7 +36,7 @@ impl<E: Environment> Worker<E> {
     ) -> Option<BatchResult> {
         let batch = self.seal_batch(builder, self.ledger.get_last_view()?.estimate_time_ms(self.get_time_ms()));
         let digest = batch.header.compute_digest();
-        metrics::counter!("septet_worker_sealed_batches_total").increment(1);
+        self.metrics.sealed_batches.increment(1);
         let result = tokio::select! {
             biased;
             result = self.ledger.subscribe_to_batch(digest, batch.header.get_expiry_ms()) => result.ok(),
@@ -49,8 +49,8 @@ impl<E: Environment> Worker<E> {
 
     /// Backdates the batch by a few milliseconds until its digest selects this worker, where the validator looks first.
     fn seal_batch(&self, builder: BatchBuilder, time_ms: u64) -> Batch {
-        let WorkerConfig { genesis, bank, worker_index, signing_key, worker_addresses, .. } = &self.config;
-        let worker_count = worker_addresses[bank.to_index()].len();
+        let WorkerConfig { genesis, bank, worker_index, signing_key, .. } = &self.config;
+        let worker_count = self.count_own_workers();
         let mut batch = builder.seal(&genesis.get_ledger_id(), *bank, time_ms, signing_key);
         let mut headers = (0..=time_ms)
             .rev()
@@ -72,7 +72,7 @@ impl<E: Environment> Worker<E> {
         batch: Batch,
         on_acknowledged: impl FnOnce(),
     ) -> Option<Infallible> {
-        let (header, start_ms) = (batch.header, self.get_time_ms());
+        let header = batch.header;
         let mut acknowledgements = BankSignatures::from_iter([(header.origin, batch.signature)]);
         let request = EncodedRequest::new(&WorkerRequest::StoreBatch(Box::new(batch.clone()))).ok()?;
         let sync = self.log.append_batch(digest, Arc::new(batch));
@@ -86,7 +86,6 @@ impl<E: Environment> Worker<E> {
         }
         // The own signature counts as an acknowledgement only once the own copy is durable.
         sync.await.ok()?;
-        self.record_latency("acknowledgement", start_ms);
         on_acknowledged();
         let certificate = BatchCertificate { header, acknowledgements };
         // The remaining banks still receive the batch, which saves them a fetch before execution.
@@ -106,14 +105,25 @@ impl<E: Environment> Worker<E> {
             is_refused.fetch_and(response == WorkerResponse::Suspended, Ordering::Relaxed);
             if let WorkerResponse::Acknowledged(signature) = response { Some(signature) } else { None }
         };
+        let wait_for_retry =
+            || run_with_timeout(&self.context, BATCH_RETRY_DELAY, self.peer_health.wait_for_recovery(bank));
+        // The batches that wait for this bank are older, so this one must not overtake them.
+        if self.peer_health.is_awaited(bank, self.get_time_ms()) {
+            wait_for_retry().await;
+        }
         loop {
             let workers = &self.workers[bank.to_index()];
             is_refused.store(!workers.get_clients().is_empty(), Ordering::Relaxed);
             let signature = workers.call_any_worker(digest, request, BATCH_LIFETIME, accept_response).await;
-            self.refusals.record_attempt(bank, is_refused.load(Ordering::Relaxed), self.get_time_ms());
+            let failure = if is_refused.load(Ordering::Relaxed) { BatchAnswer::Refused } else { BatchAnswer::Failed };
+            self.peer_health.record_answer(
+                bank,
+                signature.map_or(failure, |_| BatchAnswer::Acknowledged),
+                self.get_time_ms(),
+            );
             match signature {
                 Some(signature) => return (bank, signature),
-                None => self.context.sleep(BATCH_RETRY_DELAY).await,
+                None => _ = wait_for_retry().await,
             }
         }
     }
@@ -126,11 +136,5 @@ impl<E: Environment> Worker<E> {
             }
             self.context.sleep(CERTIFICATE_RETRY_DELAY).await;
         }
-    }
-
-    /// Records the time since `start_ms` as the duration of `stage`.
-    pub(super) fn record_latency(&self, stage: &'static str, start_ms: u64) {
-        let duration = Duration::from_millis(self.get_time_ms().saturating_sub(start_ms));
-        metrics::histogram!("septet_worker_stage_seconds", "stage" => stage).record(duration);
     }
 }

@@ -13,8 +13,9 @@ use axum::{
 use futures::StreamExt as _;
 use metrics::{Counter, counter};
 use septet_api::{
-    ApiError, ErrorCode, WalletQuery, encode_response,
+    ApiError, ErrorCode, HEALTHY_BANKS_HEADER, WalletQuery, encode_response,
     endpoint::{self, BINARY_MEDIA_TYPE, JSON_MEDIA_TYPE},
+    parse_hold,
 };
 use septet_config::BankDirectory;
 use septet_crypto::Digest;
@@ -64,9 +65,13 @@ pub fn create_router<E: Environment>(worker: Arc<Worker<E>>, directory: &BankDir
         proving_keys: Mutex::default(),
         error_counters: ErrorCode::ALL.iter().map(create_counter).collect(),
     };
-    let submit_payment = async |call: Call<E>, body: Body| call.finish_response(call.submit_payment(body).await);
+    let submit_payment =
+        async |call: Call<E>, uri: Uri, body: Body| call.finish_response(call.submit_payment(uri, body).await);
     let get_proving_key = async |call: Call<E>, uri: Uri| call.finish_response(call.get_proving_key(uri.path()).await);
-    let get_status = async |call: Call<E>| call.finish_response(call.get_status(BINARY_MEDIA_TYPE, encode_response));
+    let get_status = async |call: Call<E>| {
+        let response = call.finish_response(call.get_status(BINARY_MEDIA_TYPE, encode_response));
+        ([(HEALTHY_BANKS_HEADER, call.api.worker.list_healthy_banks().to_string())], response)
+    };
     let get_checkpoint = async |call: Call<E>| {
         call.finish_response(call.get_status(JSON_MEDIA_TYPE, |status| encode_json(&status.certified_checkpoint)))
     };
@@ -139,12 +144,13 @@ impl<E: Environment> Call<E> {
         response.map(Body::from)
     }
 
-    async fn submit_payment(&self, body: Body) -> Result<Response<Bytes>, ApiError> {
+    async fn submit_payment(&self, uri: Uri, body: Body) -> Result<Response<Bytes>, ApiError> {
+        let hold = parse_hold(uri.query())?;
         let reservation = self.connection.reserve_bytes(Payment::WIRE_SIZE);
         let payment = read_payment(body).await?;
         drop(reservation);
         let _permit = self.api.submission_permits.try_acquire().map_err(|_| ErrorCode::Overloaded)?;
-        let certificate = self.api.worker.submit_payment(payment).await?;
+        let certificate = self.api.worker.submit_with_hold(payment, hold).await?;
         Ok(create_response(BINARY_MEDIA_TYPE, UNCACHEABLE, encode_response(&certificate)))
     }
 

@@ -10,9 +10,11 @@ mod dissemination;
 mod evidence;
 mod fair_queue;
 mod fetch;
+mod health;
 mod http;
 mod ledger_view;
 pub(crate) mod log;
+mod metrics;
 mod payments;
 mod peer_payments;
 mod process;
@@ -20,7 +22,6 @@ mod proof_keys;
 mod queries;
 mod readiness;
 mod reception;
-mod refusals;
 mod results;
 mod submissions;
 mod verifier;
@@ -78,7 +79,8 @@ pub struct Worker<E: Environment> {
     credits: parking_lot::Mutex<credit::CreditTable>,
     evidence: evidence::EvidenceStore<E>,
     peer_payments: parking_lot::Mutex<peer_payments::PeerPayments>,
-    refusals: refusals::Refusals,
+    peer_health: health::PeerHealth,
+    metrics: metrics::WorkerMetrics,
     slowness: readiness::SlownessRecord,
     queries: queries::QueryQueue,
     read_limits: fetch::ReadLimits,
@@ -107,7 +109,8 @@ impl<E: Environment> Worker<E> {
             credits: Default::default(),
             evidence: evidence::EvidenceStore::new(context.child("evidence")),
             peer_payments: Default::default(),
-            refusals: Default::default(),
+            peer_health: Default::default(),
+            metrics: metrics::WorkerMetrics::register(),
             slowness: Default::default(),
             queries: Default::default(),
             read_limits: Default::default(),
@@ -180,6 +183,10 @@ impl<E: Environment> Worker<E> {
     ) -> commonware_runtime::Handle<Fut::Output> {
         let task = create_task(self.clone());
         self.context.child(label).spawn(|_| task)
+    }
+
+    fn count_own_workers(&self) -> usize {
+        self.config.worker_addresses[self.config.bank.to_index()].len()
     }
 
     fn get_own_validator(&self) -> &ValidatorClient {

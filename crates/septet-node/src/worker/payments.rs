@@ -3,8 +3,8 @@
 use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use futures::future::{Either, select};
-use metrics::counter;
 use septet_api::ErrorCode;
+use septet_crypto::MAX_FAULTY_BANKS;
 use septet_ledger::{
     Operation, Payment, Rejection,
     batch::{BatchBuilder, BatchKind, MAX_BATCH_OPERATIONS},
@@ -16,6 +16,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
     Worker,
+    admission::Backlog,
+    ledger_view::LedgerView,
     queries::QUERY_TIMEOUT,
     results::BatchResult,
     submissions::{Group, PaymentResult, Submission},
@@ -23,6 +25,8 @@ use super::{
 
 /// A request without a result is answered `pending` after this time. The payment continues.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same while the ledger is stalled. It covers the ledger check, and lets the batch reach the banks of a retry.
+const STALLED_RESPONSE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Groups are closed at multiples of this interval, so all banks' batches arrive together and share a verifier call
 /// and a sync.
 const MIN_SEAL_INTERVAL_MS: u64 = 15;
@@ -34,32 +38,39 @@ const GROUPS_PER_ADDED_INTERVAL: usize = 16;
 impl<E: Environment> Worker<E> {
     /// Returns the certificate of `payment`, or the reason why it has none yet.
     pub async fn submit_payment(&self, payment: Payment) -> PaymentResult {
+        self.submit_with_hold(payment, Duration::ZERO).await
+    }
+
+    /// Like [`Self::submit_payment`], but starts `payment` only if no other bank's batch brings it within `hold`.
+    pub async fn submit_with_hold(&self, payment: Payment, hold: Duration) -> PaymentResult {
         if payment.body.ledger_id != self.config.genesis.get_ledger_id() {
             return Err(Rejection::WrongLedger.into());
         }
-        if self.refusals.prevents_quorum(self.get_time_ms()) {
-            return Err(ErrorCode::Unavailable.into());
-        }
-        let was_stalled = self.ledger.get_current_view().ok_or(ErrorCode::Unavailable)?.is_stalled(self.get_time_ms());
-        let (body_hash, mut timeout) = (payment.body.compute_hash(), pin!(self.context.sleep(RESPONSE_TIMEOUT)));
+        let was_stalled = self.get_settling_view()?.is_stalled(self.get_time_ms());
+        let body_hash = payment.body.compute_hash();
+        let mut timeout =
+            pin!(self.context.sleep(if was_stalled { STALLED_RESPONSE_TIMEOUT } else { RESPONSE_TIMEOUT }));
         let has_timed_out = tokio::select! {
             biased;
-            certificate = self.wait_for_peer_certificate(&body_hash, payment.body.nullifiers[0]) => match certificate {
+            certificate = self.wait_for_peer_certificate(&body_hash, payment.body.nullifiers[0], hold) => match certificate {
                 Some(certificate) => return Ok(certificate),
                 None => false,
             },
             () = &mut timeout => true,
         };
-        let (view, now_ms) = (self.ledger.get_current_view().ok_or(ErrorCode::Unavailable)?, self.get_time_ms());
+        let view = self.get_settling_view()?;
+        let now_ms = self.get_time_ms();
         // Unless a stall explains the timeout, the payment starts, so that another bank's batch cannot censor it.
         if has_timed_out && (was_stalled || view.is_stalled(now_ms)) {
             return Err(ErrorCode::Pending.into());
         }
-        let refusal = if view.is_outdated(now_ms) { ErrorCode::Unavailable } else { ErrorCode::Overloaded };
-        let execution_delay_ms = if view.is_lagging { u64::MAX } else { view.execution_delay_ms };
-        let Some(result) = self.submissions.admit_payment(payment, body_hash, execution_delay_ms, now_ms) else {
-            self.slowness.record_refusal(self.log.get_write_delay_ms(), execution_delay_ms, now_ms);
-            return Err(refusal.into());
+        let backlog = Backlog {
+            execution_delay_ms: view.execution_delay_ms,
+            awaits_quorum: self.peer_health.prevents_quorum(now_ms),
+        };
+        let Some(result) = self.submissions.admit_payment(payment, body_hash, backlog, self.context.current()) else {
+            self.slowness.record_refusal(self.log.get_write_delay_ms(), view.execution_delay_ms, now_ms);
+            return Err(if view.is_stalled(now_ms) { ErrorCode::Unavailable } else { ErrorCode::Overloaded }.into());
         };
         if !has_timed_out && let Either::Left((Ok(result), _)) = select(result, timeout).await {
             return result;
@@ -67,11 +78,24 @@ impl<E: Environment> Worker<E> {
         Err(ErrorCode::Pending.into())
     }
 
+    /// Returns the view of the ledger, or `unavailable` if another bank would settle a payment much sooner.
+    ///
+    /// If the ledger is stalled and four banks still take this worker's batches, no other bank can do better.
+    fn get_settling_view(&self) -> Result<Arc<LedgerView>, ErrorCode> {
+        let view = self.ledger.get_current_view().filter(|view| !view.is_lagging).ok_or(ErrorCode::Unavailable)?;
+        let now_ms = self.get_time_ms();
+        let max_refusal_count = MAX_FAULTY_BANKS + usize::from(view.is_stalled(now_ms));
+        if self.peer_health.count_refusals(now_ms) > max_refusal_count { Err(ErrorCode::Unavailable) } else { Ok(view) }
+    }
+
+    pub(super) fn get_seal_interval_ms(&self) -> u64 {
+        (self.count_own_workers() as u64 * MIN_SEAL_INTERVAL_MS).min(MAX_SEAL_INTERVAL_MS)
+    }
+
     /// Wallets' proofs get at most half of the threads. When those are busy, groups grow instead of queueing.
     pub(super) async fn group_payments(self: &Arc<Self>) -> Infallible {
         let permits = Arc::new(Semaphore::new(self.config.thread_count.div_ceil(2)));
-        let worker_count = self.config.worker_addresses[self.config.bank.to_index()].len() as u64;
-        let interval_ms = (worker_count * MIN_SEAL_INTERVAL_MS).min(MAX_SEAL_INTERVAL_MS);
+        let interval_ms = self.get_seal_interval_ms();
         loop {
             let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
             let mut interval_count = 0;
@@ -91,24 +115,40 @@ impl<E: Environment> Worker<E> {
 
     /// Completes every submission, and returns whether a batch was executed.
     async fn settle_payments(&self, group: Group, permit: OwnedSemaphorePermit) -> bool {
-        let Group { id, start_ms, submissions } = group;
+        let arrival_time = group.get_mean_arrival();
+        let Group { id, submissions, .. } = group;
+        let seal_time = self.context.current();
         let admissible = self.check_payments(submissions, ErrorCode::Unavailable).await;
+        let check_time = self.context.current();
         let verified = self.verify_proofs(admissible).await;
         drop(permit);
         if verified.is_empty() {
             return false;
         }
-        self.record_latency("entry", start_ms);
+        let verification_time = self.context.current();
         let mut builder = BatchBuilder::new(BatchKind::Payments);
         for Submission { payment, .. } in &verified {
             builder.add_operation(&Operation::Payment(payment.body.clone()), Some(payment.proof));
         }
-        let on_acknowledged = || self.submissions.acknowledge_group(id, verified.len(), self.get_time_ms());
+        let mut acknowledgement_time = None;
+        let on_acknowledged = || {
+            acknowledgement_time = Some(self.context.current());
+            self.submissions.acknowledge_group(id, verified.len(), self.get_time_ms());
+        };
         let (is_executed, unresolved) = match self.commit_batch(builder, on_acknowledged).await {
             Some(result) => (true, self.apply_result(verified, &result)),
             None => (false, verified),
         };
-        self.record_latency("total", start_ms);
+        let end_time = self.context.current();
+        let acknowledgement_time = acknowledgement_time.unwrap_or(end_time);
+        self.metrics.record_stages([
+            arrival_time,
+            seal_time,
+            check_time,
+            verification_time,
+            acknowledgement_time,
+            end_time,
+        ]);
         let uncommitted = self.check_payments(unresolved, ErrorCode::Pending).await;
         self.submissions.fail_payments(uncommitted, ErrorCode::Pending);
         is_executed
@@ -183,7 +223,7 @@ impl<E: Environment> Worker<E> {
                 None => unresolved.push(submission),
             }
         }
-        counter!("septet_worker_committed_payments_total").increment(committed_count);
+        self.metrics.committed_payments.increment(committed_count);
         unresolved
     }
 }

@@ -45,9 +45,10 @@ impl<E: Environment> Worker<E> {
         }
     }
 
-    fn find_problem(&self) -> Option<&'static str> {
+    /// Returns why the worker cannot settle payments although it follows the ledger.
+    pub(super) fn find_problem(&self) -> Option<&'static str> {
         let now_ms = self.get_time_ms();
-        if self.refusals.prevents_quorum(now_ms) {
+        if self.peer_health.prevents_quorum(now_ms) {
             return Some("three other banks are unreachable or refuse its batches");
         }
         self.slowness.find_problem(now_ms)

@@ -1,7 +1,12 @@
 //! The payments in flight at an entry worker.
 
-use std::collections::{HashMap, VecDeque};
+use std::{
+    collections::VecDeque,
+    time::{Duration, SystemTime},
+};
 
+use commonware_utils::SystemTimeExt as _;
+use foldhash::HashMap;
 use futures::{FutureExt as _, future::Shared};
 use septet_api::{ApiError, ErrorCode};
 use septet_crypto::{Digest, hash_value};
@@ -9,7 +14,7 @@ use septet_ledger::{CommitCertificate, Payment, batch::MAX_BATCH_OPERATIONS};
 use septet_link::Watched;
 use tokio::sync::oneshot;
 
-use super::admission::{AdmissionWindow, GroupId};
+use super::admission::{AdmissionWindow, Backlog, GroupId};
 
 pub type PaymentResult = Result<CommitCertificate, ApiError>;
 type SharedResult = Shared<oneshot::Receiver<PaymentResult>>;
@@ -26,9 +31,16 @@ pub struct Submission {
 /// The payments of one future batch.
 pub struct Group {
     pub id: GroupId,
-    /// The arrival of the first payment.
-    pub start_ms: u64,
     pub submissions: Vec<Submission>,
+    first_arrival: SystemTime,
+    /// The sum of the times by which the payments arrived after the first.
+    total_offset: Duration,
+}
+
+impl Group {
+    pub fn get_mean_arrival(&self) -> SystemTime {
+        self.first_arrival + self.total_offset / self.submissions.len() as u32
+    }
 }
 
 struct State {
@@ -42,7 +54,7 @@ pub struct Submissions(Watched<State>);
 impl Submissions {
     pub fn new(worker_count: usize) -> Self {
         let window = AdmissionWindow::new(worker_count);
-        Self(Watched::new(State { window, results: HashMap::new(), queued_groups: VecDeque::new() }))
+        Self(Watched::new(State { window, results: HashMap::default(), queued_groups: VecDeque::new() }))
     }
 
     /// Queues `payment`, or joins an identical one in flight. Returns `None` if the window is full.
@@ -50,9 +62,10 @@ impl Submissions {
         &self,
         payment: Payment,
         body_hash: Digest,
-        execution_delay_ms: u64,
-        now_ms: u64,
+        backlog: Backlog,
+        now: SystemTime,
     ) -> Option<SharedResult> {
+        let now_ms = now.epoch_millis();
         let key = hash_value("septet/submission/v1", &(body_hash, payment.proof));
         let (result_sender, receiver) = oneshot::channel();
         let submission = Submission { payment: Box::new(payment), body_hash, key, result_sender };
@@ -61,15 +74,23 @@ impl Submissions {
             if let Some(earlier_result) = state.results.get(&key) {
                 return Some(earlier_result.clone());
             }
-            if !state.window.has_capacity(state.results.len(), execution_delay_ms, now_ms) {
+            if !state.window.has_capacity(state.results.len(), backlog, now_ms) {
                 return None;
             }
             state.results.insert(key, result.clone());
             match state.queued_groups.back_mut() {
-                Some(group) if group.submissions.len() < MAX_BATCH_OPERATIONS => group.submissions.push(submission),
+                Some(group) if group.submissions.len() < MAX_BATCH_OPERATIONS => {
+                    group.submissions.push(submission);
+                    group.total_offset += now.duration_since(group.first_arrival).unwrap_or_default();
+                }
                 _ => {
                     let id = state.window.start_group(now_ms);
-                    state.queued_groups.push_back(Group { id, start_ms: now_ms, submissions: vec![submission] });
+                    state.queued_groups.push_back(Group {
+                        id,
+                        submissions: vec![submission],
+                        first_arrival: now,
+                        total_offset: Duration::ZERO,
+                    });
                 }
             }
             Some(result)
@@ -83,6 +104,14 @@ impl Submissions {
 
     pub fn estimate_latency_ms(&self, now_ms: u64) -> u64 {
         self.0.lock().window.estimate_latency_ms(now_ms)
+    }
+
+    pub fn get_acknowledgement_latency_ms(&self) -> u64 {
+        self.0.lock().window.get_acknowledgement_latency_ms()
+    }
+
+    pub fn estimate_acknowledgement_latency_ms(&self, now_ms: u64) -> u64 {
+        self.0.lock().window.estimate_acknowledgement_latency_ms(now_ms)
     }
 
     /// Returns the number of groups without a result.

@@ -11,6 +11,7 @@ use septet_fixtures::derive_link_key;
 use septet_ledger::{
     Operation, Role,
     batch::{BatchBuilder, BatchKind},
+    view::{FindPayment, NullifierStatus},
 };
 use septet_messages::{
     validator::Block,
@@ -145,6 +146,69 @@ fn commits_payment_of_a_batch_that_its_origin_never_certifies() {
         let start_time = cluster.context.current();
         worker.submit_payment(payment).await?;
         assert_within("latency after an uncertified copy", cluster.context.current().duration_since(start_time)?, 600);
+        Ok(())
+    });
+}
+
+#[test]
+fn starts_a_backup_only_if_no_other_bank_has_the_payment() {
+    run_scenario(0, async |cluster, clients| {
+        let origins = record_proposed_origins(cluster).await?;
+        let latency = settle_payments(clients, 14).await?;
+        // All three banks get the payment, then only the backups, then only the second backup.
+        for first_index in 0..3 {
+            origins.0.lock().clear();
+            let payment = clients.create_payment().await;
+            let submit_payment = |index: usize| {
+                let worker = cluster.find_worker(ProcessId::Worker(BANKS[4 + index], 0)).unwrap();
+                let payment = payment.clone();
+                async move { worker.submit_with_hold(payment, Duration::from_millis(60 * index as u64)).await }
+            };
+            let start_time = cluster.context.current();
+            let certificates = futures::future::try_join_all((first_index..3).map(submit_payment)).await?;
+            assert!(certificates.iter().all(|certificate| certificate.entry == certificates[0].entry));
+            let duration = cluster.context.current().duration_since(start_time)?;
+            assert_within("time of the last backup beyond the usual latency", duration.saturating_sub(latency), 200);
+            cluster.context.sleep(Duration::from_secs(1)).await;
+            assert_eq!(origins.list_origins(), [BANKS[4 + first_index]]);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn reports_unhealthy_banks_and_answers_at_once_during_a_stall() {
+    run_scenario(0, async |cluster, clients| {
+        let worker = cluster.find_worker(ProcessId::Worker(BANKS[6], 0)).unwrap();
+        clients.select_banks(&BANKS[6..]);
+        clients.settle_payment().await?;
+        assert_eq!(worker.list_healthy_banks().to_string(), "1,2,3,4,5,6,7");
+        cluster.crash_banks(&BANKS[..1], CrashKind::Kill);
+        cluster.partition_banks(&BANKS[1..2], false);
+        settle_payments(clients, 4).await?;
+        cluster.context.sleep(Duration::from_millis(200)).await;
+        assert_eq!(worker.list_healthy_banks().to_string(), "3,4,5,6,7");
+
+        cluster.crash_banks(&BANKS[2..3], CrashKind::Kill);
+        cluster.context.sleep(Duration::from_secs(4)).await;
+        assert_eq!(worker.list_healthy_banks().to_string(), "4,5,6");
+        let mut payments = Vec::new();
+        for _ in 0..3 {
+            let payment = clients.create_payment().await;
+            let start_time = cluster.context.current();
+            assert_eq!(worker.submit_payment(payment.clone()).await.err(), Some(ErrorCode::Pending.into()));
+            assert_within("answer during a stall", cluster.context.current().duration_since(start_time)?, 300);
+            payments.push(payment);
+        }
+
+        // They were queued, so they commit without another submission, and no later than a newer payment.
+        cluster.start_banks(&BANKS[2..3]);
+        cluster.wait_until_ready(&BANKS[2..]).await?;
+        clients.settle_payment().await?;
+        for payment in payments {
+            let status = worker.answer_query(FindPayment(payment.body.nullifiers[0])).await?;
+            assert!(matches!(status, NullifierStatus::Spent(_)));
+        }
         Ok(())
     });
 }
