@@ -90,6 +90,10 @@ impl Keys {
         NoteTag(*expand_key(&self.root_key, "change-tag", nullifier))
     }
 
+    pub fn derive_file_key(&self, purpose: &str) -> Zeroizing<[u8; 32]> {
+        expand_key(&self.root_key, "file-key", &purpose)
+    }
+
     pub fn derive_change_key(&self, commitment: &NoteCommitment) -> Zeroizing<[u8; 32]> {
         expand_key(&self.root_key, "change-key", commitment)
     }

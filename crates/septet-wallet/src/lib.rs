@@ -30,6 +30,8 @@ pub use keys::{derive_home_bank, generate_mnemonic, generate_mnemonic_for_bank, 
 pub use receipt::Receipt;
 pub use request::{MAX_REQUEST_LIFETIME, Payee, PaymentRequest};
 pub use state::{Event, HistoryEntry};
-pub use wallet::{Progress, ProgressHandler, SettledPayment, SyncOptions, SyncReport, Wallet};
+pub use wallet::{
+    Progress, ProgressHandler, RequestMonitor, ReservedRequest, SettledPayment, SyncOptions, SyncReport, Wallet,
+};
 
 type Result<T, E = WalletError> = std::result::Result<T, E>;

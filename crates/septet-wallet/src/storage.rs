@@ -76,14 +76,20 @@ fn acquire_lock(directory: &Path, timeout: Duration) -> Result<File> {
     }
 }
 
-/// Exclusive access to a wallet's directory.
-pub(crate) struct Storage {
-    pub directory: PathBuf,
+/// The locked wallet file.
+struct WalletFile {
     path: PathBuf,
     /// The result of [`read_header`] after the last open or save.
     expected_header: Mutex<Option<Vec<u8>>>,
     key: PassphraseKey,
     _lock: File,
+}
+
+/// Exclusive access to a wallet's directory.
+pub(crate) struct Storage {
+    pub directory: PathBuf,
+    /// `None` if saves are discarded.
+    file: Option<WalletFile>,
 }
 
 impl Storage {
@@ -102,10 +108,18 @@ impl Storage {
             Err(WalletError::NotFound(directory)) => {
                 let key = PassphraseKey::generate(passphrase, &mut rand::rng());
                 let path = directory.join(WALLET_FILE_NAME);
-                Ok(Self { directory, path, expected_header: Mutex::new(None), key, _lock: lock })
+                Ok(Self {
+                    directory,
+                    file: Some(WalletFile { path, expected_header: Mutex::new(None), key, _lock: lock }),
+                })
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// Returns a storage that discards its saves, for a copy of a wallet that never pays.
+    pub fn create_volatile(directory: &Path) -> Self {
+        Self { directory: directory.to_owned(), file: None }
     }
 
     pub fn open<T: BorshDeserialize>(directory: &Path, passphrase: &str) -> Result<(Self, T)> {
@@ -113,16 +127,25 @@ impl Storage {
         let lock = acquire_lock(path.parent().unwrap_or(directory), LOCK_TIMEOUT)?;
         let expected_header = Mutex::new(read_header(&path)?);
         let (key, content) = decrypt_file(&path, passphrase)?;
-        Ok((Self { directory: directory.to_owned(), path, expected_header, key, _lock: lock }, content))
+        let file = Some(WalletFile { path, expected_header, key, _lock: lock });
+        Ok((Self { directory: directory.to_owned(), file }, content))
     }
 
     /// Deletes the wallet file, and then releases the lock.
     pub fn delete_file(self) -> Result<()> {
-        Ok(std::fs::remove_file(&self.path).with_context(|| format!("cannot delete {}", self.path.display()))?)
+        let Some(WalletFile { path, .. }) = &self.file else { return Ok(()) };
+        Ok(std::fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))?)
     }
 
-    /// Replaces the content durably, unless a program that ignores the lock, such as a sync client, has changed it.
+    /// Replaces the content durably.
     pub fn save(&self, content: &impl BorshSerialize) -> Result<()> {
+        self.file.as_ref().map_or(Ok(()), |file| file.replace_content(content))
+    }
+}
+
+impl WalletFile {
+    /// Fails if a program that ignores the lock, such as a sync client, has changed the file.
+    fn replace_content(&self, content: &impl BorshSerialize) -> Result<()> {
         // A buffer that never grows leaves no copy of the seed behind.
         let mut plaintext =
             Zeroizing::new(Vec::with_capacity(borsh::object_length(content).context("cannot encode the wallet")?));

@@ -13,11 +13,11 @@ use septet_ledger::{NoteTag, PaymentReference};
 use std::{collections::BTreeMap, time::Duration};
 
 /// A wallet issues at most this many requests beyond those that the ledger records, and a restore looks this far.
-const REQUEST_GAP_LIMIT: u32 = 64;
+pub(crate) const REQUEST_GAP_LIMIT: u32 = 64;
 /// How long after a request's expiry a payer that started in time may still be retrying.
 const REQUEST_GRACE_PERIOD: Duration = Duration::from_hours(48);
 
-fn compute_watch_deadline(issue_time_ms: u64, lifetime: Duration) -> u64 {
+pub(crate) fn compute_watch_deadline(issue_time_ms: u64, lifetime: Duration) -> u64 {
     issue_time_ms + (lifetime + REQUEST_GRACE_PERIOD).as_millis() as u64
 }
 

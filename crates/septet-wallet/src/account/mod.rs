@@ -6,6 +6,7 @@ mod ids;
 
 pub use assembly::Prover;
 pub(crate) use assembly::{PaymentContext, UnprovedPayment};
+pub(crate) use discovery::{REQUEST_GAP_LIMIT, compute_watch_deadline};
 
 use crate::banks::is_outdated;
 use crate::keys::Keys;

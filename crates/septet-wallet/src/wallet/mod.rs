@@ -7,10 +7,12 @@ mod payment;
 mod proving;
 mod receiving;
 mod restore;
+mod shop;
 mod submission;
 mod sync;
 
 pub use payment::SettledPayment;
+pub use shop::{RequestMonitor, ReservedRequest};
 pub use sync::{SyncOptions, SyncReport};
 
 use crate::account::NETWORK_FILE_NAME;

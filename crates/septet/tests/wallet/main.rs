@@ -8,6 +8,7 @@ mod gateway;
 mod network;
 mod privacy;
 mod scale;
+mod shop;
 mod terminal;
 mod timing;
 mod traffic;

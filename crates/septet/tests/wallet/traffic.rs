@@ -86,7 +86,7 @@ pub fn simulate_proof(inputs: PublicInputs) -> Proof {
     SIMULATOR.finish_proofs(&[(&SIMULATOR.start_proofs(1, &mut rand::rng())[0], inputs)])[0]
 }
 
-fn simulate_payments(drafter: &PaymentDrafter, roots: Roots, outputs: &[Option<OutputNote>]) -> Vec<Payment> {
+pub fn simulate_payments(drafter: &PaymentDrafter, roots: Roots, outputs: &[Option<OutputNote>]) -> Vec<Payment> {
     let plaintext = EscrowPlaintext { sender: AccountId(1.into()), recipient: AccountId(2.into()), amount: 3 };
     let drafts = drafter.draft_payments(&vec![plaintext; outputs.len()], &mut rand::rng());
     let mut payments = drafter.complete_drafts(drafts.iter().map(|draft| (draft, roots)));

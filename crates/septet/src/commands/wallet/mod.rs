@@ -5,6 +5,7 @@ mod pay;
 mod receipt;
 mod report;
 mod request;
+mod serve;
 mod setup;
 mod sync;
 
@@ -52,6 +53,8 @@ enum Action {
     Withdraw(pay::Withdraw),
     /// Find incoming payments and complete pending ones
     Sync(sync::SyncCommand),
+    /// Run the wallet for a shop, with a local HTTP API for requests, payments and refunds
+    Serve(serve::Serve),
     /// Print the balance as of the last sync or payment
     Balance,
     /// Print or export the committed operations
@@ -124,6 +127,7 @@ impl WalletCommand {
             Action::Pay(action) => action.run(context).await,
             Action::Withdraw(action) => action.run(context).await,
             Action::Sync(action) => action.run(context).await,
+            Action::Serve(action) => action.run(context).await,
             Action::Balance => report::print_balance(context),
             Action::History(action) => action.run(context),
             Action::Receipt(action) => action.run(context).await,

@@ -1,0 +1,81 @@
+//! Refunds and withdrawals.
+
+use axum::{Json, extract::State};
+use septet_wallet::{Instruction, PaymentRequest};
+
+use super::{
+    ShopState,
+    input::{Body, Id, Query, Wait, check_amount, create_input_error, to_timeout},
+};
+use crate::{
+    error::{ApiError, ErrorCode, Result},
+    model::{NewRefund, NewWithdrawal, Transfer, TransferStatus},
+    records::transfers::{TransferKind, find_transfer, insert_transfer},
+    state::{Shop, Topic},
+};
+
+async fn wait_for_transfer(shop: &Shop, kind: TransferKind, id: &str, wait: Wait) -> Result<Json<Transfer>> {
+    let load_transfer = || {
+        let id = id.to_owned();
+        shop.database.run_operation(move |connection| {
+            find_transfer(connection, kind, &id)?.ok_or_else(|| {
+                ErrorCode::NotFound.with_message(format_args!("there is no {} with the id {id:?}", kind.get_name()))
+            })
+        })
+    };
+    let is_final = |transfer: &Transfer| transfer.status != TransferStatus::Pending;
+    shop.wait_for_value(Topic::Transfer(id.to_owned()), to_timeout(wait.wait_seconds)?, load_transfer, is_final)
+        .await
+        .map(Json)
+}
+
+async fn start_transfer(shop: &Shop, transfer: Transfer) -> Result<Json<Transfer>> {
+    check_amount(transfer.minor_units)?;
+    let transfer = shop.database.run_operation(|connection| insert_transfer(connection, transfer)).await?;
+    shop.spender_signal.notify_one();
+    Ok(Json(transfer))
+}
+
+/// Starts a refund, which is paid once however often the call is repeated. Only a failed refund can get new terms.
+#[utoipa::path(
+    put, path = "/v1/refunds/{id}", params(Id), request_body = NewRefund,
+    responses((status = 200, body = Transfer), (status = "default", body = ApiError))
+)]
+pub async fn put_refund(State(shop): ShopState, Id { id }: Id, Body(terms): Body<NewRefund>) -> Result<Json<Transfer>> {
+    let payee: PaymentRequest = terms.payee.parse().map_err(create_input_error)?;
+    Instruction::for_request(&payee, Some(terms.minor_units)).map_err(create_input_error)?;
+    start_transfer(&shop, Transfer::new(id, terms.minor_units, payee.to_string(), Some(terms.request_id))).await
+}
+
+/// Returns a refund, and optionally waits until it is paid or has failed.
+#[utoipa::path(
+    get, path = "/v1/refunds/{id}", params(Id, Wait),
+    responses((status = 200, body = Transfer), (status = "default", body = ApiError))
+)]
+pub async fn get_refund(State(shop): ShopState, Id { id }: Id, Query(wait): Query<Wait>) -> Result<Json<Transfer>> {
+    wait_for_transfer(&shop, TransferKind::Refund, &id, wait).await
+}
+
+/// Starts a withdrawal through the home bank to the server's `--beneficiary`, which is paid once like a refund.
+#[utoipa::path(
+    put, path = "/v1/withdrawals/{id}", params(Id), request_body = NewWithdrawal,
+    responses((status = 200, body = Transfer), (status = "default", body = ApiError))
+)]
+pub async fn put_withdrawal(
+    State(shop): ShopState,
+    Id { id }: Id,
+    Body(terms): Body<NewWithdrawal>,
+) -> Result<Json<Transfer>> {
+    let create_error = || ErrorCode::WithdrawalsDisabled.with_message("start `septet wallet serve` with --beneficiary");
+    let beneficiary = shop.beneficiary.as_ref().ok_or_else(create_error)?;
+    start_transfer(&shop, Transfer::new(id, terms.minor_units, beneficiary.to_string(), None)).await
+}
+
+/// Returns a withdrawal, and optionally waits until it is paid or has failed.
+#[utoipa::path(
+    get, path = "/v1/withdrawals/{id}", params(Id, Wait),
+    responses((status = 200, body = Transfer), (status = "default", body = ApiError))
+)]
+pub async fn get_withdrawal(State(shop): ShopState, Id { id }: Id, Query(wait): Query<Wait>) -> Result<Json<Transfer>> {
+    wait_for_transfer(&shop, TransferKind::Withdrawal, &id, wait).await
+}

@@ -1,0 +1,65 @@
+//! The API's errors.
+
+use axum::{
+    Json,
+    http::{StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+pub type Result<T, E = ApiError> = std::result::Result<T, E>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    InvalidInput,
+    Unauthenticated,
+    NotFound,
+    IdConflict,
+    ExcessRefund,
+    WithdrawalsDisabled,
+    Unavailable,
+    StorageFailure,
+}
+
+/// A refusal or failure. Nothing was changed.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct ApiError {
+    pub code: ErrorCode,
+    /// The cause, for people.
+    pub message: String,
+}
+
+impl ErrorCode {
+    pub fn with_message(self, message: impl ToString) -> ApiError {
+        ApiError { code: self, message: message.to_string() }
+    }
+}
+
+impl From<rusqlite::Error> for ApiError {
+    fn from(error: rusqlite::Error) -> Self {
+        ErrorCode::StorageFailure.with_message(format_args!("cannot use the shop's database: {error}"))
+    }
+}
+
+impl From<ApiError> for anyhow::Error {
+    fn from(error: ApiError) -> Self {
+        Self::msg(error.message)
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let (status, header) = match self.code {
+            ErrorCode::InvalidInput => (StatusCode::BAD_REQUEST, None),
+            ErrorCode::Unauthenticated => (StatusCode::UNAUTHORIZED, Some([(header::WWW_AUTHENTICATE, "Bearer")])),
+            ErrorCode::WithdrawalsDisabled => (StatusCode::FORBIDDEN, None),
+            ErrorCode::NotFound => (StatusCode::NOT_FOUND, None),
+            ErrorCode::IdConflict | ErrorCode::ExcessRefund => (StatusCode::CONFLICT, None),
+            ErrorCode::StorageFailure => (StatusCode::INTERNAL_SERVER_ERROR, None),
+            ErrorCode::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, Some([(header::RETRY_AFTER, "1")])),
+        };
+        (status, header, Json(self)).into_response()
+    }
+}

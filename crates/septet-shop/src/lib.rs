@@ -1,0 +1,106 @@
+//! A long-running wallet for shops, with a local HTTP API. `docs/shop.md` is its manual.
+//!
+//! Three parts run independently, so that none waits for another's proofs or network requests:
+//!
+//! - The API answers from the database and from a pool of reserved requests.
+//! - The monitor finds the payments of open requests.
+//! - The spender owns the wallet. It refills the pool, pays refunds and withdrawals, and merges notes. It also records
+//!   every payment in the wallet's history, so the monitor needs no state that survives a crash.
+
+mod api;
+mod database;
+mod error;
+mod model;
+mod monitor;
+mod pool;
+mod records;
+mod spender;
+mod state;
+mod token;
+
+use std::{convert::Infallible, net::SocketAddr, path::Path, sync::Arc};
+
+use anyhow::{Result, ensure};
+use septet_http::{HttpLimits, HttpServer};
+use septet_wallet::{Memo, RequestMonitor, Wallet};
+use tokio::{runtime::Handle, sync::watch, task::JoinSet};
+
+pub use self::token::TOKEN_FILE_NAME;
+use self::{database::Database, spender::Spender, state::Shop, token::Token};
+
+const DATABASE_FILE_NAME: &str = "shop.sqlite";
+/// Each long poll holds a connection.
+const MAX_CONNECTIONS: usize = 4096;
+
+/// A shop whose files are open and whose address is bound.
+pub struct ShopServer {
+    shop: Arc<Shop>,
+    server: HttpServer,
+    token: Token,
+    monitor: RequestMonitor,
+    wallet: Wallet,
+}
+
+impl ShopServer {
+    /// Opens the shop of `wallet`, which is in `directory`. Withdrawals go to `beneficiary`, and need one.
+    pub fn open(wallet: Wallet, directory: &Path, address: SocketAddr, beneficiary: Option<Memo>) -> Result<Self> {
+        ensure!(
+            address.ip().is_loopback(),
+            "the API has no TLS, so its address must be a loopback address, not {address}"
+        );
+        let limits = HttpLimits { max_connections: MAX_CONNECTIONS, ..HttpLimits::default() };
+        let server = HttpServer::bind(address, None, limits)?;
+        let database = Database::open(&directory.join(DATABASE_FILE_NAME), &wallet.derive_file_key("shop-database"))?;
+        Ok(Self {
+            shop: Arc::new(Shop::new(database, &wallet, beneficiary)),
+            server,
+            token: Token::open(directory)?,
+            monitor: wallet.create_monitor()?,
+            wallet,
+        })
+    }
+
+    /// Returns the bound address.
+    pub fn get_address(&self) -> SocketAddr {
+        self.server.get_address()
+    }
+
+    /// Serves until `stop_signal` completes or a file cannot be written. Ending the process instead is as safe.
+    pub async fn run(self, stop_signal: impl Future<Output = ()>) -> Result<()> {
+        let Self { shop, server, token, monitor, wallet } = self;
+        let (stop_sender, stop_receiver) = watch::channel(());
+        let router = api::create_router(shop.clone(), token);
+        let monitored_shop = shop.clone();
+        let synced_time_ms = wallet.get_synced_time_ms().unwrap_or_default();
+        let spender = Spender::create(shop, wallet).await?;
+        let mut tasks = JoinSet::new();
+        spawn_thread(&mut tasks, stop_receiver.clone(), async move || {
+            monitor::run_monitor(monitored_shop, monitor, synced_time_ms).await
+        });
+        spawn_thread(&mut tasks, stop_receiver, async || spender.run().await);
+        let result = tokio::select! {
+            () = stop_signal => Ok(()),
+            Some(result) = tasks.join_next() => result?,
+            never = server.serve(router) => match never {},
+        };
+        drop(stop_sender);
+        tasks.join_all().await;
+        result
+    }
+}
+
+/// Runs a wallet's task on a thread of its own, since a wallet computes and writes files between its awaits.
+fn spawn_thread(
+    tasks: &mut JoinSet<Result<()>>,
+    mut stop_receiver: watch::Receiver<()>,
+    task: impl AsyncFnOnce() -> Result<Infallible> + Send + 'static,
+) {
+    tasks.spawn_blocking(move || {
+        Handle::current().block_on(async {
+            tokio::select! {
+                _ = stop_receiver.changed() => Ok(()),
+                Err(error) = task() => Err(error),
+            }
+        })
+    });
+}

@@ -1,0 +1,76 @@
+//! The requests that the wallet has reserved and the API has not issued yet.
+//!
+//! The pool is not stored. A restart discards it, so no tag is issued twice, even with an old copy of the database.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use septet_wallet::{Memo, ReservedRequest};
+
+use crate::model::{MAX_LIFETIME_SECONDS, NewRequest};
+
+/// A reservation waits in the pool for up to half of this time.
+pub const RESERVATION_LIFETIME: Duration = Duration::from_secs(2 * MAX_LIFETIME_SECONDS);
+/// A refill waits for a round of merges and for its own payment, which can take ten seconds at 100 requests/s.
+const MIN_POOL_SIZE: usize = 2048;
+const MAX_POOL_SIZE: usize = 65_536;
+/// A refill provides for this time at the rate since the previous one.
+const SUPPLY_DURATION: Duration = Duration::from_secs(120);
+
+/// A request's index, and the ledger time in seconds until which it can be paid.
+pub type Expiry = (u32, u64);
+
+#[derive(Default)]
+pub struct Pool {
+    requests: VecDeque<ReservedRequest>,
+    /// The time of the last refill, and the size of the pool after it.
+    last_refill: Option<(Instant, usize)>,
+    /// What the monitor has yet to watch. These lists are emptied faster than the pool is filled.
+    pub unwatched_requests: Vec<ReservedRequest>,
+    pub monitor_expiries: Vec<Expiry>,
+    pub wallet_expiries: Vec<Expiry>,
+}
+
+impl Pool {
+    pub fn count_requests(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn add_requests(&mut self, requests: Vec<ReservedRequest>) {
+        self.unwatched_requests.extend_from_slice(&requests);
+        self.requests.extend(requests);
+        self.last_refill = Some((Instant::now(), self.requests.len()));
+    }
+
+    fn discard_old_requests(&mut self, time_seconds: u64) {
+        let is_old =
+            |reserved: &mut ReservedRequest| reserved.request.expiry_seconds <= time_seconds + MAX_LIFETIME_SECONDS;
+        while self.requests.pop_front_if(is_old).is_some() {}
+    }
+
+    /// Returns how many requests to reserve at ledger time `time_seconds`, which is none above half of the target size.
+    pub fn count_missing_requests(&mut self, time_seconds: u64) -> usize {
+        self.discard_old_requests(time_seconds);
+        let demand = self.last_refill.map_or(0.0, |(time, size)| {
+            let elapsed = time.elapsed().max(SUPPLY_DURATION / 8);
+            (size - self.requests.len()) as f64 * SUPPLY_DURATION.div_duration_f64(elapsed)
+        });
+        let target_size = (demand as usize).clamp(MIN_POOL_SIZE, MAX_POOL_SIZE);
+        if self.requests.len() > target_size / 2 { 0 } else { target_size - self.requests.len() }
+    }
+
+    /// Takes a request, and gives it `terms` and `memo` at ledger time `time_ms`.
+    pub fn issue_request(&mut self, terms: &NewRequest, memo: Memo, time_ms: u64) -> Option<ReservedRequest> {
+        let time_seconds = time_ms.div_ceil(1000);
+        self.discard_old_requests(time_seconds);
+        let mut reserved = self.requests.pop_front()?;
+        reserved.request.amount = Some(terms.minor_units);
+        reserved.request.memo = memo;
+        reserved.request.expiry_seconds = time_seconds + terms.expires_in_seconds;
+        self.monitor_expiries.push((reserved.index, reserved.request.expiry_seconds));
+        self.wallet_expiries.push((reserved.index, reserved.request.expiry_seconds));
+        Some(reserved)
+    }
+}

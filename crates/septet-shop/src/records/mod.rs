@@ -1,0 +1,7 @@
+//! The rules and queries of the shop's tables.
+
+pub mod payments;
+pub mod requests;
+#[cfg(test)]
+mod tests;
+pub mod transfers;

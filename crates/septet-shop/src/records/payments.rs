@@ -1,0 +1,71 @@
+//! The payments that the shop has received.
+
+use rusqlite::{Connection, OptionalExtension as _};
+use septet_wallet::{Event, HistoryEntry};
+
+use crate::{
+    error::{ErrorCode, Result},
+    model::Payment,
+};
+
+/// The request of a new payment.
+pub struct PaidRequest {
+    pub id: String,
+    pub index: u32,
+    pub is_complete: bool,
+}
+
+/// Stores the incoming payments among `entries` that are new, and returns the request of each, if it has one.
+pub fn insert_payments(connection: &Connection, entries: &[HistoryEntry]) -> Result<Vec<Option<PaidRequest>>> {
+    let mut requests = Vec::new();
+    for HistoryEntry { reference, time_ms, event } in entries {
+        let Event::Received { amount, memo, tag } = event else { continue };
+        let reference = reference.to_string();
+        if connection.prepare_cached("SELECT 1 FROM payments WHERE reference = ?")?.exists([&reference])? {
+            continue;
+        }
+        let sql = "SELECT id, request_index, minor_units, received_minor_units FROM requests WHERE tag = ?";
+        let row: Option<(String, u32, u64, u64)> =
+            connection.prepare_cached(sql)?.query_one([tag.0], |row| row.try_into()).optional()?;
+        let mut completes_request = false;
+        let mut request = None;
+        if let Some((id, index, requested_amount, previous_total)) = row {
+            let total = previous_total.saturating_add(*amount).min(i64::MAX as u64);
+            connection
+                .prepare_cached("UPDATE requests SET received_minor_units = ? WHERE id = ?")?
+                .execute((total, &id))?;
+            completes_request = previous_total < requested_amount && requested_amount <= total;
+            request = Some(PaidRequest { id, index, is_complete: requested_amount <= total });
+        }
+        let sql = "INSERT INTO payments (reference, time_ms, minor_units, memo, request_id, completes_request)
+            VALUES (?, ?, ?, ?, ?, ?)";
+        let request_id = request.as_ref().map(|request| &request.id);
+        let values = (reference, time_ms, amount.cast_signed(), memo.as_str(), request_id, completes_request);
+        connection.prepare_cached(sql)?.execute(values)?;
+        requests.push(request);
+    }
+    Ok(requests)
+}
+
+/// Returns up to `limit` payments that were found after the one with the reference `after`.
+pub fn list_payments(connection: &Connection, after: Option<&str>, limit: u32) -> Result<Vec<Payment>> {
+    let mut number = 0;
+    if let Some(reference) = after {
+        let mut statement = connection.prepare_cached("SELECT number FROM payments WHERE reference = ?")?;
+        number = statement.query_one([reference], |row| row.get::<_, i64>(0)).optional()?.ok_or_else(|| {
+            ErrorCode::NotFound.with_message(format_args!("the shop has no payment with the reference {reference:?}"))
+        })?;
+    }
+    let mut statement = connection.prepare_cached("SELECT * FROM payments WHERE number > ? ORDER BY number LIMIT ?")?;
+    let payments = statement.query_map((number, limit), |row| {
+        Ok(Payment {
+            reference: row.get("reference")?,
+            time_ms: row.get("time_ms")?,
+            minor_units: row.get::<_, i64>("minor_units")?.cast_unsigned(),
+            memo: row.get("memo")?,
+            request_id: row.get("request_id")?,
+            completes_request: row.get("completes_request")?,
+        })
+    })?;
+    Ok(payments.collect::<Result<_, _>>()?)
+}

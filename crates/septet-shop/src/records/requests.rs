@@ -1,0 +1,82 @@
+//! The requests that the shop has issued.
+
+use rusqlite::{Connection, OptionalExtension as _};
+use septet_wallet::ReservedRequest;
+
+use crate::{
+    error::{ErrorCode, Result},
+    model::{NewRequest, Request, RequestStatus},
+};
+
+/// Returns the request `id` as of ledger time `time_ms`.
+pub fn find_request(connection: &Connection, id: &str, time_ms: u64) -> Result<Option<Request>> {
+    let sql =
+        "SELECT *, (SELECT coalesce(sum(minor_units), 0) FROM transfers WHERE request_id = ?1 AND error_code IS NULL)
+        AS refunded_minor_units FROM requests WHERE id = ?1";
+    let request = connection.prepare_cached(sql)?.query_one([id], |row| {
+        let minor_units = row.get("minor_units")?;
+        let received_minor_units = row.get("received_minor_units")?;
+        let expiry_time_ms = 1000 * row.get::<_, u64>("expiry_seconds")?;
+        let status = match received_minor_units {
+            0 if time_ms < expiry_time_ms => RequestStatus::Open,
+            0 => RequestStatus::Expired,
+            _ if received_minor_units < minor_units => RequestStatus::Underpaid,
+            _ => RequestStatus::Paid,
+        };
+        Ok(Request {
+            id: id.to_owned(),
+            uri: row.get("uri")?,
+            status,
+            minor_units,
+            memo: row.get("memo")?,
+            expires_in_seconds: row.get("expires_in_seconds")?,
+            expiry_time_ms,
+            received_minor_units,
+            refunded_minor_units: row.get("refunded_minor_units")?,
+        })
+    });
+    Ok(request.optional()?)
+}
+
+pub fn load_request(connection: &Connection, id: &str, time_ms: u64) -> Result<Request> {
+    find_request(connection, id, time_ms)?
+        .ok_or_else(|| ErrorCode::NotFound.with_message(format_args!("there is no request with the id {id:?}")))
+}
+
+/// Returns the request `id`, which must have `terms`. If it is new, `issue_request` supplies it, or nothing is stored.
+pub fn insert_request(
+    connection: &Connection,
+    id: &str,
+    terms: &NewRequest,
+    time_ms: u64,
+    issue_request: impl FnOnce() -> Option<ReservedRequest>,
+) -> Result<Option<Request>> {
+    let NewRequest { minor_units, memo, expires_in_seconds } = terms;
+    if let Some(request) = find_request(connection, id, time_ms)? {
+        if (&request.minor_units, &request.memo, &request.expires_in_seconds) != (minor_units, memo, expires_in_seconds)
+        {
+            return Err(ErrorCode::IdConflict.with_message(format_args!("request {id:?} has other terms")));
+        }
+        return Ok(Some(request));
+    }
+    let Some(ReservedRequest { index, request, .. }) = issue_request() else { return Ok(None) };
+    let sql =
+        "INSERT INTO requests (id, request_index, tag, uri, minor_units, memo, expires_in_seconds, expiry_seconds)
+        VALUES (?, ?, ?, ?, ?, ?, ?, ?)";
+    let uri = request.to_string();
+    let values = (id, index, request.tag.0, uri, minor_units, memo, expires_in_seconds, request.expiry_seconds);
+    connection.prepare_cached(sql)?.execute(values)?;
+    find_request(connection, id, time_ms)
+}
+
+/// Returns the index and the expiry of each request that is not fully paid and expires after `time_seconds`.
+pub fn list_unpaid_requests(connection: &Connection, time_seconds: u64) -> Result<Vec<(u32, u64)>> {
+    let sql = "SELECT request_index, expiry_seconds FROM requests
+        WHERE received_minor_units < minor_units AND expiry_seconds > ?";
+    Ok(connection.prepare(sql)?.query_map([time_seconds], |row| row.try_into())?.collect::<Result<_, _>>()?)
+}
+
+/// Returns the index above those of all issued requests.
+pub fn count_used_indexes(connection: &Connection) -> Result<u32> {
+    Ok(connection.query_one("SELECT coalesce(max(request_index) + 1, 0) FROM requests", [], |row| row.get(0))?)
+}

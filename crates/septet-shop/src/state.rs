@@ -1,0 +1,160 @@
+//! What the API, the monitor and the spender share.
+
+use std::{
+    collections::HashSet,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use septet_wallet::{Account, HistoryEntry, Memo};
+use tokio::sync::{
+    Notify,
+    broadcast::{self, error::RecvError},
+};
+
+use crate::{
+    database::Database,
+    error::Result,
+    model::{Failure, Status},
+    pool::Pool,
+    records::payments::insert_payments,
+};
+
+const MAX_QUEUED_CHANGES: usize = 256;
+/// The age from which the monitor's last result makes the shop not ready.
+const MAX_SYNC_AGE: Duration = Duration::from_secs(30);
+/// Keeps each transaction short, so that a long history does not delay the API.
+const PAYMENTS_PER_OPERATION: usize = 500;
+
+/// Something for which a call of the API can wait.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Topic {
+    Pool,
+    Payments,
+    Request(String),
+    Transfer(String),
+}
+
+pub struct Shop {
+    pub database: Database,
+    pub pool: Mutex<Pool>,
+    pub beneficiary: Option<Memo>,
+    /// Tells the spender that it has work.
+    pub spender_signal: Notify,
+    /// The fields that come from the wallet.
+    wallet_status: Mutex<Status>,
+    /// The latest ledger time in milliseconds that the monitor has reached, and when it did.
+    synced_time: Mutex<Option<(u64, Instant)>>,
+    changes: broadcast::Sender<Arc<HashSet<Topic>>>,
+}
+
+impl Shop {
+    pub fn new(database: Database, account: &Account, beneficiary: Option<Memo>) -> Self {
+        let shop = Self {
+            database,
+            pool: Mutex::default(),
+            beneficiary,
+            spender_signal: Notify::new(),
+            wallet_status: Mutex::default(),
+            synced_time: Mutex::default(),
+            changes: broadcast::Sender::new(MAX_QUEUED_CHANGES),
+        };
+        shop.update_status(account, None);
+        shop
+    }
+
+    pub fn update_status(&self, account: &Account, error: Option<Failure>) {
+        let currency = &account.get_genesis().currency;
+        let status = Status {
+            currency: currency.code.clone(),
+            decimals: currency.decimals,
+            available_minor_units: account.get_balance().available,
+            unmerged_note_count: account.count_unmerged_notes(),
+            is_frozen: account.is_frozen(),
+            error,
+            ..Status::default()
+        };
+        *self.wallet_status.lock() = status;
+    }
+
+    pub fn get_status(&self) -> Status {
+        let reserved_request_count = self.pool.lock().count_requests();
+        let synced_time = *self.synced_time.lock();
+        Status {
+            is_ready: reserved_request_count > 0 && synced_time.is_some_and(|(_, time)| time.elapsed() < MAX_SYNC_AGE),
+            reserved_request_count,
+            synced_time_ms: synced_time.map(|(time_ms, _)| time_ms),
+            ..self.wallet_status.lock().clone()
+        }
+    }
+
+    /// Records that every payment of an open request up to ledger time `time_ms` is stored.
+    pub fn advance_synced_time(&self, time_ms: u64) {
+        let mut synced_time = self.synced_time.lock();
+        let previous_time = *synced_time;
+        if previous_time.is_none_or(|(previous_ms, _)| previous_ms < time_ms) {
+            *synced_time = Some((time_ms, Instant::now()));
+        }
+        if previous_time.is_none() {
+            self.announce_changes([Topic::Pool]);
+        }
+    }
+
+    /// Returns the ledger time up to which payments are stored, or zero. No request expires by any other clock.
+    pub fn get_synced_time_ms(&self) -> u64 {
+        self.synced_time.lock().map_or(0, |(time_ms, _)| time_ms)
+    }
+
+    /// Returns the present ledger time, without trusting the local time of day.
+    pub fn estimate_ledger_time_ms(&self) -> Option<u64> {
+        self.synced_time.lock().map(|(time_ms, time)| time_ms + time.elapsed().as_millis() as u64)
+    }
+
+    pub fn announce_changes(&self, topics: impl IntoIterator<Item = Topic>) {
+        self.changes.send(Arc::new(topics.into_iter().collect())).ok();
+    }
+
+    /// Stores the new payments among `entries`, wakes the calls that wait for them, and returns their number.
+    pub async fn record_payments(&self, entries: &[HistoryEntry]) -> Result<usize> {
+        let mut new_count = 0;
+        for entries in entries.chunks(PAYMENTS_PER_OPERATION).map(<[_]>::to_vec) {
+            let requests = self.database.run_operation(move |connection| insert_payments(connection, &entries)).await?;
+            if !requests.is_empty() {
+                new_count += requests.len();
+                let complete_requests = requests.iter().flatten().filter(|request| request.is_complete);
+                self.pool.lock().monitor_expiries.extend(complete_requests.map(|request| (request.index, 0)));
+                let topics = requests.into_iter().flatten().map(|request| Topic::Request(request.id));
+                self.announce_changes(topics.chain([Topic::Payments]));
+            }
+        }
+        Ok(new_count)
+    }
+
+    /// Repeats `load_value` whenever `topic` changes, until its result `is_final` or `timeout` has passed.
+    pub async fn wait_for_value<T, F: Future<Output = Result<T>>>(
+        &self,
+        topic: Topic,
+        timeout: Duration,
+        load_value: impl Fn() -> F,
+        is_final: impl Fn(&T) -> bool,
+    ) -> Result<T> {
+        let deadline = tokio::time::Instant::now() + timeout;
+        let mut changes = self.changes.subscribe();
+        loop {
+            let value = load_value().await?;
+            if is_final(&value) || tokio::time::Instant::now() >= deadline {
+                return Ok(value);
+            }
+            let wait_for_change = async {
+                loop {
+                    match changes.recv().await {
+                        Ok(topics) if !topics.contains(&topic) => {}
+                        Ok(_) | Err(RecvError::Lagged(_) | RecvError::Closed) => return,
+                    }
+                }
+            };
+            tokio::time::timeout_at(deadline, wait_for_change).await.ok();
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! What a wallet needs to receive many payments: requests in bulk, merges in parallel, and a monitor for new payments.
+
+use super::{SyncOptions, Wallet};
+use crate::account::REQUEST_GAP_LIMIT;
+use crate::banks::Banks;
+use crate::planner::SpendableNote;
+use crate::state::{Identity, State, Watch};
+use crate::storage::Storage;
+use crate::{Account, Destination, HistoryEntry, Instruction, Memo, PaymentRequest, Result, WalletError};
+use std::cmp::Reverse;
+use std::time::Duration;
+use zeroize::Zeroizing;
+
+const MAX_PARALLEL_MERGES: usize = 32;
+
+/// A request whose tag the wallet watches. Its holder may set the amount and the memo, and move the expiry earlier.
+#[derive(Clone, Debug)]
+pub struct ReservedRequest {
+    /// The request's number in its wallet.
+    pub index: u32,
+    /// A note position that no payment of the request precedes.
+    pub start_position: u64,
+    /// The request, without an amount or a memo.
+    pub request: PaymentRequest,
+}
+
+/// One payment to the wallet itself. A split leaves two flagged notes, so that the next round can have more merges.
+#[derive(Debug, PartialEq, Eq)]
+struct Merge {
+    inputs: (u64, Option<u64>),
+    is_split: bool,
+}
+
+/// Plans at least one and at most `max_count` parallel merges, unless no note is flagged. The largest notes go first.
+fn plan_merges(mut notes: Vec<SpendableNote>, max_count: usize) -> Vec<Merge> {
+    notes.sort_by_key(|note| Reverse(note.amount));
+    let (flagged, unflagged): (Vec<_>, Vec<_>) = notes.into_iter().partition(|note| note.is_registered);
+    let merge_count = flagged.len().min(unflagged.len()).min(max_count);
+    let split_count = (unflagged.len() - merge_count).min(max_count).saturating_sub(flagged.len());
+    let mut merges: Vec<_> = (0..merge_count)
+        .map(|index| Merge {
+            inputs: (flagged[index].position, Some(unflagged[index].position)),
+            is_split: index < split_count,
+        })
+        .collect();
+    if merges.is_empty() {
+        let pairs = flagged.chunks(2).filter(|pair| pair.len() == flagged.len().min(2)).take(max_count);
+        let to_inputs = |pair: &[SpendableNote]| (pair[0].position, pair.get(1).map(|note| note.position));
+        merges.extend(pairs.map(|pair| Merge { inputs: to_inputs(pair), is_split: false }));
+    }
+    merges
+}
+
+impl Account {
+    /// Returns the number of merges after which one note holds the whole balance.
+    pub fn count_unmerged_notes(&self) -> usize {
+        self.get_note_count().saturating_sub(1)
+    }
+
+    /// Returns how many received notes a payment of `amount` must merge, or `None` if the balance is too low.
+    pub fn count_required_merges(&self, amount: u128) -> Option<usize> {
+        let (flagged, mut unflagged): (Vec<_>, Vec<_>) =
+            self.list_spendable_notes().into_iter().partition(|note| note.is_registered);
+        unflagged.sort_by_key(|note| Reverse(note.amount));
+        let mut total: u128 = flagged.iter().map(|note| u128::from(note.amount)).sum();
+        let insufficient_notes = unflagged.iter().take_while(|note| {
+            let is_needed = total < amount;
+            total += u128::from(note.amount);
+            is_needed
+        });
+        let count = insufficient_notes.count();
+        (total >= amount).then_some(count)
+    }
+
+    /// Returns the number of request indexes whose payments a wallet restored from the seed would find.
+    pub fn count_restorable_requests(&self) -> u32 {
+        self.state.requests.recorded_count + REQUEST_GAP_LIMIT
+    }
+
+    /// Derives a key from the seed for a program's own files. Each `purpose` gives an unrelated key.
+    pub fn derive_file_key(&self, purpose: &str) -> Zeroizing<[u8; 32]> {
+        self.keys.derive_file_key(purpose)
+    }
+
+    fn advance_request_deadline(&mut self, index: u32, deadline_ms: u64) {
+        self.state.requests.deadlines_ms.entry(index).and_modify(|old_ms| *old_ms = deadline_ms.min(*old_ms));
+    }
+}
+
+impl Wallet {
+    /// Reserves `count` requests that can be paid for `lifetime` after the last sync.
+    ///
+    /// Give one to a payer only when its index is below [`Account::count_restorable_requests`]. Any later payment, such
+    /// as one of [`Self::merge_notes`], raises that count above all of them.
+    pub fn reserve_requests(&mut self, count: usize, lifetime: Duration) -> Result<Vec<ReservedRequest>> {
+        if self.state.is_restoring || lifetime > crate::MAX_REQUEST_LIFETIME {
+            return Err(WalletError::from_invalid_input("the restore is incomplete, or the lifetime exceeds 90 days"));
+        }
+        let time_ms = self.get_ledger_time_ms();
+        let reserve_request = |_| ReservedRequest {
+            index: self.account.state.requests.issued_count,
+            start_position: self.account.state.synced_note_count,
+            request: self.account.issue_request(None, Memo::default(), time_ms, lifetime),
+        };
+        let requests = (0..count).map(reserve_request).collect();
+        self.save_state().map(|()| requests)
+    }
+
+    /// Notes that the reserved request `index` was issued with `expiry_seconds`, so that it is watched no longer than
+    /// any other request with that expiry.
+    pub fn set_request_expiry(&mut self, index: u32, expiry_seconds: u64) {
+        let deadline_ms = crate::account::compute_watch_deadline(expiry_seconds * 1000, Duration::ZERO);
+        self.account.advance_request_deadline(index, deadline_ms);
+    }
+
+    /// Makes one round of parallel payments to the wallet itself, which has at least one payment. Repeated rounds
+    /// leave one note.
+    pub async fn merge_notes(&mut self) -> Result<()> {
+        self.submit_pending_payments().await?;
+        self.locate_change().await?;
+        let max_count = (2 * rayon::current_num_threads()).min(MAX_PARALLEL_MERGES);
+        let to_instruction = |Merge { inputs, is_split }| {
+            (Instruction::for_self(if is_split { Destination::Split } else { Destination::Merge }, 0), inputs)
+        };
+        let merges = plan_merges(self.list_spendable_notes(), max_count);
+        if merges.is_empty() {
+            return Err(WalletError::NotRegistered(self.get_home_bank()));
+        }
+        self.prove_payments(merges.into_iter().map(to_instruction).collect()).await?;
+        self.submit_pending_payments().await?;
+        self.locate_change().await.map(drop)
+    }
+
+    /// Creates a monitor that has its own connections, and watches no request yet.
+    pub fn create_monitor(&self) -> Result<RequestMonitor> {
+        let Identity { seed, ledger_id, home_bank, .. } = self.identity;
+        let identity = Identity { seed_phrase: String::new(), seed, ledger_id, home_bank };
+        let state = State { height: self.state.height, ..State::default() };
+        let account = Account::new((*self.network).clone(), (identity, state))?;
+        let directory = &self.storage.directory;
+        let settings = septet_config::files::read_json(&directory.join(super::SETTINGS_FILE_NAME))?;
+        let banks = Banks::new(account.network.clone(), settings, account.derive_bank_order())?;
+        let wallet = Self::from_parts(account, Storage::create_volatile(directory), banks);
+        Ok(RequestMonitor { wallet, start_position: self.state.synced_note_count })
+    }
+}
+
+/// Finds the payments of chosen requests while the wallet is busy. It keeps no notes and writes no file, so its cost
+/// does not depend on the wallet's history. The wallet finds the same payments in its own next sync.
+pub struct RequestMonitor {
+    wallet: Wallet,
+    /// The position up to which the wallet had synced when it created the monitor.
+    start_position: u64,
+}
+
+impl RequestMonitor {
+    /// Watches the request `index` until ledger time `expiry_seconds`, from `start_position` or the wallet's last sync.
+    pub fn watch_request(&mut self, index: u32, start_position: Option<u64>, expiry_seconds: u64) {
+        let state = &mut self.wallet.account.state;
+        state.requests.issued_count = state.requests.issued_count.max(index + 1);
+        state.requests.deadlines_ms.insert(index, expiry_seconds * 1000);
+        state.watches.insert(Watch::Request(index), start_position.unwrap_or(self.start_position));
+    }
+
+    /// Stops watching the request `index` at ledger time `expiry_seconds`.
+    pub fn set_request_expiry(&mut self, index: u32, expiry_seconds: u64) {
+        self.wallet.account.advance_request_deadline(index, expiry_seconds * 1000);
+    }
+
+    /// Returns the payments since the last call, and the ledger time up to which they are complete.
+    pub async fn fetch_payments(&mut self) -> Result<(Vec<HistoryEntry>, u64)> {
+        self.wallet.sync(SyncOptions { max_scan_count: Some(0) }).await?;
+        let time_ms = self.wallet.get_ledger_time_ms();
+        let state = &mut self.wallet.account.state;
+        state.notes.clear();
+        Ok((std::mem::take(&mut state.history).into_values().collect(), time_ms))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merges_any_number_of_notes_in_few_rounds() {
+        for (received_count, max_round_count) in [(0, 1), (1, 1), (16, 8), (1000, 42)] {
+            let create_note = |position, is_registered| SpendableNote { position, amount: 1, is_registered };
+            let mut notes: Vec<_> = (0..=received_count).map(|position| create_note(position, position == 0)).collect();
+            let mut positions = received_count + 1..;
+            let rounds = (1..=max_round_count).find(|_| {
+                let merges = plan_merges(notes.clone(), MAX_PARALLEL_MERGES);
+                assert!((1..=MAX_PARALLEL_MERGES).contains(&merges.len()));
+                for Merge { inputs, is_split } in merges {
+                    let mut spend_note =
+                        |position| notes.remove(notes.iter().position(|note| note.position == position).unwrap());
+                    assert!(spend_note(inputs.0).is_registered);
+                    inputs.1.map(spend_note);
+                    let outputs = positions.by_ref().take(1 + usize::from(is_split));
+                    notes.extend(outputs.map(|position| create_note(position, true)));
+                }
+                notes.len() == 1
+            });
+            assert!(rounds.is_some(), "{} of {received_count} notes remain", notes.len());
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! `septet wallet serve`.
+
+mod load;
+
+use crate::common::wait_until;
+use crate::gateway::Behavior;
+use crate::network::Network;
+use crate::traffic::create_output;
+use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text};
+use reqwest::{Client, Method, RequestBuilder};
+use septet_api::endpoint::PAYMENTS;
+use septet_ledger::OutputNote;
+use serde_json::{Value, json};
+use std::{fs, process::Stdio, sync::Arc};
+use tokio::io::{AsyncBufReadExt as _, BufReader};
+use tokio::{process::Child, sync::Notify};
+
+/// A running server, whose process is killed when it is dropped.
+struct Shop {
+    process: Child,
+    client: Client,
+    url: String,
+    token: String,
+}
+
+impl Shop {
+    async fn start(user: &User) -> Self {
+        let arguments = ["serve", "--listen", "127.0.0.1:0", "--beneficiary", "IBAN 1", "--json"];
+        let mut process = user.create_command(&arguments).stdout(Stdio::piped()).spawn().unwrap();
+        let line = BufReader::new(process.stdout.take().unwrap()).lines().next_line().await.unwrap().unwrap();
+        let started: Value = serde_json::from_str(&line).unwrap();
+        let token = fs::read_to_string(user.get_path(&get_text(&started["token_file"]))).unwrap();
+        Self { process, client: Client::builder().no_proxy().build().unwrap(), url: get_text(&started["url"]), token }
+    }
+
+    async fn kill_process(mut self) {
+        self.process.kill().await.unwrap();
+    }
+
+    fn create_call(&self, method: Method, path: &str) -> RequestBuilder {
+        self.client.request(method, format!("{}/v1/{path}", self.url))
+    }
+
+    async fn send_call(&self, call: RequestBuilder) -> Value {
+        serde_json::from_slice(&call.bearer_auth(&self.token).send().await.unwrap().bytes().await.unwrap()).unwrap()
+    }
+
+    async fn get_object(&self, path: &str) -> Value {
+        self.send_call(self.create_call(Method::GET, path)).await
+    }
+
+    async fn put_object(&self, path: &str, body: &Value) -> Value {
+        self.send_call(self.create_call(Method::PUT, path).body(body.to_string())).await
+    }
+
+    async fn wait_for_status(&self, path: &str) -> Value {
+        self.get_object(&format!("{path}?wait_seconds=120")).await
+    }
+
+    async fn wait_for_pool(&self) {
+        wait_until("the pool is full", async || {
+            self.get_object("status").await["reserved_request_count"].as_u64() > Some(64)
+        })
+        .await;
+    }
+
+    /// Issues the request `id` for 1.00, and returns an output that pays it.
+    async fn create_sale(&self, id: usize) -> Option<OutputNote> {
+        let request = self.put_object(&format!("requests/{id}"), &json!({ "minor_units": 100 })).await;
+        let uri = request["uri"].as_str().unwrap_or_else(|| panic!("request {id}: {request}"));
+        Some(create_output(&uri.parse().unwrap(), 100, 100))
+    }
+}
+
+async fn check_refusals(shop: &Shop) {
+    for call in [shop.create_call(Method::GET, "status"), shop.create_call(Method::PUT, "refunds/1").bearer_auth("0")] {
+        assert_eq!(call.send().await.unwrap().status(), 401);
+    }
+    assert_eq!(shop.create_call(Method::GET, "openapi.json").send().await.unwrap().status(), 200);
+    for body in [json!({ "minor_units": 0 }), json!({ "minor_units": 1.5 }), json!({ "minor_units": 1, "amount": "1" })]
+    {
+        assert_eq!(shop.put_object("requests/invalid", &body).await["code"], "invalid_input", "{body}");
+    }
+    assert_eq!(shop.get_object("requests/invalid").await["code"], "not_found");
+}
+
+/// Sells for 5.00 to `customer`, and returns the terms of a refund of 2.00.
+async fn sell_to_customer(shop: &Shop, customer: &User) -> Value {
+    let terms = json!({ "minor_units": 500, "memo": "Order 1/A" });
+    let request = shop.put_object("requests/order%201%2FA", &terms).await;
+    assert_eq!(shop.put_object("requests/order%201%2FA", &terms).await, request);
+    let arguments = ["pay", request["uri"].as_str().unwrap()];
+    let (page, request, payment) = tokio::join!(
+        shop.wait_for_status("payments"),
+        shop.wait_for_status("requests/order%201%2FA"),
+        customer.run_command(&arguments)
+    );
+    assert_eq!(request["status"], "paid");
+    assert_eq!(page["payments"][0]["reference"], payment["reference"]);
+    assert_eq!(page["payments"][0]["request_id"], "order 1/A");
+    json!({ "request_id": "order 1/A", "payee": customer.create_request("2", "").await, "minor_units": 200 })
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn loses_no_sale_and_refunds_once_across_crashes() {
+    let network = Network::start().await;
+    let (merchant, customer) = tokio::join!(User::create(&network, 0), User::create(&network, 1_000));
+    let shop = Shop::start(&merchant).await;
+    check_refusals(&shop).await;
+    shop.wait_for_pool().await;
+    let refund = sell_to_customer(&shop, &customer).await;
+    let mut outputs = Vec::new();
+    for id in 0..200 {
+        outputs.push(shop.create_sale(id).await);
+    }
+    shop.kill_process().await;
+    let file_names = ["wallet.bin", "shop.sqlite", "shop.sqlite-wal"].map(|name| format!("septet-wallet/{name}"));
+    let old_files = file_names.map(|name| (fs::read(merchant.get_path(&name)).unwrap(), name));
+
+    // The payments arrive while the shop is down, and their requests lie far beyond the last paid one.
+    network.commit_outputs(&outputs[180..]).await;
+    let shop = Shop::start(&merchant).await;
+    assert_eq!(shop.wait_for_status("requests/199").await["status"], "paid");
+    wait_until("all notes are merged", async || {
+        let status = shop.get_object("status").await;
+        status["available_minor_units"] == 2_500 && status["unmerged_note_count"] == 0
+    })
+    .await;
+
+    // While no payment of the wallet reaches a bank, the shop still issues requests and reports their payments.
+    let submission = Arc::new(Notify::new());
+    let notifier = submission.clone();
+    merchant.gateways.set_policy(move |exchange| match exchange.path.starts_with(PAYMENTS.path) {
+        true => {
+            notifier.notify_one();
+            Behavior::DropRequest
+        }
+        false => Behavior::Forward,
+    });
+    shop.put_object("refunds/1", &refund).await;
+    submission.notified().await;
+    network.commit_outputs(&[shop.create_sale(200).await]).await;
+    assert_eq!(shop.wait_for_status("requests/200").await["status"], "paid");
+    assert_eq!(shop.get_object("refunds/1").await["status"], "pending");
+    shop.kill_process().await;
+    merchant.gateways.set_policy(|_| Behavior::Forward);
+    let shop = Shop::start(&merchant).await;
+    let paid_refund = shop.wait_for_status("refunds/1").await;
+    assert_eq!(paid_refund["status"], "paid");
+    shop.kill_process().await;
+
+    // An old backup knows nothing of the refund, and the customer has replaced its request.
+    old_files.iter().for_each(|(content, name)| merchant.write_file(name, content));
+    let shop = Shop::start(&merchant).await;
+    let mut refund = refund;
+    refund["payee"] = customer.create_request("2", "").await.into();
+    shop.put_object("refunds/1", &refund).await;
+    assert_eq!(shop.wait_for_status("refunds/1").await["reference"], paid_refund["reference"]);
+    assert_eq!(shop.get_object("payments").await["payments"].as_array().unwrap().len(), 22);
+    for (id, minor_units, expected) in [("1", 2_401, "failed"), ("1", 400, "paid")] {
+        shop.put_object(&format!("withdrawals/{id}"), &json!({ "minor_units": minor_units })).await;
+        let withdrawal = shop.wait_for_status(&format!("withdrawals/{id}")).await;
+        assert_eq!(withdrawal["status"], expected);
+        assert_eq!(withdrawal["claim"].is_string(), expected == "paid");
+    }
+    shop.wait_for_pool().await;
+    for id in 300..400 {
+        outputs.push(shop.create_sale(id).await);
+    }
+    shop.kill_process().await;
+
+    network.commit_outputs(&outputs[299..]).await;
+    assert_eq!(customer.sync_balance().await, "7.00");
+    merchant.delete_wallet().await;
+    assert_eq!(merchant.run_command(&RESTORE_WITHOUT_SCAN).await["balance"]["available"], "21.00");
+}
