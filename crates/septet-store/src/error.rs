@@ -69,8 +69,14 @@ impl From<BlockError> for StoreError {
 pub enum ImportError {
     /// The chunk is false or does not follow the local state. Nothing was written, so ask another bank.
     #[error("invalid chunk: {0}")]
-    InvalidChunk(#[from] AnswerError),
+    InvalidChunk(AnswerError),
     /// The local store has failed.
     #[error(transparent)]
     Store(#[from] StoreError),
+}
+
+impl From<AnswerError> for ImportError {
+    fn from(error: AnswerError) -> Self {
+        Self::InvalidChunk(error)
+    }
 }

@@ -1,6 +1,6 @@
 //! Bulk loading of a base state as a complete install, and sharing it by hard links.
 
-use super::{BaseNotes, Chunk, TILES_NAME, hash_chunk};
+use super::{BaseFiles, Chunk, TILES_NAME, hash_chunk};
 use crate::{
     LocalDisk,
     disk::Directory,
@@ -46,7 +46,8 @@ pub fn build_base(path: &Path, source: &impl BaseSource, report_progress: impl F
         return Err(StoreError::InvalidInput(format!("the directory {} is not empty", path.display())));
     }
     let builder = BaseBuilder { directory, source, report_progress };
-    let notes = BaseNotes { frontier: builder.write_tiles()?, chunks: hash_files(&builder.directory)? };
+    let notes =
+        BaseFiles { frontier: builder.write_tiles()?, key_runs: Vec::new(), chunks: hash_files(&builder.directory)? };
     let mut keys = KeyDigests::from_entries(std::iter::empty(), 1);
     let mut completed_tasks = BTreeMap::new();
     for (index, (run, digests)) in (0..).zip(builder.write_key_runs()?) {
@@ -143,7 +144,7 @@ impl<S: BaseSource, P: Fn(u64) + Sync> BaseBuilder<'_, S, P> {
     }
 }
 
-fn hash_files(directory: &Directory) -> Result<Vec<Chunk>> {
+pub(super) fn hash_files(directory: &Directory) -> Result<Vec<Chunk>> {
     let mut chunks = Vec::new();
     for file_name in itertools::sorted(directory.list_files()?) {
         let file_size = directory.open_file(&file_name)?.get_size()?;
@@ -153,7 +154,7 @@ fn hash_files(directory: &Directory) -> Result<Vec<Chunk>> {
         }
     }
     let add_hash = |chunk: Chunk| {
-        let hash = hash_chunk(&chunk.read_bytes(directory)?);
+        let hash = hash_chunk(&directory.open_file(&chunk.file_name)?.read_bytes(chunk.offset, chunk.size as usize)?);
         Ok(Chunk { hash, ..chunk })
     };
     chunks.into_par_iter().map(add_hash).collect()

@@ -13,6 +13,8 @@ use crate::{
     ImportError,
     disk::Directory,
     error::Result,
+    frame::decode_frame,
+    index::RunDescriptor,
     manifest::Manifest,
     snapshot::{Description, InstallRecord},
     tiles::Tiles,
@@ -23,10 +25,13 @@ use septet_ledger::{Genesis, Height, view::AnswerError};
 
 const TILES_NAME: &str = "base-tiles";
 
+/// The part of a base state that is downloaded as files.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct BaseNotes {
+pub(crate) struct BaseFiles {
     pub frontier: NoteFrontier,
-    /// The parts of the tiles' files, file by file.
+    /// Empty unless the base state is of format version 4.
+    pub key_runs: Vec<RunDescriptor>,
+    /// The parts of the tiles and of `key_runs`, file by file.
     pub chunks: Vec<Chunk>,
 }
 
@@ -38,7 +43,7 @@ pub(crate) struct Chunk {
     hash: Digest,
 }
 
-impl BaseNotes {
+impl BaseFiles {
     pub fn read_file(directory: &Directory) -> Result<Self> {
         Description::read_file(directory, Height::ZERO)?.decode_state(directory)
     }
@@ -51,10 +56,6 @@ impl BaseNotes {
 }
 
 impl Chunk {
-    fn read_bytes(&self, directory: &Directory) -> Result<Vec<u8>> {
-        directory.open_file(&self.file_name)?.read_bytes(self.offset, self.size as usize)
-    }
-
     /// Verifies `bytes`, and writes them durably.
     pub fn write_bytes(&self, directory: &Directory, bytes: &[u8]) -> Result<(), ImportError> {
         if hash_chunk(bytes) != self.hash {
@@ -74,6 +75,13 @@ pub(crate) fn get_base_digest(genesis: &Genesis) -> Option<Digest> {
     genesis.test_network.as_ref()?.base_state
 }
 
+/// Returns whether `frame` is the description of the base state of `genesis`.
+pub(crate) fn is_base_description(genesis: &Genesis, frame: &[u8]) -> bool {
+    let compute_file_digest = || migration::compute_file_digest(&decode_frame(frame, "").ok()?);
+    get_base_digest(genesis)
+        .is_some_and(|digest| Description::hash_frame(frame) == digest || compute_file_digest() == Some(digest))
+}
+
 /// Returns whether `directory` holds a store, or a complete base state from which one can be created.
 pub(crate) fn has_base(directory: &Directory) -> Result<bool> {
     Ok(Manifest::exists(directory)?
@@ -83,13 +91,13 @@ pub(crate) fn has_base(directory: &Directory) -> Result<bool> {
 
 /// The notes that exist at height 0. There are none unless genesis names a base state.
 pub(crate) struct Base {
-    notes: BaseNotes,
+    notes: BaseFiles,
     pub tiles: Tiles,
 }
 
 impl Base {
     pub fn open(directory: &Directory, genesis: &Genesis) -> Result<Self> {
-        let notes = get_base_digest(genesis).map(|_| BaseNotes::read_file(directory)).transpose()?.unwrap_or_default();
+        let notes = get_base_digest(genesis).map(|_| BaseFiles::read_file(directory)).transpose()?.unwrap_or_default();
         let tiles = Tiles::open(directory, TILES_NAME, 0)?;
         let sizes = tiles.list_sizes(notes.frontier.note_count());
         tiles.list_files().zip(sizes).try_for_each(|(file, size)| file.check_size(size))?;
@@ -100,7 +108,11 @@ impl Base {
         self.notes.frontier.note_count()
     }
 
+    /// Returns `None` if there is no such chunk, if it is damaged, or if compaction has replaced its run.
     pub fn read_chunk(&self, directory: &Directory, index: u32) -> Result<Option<Vec<u8>>> {
-        self.notes.chunks.get(index as usize).map(|chunk| chunk.read_bytes(directory)).transpose()
+        let Some(chunk) = self.notes.chunks.get(index as usize) else { return Ok(None) };
+        let file = directory.open_file_if_exists(&chunk.file_name)?;
+        let bytes = file.map(|file| file.read_bytes(chunk.offset, chunk.size as usize)).transpose()?;
+        Ok(bytes.filter(|bytes| hash_chunk(bytes) == chunk.hash))
     }
 }

@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     Disk, ImportError, Store,
-    base::{BaseNotes, get_base_digest, has_base},
+    base::{BaseFiles, get_base_digest, has_base, is_base_description},
     disk::Directory,
     error::{Result, StoreError},
     frame::decode_frame,
@@ -16,7 +16,6 @@ use crate::{
     tables::Tables,
 };
 use parking_lot::Mutex;
-use septet_crypto::Digest;
 use septet_ledger::{CertifiedSnapshot, Checkpoint, Genesis, Height, view::AnswerError};
 use std::{
     collections::BTreeMap,
@@ -42,8 +41,8 @@ impl Install {
     /// Starts or resumes the install of the base state. `frame` is a bank's description of the snapshot at height 0.
     pub fn start_base(disk: Arc<dyn Disk>, genesis: &Genesis, frame: &[u8]) -> Result<Self, ImportError> {
         let directory = Directory::new(disk);
-        let description = save_description(&directory, Height::ZERO, get_base_digest(genesis), frame)?;
-        let notes: BaseNotes = description.decode_state(&directory)?;
+        let description = save_description(&directory, Height::ZERO, is_base_description(genesis, frame), frame)?;
+        let notes: BaseFiles = description.decode_state(&directory)?;
         notes.create_files(&directory)?;
         let chunk_tasks = (0..).zip(notes.chunks).map(|(index, chunk)| TaskKind::BaseChunk { index, chunk }).collect();
         Ok(Self::plan_tasks(directory, Height::ZERO, KeyDigests::default(), description, chunk_tasks)?)
@@ -89,10 +88,10 @@ impl Install {
 fn save_description(
     directory: &Directory,
     height: Height,
-    expected_digest: Option<Digest>,
+    is_committed: bool,
     frame: &[u8],
 ) -> Result<Description, ImportError> {
-    if Some(Description::hash_frame(frame)) != expected_digest {
+    if !is_committed {
         return Err(AnswerError::NotCommitted("snapshot description").into());
     }
     let file_name = format_file_name(height);
@@ -117,7 +116,8 @@ impl Store {
         if !self.should_install(&certified.id.checkpoint) {
             return Err(StoreError::InvalidInput(format!("the store cannot install the snapshot at {height}")).into());
         }
-        let description = save_description(&self.tables.directory, height, Some(certified.id.digest), frame)?;
+        let is_committed = Description::hash_frame(frame) == certified.id.digest;
+        let description = save_description(&self.tables.directory, height, is_committed, frame)?;
         self.get_reader().record_certified_snapshot(certified)?;
         Ok(self.plan_install(description)?)
     }

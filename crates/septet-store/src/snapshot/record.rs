@@ -2,7 +2,7 @@
 
 use super::{Description, format_file_name};
 use crate::{
-    base::{BaseNotes, get_base_digest, migrate_base},
+    base::{BaseFiles, get_base_digest, is_base_description, migrate_base},
     block_log::BlockLog,
     disk::Directory,
     error::{Result, StoreError},
@@ -93,14 +93,14 @@ pub(crate) fn open_manifest(directory: &Directory, genesis: &Genesis) -> Result<
 /// Writes the manifest of height 0, with the keys of the base state that `record` has installed.
 fn create_manifest(directory: &Directory, genesis: &Genesis, record: Option<&InstallRecord>) -> Result<Manifest> {
     let file = directory.get_path(&format_file_name(Height::ZERO));
-    let digest = Description::read_frame(directory, Height::ZERO)?.map(|frame| Description::hash_frame(&frame));
-    if digest.is_some() && digest != get_base_digest(genesis) {
+    if Description::read_frame(directory, Height::ZERO)?.is_some_and(|frame| !is_base_description(genesis, &frame)) {
         return Err(StoreError::Incompatible { file, cause: "the genesis does not name this base state".into() });
     }
     if get_base_digest(genesis).is_none() {
         return Manifest::create_file(directory, genesis, NoteFrontier::default(), Vec::new());
     }
     let record = record.filter(|record| record.is_complete()).ok_or(StoreError::BaseMissing { file })?;
-    let notes = BaseNotes::read_file(directory)?;
-    Manifest::create_file(directory, genesis, notes.frontier, record.list_runs().cloned().collect())
+    let BaseFiles { frontier, mut key_runs, .. } = BaseFiles::read_file(directory)?;
+    key_runs.extend(record.list_runs().cloned());
+    Manifest::create_file(directory, genesis, frontier, key_runs)
 }
