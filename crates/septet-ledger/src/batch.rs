@@ -102,6 +102,15 @@ impl BatchHeader {
         genesis.get_bank(bank).worker_key.verify(&self.compute_signed_digest(&genesis.get_ledger_id()), signature)
     }
 
+    fn compute_origin_digest(&self, ledger_id: &LedgerId) -> Digest {
+        hash_value("septet/batch-origin/v1", &(ledger_id, self))
+    }
+
+    /// Signs the statement that this bank has sealed the batch. It is no acknowledgement, since it precedes the sync.
+    pub fn sign_as_origin(&self, ledger_id: &LedgerId, worker_key: &SigningKey) -> Signature {
+        worker_key.sign(&self.compute_origin_digest(ledger_id))
+    }
+
     /// Returns whether `bodies` are the encoded operations of this batch.
     #[must_use]
     pub fn verify_bodies(&self, bodies: &[u8]) -> bool {
@@ -136,7 +145,7 @@ impl BatchHeader {
 pub struct Batch {
     /// The signed header.
     pub header: BatchHeader,
-    /// The origin's own acknowledgement.
+    /// The result of [`BatchHeader::sign_as_origin`].
     pub signature: Signature,
     /// The concatenated encodings of the operations.
     pub bodies: Vec<u8>,
@@ -174,14 +183,15 @@ impl BatchBuilder {
         let bodies_size = bodies.len() as u32;
         let header =
             BatchHeader { origin, kind, created_at_ms, operation_count, bodies_size, bodies_digest, proofs_digest };
-        Batch { header, signature: header.sign_acknowledgement(ledger_id, worker_key), bodies, proofs }
+        Batch { header, signature: header.sign_as_origin(ledger_id, worker_key), bodies, proofs }
     }
 }
 
 impl Batch {
     /// Checks that the origin signed exactly these bytes. Any other defect is then the origin's fault.
     pub fn verify_authenticity(&self, genesis: &Genesis) -> Result<(), BatchError> {
-        if !self.header.verify_acknowledgement(genesis, self.header.origin, &self.signature) {
+        let digest = self.header.compute_origin_digest(&genesis.get_ledger_id());
+        if !genesis.get_bank(self.header.origin).worker_key.verify(&digest, &self.signature) {
             return Err(BatchError::InvalidSignature);
         }
         self.verify_content()
@@ -201,6 +211,15 @@ impl Batch {
         let payment_count = if self.header.kind == BatchKind::Payments { operations.len() } else { 0 };
         if self.proofs.len() == payment_count { Ok(operations) } else { Err(BatchError::WrongProofCount) }
     }
+}
+
+/// One bank's statement that it has verified and stored a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BatchAcknowledgement {
+    /// The header of the batch.
+    pub header: BatchHeader,
+    /// The result of [`BatchHeader::sign_acknowledgement`].
+    pub signature: Signature,
 }
 
 /// Proof that five banks have verified and stored a batch.

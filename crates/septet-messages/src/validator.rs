@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Digest, PublicKey, SigningKey, encode, encoding::deserialize_bounded_list};
 use septet_ledger::{
     CertifiedCheckpoint, Height, LedgerEntry,
-    batch::BatchCertificate,
+    batch::{BatchAcknowledgement, BatchCertificate},
     execution::Outcome,
     merkle_log::Frontier,
     view::{Query, QueryError, QueryResult, TypedQuery},
@@ -16,7 +16,7 @@ pub use super::{
     block::{Block, BlockFormat, BlockV1, RestartEpoch, Round, Suspension, View},
     consensus::{EngineChannel, PeerMessage, RestartConsent, RestartPlan, SignedRestart, VoteReport},
 };
-use septet_link::{CallerLimits, Client, Environment, LinkError, PeerAddress, Protocol, ResponseLimit};
+use septet_link::{CallerLimits, Client, EncodedRequest, Environment, LinkError, PeerAddress, Protocol, ResponseLimit};
 
 /// A validator answers [`Request::GetResults`] within this time even if no checkpoint is certified.
 pub const RESULTS_POLL_TIMEOUT: Duration = Duration::from_millis(1_500);
@@ -47,9 +47,11 @@ impl Protocol for ValidatorProtocol {
 
     fn get_response_limit(request: &Request) -> ResponseLimit {
         match request {
-            Request::SubmitBatches(_) | Request::Deliver(_) | Request::GetStatus | Request::GetCertifiedCheckpoint => {
-                ResponseLimit::from_size(ResponseLimit::UNCONDITIONAL_SIZE)
-            }
+            Request::SubmitBatches(_)
+            | Request::SubmitAcknowledgements(_)
+            | Request::Deliver(_)
+            | Request::GetStatus
+            | Request::GetCertifiedCheckpoint => ResponseLimit::from_size(ResponseLimit::UNCONDITIONAL_SIZE),
             Request::GetVoteReport => ResponseLimit::from_size(1 << 20),
             Request::GetBlocks { .. } => ResponseLimit {
                 max_size: MAX_BLOCKS_RESPONSE_SIZE,
@@ -101,6 +103,10 @@ pub enum Request {
     GetCertifiedCheckpoint,
     /// Validators: what a starting validator must learn before it votes.
     GetVoteReport,
+    /// Any worker: its bank's acknowledgements of batches that it has verified and synced.
+    SubmitAcknowledgements(
+        #[borsh(deserialize_with = "deserialize_bounded_list::<MAX_REQUEST_ITEMS, _>")] Vec<BatchAcknowledgement>,
+    ),
 }
 
 /// A validator's response.
@@ -224,6 +230,11 @@ impl ValidatorClient {
     /// Sends [`Request::SubmitBatches`] without waiting for a response.
     pub fn submit_batches(&self, certificates: Vec<BatchCertificate>) -> Result<(), LinkError> {
         self.0.send(Request::SubmitBatches(certificates))
+    }
+
+    /// Sends `request` without waiting for a response.
+    pub fn send_encoded(&self, request: EncodedRequest<ValidatorProtocol>) -> Result<(), LinkError> {
+        self.0.send_encoded(request)
     }
 
     /// Calls [`Request::GetResults`].

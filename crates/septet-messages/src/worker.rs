@@ -1,7 +1,7 @@
 //! Calls to a worker.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{Digest, Signature};
+use septet_crypto::{BankId, Digest, Signature};
 use septet_ledger::{
     CommitCertificate, Operation, Rejection,
     batch::{Batch, BatchError, BatchHeader, MAX_BATCH_BYTES},
@@ -21,7 +21,7 @@ impl WorkerProtocol {
 
 impl Protocol for WorkerProtocol {
     const NAME: &'static str = "worker";
-    const VERSION: u16 = 1;
+    const VERSION: u16 = 2;
     const MAX_MESSAGE_SIZE: usize = MAX_BATCH_BYTES + (256 << 10);
     // Both limits exceed a bank's credit windows, so that payment batches cannot exclude control batches.
     const MAX_CALLS_IN_FLIGHT: usize = 32_768;
@@ -43,7 +43,16 @@ pub enum WorkerRequest {
     /// From the same bank: commit an operation other than a payment.
     SubmitOperation(Box<Operation>),
     /// From the same bank: return the last invalid batch that this bank signed and sent to this worker.
-    GetEvidence(septet_crypto::BankId),
+    GetEvidence(BankId),
+    /// From the same bank's validator: verify, store and acknowledge a batch that a proposed block lists.
+    AcknowledgeBatch {
+        /// The header, whose time the validator has checked.
+        header: BatchHeader,
+        /// The leader, whose workers have the batch.
+        source: BankId,
+    },
+    /// From any worker: return the batch with this digest and its proofs, if it is acknowledged and not yet executed.
+    GetBatch(Digest),
 }
 
 /// A worker's response.
@@ -70,4 +79,6 @@ pub enum WorkerResponse {
     Forbidden,
     /// The worker takes no batch from the caller's bank for now, because that bank sent an invalid one.
     Suspended,
+    /// The batch as its origin signed it.
+    Batch(Box<Batch>),
 }

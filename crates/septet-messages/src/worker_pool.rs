@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt as _, future::BoxFuture};
-use septet_crypto::{Digest, PublicKey, SigningKey};
+use septet_crypto::{BankId, Digest, PublicKey, Signature, SigningKey};
 use septet_ledger::{
     CommitCertificate, Operation, Rejection,
     batch::{BatchHeader, MAX_BATCH_BYTES},
@@ -95,6 +95,17 @@ impl WorkerPool {
             anyhow::bail!("no worker returned batch {digest}");
         };
         Ok(header.decode_operations(&bodies)?)
+    }
+
+    /// Has the caller's own bank verify and store a batch that the leader `source` has listed, and returns its
+    /// acknowledgement. The caller must have checked the header's time, and sets the timeout.
+    pub async fn acknowledge_batch(&self, header: &BatchHeader, source: BankId) -> Option<Signature> {
+        let request = EncodedRequest::new(&WorkerRequest::AcknowledgeBatch { header: *header, source }).ok()?;
+        let accept_response = |response| match response {
+            WorkerResponse::Acknowledged(signature) => Some(signature),
+            _ => None,
+        };
+        self.call_any_worker(&header.compute_digest(), &request, FETCH_HEDGE_DELAY, accept_response).await
     }
 
     /// Commits `operation` through the caller's own bank, retrying for at most `timeout`.

@@ -25,8 +25,8 @@ pub fn install_logging() -> Result<()> {
     Ok(())
 }
 
-async fn update_metrics(recorder: PrometheusHandle, data_directory: PathBuf) {
-    let mut logged_problems = Vec::new();
+/// Also logs each readiness problem that is not among `logged_problems`.
+async fn update_metrics(recorder: PrometheusHandle, data_directory: PathBuf, mut logged_problems: Vec<String>) {
     loop {
         recorder.run_upkeep();
         let problems = list_readiness_problems();
@@ -64,7 +64,11 @@ pub(crate) fn serve_metrics(directory: &BankDirectory, process: ProcessId) -> Re
             problems.join("\n"),
         )
     };
-    let upkeep = update_metrics(recorder.clone(), directory.get_data_directory(process.role, process.worker_index));
+    let upkeep = update_metrics(
+        recorder.clone(),
+        directory.get_data_directory(process.role, process.worker_index),
+        list_readiness_problems(),
+    );
     let router = Router::new()
         .route("/metrics", get(async move || render_metrics(&recorder)))
         .route("/health", get(StatusCode::OK))

@@ -17,7 +17,7 @@ pub use checks::read_ledger;
 pub use clients::Clients;
 pub use cluster::{Cluster, DiskImages};
 pub use environment::CrashKind;
-pub use genesis::FIRST_RULE_VERSION;
+pub use genesis::{FIRST_RULE_VERSION, GENESIS};
 pub use process::ProcessId;
 pub use scenario::run_random_scenario;
 pub use simulation::{InitialState, RunSummary, run_simulation};

@@ -131,7 +131,9 @@ impl BatchOrigin {
             calls.push(send_batch(peer));
         }
         let signatures = join_all(calls).await.into_iter().flatten();
-        let acknowledgements = signatures.chain([(self.config.bank, batch.signature)]).collect();
+        let own_signature =
+            batch.header.sign_acknowledgement(&self.config.genesis.get_ledger_id(), &self.config.signing_key);
+        let acknowledgements = signatures.chain([(self.config.bank, own_signature)]).collect();
         let certificate = BatchCertificate { header: batch.header, acknowledgements };
         for validator in &self.validators {
             _ = validator.send(validator::Request::SubmitBatches(vec![certificate.clone()]));

@@ -3,6 +3,7 @@
 mod bad_shares;
 mod batches;
 mod ceremony;
+mod dropped_payments;
 mod false_answers;
 mod flood;
 mod twins;
@@ -66,6 +67,8 @@ pub enum Behavior {
     WorkerFlood,
     /// Gives wallets false rejections, corrupted answers and answers to other requests
     FalseAnswers,
+    /// Looks healthy and acknowledges batches, but never starts or answers a payment
+    DroppedPayments,
 }
 
 impl Behavior {
@@ -77,6 +80,7 @@ impl Behavior {
             | Self::SingleRecipient
             | Self::InvalidProofs
             | Self::WorkerFlood
+            | Self::DroppedPayments
             | Self::FalseAnswers => Role::Worker,
             _ => Role::Validator,
         }
@@ -111,6 +115,7 @@ impl Behavior {
             Self::SingleRecipient => batches::run_withholding_worker(&directory, options.worker_index, 1),
             Self::InvalidProofs => batches::run_forging_worker(&directory, options.worker_index),
             Self::WorkerFlood => flood::run_worker(&directory, options.worker_index),
+            Self::DroppedPayments => dropped_payments::run_worker(&directory, options.worker_index),
             Self::FalseAnswers => false_answers::run_worker(&directory, options.worker_index),
         }
     }

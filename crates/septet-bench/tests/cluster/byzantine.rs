@@ -172,6 +172,13 @@ async fn settles_payments_while_workers_flood() {
     check_detected_behaviors([Behavior::WorkerFlood; 2]).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn settles_payments_that_their_entry_bank_drops() {
+    let run = execute_faulty_run([Behavior::DroppedPayments; 2]).await;
+    wait_for_faulty_actions(&run, Role::Worker).await;
+    run.check_history().await;
+}
+
 /// The checker compares each real wallet's final balance with the ledger.
 #[tokio::test(flavor = "multi_thread")]
 async fn settles_payments_despite_false_answers_to_wallets() {

@@ -99,7 +99,9 @@ impl MockWorker {
 
     /// Sends `batch` to `banks` only, and returns their acknowledgements with the origin's.
     pub async fn collect_acknowledgements(&self, batch: &Batch, banks: &[BankId]) -> BatchCertificate {
-        let mut signatures = vec![(self.config.bank, batch.signature)];
+        let signature =
+            batch.header.sign_acknowledgement(&self.config.genesis.get_ledger_id(), &self.config.signing_key);
+        let mut signatures = vec![(self.config.bank, signature)];
         for &bank in banks {
             match self.send_batch(bank, batch).await {
                 WorkerResponse::Acknowledged(signature) => signatures.push((bank, signature)),

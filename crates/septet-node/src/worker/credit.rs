@@ -1,16 +1,22 @@
-//! The limit on the batches of one origin that a worker holds before they are executed.
+//! The batches that a worker holds until they are executed, and the limit on those of each other bank.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
+use foldhash::HashSet;
 use futures::{FutureExt as _, future::Shared};
 use septet_crypto::{BANK_COUNT, BankId, Digest, Signature};
-use septet_ledger::batch::{BatchHeader, BatchKind};
+use septet_ledger::batch::{Batch, BatchKind};
 use tokio::sync::oneshot;
 
 /// The credit of one origin for payment batches, in bytes.
-const PAYMENT_WINDOW: usize = 80 << 20;
+const PAYMENT_WINDOW: usize = 96 << 20;
 /// The credit of one origin for control batches, in bytes.
 pub const CONTROL_WINDOW: usize = 16 << 20;
+/// The credit of one leader for the batches that its blocks list without a certificate, in bytes.
+const LEADER_WINDOW: usize = 32 << 20;
 /// Added to the size of a payment batch, so that the window also limits the number of batches.
 const PAYMENT_BATCH_COST: usize = 2 << 10;
 /// Added to the size of each control operation, whose signatures and proofs the validator has to check.
@@ -24,60 +30,123 @@ const SUSPENSION_MS: u64 = 60_000;
 /// Resolves when a batch is executed, expires or is dropped, after which it needs no acknowledgement.
 pub type CreditRelease = Shared<oneshot::Receiver<()>>;
 
+/// Resolves to this worker's acknowledgement of a batch, or fails if the batch is released without one.
+pub type PendingAcknowledgement = Shared<oneshot::Receiver<Signature>>;
+
+/// Whose credit a batch uses.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Account {
+    /// The batch is this worker's own. Admission limits those.
+    Own,
+    /// The origin has sent the batch.
+    Origin(BankId, BatchKind),
+    /// This leader has listed and relayed the batch.
+    Leader(BankId),
+}
+
+/// The events of a newly held batch.
+pub struct Ticket {
+    pub release: CreditRelease,
+    pub acknowledgement: PendingAcknowledgement,
+}
+
 pub enum Reservation {
     /// The batch is new.
-    Granted(CreditRelease),
-    /// The batch was acknowledged before.
-    Acknowledged(Signature),
-    /// The batch is in progress or executed, or its origin has no credit.
+    Granted(Ticket),
+    /// The batch is in progress or acknowledged.
+    Held(PendingAcknowledgement),
+    /// The batch is executed, or the account has no credit.
     Refused,
     /// The origin has recently sent an invalid batch.
     Suspended,
 }
 
 struct HeldBatch {
-    header: BatchHeader,
+    batch: Arc<Batch>,
+    account: Account,
     cost: usize,
-    acknowledgement: Option<Signature>,
+    acknowledgement: PendingAcknowledgement,
+    /// `None` once the batch is acknowledged.
+    acknowledgement_sender: Option<oneshot::Sender<Signature>>,
     _release_sender: oneshot::Sender<()>,
+}
+
+impl HeldBatch {
+    fn is_acknowledged(&self) -> bool {
+        self.acknowledgement_sender.is_none()
+    }
 }
 
 #[derive(Default)]
 pub struct CreditTable {
     batches: BTreeMap<Digest, HeldBatch>,
-    used_credits: BTreeMap<(BankId, BatchKind), usize>,
+    used_credits: BTreeMap<Account, usize>,
     suspension_ends_ms: [u64; BANK_COUNT],
     executed_digests: HashSet<Digest>,
     execution_order: VecDeque<Digest>,
 }
 
+/// Counts the proofs too, since they stay in memory and an invalid batch can have any number.
+fn compute_cost(batch: &Batch) -> usize {
+    let overhead = match batch.header.kind {
+        BatchKind::Payments => PAYMENT_BATCH_COST,
+        BatchKind::Control => batch.header.operation_count as usize * CONTROL_OPERATION_COST,
+    };
+    batch.bodies.len() + size_of_val(&*batch.proofs) + overhead
+}
+
 impl CreditTable {
-    /// Charges the batch, whose bodies have `size` bytes, to its origin until it is executed or expires.
-    pub fn reserve_credit(&mut self, header: &BatchHeader, digest: Digest, size: usize, now_ms: u64) -> Reservation {
-        if let Some(batch) = self.batches.get(&digest) {
-            return batch.acknowledgement.map_or(Reservation::Refused, Reservation::Acknowledged);
+    /// Holds `batch`, and charges it to `account` until it is executed or expires.
+    pub fn reserve_credit(&mut self, digest: Digest, batch: &Arc<Batch>, account: Account, now_ms: u64) -> Reservation {
+        if let Some(acknowledgement) = self.find_acknowledgement(&digest) {
+            return Reservation::Held(acknowledgement);
         }
-        let (cost, window) = match header.kind {
-            BatchKind::Payments => (size + PAYMENT_BATCH_COST, PAYMENT_WINDOW),
-            BatchKind::Control => (size + header.operation_count as usize * CONTROL_OPERATION_COST, CONTROL_WINDOW),
+        let window = match account {
+            Account::Origin(origin, _) if now_ms < self.suspension_ends_ms[origin.to_index()] => {
+                return Reservation::Suspended;
+            }
+            Account::Origin(_, BatchKind::Payments) => PAYMENT_WINDOW,
+            Account::Origin(_, BatchKind::Control) => CONTROL_WINDOW,
+            Account::Leader(_) => LEADER_WINDOW,
+            Account::Own => usize::MAX,
         };
-        let used_credit = self.used_credits.entry((header.origin, header.kind)).or_default();
-        if now_ms < self.suspension_ends_ms[header.origin.to_index()] {
-            return Reservation::Suspended;
-        }
+        let cost = compute_cost(batch);
+        let used_credit = self.used_credits.entry(account).or_default();
         if *used_credit + cost > window || self.executed_digests.contains(&digest) {
             return Reservation::Refused;
         }
         *used_credit += cost;
         let (_release_sender, release) = oneshot::channel();
-        self.batches.insert(digest, HeldBatch { header: *header, cost, acknowledgement: None, _release_sender });
-        Reservation::Granted(release.shared())
+        let (sender, acknowledgement) = oneshot::channel();
+        let ticket = Ticket { release: release.shared(), acknowledgement: acknowledgement.shared() };
+        let held = HeldBatch {
+            batch: batch.clone(),
+            account,
+            cost,
+            acknowledgement: ticket.acknowledgement.clone(),
+            acknowledgement_sender: Some(sender),
+            _release_sender,
+        };
+        self.batches.insert(digest, held);
+        Reservation::Granted(ticket)
     }
 
-    pub fn record_acknowledgement(&mut self, digest: &Digest, signature: Signature) {
-        if let Some(batch) = self.batches.get_mut(digest) {
-            batch.acknowledgement = Some(signature);
-        }
+    pub fn find_acknowledgement(&self, digest: &Digest) -> Option<PendingAcknowledgement> {
+        Some(self.batches.get(digest)?.acknowledgement.clone())
+    }
+
+    pub fn find_acknowledged_batch(&self, digest: &Digest) -> Option<Arc<Batch>> {
+        self.batches.get(digest).filter(|held| held.is_acknowledged()).map(|held| held.batch.clone())
+    }
+
+    /// Returns false, and discards `signature`, unless `batch` is held and waits for its acknowledgement.
+    pub fn record_acknowledgement(&mut self, digest: &Digest, batch: &Arc<Batch>, signature: Signature) -> bool {
+        let held = self.batches.get_mut(digest).filter(|held| Arc::ptr_eq(&held.batch, batch));
+        held.and_then(|held| held.acknowledgement_sender.take()).map(|sender| sender.send(signature)).is_some()
+    }
+
+    pub fn is_executed(&self, digest: &Digest) -> bool {
+        self.executed_digests.contains(digest)
     }
 
     pub fn record_execution(&mut self, digest: Digest) {
@@ -92,23 +161,26 @@ impl CreditTable {
     }
 
     pub fn release_credit(&mut self, digest: &Digest) {
-        if let Some(HeldBatch { header, cost, .. }) = self.batches.remove(digest) {
-            *self.used_credits.entry((header.origin, header.kind)).or_default() -= cost;
+        if let Some(HeldBatch { account, cost, .. }) = self.batches.remove(digest) {
+            *self.used_credits.entry(account).or_default() -= cost;
         }
     }
 
     pub fn release_expired(&mut self, certified_time_ms: u64) {
-        self.release_matching(|batch| batch.header.get_expiry_ms() < certified_time_ms);
+        self.release_matching(|held| held.batch.header.get_expiry_ms() < certified_time_ms);
     }
 
     /// For a gap in the results, in which any acknowledged batch may have been executed.
     pub fn release_acknowledged(&mut self) {
-        self.release_matching(|batch| batch.acknowledgement.is_some());
+        self.release_matching(HeldBatch::is_acknowledged);
     }
 
-    /// Cancels the batches of `origin` and refuses further ones. Returns `false` if it is already suspended.
+    /// Cancels the unverified batches that `origin` has sent, and refuses further ones. The own validator may list the
+    /// acknowledged ones, so they stay. Returns `false` if `origin` is already suspended.
     pub fn suspend_origin(&mut self, origin: BankId, now_ms: u64) -> bool {
-        self.release_matching(|batch| batch.header.origin == origin);
+        self.release_matching(|held| {
+            matches!(held.account, Account::Origin(bank, _) if bank == origin) && !held.is_acknowledged()
+        });
         std::mem::replace(&mut self.suspension_ends_ms[origin.to_index()], now_ms + SUSPENSION_MS) <= now_ms
     }
 
@@ -122,7 +194,7 @@ impl CreditTable {
 
 #[cfg(test)]
 mod tests {
-    use septet_ledger::batch::BATCH_LIFETIME_MS;
+    use septet_ledger::batch::{BATCH_LIFETIME_MS, BatchHeader};
 
     use super::*;
 
@@ -138,7 +210,10 @@ mod tests {
             proofs_digest: Digest::default(),
         };
         let size = if kind == BatchKind::Payments { PAYMENT_WINDOW / 2 } else { CONTROL_WINDOW / 2 };
-        matches!(table.reserve_credit(&header, Digest([id; 32]), size, now_ms), Reservation::Granted(_))
+        let batch =
+            Arc::new(Batch { header, signature: Signature([0; 64]), bodies: vec![0; size], proofs: Vec::new() });
+        let reservation = table.reserve_credit(Digest([id; 32]), &batch, Account::Origin(header.origin, kind), now_ms);
+        matches!(reservation, Reservation::Granted(_))
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! The path of an own batch: five acknowledgements, a certificate to every validator, and the result.
+//! The path of an own batch: five acknowledgements, a certificate for validators that missed them, and the result.
 
 use std::{
     convert::Infallible,
@@ -10,19 +10,23 @@ use std::{
 };
 
 use futures::{StreamExt as _, stream::FuturesUnordered};
-use septet_crypto::{BankId, Digest, Signature};
-use septet_ledger::{
-    BankSignatures,
-    batch::{BATCH_LIFETIME_MS, Batch, BatchBuilder, BatchCertificate, BatchHeader},
-};
+use septet_crypto::{BankId, Digest, QUORUM, Signature};
+use septet_ledger::batch::{BATCH_LIFETIME_MS, Batch, BatchBuilder, BatchCertificate, BatchHeader};
 use septet_link::{EncodedRequest, Environment, run_with_timeout};
 use septet_messages::worker::{WorkerProtocol, WorkerRequest, WorkerResponse, select_worker_index};
 
-use super::{Worker, WorkerConfig, health::BatchAnswer, results::BatchResult};
+use super::{
+    Worker, WorkerConfig,
+    credit::{Account, Reservation},
+    health::BatchAnswer,
+    results::BatchResult,
+};
 
 const BATCH_LIFETIME: Duration = Duration::from_millis(BATCH_LIFETIME_MS);
 const MAX_BACKDATING_MS: usize = 256;
 const BATCH_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The time from the fifth acknowledgement until the origin first sends the certificate.
+const FIRST_CERTIFICATE_DELAY: Duration = Duration::ZERO;
 const CERTIFICATE_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 impl<E: Environment> Worker<E> {
@@ -44,6 +48,8 @@ impl<E: Environment> Worker<E> {
             () = self.context.sleep(BATCH_LIFETIME) => None,
         };
         self.ledger.unsubscribe_from_batch(&digest);
+        // During a stall, no checkpoint would release an expired batch.
+        self.credits.lock().release_credit(&digest);
         result
     }
 
@@ -59,13 +65,12 @@ impl<E: Environment> Worker<E> {
         let header =
             headers.find(|header| select_worker_index(&header.compute_digest(), worker_count) == *worker_index);
         if let Some(header) = header.filter(|header| *header != batch.header) {
-            (batch.header, batch.signature) =
-                (header, header.sign_acknowledgement(&genesis.get_ledger_id(), signing_key));
+            (batch.header, batch.signature) = (header, header.sign_as_origin(&genesis.get_ledger_id(), signing_key));
         }
         batch
     }
 
-    /// Ends only if the batch cannot be stored.
+    /// Stores the batch, sends it to all banks, and repeats its certificate for as long as it is polled.
     async fn disseminate_batch(
         &self,
         digest: Digest,
@@ -73,32 +78,50 @@ impl<E: Environment> Worker<E> {
         on_acknowledged: impl FnOnce(),
     ) -> Option<Infallible> {
         let header = batch.header;
-        let mut acknowledgements = BankSignatures::from_iter([(header.origin, batch.signature)]);
         let request = EncodedRequest::new(&WorkerRequest::StoreBatch(Box::new(batch.clone()))).ok()?;
-        let sync = self.log.append_batch(digest, Arc::new(batch));
-        let peers = BankId::ALL.into_iter().filter(|bank| *bank != header.origin);
-        let mut calls: FuturesUnordered<_> = peers.map(|bank| self.send_batch(bank, &digest, &request)).collect();
-        while !acknowledgements.has_quorum() {
-            let (bank, signature) = calls.next().await?;
-            if header.verify_acknowledgement(&self.config.genesis, bank, &signature) {
-                acknowledgements.0.insert(bank, signature);
-            }
-        }
-        // The own signature counts as an acknowledgement only once the own copy is durable.
-        sync.await.ok()?;
+        let batch = Arc::new(batch);
+        let request_acknowledgement = async |bank| {
+            let signature = if bank == header.origin {
+                self.store_own_batch(digest, &batch).await?
+            } else {
+                self.send_batch(bank, &digest, &request).await
+            };
+            Some((bank, signature))
+        };
+        let calls: FuturesUnordered<_> = BankId::ALL.into_iter().map(request_acknowledgement).collect();
+        let mut responses = calls.filter_map(std::future::ready).chain(futures::stream::pending());
+        let mut unverified: Vec<_> = responses.by_ref().take(QUORUM).collect().await;
         on_acknowledged();
-        let certificate = BatchCertificate { header, acknowledgements };
+        // The validators get the acknowledgements directly, so most batches are executed before this ends.
+        let delay = self.context.sleep(FIRST_CERTIFICATE_DELAY);
+        unverified.extend(responses.by_ref().take_until(delay).collect::<Vec<_>>().await);
+        let is_valid = |(bank, signature): &_| {
+            std::future::ready(header.verify_acknowledgement(&self.config.genesis, *bank, signature))
+        };
+        let valid = futures::stream::iter(unverified).chain(responses.by_ref()).filter(is_valid).take(QUORUM);
+        let certificate =
+            BatchCertificate { header, acknowledgements: valid.collect::<Vec<_>>().await.into_iter().collect() };
         // The remaining banks still receive the batch, which saves them a fetch before execution.
-        Some(futures::future::join(self.send_certificate(certificate), calls.count()).await.0)
+        Some(futures::future::join(self.send_certificate(certificate), responses.count()).await.0)
+    }
+
+    /// Returns the own acknowledgement once the batch is synced. Five other banks can certify it without that.
+    async fn store_own_batch(&self, digest: Digest, batch: &Arc<Batch>) -> Option<Signature> {
+        let reservation = self.credits.lock().reserve_credit(digest, batch, Account::Own, self.get_time_ms());
+        let acknowledgement = match reservation {
+            Reservation::Granted(ticket) => {
+                self.log.append_batch(digest, batch.clone()).await.ok()?;
+                self.queue_acknowledgement(digest, batch.clone());
+                ticket.acknowledgement
+            }
+            Reservation::Held(acknowledgement) => acknowledgement,
+            Reservation::Refused | Reservation::Suspended => return None,
+        };
+        acknowledgement.await.ok()
     }
 
     /// A slow worker is not hedged, since a second one would repeat its verification.
-    async fn send_batch(
-        &self,
-        bank: BankId,
-        digest: &Digest,
-        request: &EncodedRequest<WorkerProtocol>,
-    ) -> (BankId, Signature) {
+    async fn send_batch(&self, bank: BankId, digest: &Digest, request: &EncodedRequest<WorkerProtocol>) -> Signature {
         let is_refused = AtomicBool::default();
         let accept_response = |response| {
             // Any other failure concerns this batch alone.
@@ -122,7 +145,7 @@ impl<E: Environment> Worker<E> {
                 self.get_time_ms(),
             );
             match signature {
-                Some(signature) => return (bank, signature),
+                Some(signature) => return signature,
                 None => _ = wait_for_retry().await,
             }
         }

@@ -41,7 +41,13 @@ impl BatchEvidence {
     /// Returns the rule that the origin provably broke by signing the batch.
     pub fn verify(&self, genesis: &Genesis, rng: &mut impl CryptoRng) -> anyhow::Result<BatchError> {
         self.status.verify(genesis).context("the ledger's parameters are not certified")?;
-        self.batch.verify_authenticity(genesis)?;
+        // An origin's acknowledgement binds it as well. Release 0.1.0 put that signature in batches.
+        let Batch { header, signature, .. } = &self.batch;
+        if header.verify_acknowledgement(genesis, header.origin, signature) {
+            self.batch.verify_content()?;
+        } else {
+            self.batch.verify_authenticity(genesis)?;
+        }
         let operations = match self.batch.decode_operations() {
             Ok(operations) => operations,
             Err(defect) => return Ok(defect),

@@ -27,6 +27,16 @@ impl<T> FairQueue<T> {
         self.total_cost += cost;
     }
 
+    /// Charges the item that matches `predicate` to `bank` as well, if a new item of `bank` would be served before it.
+    pub fn advance_item(&mut self, bank: BankId, predicate: impl Fn(&T) -> bool) {
+        let start_time = self.finish_times[bank.to_index()].max(self.virtual_time);
+        let mut later_items = self.items.extract_if((start_time + 1, BankId::ALL[0]).., |_, (_, item)| predicate(item));
+        let Some((_, (cost, item))) = later_items.next() else { return };
+        drop(later_items);
+        self.total_cost -= cost;
+        self.push(bank, cost, item);
+    }
+
     /// Removes items in fair order until their cost reaches `target_cost` or the queue is empty.
     pub fn pop_items(&mut self, target_cost: usize) -> Vec<T> {
         let (remaining_cost, mut items) = (self.total_cost.saturating_sub(target_cost), Vec::new());
@@ -56,6 +66,10 @@ mod tests {
         assert_eq!(queue.pop_items(8), ['a', 'a']);
         (0..8).for_each(|_| queue.push(BankId::ALL[1], 1, 'b'));
         assert_eq!(String::from_iter(queue.pop_items(20)), "bbbbabbbbaa");
+        assert_eq!(queue.get_total_cost(), 380);
+        queue.push(BankId::ALL[0], 4, 'c');
+        queue.advance_item(BankId::ALL[2], |item| *item == 'c');
+        assert_eq!(queue.pop_items(4), ['c']);
         assert_eq!(queue.get_total_cost(), 380);
     }
 }

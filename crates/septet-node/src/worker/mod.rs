@@ -3,6 +3,7 @@
 //! A submitted payment passes through `admission`, `payments` and `dissemination` at its entry worker, and
 //! through `reception` at one worker of each other bank. `results` follows the own validator and completes it.
 
+mod acknowledgements;
 mod admission;
 mod control;
 mod credit;
@@ -19,6 +20,7 @@ mod payments;
 mod peer_payments;
 mod process;
 mod proof_keys;
+mod proposed_batches;
 mod queries;
 mod readiness;
 mod reception;
@@ -75,6 +77,7 @@ pub struct Worker<E: Environment> {
     log: log::BatchLog<E>,
     verifier: verifier::Verifier,
     submissions: submissions::Submissions,
+    acknowledgements: acknowledgements::AcknowledgementQueue,
     control: control::ControlQueue,
     credits: parking_lot::Mutex<credit::CreditTable>,
     evidence: evidence::EvidenceStore<E>,
@@ -105,6 +108,7 @@ impl<E: Environment> Worker<E> {
             log: log::BatchLog::open(context.child("log")).await.context("cannot open the batch log")?,
             verifier: verifier::Verifier::new(config.thread_count, &mut context),
             submissions: submissions::Submissions::new(worker_count),
+            acknowledgements: Default::default(),
             control: Default::default(),
             credits: Default::default(),
             evidence: evidence::EvidenceStore::new(context.child("evidence")),
@@ -146,6 +150,7 @@ impl<E: Environment> Worker<E> {
 
         self.spawn_task("results", |worker| async move { worker.follow_results().await });
         self.spawn_task("payments", |worker| async move { worker.group_payments().await });
+        self.spawn_task("acknowledgements", |worker| async move { worker.send_acknowledgements().await });
         self.spawn_task("control", |worker| async move { worker.group_operations().await });
         self.spawn_task("forwarder", |worker| async move { worker.forward_queries().await });
         self.spawn_task("verifier", |worker| async move { worker.verifier.dispatch_jobs(&worker.context).await });
@@ -166,6 +171,12 @@ impl<E: Environment> Worker<E> {
             }
             WorkerRequest::FetchBodies(header) if is_own_bank => {
                 self.fetch_bodies(&header).await.map(WorkerResponse::Bodies)
+            }
+            WorkerRequest::GetBatch(digest) if is_worker => {
+                self.serve_batch(bank, &digest).await.map(WorkerResponse::Batch)
+            }
+            WorkerRequest::AcknowledgeBatch { header, source } if is_own_bank && role == Role::Validator => {
+                self.acknowledge_proposed_batch(&header, source).await.map(WorkerResponse::Acknowledged)
             }
             WorkerRequest::SubmitOperation(operation) if is_own_bank => Some(self.submit_operation(*operation).await),
             WorkerRequest::GetEvidence(origin) if is_own_bank => {

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use metrics::counter;
-use septet_crypto::Digest;
+use septet_crypto::{BankId, Digest, Signature};
 use septet_ledger::batch::{Batch, BatchError, BatchHeader, BatchKind, MAX_BATCH_CLOCK_SKEW_MS};
 use septet_link::{Environment, run_blocking};
 use septet_messages::worker::WorkerResponse;
 
 use super::{
     Worker,
-    credit::Reservation,
+    credit::{Account, Reservation, Ticket},
     ledger_view::LedgerView,
     peer_payments::PeerBatch,
     proof_keys::{ProofItem, ProofKeys},
@@ -33,16 +33,20 @@ impl<E: Environment> Worker<E> {
             return None;
         }
         let (digest, batch) = (header.compute_digest(), Arc::new(batch));
-        let reservation = self.credits.lock().reserve_credit(&header, digest, batch.bodies.len(), now_ms);
-        let release = match reservation {
-            Reservation::Granted(release) => release,
-            Reservation::Acknowledged(signature) => {
-                return Some(
-                    batch
-                        .verify_content()
-                        .map_or_else(WorkerResponse::InvalidBatch, |()| WorkerResponse::Acknowledged(signature)),
-                );
-            }
+        let account = Account::Origin(header.origin, header.kind);
+        let reservation = self.credits.lock().reserve_credit(digest, &batch, account, now_ms);
+        let result = match reservation {
+            Reservation::Granted(ticket) => match batch.verify_authenticity(&self.config.genesis) {
+                Ok(()) => self.acknowledge_batch(digest, &batch, ticket, header.origin, &view).await?,
+                Err(error) => {
+                    self.record_invalid_batch(&batch, &error).await;
+                    Err(error)
+                }
+            },
+            Reservation::Held(acknowledgement) => match batch.verify_content() {
+                Ok(()) => Ok(acknowledgement.await.ok()?),
+                Err(error) => Err(error),
+            },
             Reservation::Suspended => {
                 counter!("septet_worker_refused_batches_total", "cause" => "suspension").increment(1);
                 return Some(WorkerResponse::Suspended);
@@ -52,28 +56,34 @@ impl<E: Environment> Worker<E> {
                 return None;
             }
         };
-        let peer_batch = PeerBatch { arrival_ms: now_ms, release: release.clone() };
+        Some(result.map_or_else(WorkerResponse::InvalidBatch, WorkerResponse::Acknowledged))
+    }
+
+    /// Verifies, stores and acknowledges an authentic batch in the verifier's queue of `sender`.
+    ///
+    /// Returns `None` if the batch is released first, or if this worker cannot verify or store it.
+    pub(super) async fn acknowledge_batch(
+        &self,
+        digest: Digest,
+        batch: &Arc<Batch>,
+        Ticket { release, acknowledgement }: Ticket,
+        sender: BankId,
+        view: &LedgerView,
+    ) -> Option<Result<Signature, BatchError>> {
+        let peer_batch = PeerBatch { arrival_ms: self.get_time_ms(), release: release.clone() };
         let result = tokio::select! {
             biased;
-            result = self.verify_and_store(digest, &batch, peer_batch, &view.keys) => result,
             _ = release => return None,
+            result = self.verify_and_store(digest, batch, peer_batch, sender, &view.keys) => result,
         };
-        match result {
-            Some(Ok(())) => {
-                let signature =
-                    header.sign_acknowledgement(&self.config.genesis.get_ledger_id(), &self.config.signing_key);
-                self.credits.lock().record_acknowledgement(&digest, signature);
-                Some(WorkerResponse::Acknowledged(signature))
-            }
-            Some(Err(error)) => {
-                self.record_invalid_batch(&batch, &error).await;
-                Some(WorkerResponse::InvalidBatch(error))
-            }
-            None => {
-                self.credits.lock().release_credit(&digest);
-                None
-            }
+        if result == Some(Ok(())) {
+            self.queue_acknowledgement(digest, batch.clone());
+            return acknowledgement.await.ok().map(Ok);
         }
+        self.credits.lock().release_credit(&digest);
+        let error = result?.err()?;
+        self.record_invalid_batch(batch, &error).await;
+        Some(Err(error))
     }
 
     /// The write overlaps the verification. Returns `None` if this worker lacks a key, which is no fault of the origin.
@@ -82,11 +92,9 @@ impl<E: Environment> Worker<E> {
         digest: Digest,
         batch: &Arc<Batch>,
         peer_batch: PeerBatch,
+        sender: BankId,
         keys: &Arc<ProofKeys>,
     ) -> Option<Result<(), BatchError>> {
-        if let Err(error) = batch.verify_authenticity(&self.config.genesis) {
-            return Some(Err(error));
-        }
         let operations = match batch.header.kind {
             BatchKind::Payments => batch.decode_operations(),
             BatchKind::Control => {
@@ -100,7 +108,7 @@ impl<E: Environment> Worker<E> {
         };
         self.peer_payments.lock().record_batch(peer_batch, items.iter().map(ProofItem::get_body_hash));
         let sync = self.log.append_batch(digest, batch.clone());
-        if !self.verifier.verify_batch(batch.header.origin, keys.clone(), items).await.ok()? {
+        if !self.verifier.verify_batch(digest, sender, keys.clone(), items).await.ok()? {
             return Some(Err(BatchError::InvalidProof));
         }
         sync.await.ok().map(Ok)

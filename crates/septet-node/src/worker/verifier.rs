@@ -10,7 +10,7 @@ use metrics::counter;
 use parking_lot::Mutex;
 use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRng, SeedableRng as _};
-use septet_crypto::BankId;
+use septet_crypto::{BankId, Digest};
 use septet_link::{Environment, Watched, run_blocking, run_with_timeout};
 use tokio::sync::{Semaphore, oneshot};
 
@@ -27,6 +27,7 @@ const MERGE_DELAY: Duration = Duration::from_millis(2);
 const TARGET_PROOF_COUNT: usize = 192;
 
 struct Job {
+    digest: Digest,
     keys: Arc<ProofKeys>,
     items: Vec<ProofItem>,
     result_sender: oneshot::Sender<bool>,
@@ -61,15 +62,26 @@ impl Verifier {
         run_blocking(context, move || keys.verify_each_item(&items, &mut rng)).await
     }
 
-    /// Queues a batch of `origin`. The result is whether all its proofs are valid; dropping it cancels the job.
-    pub fn verify_batch(&self, origin: BankId, keys: Arc<ProofKeys>, items: Vec<ProofItem>) -> oneshot::Receiver<bool> {
+    /// Queues a batch from `sender`. The result is whether all its proofs are valid; dropping it cancels the job.
+    pub fn verify_batch(
+        &self,
+        digest: Digest,
+        sender: BankId,
+        keys: Arc<ProofKeys>,
+        items: Vec<ProofItem>,
+    ) -> oneshot::Receiver<bool> {
         let (result_sender, result) = oneshot::channel();
         if items.is_empty() {
             let _ = result_sender.send(true);
         } else {
-            self.jobs.update(|jobs| jobs.push(origin, items.len(), Job { keys, items, result_sender }));
+            self.jobs.update(|jobs| jobs.push(sender, items.len(), Job { digest, keys, items, result_sender }));
         }
         result
+    }
+
+    /// Queues the batch with `digest` as one from `sender` if that is sooner, so that its origin's backlog cannot delay it.
+    pub fn move_batch(&self, digest: &Digest, sender: BankId) {
+        self.jobs.update(|jobs| jobs.advance_item(sender, |job| job.digest == *digest));
     }
 
     pub async fn dispatch_jobs(&self, context: &impl Environment) -> Infallible {

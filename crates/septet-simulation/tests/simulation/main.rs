@@ -4,6 +4,7 @@
 
 mod byzantine;
 mod duplicates;
+mod proposed_batches;
 mod random;
 mod restart;
 mod snapshots;
