@@ -10,13 +10,14 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use reqwest::{Certificate, Client, RequestBuilder, Response, header::CONTENT_TYPE, redirect};
 use septet_crypto::Digest;
-use septet_ledger::{CommitCertificate, Payment, view::LedgerStatus};
+use septet_ledger::{CommitCertificate, Payment};
 use url::{Host, Url};
 
 use crate::{
-    ClientError, HEALTHY_BANKS_HEADER, HealthyBanks, WalletQuery,
+    ClientError, HealthyBanks, WalletQuery,
     endpoint::{self, BINARY_MEDIA_TYPE, Purpose},
     format_submission_path,
     proxy::{create_proxy, refuses_credentials},
@@ -58,6 +59,7 @@ struct ClientState {
     /// The pool of each purpose, with proxy credentials and without.
     connection_pools: [[OnceLock<Result<Client, ClientError>>; 2]; Purpose::Payment as usize + 1],
     omits_credentials: AtomicBool,
+    healthy_banks: Mutex<Option<HealthyBanks>>,
 }
 
 impl ApiClient {
@@ -76,6 +78,7 @@ impl ApiClient {
             options: options.clone(),
             connection_pools: Default::default(),
             omits_credentials: AtomicBool::new(false),
+            healthy_banks: Mutex::default(),
         })))
     }
 
@@ -105,12 +108,9 @@ impl ApiClient {
         decode_response(200, &read_body(response, Q::ENDPOINT.max_response_bytes, |_, _| {}).await?)
     }
 
-    /// Returns the bank's unverified status, and the banks that it reports as healthy if it reports any list.
-    pub async fn get_status_with_health(&self) -> Result<(LedgerStatus, Option<HealthyBanks>), ClientError> {
-        let url = format!("{}{}", self.get_url(), endpoint::STATUS.path);
-        let response = self.send_request(endpoint::STATUS.purpose, |pool| pool.get(&url)).await?;
-        let banks = response.headers().get(HEALTHY_BANKS_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
-        Ok((decode_response(200, &read_body(response, endpoint::STATUS.max_response_bytes, |_, _| {}).await?)?, banks))
+    /// Returns the banks that the worker reported as healthy in its latest response with such a report.
+    pub fn get_healthy_banks(&self) -> Option<HealthyBanks> {
+        *self.0.healthy_banks.lock()
     }
 
     /// Downloads a proving key, which the caller checks against `hash`.
@@ -142,7 +142,13 @@ impl ApiClient {
                 {
                     self.0.omits_credentials.store(true, Ordering::Relaxed);
                 }
-                result => return result,
+                Ok(response) => {
+                    if let Some(banks) = HealthyBanks::from_headers(response.headers()) {
+                        *self.0.healthy_banks.lock() = Some(banks);
+                    }
+                    return Ok(response);
+                }
+                Err(error) => return Err(error),
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use std::{fmt, str::FromStr, time::Duration};
 
+use reqwest::header::HeaderMap;
 use septet_crypto::{BANK_COUNT, BankId, Nullifier};
 
 use crate::{ApiError, ErrorCode, endpoint};
@@ -20,6 +21,11 @@ pub const MAX_HOLD_MS: u64 = 1_000;
 pub struct HealthyBanks([bool; BANK_COUNT]);
 
 impl HealthyBanks {
+    /// Returns the list in a response's `headers`, if it has a valid one.
+    pub fn from_headers(headers: &HeaderMap) -> Option<Self> {
+        headers.get(HEALTHY_BANKS_HEADER)?.to_str().ok()?.parse().ok()
+    }
+
     /// Returns whether `bank` is listed.
     pub fn contains(&self, bank: BankId) -> bool {
         self.0[bank.to_index()]

@@ -4,6 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
+use septet_api::ClientError;
 use septet_crypto::{AccountId, BankId, Digest, EscrowPlaintext, Nullifier, OrderId};
 use septet_ledger::{Checkpoint, OrderKind, PaymentBody, PaymentReference, Sequence};
 use std::{
@@ -212,6 +213,20 @@ pub enum Response {
     Disconnected,
     /// The client stopped waiting.
     Abandoned,
+}
+
+impl From<&Result<Sequence, ClientError>> for Response {
+    fn from(result: &Result<Sequence, ClientError>) -> Self {
+        match result {
+            Ok(sequence) => Self::Certified(*sequence),
+            Err(ClientError::Api(error)) if error.code.is_transient() => Self::Refused(error.code.to_string().into()),
+            Err(ClientError::Api(error)) => Self::Rejected(error.code.to_string().into()),
+            Err(error @ ClientError::InvalidResponse(_)) => Self::Invalid(error.to_string().into()),
+            Err(ClientError::Connection(_) | ClientError::Transport(_) | ClientError::Configuration(_)) => {
+                Self::Disconnected
+            }
+        }
+    }
 }
 
 /// One court order as the officers saw it.

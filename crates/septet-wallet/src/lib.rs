@@ -4,6 +4,7 @@
 //! the keys, tags and ciphertexts.
 
 mod account;
+mod backoff;
 mod banks;
 mod cohort;
 mod error;
@@ -17,6 +18,7 @@ mod planner;
 mod receipt;
 mod request;
 mod routing;
+pub mod settlement;
 mod state;
 mod storage;
 mod wallet;

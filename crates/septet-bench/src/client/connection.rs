@@ -4,7 +4,7 @@ use crate::harness_failure::{HarnessFailure, is_caused_by_bank};
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use h2::client::SendRequest;
-use http::{Method, Request, Uri, header::CONTENT_TYPE, uri::PathAndQuery};
+use http::{Method, Request, Uri, header::CONTENT_TYPE, response::Parts, uri::PathAndQuery};
 use septet_api::endpoint::BINARY_MEDIA_TYPE;
 use std::time::Duration;
 use tokio::{
@@ -45,8 +45,8 @@ impl Connection {
         Ok(Self { base_url, state, _task: task })
     }
 
-    /// Sends a POST with `body`, or a GET without one. Returns the response's status and body.
-    pub async fn send_request(&self, path: PathAndQuery, body: Option<Bytes>) -> Result<(u16, Vec<u8>)> {
+    /// Sends a POST with `body`, or a GET without one. Returns the response's head and body.
+    pub async fn send_request(&self, path: PathAndQuery, body: Option<Bytes>) -> Result<(Parts, Vec<u8>)> {
         let mut url_parts = self.base_url.clone().into_parts();
         url_parts.path_and_query = Some(path);
         let mut request = Request::builder().uri(url_parts);
@@ -65,7 +65,7 @@ impl Connection {
             content.extend_from_slice(&chunk);
             ensure!(content.len() <= MAX_RESPONSE_BYTES as usize, "the response exceeds {MAX_RESPONSE_BYTES} bytes");
         }
-        Ok((head.status.as_u16(), content))
+        Ok((head, content))
     }
 
     async fn get_sender(&self) -> Result<SendRequest<Bytes>> {

@@ -1,20 +1,25 @@
-//! The anchors and freeze lists that simulated wallets know, with the time at which they learned each.
+//! The anchors, freeze lists and health reports that simulated wallets know, with the time at which they learned each.
 
 use super::LedgerClient;
 use crate::simulator::Roots;
 use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::RwLock;
-use septet_crypto::{AccountId, BankId, FREEZE_SHARD_COUNT, FreezeRoot, FreezeTree};
+use septet_api::HealthyBanks;
+use septet_crypto::{AccountId, BANK_COUNT, BankId, FREEZE_SHARD_COUNT, FreezeRoot, FreezeTree, MAX_FAULTY_BANKS};
 use septet_ledger::{Anchor, Checkpoint, view::GetFreezeExcerpt};
+use septet_wallet::settlement::rank_banks;
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::Notify,
     task::spawn_blocking,
-    time::{sleep, timeout},
+    time::{MissedTickBehavior, interval, sleep, timeout},
 };
 
 /// Certificates carry checkpoints, so a status is requested only after this long without one.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A real wallet gets three health reports just before it proves. These are up to three intervals older.
+const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -48,6 +53,8 @@ pub struct LedgerView {
     anchors: Timeline<Anchor>,
     freeze_trees: Timeline<FreezeTree>,
     freeze_changes: Notify,
+    /// The reports of the last three banks that answered.
+    health_reports: Timeline<Vec<HealthyBanks>>,
 }
 
 impl LedgerView {
@@ -55,7 +62,13 @@ impl LedgerView {
     pub async fn new(client: Arc<LedgerClient>) -> Result<Self> {
         let (checkpoint, bank) = (*client.newest_checkpoint.borrow()).context("no checkpoint is verified")?;
         let (anchors, freeze_trees) = (Timeline::new(checkpoint.anchor), Timeline::new(FreezeTree::default()));
-        let view = Self { client, anchors, freeze_trees, freeze_changes: Notify::new() };
+        let view = Self {
+            client,
+            anchors,
+            freeze_trees,
+            freeze_changes: Notify::new(),
+            health_reports: Timeline::new(Vec::new()),
+        };
         view.apply_checkpoint(&checkpoint, bank).await?;
         Ok(view)
     }
@@ -85,8 +98,38 @@ impl LedgerView {
         }
     }
 
+    /// Ranks `banks` as a wallet does that starts proving at `time_us`.
+    pub fn rank_banks(&self, banks: &mut [BankId], time_us: u64) {
+        self.health_reports.read_known(time_us, |reports| reports.next().map(|reports| rank_banks(banks, reports)));
+    }
+
     /// Keeps the view current. It never returns.
     pub async fn follow_ledger(self: Arc<Self>) {
+        tokio::join!(self.follow_checkpoints(), self.follow_health());
+    }
+
+    async fn follow_health(&self) {
+        let mut ticks = interval(HEALTH_POLL_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut polls = FuturesUnordered::new();
+        let mut reports = Vec::new();
+        let mut bank_index = 0;
+        loop {
+            tokio::select! {
+                _ = ticks.tick() => {
+                    bank_index = (bank_index + 1) % BANK_COUNT;
+                    polls.push(timeout(DOWNLOAD_TIMEOUT, self.client.fetch_healthy_banks(BankId::ALL[bank_index])));
+                }
+                Some(answer) = polls.next() => reports.extend(answer.ok().flatten()),
+            }
+            reports.drain(..reports.len().saturating_sub(MAX_FAULTY_BANKS + 1));
+            if self.health_reports.read_known(u64::MAX, |known| known.next().map(|last| *last != reports)) {
+                self.health_reports.0.write().push((self.client.clock.read_us(), reports.clone()));
+            }
+        }
+    }
+
+    async fn follow_checkpoints(&self) {
         let mut checkpoints = self.client.newest_checkpoint.subscribe();
         let mut has_failed = false;
         for next_bank in BankId::ALL.into_iter().cycle() {

@@ -11,12 +11,14 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use connection::Connection;
 use foldhash::HashMap;
-use http::uri::PathAndQuery;
+use http::response::Parts;
 use parking_lot::RwLock;
-use septet_api::{ClientError, WalletQuery, decode_response, endpoint};
-use septet_crypto::{BankId, Digest};
+use septet_api::{
+    ClientError, HealthyBanks, WalletQuery, decode_response, format_submission_path, select_entry_worker,
+};
+use septet_crypto::{BankId, Digest, Nullifier};
 use septet_ledger::{
-    CertificateError, CertifiedCheckpoint, Checkpoint, CommitCertificate, Genesis, NetworkFile, Payment,
+    CertificateError, CertifiedCheckpoint, Checkpoint, CommitCertificate, Genesis, NetworkFile, Payment, Sequence,
     view::{GetStatus, LedgerStatus},
 };
 use std::time::Duration;
@@ -33,12 +35,17 @@ const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct EncodedPayment {
     pub body_hash: Digest,
+    pub first_nullifier: Nullifier,
     pub bytes: Bytes,
 }
 
 impl From<&Payment> for EncodedPayment {
     fn from(payment: &Payment) -> Self {
-        Self { body_hash: payment.body.compute_hash(), bytes: payment.to_bytes().into() }
+        Self {
+            body_hash: payment.body.compute_hash(),
+            first_nullifier: payment.body.nullifiers[0],
+            bytes: payment.to_bytes().into(),
+        }
     }
 }
 
@@ -82,29 +89,43 @@ impl LedgerClient {
         &connections[(self.clock.read_us() / 1_000) as usize % connections.len()]
     }
 
+    /// Like [`Self::select_connection`], among the connections to the worker that takes the payments with `first_nullifier`.
+    fn select_entry_connection(&self, bank: BankId, first_nullifier: &Nullifier) -> &Connection {
+        let connections = &self.connections[bank.to_index()];
+        let worker_count = connections.len() / CONNECTIONS_PER_WORKER;
+        let round_index = (self.clock.read_us() / 1_000) as usize % CONNECTIONS_PER_WORKER;
+        &connections[round_index * worker_count + select_entry_worker(first_nullifier, worker_count)]
+    }
+
     /// Submits `payment` to one worker of `bank`, and verifies the answer. The caller sets the timeout.
     pub async fn submit_payment(&self, bank: BankId, payment: EncodedPayment) -> Response {
-        let path = PathAndQuery::from_static(endpoint::PAYMENTS.path);
-        let Ok((status, body)) = self.select_connection(bank).send_request(path, Some(payment.bytes)).await else {
-            return Response::Disconnected;
-        };
-        match decode_response::<CommitCertificate>(status, &body) {
-            Ok(certificate) => self.verify_certificate(bank, &certificate, &payment.body_hash),
-            Err(error) => match error.get_code() {
-                Some(code) if code.is_transient() => Response::Refused(code.to_string().into()),
-                Some(code) => Response::Rejected(code.to_string().into()),
-                None => Response::Invalid(error.to_string().into()),
-            },
-        }
+        Response::from(&self.request_certificate(bank, payment, Duration::ZERO).await)
+    }
+
+    /// Like [`Self::submit_payment`], for a bank that is to `hold` the payment, and with the wallet's error type.
+    pub async fn request_certificate(
+        &self,
+        bank: BankId,
+        payment: EncodedPayment,
+        hold: Duration,
+    ) -> Result<Sequence, ClientError> {
+        let path = format_submission_path(hold).try_into().expect("the path is valid");
+        let response =
+            self.select_entry_connection(bank, &payment.first_nullifier).send_request(path, Some(payment.bytes)).await;
+        let (head, body) = response.map_err(|error| ClientError::Transport(error.to_string()))?;
+        self.verify_certificate(bank, &decode_response(head.status.as_u16(), &body)?, &payment.body_hash)
     }
 
     /// Checks that `certificate`, which `sender` returned, commits the payment with `body_hash`.
-    pub fn verify_certificate(&self, sender: BankId, certificate: &CommitCertificate, body_hash: &Digest) -> Response {
+    pub fn verify_certificate(
+        &self,
+        sender: BankId,
+        certificate: &CommitCertificate,
+        body_hash: &Digest,
+    ) -> Result<Sequence, ClientError> {
         let inclusion = certificate.verify_inclusion(body_hash);
-        match inclusion.and_then(|()| self.verify_checkpoint(sender, &certificate.certified_checkpoint)) {
-            Ok(()) => Response::Certified(certificate.entry.sequence),
-            Err(error) => Response::Invalid(error.to_string().into()),
-        }
+        let result = inclusion.and_then(|()| self.verify_checkpoint(sender, &certificate.certified_checkpoint));
+        result.map(|()| certificate.entry.sequence).map_err(|error| ClientError::InvalidResponse(error.to_string()))
     }
 
     /// Verifies the signatures of `certified`, unless each of them has been verified for that checkpoint before.
@@ -132,10 +153,19 @@ impl LedgerClient {
 
     /// Returns the unverified answer of `bank` to `query`.
     pub async fn send_query<Q: WalletQuery>(&self, bank: BankId, query: &Q) -> Result<Q::Output, ClientError> {
-        let path = query.to_path().try_into().expect("a query's path is valid");
+        let (head, body) = self.fetch_path(bank, query.to_path()).await?;
+        decode_response(head.status.as_u16(), &body)
+    }
+
+    /// Returns the banks that `bank` reports as healthy.
+    pub async fn fetch_healthy_banks(&self, bank: BankId) -> Option<HealthyBanks> {
+        HealthyBanks::from_headers(&self.fetch_path(bank, GetStatus.to_path()).await.ok()?.0.headers)
+    }
+
+    async fn fetch_path(&self, bank: BankId, path: String) -> Result<(Parts, Vec<u8>), ClientError> {
+        let path = path.try_into().expect("a query's path is valid");
         let response = async { timeout(QUERY_TIMEOUT, self.select_connection(bank).send_request(path, None)).await? };
-        let (status, body) = response.await.map_err(|error| ClientError::Transport(error.to_string()))?;
-        decode_response(status, &body)
+        response.await.map_err(|error| ClientError::Transport(error.to_string()))
     }
 
     /// Returns the verified status of `bank`.

@@ -5,19 +5,18 @@ use super::{
     arrivals::{Arrival, Content},
 };
 use crate::{
-    client::EncodedPayment,
+    client::{EncodedPayment, LedgerClient},
     history::{PaymentKind, PaymentRecord, ProofSource, Response, Submission},
     simulator::Draft,
 };
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use septet_crypto::{BANK_COUNT, BankId, EscrowPlaintext, FreezeRoot, MAX_FAULTY_BANKS};
-use septet_ledger::Payment;
-use std::{collections::BTreeSet, sync::Arc};
-use tokio::time::{Instant, sleep_until, timeout_at};
-
-/// A working bank answers sooner, if only with `pending`.
-const MAX_RESPONSE_TIME_US: u64 = 5_000_000;
-const STALE_FREEZE_ROOT: &str = "stale_freeze_root";
+use futures::{FutureExt, future::join_all};
+use parking_lot::Mutex;
+use septet_api::{ClientError, ErrorCode};
+use septet_crypto::{BANK_COUNT, BankId, EscrowPlaintext, FreezeRoot};
+use septet_ledger::{Payment, Sequence};
+use septet_wallet::settlement::settle_payment;
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, timeout, timeout_at};
 
 impl Generator {
     /// Completes the proofs of `arrivals` together, and then runs one task for each arrival.
@@ -35,10 +34,13 @@ impl Generator {
         self.records.lock().extend(records);
     }
 
+    /// Returns when a wallet that submits now read the ledger's state and started to prove.
+    fn get_proving_start_us(&self) -> u64 {
+        self.client.clock.read_us().saturating_sub(self.assignment.proving_time.as_micros() as u64)
+    }
+
     fn create_payers(&self, arrivals: Vec<Arrival>) -> Vec<Vec<Payer>> {
-        // A wallet that submits now chose its roots when it started to prove.
-        let proving_start_us =
-            self.client.clock.read_us().saturating_sub(self.assignment.proving_time.as_micros() as u64);
+        let proving_start_us = self.get_proving_start_us();
         let drafts = arrivals.iter().flat_map(|arrival| {
             let draft = if let Content::Simulated(draft) = &arrival.content { Some(draft) } else { None };
             draft.into_iter().chain(arrival.companions.iter().map(|(_, draft)| draft))
@@ -68,7 +70,7 @@ impl Generator {
                 }
             }];
             payers[0].has_duplicate = schedule.companions.has_duplicate;
-            let other_bank = advance_bank(bank, payers[0].bank_stride);
+            let other_bank = payers[0].banks[1];
             payers.extend(
                 companions.into_iter().map(|(kind, draft)| create_simulated_payer(kind, draft, arrival_us, other_bank)),
             );
@@ -106,22 +108,6 @@ impl Generator {
     }
 }
 
-fn advance_bank(bank: BankId, stride: usize) -> BankId {
-    BankId::ALL[(bank.to_index() + stride) % BANK_COUNT]
-}
-
-/// What a wallet does after a response.
-enum Reaction {
-    /// Wait for another response or for the retry timeout.
-    Wait,
-    /// Submit to the next bank now.
-    FailOver,
-    /// Prove against the new freeze root.
-    ProveAgain,
-    /// The payment has its certificate or a rejection by an honest bank.
-    Finish,
-}
-
 struct Payer {
     record: PaymentRecord,
     payment: EncodedPayment,
@@ -130,12 +116,37 @@ struct Payer {
     freeze_root: FreezeRoot,
     /// `None` for a real proof, which cannot be made again during the run.
     draft: Option<Draft>,
-    next_bank: BankId,
-    /// Seven is prime, so every stride visits all banks.
-    bank_stride: usize,
+    /// The wallet's random order of the banks, which starts with the workload's entry bank.
+    banks: [BankId; BANK_COUNT],
     has_duplicate: bool,
     /// Whether the wallet knows that the payment cannot commit, so that one rejection is enough.
     expects_rejection: bool,
+}
+
+/// The submissions of one payer, which run concurrently.
+#[derive(Default)]
+struct SubmissionLog(Mutex<Vec<Submission>>);
+
+impl SubmissionLog {
+    /// Submits `payment` and records the response. A submission whose future is dropped stays abandoned.
+    async fn submit_payment(
+        &self,
+        client: &LedgerClient,
+        bank: BankId,
+        payment: &EncodedPayment,
+        hold: Duration,
+    ) -> Result<Sequence, ClientError> {
+        let index = {
+            let mut submissions = self.0.lock();
+            submissions.push(Submission::new(Some(bank), payment.body_hash, client.clock.read_us()));
+            submissions.len() - 1
+        };
+        let result = client.request_certificate(bank, payment.clone(), hold).await;
+        let submission = &mut self.0.lock()[index];
+        submission.response = Response::from(&result);
+        submission.received_us = client.clock.read_us();
+        result
+    }
 }
 
 impl Payer {
@@ -148,14 +159,15 @@ impl Payer {
         bank: BankId,
     ) -> Self {
         let source = if draft.is_some() { ProofSource::Simulated } else { ProofSource::Real };
+        // Seven is prime, so every stride visits all banks.
+        let bank_stride = 1 + usize::from(payment.body.outputs[1].tag.0[0]) % (BANK_COUNT - 1);
         Self {
             record: PaymentRecord { arrival_us, ..PaymentRecord::new(kind, source, plaintext, &payment.body) },
             payment: payment.into(),
             earlier_payments: Vec::new(),
             freeze_root: payment.body.freeze_root,
             draft,
-            next_bank: bank,
-            bank_stride: 1 + usize::from(payment.body.outputs[1].tag.0[0]) % (BANK_COUNT - 1),
+            banks: std::array::from_fn(|index| BankId::ALL[(bank.to_index() + index * bank_stride) % BANK_COUNT]),
             has_duplicate: false,
             expects_rejection: !matches!(kind, PaymentKind::Valid | PaymentKind::Conflicting),
         }
@@ -170,90 +182,42 @@ impl Payer {
 
     async fn settle_payment(mut self, generator: &Generator, timeouts: Timeouts) -> PaymentRecord {
         let deadline = generator.client.clock.to_instant(self.record.arrival_us) + timeouts.deadline;
-        // An earlier submission stays open during a retry, because it may still bring the certificate first.
-        let mut requests = FuturesUnordered::new();
-        requests.extend((0..=u8::from(self.has_duplicate)).filter_map(|_| self.submit_to_next_bank(generator)));
-        let (mut retry_time, mut failover_count, mut is_finished) = (Instant::now() + timeouts.retry, 0, false);
-        while !(is_finished && requests.is_empty()) {
-            let reaction = tokio::select! {
-                biased;
-                Some((index, response)) = requests.next() => self.record_response(generator, index, response),
-                () = sleep_until(retry_time.min(deadline)) => {
-                    if is_finished || Instant::now() >= deadline {
-                        break;
-                    }
-                    failover_count = 0;
-                    Reaction::FailOver
-                }
+        let log = SubmissionLog::default();
+        let duplicate = self.has_duplicate.then(|| (self.banks[BANK_COUNT - 1], self.payment.clone()));
+        let submit_duplicate = async {
+            if let Some((bank, payment)) = duplicate {
+                let _ = timeout(timeouts.retry, log.submit_payment(&generator.client, bank, &payment, Duration::ZERO))
+                    .await;
+            }
+        };
+        let _ =
+            tokio::join!(timeout_at(deadline, self.submit_until_final(generator, &log, timeouts)), submit_duplicate);
+        PaymentRecord { submissions: log.0.into_inner().into_boxed_slice().into(), ..self.record }
+    }
+
+    /// Submits by the shipped wallet's policy until the payment has a certificate or can have none.
+    async fn submit_until_final(&mut self, generator: &Generator, log: &SubmissionLog, timeouts: Timeouts) {
+        loop {
+            generator.view.rank_banks(&mut self.banks, generator.get_proving_start_us());
+            let submit = |bank, hold| {
+                let request = log.submit_payment(&generator.client, bank, &self.payment, hold);
+                request.map(|result| match result {
+                    Err(ClientError::Api(error)) if self.expects_rejection && !error.code.is_transient() => Ok(()),
+                    result => result.map(drop),
+                })
             };
-            match reaction {
-                _ if is_finished => continue,
-                Reaction::FailOver if failover_count < BANK_COUNT => failover_count += 1,
-                Reaction::Wait | Reaction::FailOver => continue,
-                Reaction::ProveAgain => is_finished = !self.prove_again(generator, retry_time.min(deadline)).await,
-                Reaction::Finish => is_finished = true,
-            }
-            if !is_finished {
-                requests.extend(self.submit_to_next_bank(generator));
-                retry_time = Instant::now() + timeouts.retry;
+            let Err(rejection) = settle_payment(self.banks, timeouts.retry, submit).await else { return };
+            if rejection.code == ErrorCode::StaleFreezeRoot && self.draft.is_some() {
+                if !self.prove_again(generator, Instant::now() + timeouts.retry).await {
+                    return;
+                }
+            } else if let Some(payment) = self.earlier_payments.pop() {
+                // An earlier payment may have committed although it was called stale. Resubmitting it gets its certificate.
+                self.payment = payment;
+            } else {
+                return;
             }
         }
-        self.record
-    }
-
-    /// Submits to the next bank that has no recent unanswered submission of this body, if there is one.
-    fn submit_to_next_bank<'a>(
-        &mut self,
-        generator: &'a Generator,
-    ) -> Option<impl Future<Output = (usize, Response)> + use<'a>> {
-        let (payment, sent_us) = (self.payment.clone(), generator.client.clock.read_us());
-        let open_submissions = self.record.submissions.iter().filter(|submission| {
-            let is_recent = sent_us - submission.sent_us < MAX_RESPONSE_TIME_US;
-            is_recent && submission.response == Response::Abandoned && submission.body_hash == payment.body_hash
-        });
-        let mut banks = (0..BANK_COUNT).map(|step| advance_bank(self.next_bank, step * self.bank_stride));
-        let bank = banks.find(|bank| open_submissions.clone().all(|submission| submission.bank != Some(*bank)))?;
-        self.next_bank = advance_bank(bank, self.bank_stride);
-        let index = self.record.submissions.len();
-        self.record.submissions.reserve_exact(1);
-        self.record.submissions.push(Submission::new(Some(bank), payment.body_hash, sent_us));
-        Some(async move { (index, generator.client.submit_payment(bank, payment).await) })
-    }
-
-    fn record_response(&mut self, generator: &Generator, index: usize, response: Response) -> Reaction {
-        let submission = &mut self.record.submissions[index];
-        (submission.response, submission.received_us) = (response, generator.client.clock.read_us());
-        let submission = &self.record.submissions[index];
-        match &submission.response {
-            Response::Certified(_) => Reaction::Finish,
-            _ if submission.body_hash != self.payment.body_hash => Reaction::Wait,
-            Response::Rejected(_) if self.expects_rejection => Reaction::Finish,
-            Response::Rejected(code) if **code == *STALE_FREEZE_ROOT && self.draft.is_some() => Reaction::ProveAgain,
-            Response::Rejected(_) if self.count_agreeing_banks(submission) > MAX_FAULTY_BANKS => {
-                self.restore_earlier_payment()
-            }
-            // A later submission has replaced this one.
-            _ if index + 1 < self.record.submissions.len() => Reaction::Wait,
-            // An immediate retry would multiply an overload.
-            Response::Refused(code) if **code == *"overloaded" => Reaction::Wait,
-            _ => Reaction::FailOver,
-        }
-    }
-
-    /// A faulty bank may have called an earlier payment stale although it committed. Resubmitting it gets its certificate.
-    fn restore_earlier_payment(&mut self) -> Reaction {
-        let Some(payment) = self.earlier_payments.pop() else { return Reaction::Finish };
-        self.payment = payment;
-        Reaction::FailOver
-    }
-
-    fn count_agreeing_banks(&self, submission: &Submission) -> usize {
-        let submissions = self
-            .record
-            .submissions
-            .iter()
-            .filter(|other| other.body_hash == submission.body_hash && other.response == submission.response);
-        submissions.map(|submission| submission.bank).collect::<BTreeSet<_>>().len()
     }
 
     /// Replaces the payment with one under the new freeze root. Returns false if the sender is frozen under it.

@@ -144,7 +144,7 @@ impl RealWallets {
 
     fn record_settlement(&self, transfer: &RealTransfer, settled: &SettledPayment, sent_us: u64) {
         let (client, body_hash) = (&self.generator.client, settled.body.compute_hash());
-        let response = client.verify_certificate(BankId::ALL[0], &settled.certificate, &body_hash);
+        let response = (&client.verify_certificate(BankId::ALL[0], &settled.certificate, &body_hash)).into();
         let submission = Submission { bank: None, body_hash, sent_us, received_us: client.clock.read_us(), response };
         let record = PaymentRecord::new(PaymentKind::Valid, ProofSource::Real, transfer.plaintext, &settled.body);
         self.generator.records.lock().push(PaymentRecord {

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 /// Time after which a request fails if too few banks accept a connection.
 const RECONNECT_PERIOD: Duration = Duration::from_millis(500);
 /// Time without a result after which the [`DelayHandler`](super::DelayHandler) is called.
-const DELAY_REPORT_TIME: Duration = Duration::from_secs(2);
+pub(super) const DELAY_REPORT_TIME: Duration = Duration::from_secs(2);
 
 impl Banks {
     /// Sends `request` to the banks of the route, and passes their answers to `decide` until it has a result.
@@ -27,7 +27,7 @@ impl Banks {
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        let (start, timeout_seconds) = (Instant::now(), self.settings.timeout_seconds);
+        let start = Instant::now();
         let (deadline, mut report_time) = (start + self.get_timeout(), Some(start + DELAY_REPORT_TIME));
         let mut failover = Failover::new(&self.routes[self.subject as usize], self.get_failover_delay(), start);
         let mut banks = self.preference.lock().clone();
@@ -38,8 +38,7 @@ impl Banks {
             && now < deadline
         {
             if report_time.take_if(|time| *time <= now).is_some() {
-                let cause = failures.describe_delay();
-                (self.delay_handler)(&format!("Waiting up to {timeout_seconds} s for the banks: {cause}"));
+                self.report_delay(&failures);
             }
             let reachable_count = self.count_reachable_banks(failover.get_eligible_banks(), &failures);
             if let Some(bank) = failover.add_bank(now, reachable_count < kind.get_initial_count()) {
@@ -69,7 +68,20 @@ impl Banks {
                 self.require_reachable_banks(kind.get_initial_count(), &failures)?;
             }
         }
-        Err(WalletError::Unavailable(format!("no result within {timeout_seconds} s; {}", failures.describe_delay())))
+        Err(self.create_timeout_error(&failures))
+    }
+
+    pub(super) fn report_delay(&self, failures: &Failures) {
+        let timeout_seconds = self.settings.timeout_seconds;
+        (self.delay_handler)(&format!(
+            "Waiting up to {timeout_seconds} s for the banks: {}",
+            failures.describe_delay()
+        ));
+    }
+
+    pub(super) fn create_timeout_error(&self, failures: &Failures) -> WalletError {
+        let timeout_seconds = self.settings.timeout_seconds;
+        WalletError::Unavailable(format!("no result within {timeout_seconds} s; {}", failures.describe_delay()))
     }
 
     /// Counts the `banks` that may be reachable. A bank is unreachable once each of its workers has refused a
@@ -81,7 +93,7 @@ impl Banks {
     }
 
     /// Fails unless `required_count` banks may be reachable.
-    fn require_reachable_banks(&self, required_count: usize, failures: &Failures) -> Result<()> {
+    pub(super) fn require_reachable_banks(&self, required_count: usize, failures: &Failures) -> Result<()> {
         let reachable_count = self.count_reachable_banks(&BankId::ALL, failures);
         let Some(cause) = failures.last_failure.as_ref().filter(|_| reachable_count < required_count) else {
             return Ok(());

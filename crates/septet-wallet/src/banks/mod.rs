@@ -4,6 +4,7 @@ mod collection;
 mod failover;
 mod failures;
 mod schedule;
+mod submission;
 
 use crate::routing::{AGREEMENT_COUNT, BankOrder, Route, Subject};
 use crate::{Result, WalletError};
@@ -11,9 +12,9 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use schedule::{Attempt, HEDGE_DELAY, RequestKind};
-use septet_api::{ApiClient, ApiError, ClientError, ClientOptions, WalletQuery};
+use septet_api::{ApiClient, ClientError, ClientOptions, WalletQuery};
 use septet_crypto::{BANK_COUNT, BankId, QUORUM};
-use septet_ledger::{CommitCertificate, NetworkFile, Payment};
+use septet_ledger::NetworkFile;
 use septet_ledger::{
     Height,
     view::{GetStatus, LedgerStatus},
@@ -219,27 +220,6 @@ impl Banks {
             }
         }
         Ok(newest)
-    }
-
-    /// Returns the verified certificate of `payment`, or the rejection that three banks gave.
-    pub async fn submit_payment(&self, payment: &Payment) -> Result<Result<CommitCertificate, ApiError>> {
-        let request = |client: ApiClient| async move {
-            match client.submit_payment(payment).await {
-                Ok(certificate) => {
-                    certificate.verify(&self.network.genesis, &payment.body.compute_hash()).map_err(reject_response)?;
-                    Ok(Ok(certificate))
-                }
-                Err(ClientError::Api(rejection)) if !rejection.code.is_transient() => Ok(Err(rejection)),
-                Err(error) => Err(error),
-            }
-        };
-        let mut codes = BTreeMap::new();
-        let decide = |bank, answer: Result<_, ApiError>| {
-            let Err(rejection) = &answer else { return Some(answer) };
-            codes.insert(bank, rejection.code);
-            (codes.values().filter(|&&code| code == rejection.code).count() >= AGREEMENT_COUNT).then_some(answer)
-        };
-        self.collect_answers(RequestKind::Submission, request, decide).await
     }
 
     /// Calls the preferred worker of the bank of `attempt`. After a failure, the next call goes to another worker.

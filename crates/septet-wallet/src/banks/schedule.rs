@@ -1,7 +1,8 @@
 //! When a request goes to one more bank, and to which.
 
+use crate::backoff::{Backoff, increase_repeat_delay, is_busy};
 use crate::routing::AGREEMENT_COUNT;
-use septet_api::{ClientError, ErrorCode};
+use septet_api::ClientError;
 use septet_crypto::BankId;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -9,10 +10,6 @@ use tokio::time::Instant;
 
 /// Time without an answer after which one more bank is asked.
 pub(super) const HEDGE_DELAY: Duration = Duration::from_millis(750);
-/// The first and the longest delay before a bank is asked again.
-const RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(1)];
-/// The first and the longest mean delay while three banks, and so an honest one, are busy.
-const BACKOFF_DELAYS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
 
 /// How a request uses the banks.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,8 +18,6 @@ pub(super) enum RequestKind {
     VerifiedQuery,
     /// Three banks must answer.
     AgreedQuery,
-    /// A bank holds the request until the payment commits, and each further bank adds load to all of them.
-    Submission,
 }
 
 impl RequestKind {
@@ -46,20 +41,8 @@ impl From<BankId> for Attempt {
     }
 }
 
-/// The mean of the next delay of an exponential backoff with jitter.
-struct Backoff(Duration);
-
-impl Backoff {
-    fn draw_delay(&mut self) -> Duration {
-        let delay = self.0.mul_f64(rand::random_range(0.5..1.5));
-        self.0 = (self.0 * 2).min(BACKOFF_DELAYS[1]);
-        delay
-    }
-}
-
 /// The attempts of one request. One more starts whenever an attempt fails or stalls, or all have ended.
 pub(super) struct Schedule {
-    kind: RequestKind,
     queue: VecDeque<Attempt>,
     /// The banks with an attempt in flight.
     pub active_banks: Vec<BankId>,
@@ -69,20 +52,17 @@ pub(super) struct Schedule {
     pub due_time: Instant,
     due_count: usize,
     retry_backoff: Backoff,
-    hedge_backoff: Backoff,
 }
 
 impl Schedule {
     pub fn new(kind: RequestKind, banks: impl IntoIterator<Item = BankId>, now: Instant) -> Self {
         Self {
-            kind,
             queue: banks.into_iter().map(Attempt::from).collect(),
             active_banks: Vec::new(),
             busy_banks: BTreeSet::new(),
             due_time: now,
             due_count: kind.get_initial_count(),
-            retry_backoff: Backoff(BACKOFF_DELAYS[0]),
-            hedge_backoff: Backoff(BACKOFF_DELAYS[0]),
+            retry_backoff: Backoff::default(),
         }
     }
 
@@ -100,9 +80,6 @@ impl Schedule {
         let attempts: Vec<_> = self.queue.drain(..self.due_count.min(self.queue.len())).collect();
         self.active_banks.extend(attempts.iter().map(|attempt| attempt.bank));
         (self.due_time, self.due_count) = (now + HEDGE_DELAY, 1);
-        if self.kind == RequestKind::Submission && self.has_busy_honest_bank() {
-            self.due_time += self.hedge_backoff.draw_delay();
-        }
         attempts
     }
 
@@ -115,11 +92,9 @@ impl Schedule {
         } else {
             self.queue.len()
         };
-        self.queue.insert(index, Attempt { bank, delay: (delay * 2).clamp(RETRY_DELAYS[0], RETRY_DELAYS[1]) });
+        self.queue.insert(index, Attempt { bank, delay: increase_repeat_delay(delay) });
 
-        // `not_certified` is transient too, but usually ends with the next block.
-        let code = error.and_then(ClientError::get_code);
-        let is_busy = matches!(code, Some(ErrorCode::Overloaded | ErrorCode::Unavailable | ErrorCode::Pending));
+        let is_busy = error.and_then(ClientError::get_code).is_some_and(is_busy);
         self.busy_banks.remove(&bank);
         self.busy_banks.extend(is_busy.then_some(bank));
         let needs_backoff = is_busy && self.has_busy_honest_bank();
@@ -131,20 +106,18 @@ impl Schedule {
         };
     }
 
-    /// Returns whether three banks are busy. A bank that holds a submission counts as busy.
+    /// Returns whether three banks are busy.
     fn has_busy_honest_bank(&self) -> bool {
-        let holding_banks = self.active_banks.iter().filter(|_| self.kind == RequestKind::Submission);
-        self.busy_banks.iter().chain(holding_banks).collect::<BTreeSet<_>>().len() >= AGREEMENT_COUNT
+        self.busy_banks.len() >= AGREEMENT_COUNT
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use septet_api::ErrorCode;
 
     const TIMEOUT: Duration = Duration::from_secs(20);
-    /// The time for which a worker holds a submission before it answers `pending`.
-    const HOLD_TIME: Duration = Duration::from_secs(3);
 
     /// Returns the start times of the attempts within [`TIMEOUT`], if each bank fails as `get_failure` specifies.
     fn simulate_attempts(kind: RequestKind, get_failure: impl Fn(BankId) -> (Duration, ErrorCode)) -> Vec<Duration> {
@@ -168,10 +141,10 @@ mod tests {
     #[test]
     fn backs_off_after_three_busy_banks() {
         for code in [ErrorCode::Overloaded, ErrorCode::Unavailable, ErrorCode::Pending] {
-            let times = simulate_attempts(RequestKind::Submission, |_| (Duration::ZERO, code));
+            let times = simulate_attempts(RequestKind::VerifiedQuery, |_| (Duration::ZERO, code));
             assert_eq!(times[..3], [Duration::ZERO; 3]);
             // The shortest delays are 0.5 s, 1 s and then 2 s.
-            assert!(times[3] >= BACKOFF_DELAYS[0] / 2 && (7..=14).contains(&times.len()), "{code}: {times:?}");
+            assert!(times[3] >= Duration::from_millis(500) && (7..=14).contains(&times.len()), "{code}: {times:?}");
         }
     }
 
@@ -182,10 +155,7 @@ mod tests {
     }
 
     #[test]
-    fn increases_the_hedge_delay_of_a_held_submission() {
-        let times = simulate_attempts(RequestKind::Submission, |_| (HOLD_TIME, ErrorCode::Pending));
-        assert_eq!(times[..3], [0, 1, 2].map(|index| HEDGE_DELAY * index));
-        assert!(times[2..].windows(2).all(|pair| pair[1] - pair[0] > HEDGE_DELAY) && times.len() <= 11, "{times:?}");
+    fn asks_one_more_bank_after_each_hedge_delay() {
         let times = simulate_attempts(RequestKind::VerifiedQuery, |_| (TIMEOUT, ErrorCode::Unavailable));
         assert_eq!(times, [0, 1, 2, 3, 4, 5, 6].map(|index| HEDGE_DELAY * index));
     }
@@ -193,7 +163,7 @@ mod tests {
     #[test]
     fn ignores_two_busy_or_silent_banks() {
         for (latency, expected) in [(Duration::ZERO, Duration::ZERO), (TIMEOUT, 2 * HEDGE_DELAY)] {
-            let times = simulate_attempts(RequestKind::Submission, |bank| {
+            let times = simulate_attempts(RequestKind::VerifiedQuery, |bank| {
                 if bank.get() <= 2 { (latency, ErrorCode::Pending) } else { (Duration::ZERO, ErrorCode::NotCertified) }
             });
             assert_eq!(times[2..7], [expected; 5]);

@@ -1,0 +1,67 @@
+//! The submission of one payment over the wallet's connections.
+
+use super::{Banks, collection::DELAY_REPORT_TIME, failures::Failures, reject_response, schedule::Attempt};
+use crate::{
+    Result, WalletError,
+    settlement::{RETRY_TIMEOUT, rank_banks, settle_payment},
+};
+use parking_lot::Mutex;
+use septet_api::{ApiClient, ApiError, select_entry_worker};
+use septet_crypto::BankId;
+use septet_ledger::{CommitCertificate, Payment};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// The interval at which a submission without a result checks whether any bank is reachable.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Banks {
+    /// Returns the verified certificate of `payment`, or the rejection that three banks gave.
+    pub async fn submit_payment(&self, payment: &Payment) -> Result<Result<CommitCertificate, ApiError>> {
+        let failures = Mutex::new(Failures::default());
+        let submit = async |bank: BankId, hold| {
+            let request = |client: ApiClient| async move {
+                let certificate = client.submit_with_hold(payment, hold).await?;
+                certificate.verify(&self.network.genesis, &payment.body.compute_hash()).map_err(reject_response)?;
+                Ok(certificate)
+            };
+            failures.lock().record_attempt(Attempt::from(bank));
+            let (_, result) = self.call_bank(Attempt::from(bank), &request).await;
+            failures.lock().record_result(bank, result.as_ref().err());
+            result
+        };
+        let mut banks = self.preference.lock().clone();
+        let reports = banks.iter().map(|bank| self.workers[bank.to_index()].lock()[0].get_healthy_banks());
+        let reports = Vec::from_iter(reports.flatten());
+        rank_banks(&mut banks, &reports);
+        banks.iter().for_each(|&bank| self.prefer_entry_worker(bank, payment));
+        tokio::select! {
+            result = settle_payment(banks, RETRY_TIMEOUT, &submit) => Ok(result),
+            error = self.wait_until_unavailable(&failures) => Err(error),
+        }
+    }
+
+    /// Makes the next call of `bank` go to the worker that sees other banks' batches with `payment`.
+    fn prefer_entry_worker(&self, bank: BankId, payment: &Payment) {
+        let urls = &self.network.wallet_urls[bank.to_index()];
+        let url = urls[select_entry_worker(&payment.body.nullifiers[0], urls.len())].trim_end_matches('/');
+        self.workers[bank.to_index()].lock().make_contiguous().sort_by_key(|client| client.get_url() != url);
+    }
+
+    /// Reports a delay, and returns once the timeout has passed or no bank is reachable.
+    async fn wait_until_unavailable(&self, failures: &Mutex<Failures>) -> WalletError {
+        let start = Instant::now();
+        let mut is_reported = false;
+        while start.elapsed() < self.get_timeout() {
+            sleep(CHECK_INTERVAL).await;
+            if let Err(error) = self.require_reachable_banks(1, &failures.lock()) {
+                return error;
+            }
+            if !is_reported && start.elapsed() >= DELAY_REPORT_TIME {
+                self.report_delay(&failures.lock());
+                is_reported = true;
+            }
+        }
+        self.create_timeout_error(&failures.lock())
+    }
+}
