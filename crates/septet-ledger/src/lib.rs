@@ -1,5 +1,6 @@
 //! Operations, execution rules and commit certificates. This crate does no I/O.
 
+mod audit_anchor;
 pub mod batch;
 mod certificate;
 mod checkpoint;
@@ -24,6 +25,7 @@ mod snapshot;
 pub mod view;
 mod withdrawal_claim;
 
+pub use audit_anchor::AuditAnchor;
 pub use certificate::{CertificateError, CommitCertificate, LedgerEntry, Sequence};
 pub use checkpoint::{Anchor, CertifiedCheckpoint, Checkpoint};
 pub use court_keys::CourtKeys;

@@ -1,6 +1,6 @@
 //! The operations that the ledger orders.
 
-use crate::{ApprovedOrder, ApprovedResolution, Genesis, PaymentBody, ResolutionAction, RuleVersion, Sequence};
+use crate::{ApprovedOrder, ApprovedResolution, AuditAnchor, Genesis, PaymentBody, ResolutionAction, RuleVersion, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
     AccountId, AccountKey, BANK_COUNT, BankId, Digest, KeyEpoch, LedgerId, OrderId, PublicKey, Signature, SigningKey,
@@ -49,6 +49,18 @@ pub enum BankAction {
     RecordPayout(Sequence),
     /// Prevents the commit of an order that the bank has proposed, whatever approvals it has.
     RevokeOrder(OrderId),
+    /// Fixes the end of the bank's audit log, so that a truncated or restored log is detected.
+    AnchorAuditLog(AuditAnchor),
+}
+
+impl BankAction {
+    /// Returns the identity under which this action of `bank` applies at most once.
+    pub fn compute_id(&self, ledger_id: &LedgerId, bank: BankId) -> Digest {
+        match self {
+            Self::AnchorAuditLog(anchor) => AuditAnchor::derive_id(ledger_id, bank, anchor.number),
+            _ => compute_action_digest(ledger_id, bank, self),
+        }
+    }
 }
 
 /// An action with its bank's signature. It applies at most once.
@@ -72,7 +84,7 @@ impl SignedAction {
         Self { bank, signature: key.sign(&compute_action_digest(ledger_id, bank, &action)), action }
     }
 
-    /// Returns the signed digest. It identifies the action, whichever signature accompanies it.
+    /// Returns the signed digest.
     pub fn compute_signed_digest(&self, ledger_id: &LedgerId) -> Digest {
         compute_action_digest(ledger_id, self.bank, &self.action)
     }
@@ -87,7 +99,7 @@ impl SignedAction {
             | BankAction::Blame(_)
             | BankAction::PostCeremonyPart(_)
             | BankAction::RecordPayout(_)
-            | BankAction::RevokeOrder(_) => &approval_keys[self.bank.to_index()],
+            | BankAction::RevokeOrder(_) | BankAction::AnchorAuditLog(_) => &approval_keys[self.bank.to_index()],
         };
         key.verify(&self.compute_signed_digest(&genesis.get_ledger_id()), &self.signature)
     }
@@ -124,7 +136,7 @@ impl Operation {
                 | BankAction::Blame(_)
                 | BankAction::PostCeremonyPart(_)
                 | BankAction::RecordPayout(_) => RuleVersion::V1,
-                BankAction::RevokeOrder(_) => RuleVersion::V2,
+                BankAction::RevokeOrder(_) | BankAction::AnchorAuditLog(_) => RuleVersion::V2,
             },
             Self::Resolution(resolution) => match resolution.content.action {
                 ResolutionAction::SetIssuanceLimit { .. }
@@ -142,7 +154,7 @@ impl Operation {
     pub fn compute_id(&self, ledger_id: &LedgerId) -> Digest {
         match self {
             Self::Payment(body) => body.compute_hash(),
-            Self::Bank(signed_action) => signed_action.compute_signed_digest(ledger_id),
+            Self::Bank(signed_action) => signed_action.action.compute_id(ledger_id, signed_action.bank),
             Self::Order(order) => order.content.compute_id().0,
             Self::Resolution(resolution) => crate::Approvable::compute_approval_digest(&resolution.content),
         }

@@ -100,7 +100,7 @@ impl LedgerState {
                 self.update_keys(|keys| keys.add_dealing((*bank, *epoch, dealing), height, sequence))?;
             }
             BankAction::PostCeremonyPart(part) => self.count_ceremony_part(*bank, part)?,
-            BankAction::RecordPayout(_) => {}
+            BankAction::RecordPayout(_) | BankAction::AnchorAuditLog(_) => {}
             BankAction::RevokeOrder(order_id) => {
                 require(!has_present_key && !self.freezes.is_queued(order_id), Rejection::CommittedOrder)?;
             }

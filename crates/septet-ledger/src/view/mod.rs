@@ -3,6 +3,7 @@
 //! Each query is a struct that implements [`TypedQuery`]. Processes exchange them as [`Query`] and [`QueryResult`].
 //! A bank answers as of its newest certified checkpoint, never from a block that is only executed.
 
+mod actions;
 mod bank;
 mod history;
 mod wallet;
@@ -11,6 +12,7 @@ pub use crate::execution::{
     ActiveFreeze, BadDealer, Blame, CompletedEpoch, Issuance, KeyState, OpenEpoch, OrderSummary, PaymentProbe,
     PublicParameters,
 };
+pub use actions::*;
 pub use bank::*;
 pub use history::*;
 pub use wallet::*;
@@ -108,6 +110,7 @@ define_queries! {
     ListFreezes -> Vec<ActiveFreeze>,
     ListResolutions -> Vec<Sequence>,
     ListBlames -> Vec<Blame>,
+    ListBankActions -> BankActionPage,
     GetIssuance -> [Issuance; BANK_COUNT],
     GetRules -> RuleSchedule,
     GetCourtKeys -> CourtKeys,

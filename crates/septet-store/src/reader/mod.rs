@@ -1,5 +1,6 @@
 //! Concurrent access to the certified ledger.
 
+mod actions;
 mod bank;
 mod history;
 mod snapshots;
