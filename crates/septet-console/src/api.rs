@@ -9,12 +9,17 @@ use axum::{
     routing::{get, post},
 };
 use septet_crypto::OrderId;
+use septet_ledger::PaymentReference;
 
 use crate::{
     ConsoleError, ErrorCode, Result,
     http::{ConsoleState, MAX_UPLOAD_BYTES, Path, Query, check_upload_size, get_header},
     model::*,
-    service::{Console, Officer, Permission, results::ExportedFile, tokens::TokenKind},
+    service::{
+        Console, Officer, Permission,
+        results::ExportedFile,
+        tokens::{TOKEN_BYTES, TokenKind},
+    },
 };
 
 pub(crate) fn create_router() -> Router<Arc<Console>> {
@@ -30,9 +35,12 @@ pub(crate) fn create_router() -> Router<Arc<Console>> {
         .route("/officers/{username}/reset", post(reset_officer))
         .route("/officers/{username}/disable", post(disable_officer))
         .route("/audit-log", get(export_audit_log))
+        .route("/audit-log/verify", post(verify_audit_log))
         .route("/customers", get(find_customers).post(register_customer))
         .route("/deposits", post(make_deposit))
         .route("/payouts", get(list_payouts).post(pay_out_withdrawal))
+        .route("/open-payouts", get(list_open_payouts))
+        .route("/open-payouts/{reference}/complete", post(complete_payout))
         .route("/transfer-requests", get(list_transfer_requests))
         .route("/transfer-requests/{request_number}/approve", post(approve_transfer))
         .route("/transfer-requests/{request_number}/reject", post(reject_transfer))
@@ -113,7 +121,7 @@ async fn list_officers(caller: Caller) -> Result<Json<Vec<OfficerRecord>>> {
 }
 
 async fn invite_officer(caller: Caller, Body(request): Body<NewOfficer>) -> Result<Json<IssuedToken>> {
-    caller.console.invite_officer(&caller.officer, &request).map(Json)
+    caller.console.invite_officer(&caller.officer, &request, Secret::generate(TOKEN_BYTES)).map(Json)
 }
 
 async fn confirm_officer(
@@ -125,23 +133,31 @@ async fn confirm_officer(
 }
 
 async fn reset_officer(caller: Caller, Path(username): Path<String>) -> Result<Json<IssuedToken>> {
-    caller.console.reset_officer(&caller.officer, &username).map(Json)
+    caller.console.reset_officer(&caller.officer, &username, Secret::generate(TOKEN_BYTES)).await.map(Json)
 }
 
 async fn disable_officer(caller: Caller, Path(username): Path<String>) -> Result<Json<()>> {
-    caller.console.disable_officer(&caller.officer, &username).map(Json)
+    caller.console.disable_officer(&caller.officer, &username).await.map(Json)
 }
 
 async fn export_audit_log(caller: Caller) -> Result<ExportedFile> {
-    caller.console.export_audit_log(&caller.officer)
+    caller.console.export_audit_log(&caller.officer).await
+}
+
+async fn verify_audit_log(caller: Caller) -> Result<Json<AuditVerification>> {
+    caller.console.verify_audit_log(&caller.officer).await.map(Json)
 }
 
 async fn find_customers(caller: Caller, Query(query): Query<PageQuery>) -> Result<Json<Page<CustomerAccount>>> {
     caller.console.find_customers(&caller.officer, &query).map(Json)
 }
 
-async fn register_customer(caller: Caller, Body(request): Body<RegistrationRequest>) -> Result<Json<CustomerAccount>> {
-    caller.console.register_customer(&caller.officer, &request).await.map(Json)
+async fn register_customer(
+    caller: Caller,
+    Query(options): Query<RegistrationOptions>,
+    Body(request): Body<RegistrationRequest>,
+) -> Result<Json<CustomerAccount>> {
+    caller.console.register_customer(&caller.officer, &request, options).await.map(Json)
 }
 
 async fn make_deposit(caller: Caller, Body(request): Body<DepositRequest>) -> Result<Json<DepositRecord>> {
@@ -154,6 +170,18 @@ async fn list_payouts(caller: Caller, Query(query): Query<PageQuery>) -> Result<
 
 async fn pay_out_withdrawal(caller: Caller, Body(request): Body<PayoutRequest>) -> Result<Json<Payout>> {
     caller.console.pay_out_withdrawal(&caller.officer, &request.claim).await.map(Json)
+}
+
+async fn list_open_payouts(caller: Caller, Query(query): Query<PageQuery>) -> Result<Json<Page<OpenPayout>>> {
+    caller.console.list_open_payouts(&caller.officer, &query).map(Json)
+}
+
+async fn complete_payout(
+    caller: Caller,
+    Path(reference): Path<PaymentReference>,
+    Body(request): Body<PayoutCompletion>,
+) -> Result<Json<Payout>> {
+    caller.console.complete_payout(&caller.officer, reference, request.finding).await.map(Json)
 }
 
 async fn list_transfer_requests(caller: Caller, Query(query): Query<PageQuery>) -> Result<Json<Page<TransferRequest>>> {

@@ -4,7 +4,7 @@ use std::{io::Write, path::Path, time::Duration};
 
 use reqwest::{Method, RequestBuilder, Response};
 use septet_crypto::OrderId;
-use septet_ledger::WithdrawalClaim;
+use septet_ledger::{PaymentReference, WithdrawalClaim};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{ConsoleError, Credentials, ErrorCode, Result, error::require, model::*};
@@ -141,9 +141,23 @@ impl ConsoleClient {
         self.download_file("audit-log", output).await
     }
 
+    /// Checks the console's audit log, and compares it with its newest anchor on the ledger.
+    pub async fn verify_audit_log(&self) -> Result<AuditVerification> {
+        self.post_json("audit-log/verify", &()).await
+    }
+
     /// Registers an account and waits until the ledger has committed it.
     pub async fn register_customer(&self, request: &RegistrationRequest) -> Result<CustomerAccount> {
-        self.post_json("customers", request).await
+        self.register_with_options(request, RegistrationOptions::default()).await
+    }
+
+    /// Like [`ConsoleClient::register_customer`], and overrules the refusals that `options` name.
+    pub async fn register_with_options(
+        &self,
+        request: &RegistrationRequest,
+        options: RegistrationOptions,
+    ) -> Result<CustomerAccount> {
+        fetch_json(self.build_request(Method::POST, "customers").query(&options).json(request)).await
     }
 
     /// Finds accounts by name, date of birth, identity number or account id.
@@ -166,6 +180,16 @@ impl ConsoleClient {
     /// Lists recorded payouts, newest first.
     pub async fn list_payouts(&self, query: &PageQuery) -> Result<Page<Payout>> {
         self.get_json("payouts", query).await
+    }
+
+    /// Lists the payouts that were interrupted, oldest first.
+    pub async fn list_open_payouts(&self, query: &PageQuery) -> Result<Page<OpenPayout>> {
+        self.get_json("open-payouts", query).await
+    }
+
+    /// Completes an open payout. It succeeds once, and the caller then pays unless `finding` says that it was sent.
+    pub async fn complete_payout(&self, reference: PaymentReference, finding: Option<PayoutFinding>) -> Result<Payout> {
+        self.post_json(&format!("open-payouts/{reference}/complete"), &PayoutCompletion { finding }).await
     }
 
     /// Lists the deposits and payouts that wait for a checker, oldest first.

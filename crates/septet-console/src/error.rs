@@ -32,6 +32,10 @@ define_text_enum! {
         CheckerApprovalRequired,
         /// The withdrawal has already been paid out.
         AlreadyPaidOut,
+        /// The customer has a frozen account, so a new account needs confirmation.
+        FrozenOwner,
+        /// The account is registered and its identity record is lost, so entering one needs confirmation.
+        IdentityMissing,
         /// The ledger refuses the operation.
         LedgerRejected,
         /// There were too many failed sign-ins.
@@ -59,9 +63,12 @@ impl ErrorCode {
             Self::Unauthenticated => StatusCode::UNAUTHORIZED,
             Self::Forbidden => StatusCode::FORBIDDEN,
             Self::NotFound => StatusCode::NOT_FOUND,
-            Self::Conflict | Self::MakerReviewRequired | Self::CheckerApprovalRequired | Self::AlreadyPaidOut => {
-                StatusCode::CONFLICT
-            }
+            Self::Conflict
+            | Self::MakerReviewRequired
+            | Self::CheckerApprovalRequired
+            | Self::AlreadyPaidOut
+            | Self::FrozenOwner
+            | Self::IdentityMissing => StatusCode::CONFLICT,
             Self::Throttled => StatusCode::TOO_MANY_REQUESTS,
             Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,

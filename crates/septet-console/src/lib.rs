@@ -25,4 +25,4 @@ pub use process::run;
 pub use service::is_control_character;
 pub use service::orders::parse_account;
 pub use service::provisioning::{generate_totp_code, provision_officer, provision_test_officers};
-pub use storage::open_records;
+pub use storage::{BackupManifest, create_backup, open_records, restore_backup};

@@ -1,18 +1,32 @@
 //! The console process.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use axum::middleware::from_fn_with_state;
+use axum::{
+    extract::{Request, State},
+    middleware::{Next, from_fn_with_state},
+    response::{IntoResponse as _, Response},
+};
 use commonware_runtime::Supervisor as _;
 use septet_config::BankDirectory;
 use septet_http::{HttpLimits, HttpServer, TlsIdentity};
 use septet_ledger::Role;
 use septet_link::{TokioContext, run_process};
+use tokio::time::timeout;
 
-use crate::{api, error::STORAGE_FAILURE, http, service::Console, web};
+use crate::{
+    ErrorCode, api,
+    error::STORAGE_FAILURE,
+    http::{self, ConsoleState},
+    service::Console,
+    storage::lock_directory,
+    web,
+};
 
 /// Database calls and other blocking work do not occupy these threads.
 const ASYNC_THREAD_COUNT: usize = 4;
+/// A request waits this long for a console that has just started.
+const MAX_RECONCILIATION_WAIT: Duration = Duration::from_secs(3);
 
 /// Runs the console of `directory` until the process receives SIGTERM or SIGINT.
 pub fn run(directory: &BankDirectory) -> anyhow::Result<()> {
@@ -20,8 +34,22 @@ pub fn run(directory: &BankDirectory) -> anyhow::Result<()> {
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::debug!(%error, "cannot disable transparent huge pages");
     }
-    let runtime_directory = directory.get_data_directory(Role::Console, 0).join("runtime");
-    run_process(&runtime_directory, ASYNC_THREAD_COUNT, |context| serve_console(context, directory))
+    let path = directory.get_data_directory(Role::Console, 0);
+    let _lock = lock_directory(&path)?;
+    run_process(&path.join("runtime"), ASYNC_THREAD_COUNT, |context| serve_console(context, directory))
+}
+
+/// A restored database can hold revoked tokens and lack deposits, so it answers nothing until it is reconciled.
+async fn wait_for_reconciliation(State(console): ConsoleState, request: Request, next: Next) -> Response {
+    let path = request.uri().path();
+    if path.starts_with("/assets/") || timeout(MAX_RECONCILIATION_WAIT, console.reconciliation.wait()).await.is_ok() {
+        return next.run(request).await;
+    }
+    let error = ErrorCode::Unavailable.with_message(
+        "the console has started, and serves no request until it has compared its records with the ledger; that needs \
+         this bank's validator and a quorum of banks",
+    );
+    if path.starts_with("/api/") { error.into_response() } else { web::render_startup_page(&console, &error) }
 }
 
 async fn serve_console(context: TokioContext, directory: &BankDirectory) -> anyhow::Result<()> {
@@ -31,15 +59,23 @@ async fn serve_console(context: TokioContext, directory: &BankDirectory) -> anyh
 
     let console = Arc::new(Console::open(context.child("console"), directory)?);
     console.serve_peers(config.listen).await?;
-    console.start_background_tasks()?;
     let router = api::create_router()
         .merge(web::create_router(console.clone()))
+        .layer(from_fn_with_state(console.clone(), wait_for_reconciliation))
         .layer(from_fn_with_state(console.clone(), http::add_security_headers))
-        .with_state(console);
+        .with_state(console.clone());
 
     tracing::info!(address = %server.get_address(), "the console is listening");
-    septet_config::set_ready(true);
+    let start_work = async {
+        console.reconcile_at_start().await;
+        console.start_background_tasks()?;
+        tracing::info!("the console has reconciled with the ledger");
+        let _ = console.reconciliation.set(());
+        septet_config::set_ready(true);
+        anyhow::Ok(())
+    };
     tokio::select! {
+        Err(error) = start_work => Err(error),
         never = server.serve(router) => match never {},
         cause = STORAGE_FAILURE.wait() => {
             let path = directory.get_data_directory(Role::Console, 0);

@@ -39,6 +39,11 @@ fn to_local_time(time_ms: u64) -> ZonedDateTime {
         .to_zoned_datetime(TimeZone::system())
 }
 
+/// Returns the current local date.
+pub(crate) fn get_date() -> civil::Date {
+    to_local_time(get_time_ms()).date()
+}
+
 /// Formats `time_ms` like `2027-01-08 14:30 CET`.
 pub fn format_time(time_ms: u64) -> String {
     to_local_time(time_ms).strftime("%Y-%m-%d %H:%M %Z").to_string()

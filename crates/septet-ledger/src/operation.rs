@@ -1,6 +1,8 @@
 //! The operations that the ledger orders.
 
-use crate::{ApprovedOrder, ApprovedResolution, AuditAnchor, Genesis, PaymentBody, ResolutionAction, RuleVersion, Sequence};
+use crate::{
+    ApprovedOrder, ApprovedResolution, AuditAnchor, Genesis, PaymentBody, ResolutionAction, RuleVersion, Sequence,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
     AccountId, AccountKey, BANK_COUNT, BankId, Digest, KeyEpoch, LedgerId, OrderId, PublicKey, Signature, SigningKey,
@@ -99,7 +101,8 @@ impl SignedAction {
             | BankAction::Blame(_)
             | BankAction::PostCeremonyPart(_)
             | BankAction::RecordPayout(_)
-            | BankAction::RevokeOrder(_) | BankAction::AnchorAuditLog(_) => &approval_keys[self.bank.to_index()],
+            | BankAction::RevokeOrder(_)
+            | BankAction::AnchorAuditLog(_) => &approval_keys[self.bank.to_index()],
         };
         key.verify(&self.compute_signed_digest(&genesis.get_ledger_id()), &self.signature)
     }

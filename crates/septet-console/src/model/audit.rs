@@ -2,8 +2,13 @@
 
 use rayon::prelude::*;
 use septet_crypto::{BankId, Digest, PublicKey, Signature, hash_value};
-use septet_ledger::Genesis;
+use septet_ledger::{Genesis, LedgerEntry};
 use serde::{Deserialize, Serialize};
+
+use crate::time::format_time_with_seconds;
+
+/// The action of the entry that a console writes when its log lacks an entry that an anchor fixes.
+pub const MISSING_ENTRIES_ACTION: &str = "detect_missing_entries";
 
 /// One action of an officer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,7 +44,7 @@ impl AuditEntry {
 #[error("entry {0} of the audit log is missing, was changed, or is not signed by this bank's console")]
 pub struct BrokenChain(pub u64);
 
-/// The end of a verified log. An auditor keeps it, because only a later comparison exposes removed final entries.
+/// The end of a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditHead {
     /// Number of entries.
@@ -67,4 +72,31 @@ impl AuditHead {
         }
         Ok(())
     }
+}
+
+/// The end that a log had when an anchor fixed it on the ledger.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AnchoredHead {
+    /// The end of the log.
+    pub head: AuditHead,
+    /// The anchor's entry in the ledger.
+    pub entry: LedgerEntry,
+}
+
+impl std::fmt::Display for AnchoredHead {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let time = format_time_with_seconds(self.entry.time_ms);
+        write!(formatter, "the ledger fixed the first {} entries at {time}", self.head.entry_count)
+    }
+}
+
+/// The result of checking a console's log, all of whose entries are unchanged, in order and signed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AuditVerification {
+    /// The end of the log.
+    pub head: AuditHead,
+    /// The newest anchor, if the ledger has one and the log has its entry.
+    pub anchor: Option<AnchoredHead>,
+    /// An entry for each time that final entries were removed, or lost in a restore.
+    pub gaps: Vec<AuditEntry>,
 }

@@ -17,6 +17,31 @@ pub struct RegistrationRequest {
     pub identity: IdentityRecord,
 }
 
+/// What the officer confirms for a registration that the console would otherwise refuse.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RegistrationOptions {
+    /// Opens the account although the identity number has a frozen one.
+    pub allow_frozen_owner: bool,
+    /// Takes the identity for that of the account's first registration, whose record the console has lost.
+    pub reenter_identity: bool,
+}
+
+/// Stands for an officer, a reference or a beneficiary that the console does not know.
+pub const UNKNOWN_TEXT: &str = "(unknown)";
+
+define_text_enum! {
+    /// How the console's identity record relates to the ledger's.
+    IdentityStatus {
+        /// They are equal.
+        Registered,
+        /// The console has lost its record, and all fields are empty.
+        Missing,
+        /// A maker has entered the record again. The console cannot compare it with the ledger's.
+        Reentered,
+    }
+}
+
 /// An account at this bank.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CustomerAccount {
@@ -24,6 +49,8 @@ pub struct CustomerAccount {
     pub account_id: AccountId,
     /// Its owner.
     pub identity: IdentityRecord,
+    /// Whether `identity` is the record on the ledger.
+    pub identity_status: IdentityStatus,
     /// The time of the registration request.
     pub created_ms: u64,
     /// The registration's sequence number, or `None` while it is pending.
@@ -59,6 +86,8 @@ pub struct DepositRecord {
     pub created_ms: u64,
     /// The deposit's sequence number, or `None` while it is pending.
     pub sequence: Option<u64>,
+    /// Whether an earlier request made the deposit, so that this one added nothing.
+    pub is_repeat: bool,
 }
 
 /// Records the payout of a withdrawal.
@@ -87,6 +116,55 @@ pub struct Payout {
 }
 
 define_text_enum! {
+    /// What an open payout waits for.
+    PayoutState {
+        /// The ledger has not noted it yet.
+        Pending,
+        /// The ledger has noted it, and nobody has been told to pay.
+        Payable,
+        /// The ledger noted it before the console last started. A checker must find out whether the money was sent.
+        Uncertain,
+    }
+}
+
+/// An authorized payout that was interrupted, or that the console knows only from the ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenPayout {
+    /// The withdrawal.
+    pub reference: PaymentReference,
+    /// The amount to pay.
+    pub amount: u64,
+    /// The beneficiary, once a maker has entered the claim.
+    pub beneficiary: Option<String>,
+    /// The maker who entered the claim.
+    pub maker: Option<String>,
+    /// The checker who approved the payout.
+    pub checker: Option<String>,
+    /// The time of the authorization.
+    pub created_ms: u64,
+    /// What it waits for.
+    pub state: PayoutState,
+}
+
+define_text_enum! {
+    /// What the bank's own accounts show of an uncertain payout.
+    PayoutFinding {
+        /// The money was sent, so nothing more is paid.
+        Sent,
+        /// The money was not sent, so it is paid now.
+        NotSent,
+    }
+}
+
+/// Completes an open payout.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PayoutCompletion {
+    /// A checker's finding, which an uncertain payout needs and any other refuses.
+    pub finding: Option<PayoutFinding>,
+}
+
+define_text_enum! {
     /// The direction in which money moves between the bank's own books and the ledger.
     TransferKind {
         /// Into the ledger.
@@ -107,6 +185,12 @@ pub struct Transfer {
     pub payee: String,
     /// The amount.
     pub amount: u64,
+}
+
+impl From<Payout> for Transfer {
+    fn from(Payout { reference, beneficiary, amount, .. }: Payout) -> Self {
+        Self { kind: TransferKind::Payout, reference: reference.to_string(), payee: beneficiary, amount }
+    }
 }
 
 /// A transfer that exceeds its maker's daily limit, and waits for a checker.

@@ -1,6 +1,6 @@
 //! Writes and reads the audit log. An action and its entry are one transaction.
 
-use std::{collections::HashSet, fmt::Display, io::Write, sync::Arc};
+use std::{collections::HashSet, fmt::Display, io::Write, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension as _, Row};
@@ -8,48 +8,68 @@ use septet_crypto::{Digest, Signature, SigningKey, hash_value};
 
 use super::{Console, Officer, Permission, results::ExportedFile};
 use crate::{
-    Result,
+    ErrorCode, Result,
     error::require,
-    model::{AuditEntry, AuditHead, BrokenChain, Page, PageQuery},
+    model::{AuditEntry, AuditHead, AuditVerification, MISSING_ENTRIES_ACTION, Page, PageQuery},
     storage::{Search, query_rows},
     time::{MINUTE_MS, get_time_ms},
 };
 
 const ENTRIES_PER_READ: usize = 10_000;
+/// An export does not wait longer for the ledger.
+const ANCHOR_QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_SEARCH_BYTES: usize = 1000;
 
 /// The current minute and the views logged in it. A page that refreshes itself is logged once per minute.
 #[derive(Default)]
 pub(super) struct RecentViews(Mutex<(u64, HashSet<Digest>)>);
 
-/// Appends an entry whose `fields` are the officer, the action, the subject and the detail.
-pub(super) fn append_entry(
-    connection: &Connection,
-    key: &SigningKey,
-    empty_head: AuditHead,
-    fields: [&str; 4],
-) -> Result<()> {
-    let sql = "SELECT number, hash FROM audit_log ORDER BY number DESC LIMIT 1";
-    let head = connection
-        .prepare_cached(sql)?
-        .query_one((), |row| Ok(AuditHead { entry_count: row.get(0)?, hash: Digest(row.get(1)?) }));
-    let head = head.optional()?.unwrap_or(empty_head);
-    let [officer, action, subject, detail] = fields.map(String::from);
-    let (number, time_ms) = (head.entry_count + 1, get_time_ms());
-    let entry = AuditEntry {
-        number,
-        time_ms,
-        officer,
-        action,
-        subject,
-        detail,
-        hash: head.hash,
-        signature: Signature([0; 64]),
-    };
-    let hash = entry.compute_hash(&head.hash);
-    let values = (number, time_ms, entry.officer, entry.action, entry.subject, entry.detail, hash.0, key.sign(&hash).0);
-    connection.prepare_cached("INSERT INTO audit_log VALUES (?, ?, ?, ?, ?, ?, ?, ?)")?.execute(values)?;
-    Ok(())
+/// Signs and appends the entries of one bank's log.
+pub(super) struct AuditWriter<'a> {
+    pub key: &'a SigningKey,
+    pub empty_head: AuditHead,
+}
+
+impl AuditWriter<'_> {
+    pub fn read_head(&self, connection: &Connection) -> Result<AuditHead> {
+        let sql = "SELECT number, hash FROM audit_log ORDER BY number DESC LIMIT 1";
+        let head = connection
+            .prepare_cached(sql)?
+            .query_one((), |row| Ok(AuditHead { entry_count: row.get(0)?, hash: Digest(row.get(1)?) }));
+        Ok(head.optional()?.unwrap_or(self.empty_head))
+    }
+
+    /// Appends an entry whose `fields` are the officer, the action, the subject and the detail.
+    pub fn append_entry(&self, connection: &Connection, fields: [&str; 4]) -> Result<()> {
+        let head = self.read_head(connection)?;
+        let [officer, action, subject, detail] = fields.map(String::from);
+        let entry = AuditEntry {
+            number: head.entry_count + 1,
+            time_ms: get_time_ms(),
+            officer,
+            action,
+            subject,
+            detail,
+            hash: head.hash,
+            signature: Signature([0; 64]),
+        };
+        let hash = entry.compute_hash(&head.hash);
+        let AuditEntry { number, time_ms, officer, action, subject, detail, .. } = entry;
+        let values = (number, time_ms, officer, action, subject, detail, hash.0, self.key.sign(&hash).0);
+        connection.prepare_cached("INSERT INTO audit_log VALUES (?, ?, ?, ?, ?, ?, ?, ?)")?.execute(values)?;
+        Ok(())
+    }
+
+    /// Logs what the console has done by itself.
+    pub fn log_console_action(
+        &self,
+        connection: &Connection,
+        action: &str,
+        subject: impl Display,
+        detail: impl Display,
+    ) -> Result<()> {
+        self.append_entry(connection, ["(console)", action, &subject.to_string(), &detail.to_string()])
+    }
 }
 
 fn read_entry(row: &Row<'_>) -> rusqlite::Result<AuditEntry> {
@@ -66,6 +86,10 @@ fn read_entry(row: &Row<'_>) -> rusqlite::Result<AuditEntry> {
 }
 
 impl Console {
+    pub(super) fn get_audit_writer(&self) -> AuditWriter<'_> {
+        AuditWriter { key: &self.console_key, empty_head: AuditHead::new(&self.genesis, self.bank) }
+    }
+
     pub(super) fn log_action(
         &self,
         connection: &Connection,
@@ -74,13 +98,7 @@ impl Console {
         subject: impl Display,
         detail: impl Display,
     ) -> Result<()> {
-        let empty_head = AuditHead::new(&self.genesis, self.bank);
-        append_entry(
-            connection,
-            &self.console_key,
-            empty_head,
-            [username, action, &subject.to_string(), &detail.to_string()],
-        )
+        self.get_audit_writer().append_entry(connection, [username, action, &subject.to_string(), &detail.to_string()])
     }
 
     /// Logs an export. Call it before the data leaves the service.
@@ -143,24 +161,34 @@ impl Console {
         self.storage.records.read(|connection| query_rows(connection, sql, (number, ENTRIES_PER_READ), read_entry))
     }
 
-    /// Checks every hash and signature of the stored log.
-    pub fn verify_audit_log(&self, officer: &Officer) -> Result<Result<AuditHead, BrokenChain>> {
+    /// Checks every hash and signature of the stored log, and compares it with its newest anchor on the ledger.
+    pub async fn verify_audit_log(&self, officer: &Officer) -> Result<AuditVerification> {
         officer.check_permission(Permission::ViewAuditLog)?;
+        let anchor = self.check_newest_anchor().await?;
         self.log_export(officer, "verify_audit_log", "", "")?;
-        let (mut head, public_key) = (AuditHead::new(&self.genesis, self.bank), self.console_key.get_public_key());
+        let mut head = AuditHead::new(&self.genesis, self.bank);
+        let mut gaps = Vec::new();
+        let public_key = self.console_key.get_public_key();
         loop {
             let entries = self.read_entries_after(head.entry_count)?;
             let verdict = tokio::task::block_in_place(|| head.verify_entries(&public_key, &entries));
-            if verdict.is_err() || entries.len() < ENTRIES_PER_READ {
-                return Ok(verdict.map(|()| head));
+            verdict.map_err(|error| ErrorCode::Conflict.with_message(error))?;
+            gaps.extend(entries.iter().filter(|entry| entry.action == MISSING_ENTRIES_ACTION).cloned());
+            if entries.len() < ENTRIES_PER_READ {
+                return Ok(AuditVerification { head, anchor, gaps });
             }
         }
     }
 
-    /// Exports the log with one JSON entry per line.
-    pub fn export_audit_log(self: &Arc<Self>, officer: &Officer) -> Result<ExportedFile> {
+    /// Exports the log with one JSON entry per line. The export's own entry says which anchor the log matches.
+    pub async fn export_audit_log(self: &Arc<Self>, officer: &Officer) -> Result<ExportedFile> {
         officer.check_permission(Permission::ViewAuditLog)?;
-        self.log_export(officer, "export_audit_log", "", "")?;
+        let detail = match tokio::time::timeout(ANCHOR_QUERY_TIMEOUT, self.check_newest_anchor()).await {
+            Ok(Ok(Some(anchor))) => anchor.to_string(),
+            Ok(Ok(None)) => "no anchor on the ledger matches the log".to_owned(),
+            Ok(Err(_)) | Err(_) => "the ledger is unavailable, so the log was not compared with it".to_owned(),
+        };
+        self.log_export(officer, "export_audit_log", "", detail)?;
         let console = self.clone();
         let write_content = Box::new(move |output: &mut dyn Write| Ok(console.write_entries(output)?));
         Ok(ExportedFile {

@@ -1,136 +1,64 @@
-//! Registration and search of the bank's own customers.
+//! Search of the bank's own customers, and the accounts that belong to one person.
 
-use std::sync::Arc;
+use std::time::Duration;
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
-use septet_crypto::{AccountId, Digest, encode};
-use septet_escrow::IdentityCiphertext;
-use septet_ledger::{
-    BankAction, Registration,
-    view::{AccountStatus, FindAccounts, GetStatus, MAX_QUERY_ITEMS},
-};
+use septet_crypto::{AccountId, Digest};
+use septet_ledger::view::{AccountStatus, FindAccounts, MAX_QUERY_ITEMS};
 
-use super::{Console, Officer, Permission, normalize_text, orders::parse_account};
+use super::{Console, Officer, Permission, to_ledger_error};
 use crate::{
     ErrorCode, Result,
-    error::require,
-    model::{CustomerAccount, IdentityRecord, Page, PageQuery, RegistrationRequest},
-    storage::{RowExt as _, Storage, query_rows},
-    time::get_time_ms,
+    matching::{SearchPattern, derive_identity_key},
+    model::{CustomerAccount, IdentityRecord, IdentityStatus, Page, PageQuery},
+    storage::{IndexedTable, RowExt as _, Search, query_rows},
+};
+
+/// A page waits this long for the state of freezes, and otherwise says that it is unknown.
+const FREEZE_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+
+const ACCOUNTS: IndexedTable = IndexedTable {
+    table: "accounts",
+    view: "account_states",
+    number_column: "account_number",
+    index: "account_search",
+    amount_column: None,
 };
 
 fn read_account(row: &Row<'_>) -> rusqlite::Result<CustomerAccount> {
     Ok(CustomerAccount {
         account_id: row.parse_column("account_id")?,
         identity: row.decode_column("identity")?,
+        identity_status: row.parse_column("identity_status")?,
         created_ms: row.get("created_ms")?,
         sequence: row.get("sequence")?,
     })
 }
 
 /// Returns the account and the id of its registration.
-fn find_account(connection: &Connection, account_id: AccountId) -> Result<Option<(CustomerAccount, Digest)>> {
+pub(super) fn find_account(
+    connection: &Connection,
+    account_id: AccountId,
+) -> Result<Option<(CustomerAccount, Digest)>> {
     let sql = "SELECT * FROM account_states WHERE account_id = ?";
     let read_row = |row: &Row<'_>| Ok((read_account(row)?, row.parse_column("operation_id")?));
     Ok(connection.query_one(sql, [account_id.to_string()], read_row).optional()?)
 }
 
-fn format_search_text(CustomerAccount { account_id, identity, .. }: CustomerAccount) -> String {
-    format!("{} {} {} {account_id}", identity.name, identity.date_of_birth, identity.identity_number)
-}
-
-fn normalize_identity(identity: &IdentityRecord) -> Result<IdentityRecord> {
-    let normalize_field = |field, text| normalize_text(field, text, IdentityRecord::MAX_TEXT_SIZE);
-    let date_of_birth = normalize_field("the date of birth", &identity.date_of_birth)?;
-    let is_iso_date = date_of_birth.parse::<jiff::civil::Date>().is_ok_and(|date| date.to_string() == date_of_birth);
-    require!(is_iso_date, InvalidInput, "the date of birth is {date_of_birth:?}, expected a date such as 1990-01-31");
-    Ok(IdentityRecord {
-        name: normalize_field("the name", &identity.name)?,
-        date_of_birth,
-        identity_number: normalize_field("the identity number", &identity.identity_number)?,
-        address: normalize_field("the address", &identity.address)?,
-    })
-}
-
 impl Console {
-    pub async fn register_customer(
-        self: &Arc<Self>,
-        officer: &Officer,
-        request: &RegistrationRequest,
-    ) -> Result<CustomerAccount> {
-        officer.check_permission(Permission::ServeCustomers)?;
-        let account_id = AccountId::derive(&request.account_key, self.bank);
-        let identity = normalize_identity(&request.identity)?;
-        let registration = Registration {
-            account_key: request.account_key,
-            identity: self.encrypt_identity(account_id, &identity).await?,
-        };
-        let ledger_status = self.query_accounts(&[account_id]).await?;
-        let operation_id = self.storage.records.write(|connection| match find_account(connection, account_id)? {
-            Some((account, operation_id)) => {
-                let owner = &account.identity.name;
-                require!(
-                    account.identity == identity,
-                    Conflict,
-                    "the account key is registered to {owner:?} with other details"
-                );
-                Ok(operation_id)
-            }
-            None => self.insert_account(connection, officer, &identity, registration),
-        })?;
-        match ledger_status.first().and_then(|status| status.registration) {
-            // Either the request is repeated, or the database was restored from a backup that lacks the account.
-            Some((sequence, _)) => self.finish_operation(operation_id, sequence)?,
-            None => self.commit_operation(operation_id).await?,
-        }
-        self.load_account(account_id)
-    }
-
-    async fn encrypt_identity(&self, account_id: AccountId, identity: &IdentityRecord) -> Result<IdentityCiphertext> {
-        let escrow_key = self.query_ledger(GetStatus).await?.parameters.escrow_key;
-        let escrow_key =
-            escrow_key.ok_or_else(|| ErrorCode::Unavailable.with_message(septet_ledger::Rejection::KeyNotReady))?;
-        IdentityCiphertext::encrypt(identity, &escrow_key, self.genesis.get_ledger_id(), account_id, &mut rand::rng())
-            .map_err(|error| ErrorCode::InvalidInput.with_message(error))
-    }
-
-    fn insert_account(
-        &self,
-        connection: &Connection,
-        officer: &Officer,
-        identity: &IdentityRecord,
-        registration: Registration,
-    ) -> Result<Digest> {
-        let account_id = AccountId::derive(&registration.account_key, self.bank);
-        let operation_id = self.insert_operation(connection, BankAction::Register(Box::new(registration)))?;
-        connection.execute(
-            "INSERT INTO accounts VALUES (NULL, ?, ?, ?, ?, ?)",
-            (
-                account_id.to_string(),
-                encode(identity),
-                &identity.identity_number,
-                get_time_ms(),
-                operation_id.to_string(),
-            ),
-        )?;
-        self.log_action(connection, &officer.username, "register_customer", account_id, "")?;
-        Ok(operation_id)
-    }
-
-    /// Builds the word index, so that the first search need not.
-    pub(super) fn index_customers(&self) -> Result<()> {
-        let Storage { records, account_index, .. } = &self.storage;
-        records.read(|connection| account_index.index_new_rows(connection, read_account, format_search_text))
-    }
-
     pub fn find_customers(&self, officer: &Officer, query: &PageQuery) -> Result<Page<CustomerAccount>> {
         officer.check_permission(Permission::ViewCustomers)?;
         self.log_page_view(officer, "find_customers", "", query)?;
-        let Storage { records, account_index, .. } = &self.storage;
-        let search =
-            parse_account(&query.search).map_or_else(|_| query.search.clone(), |account_id| account_id.to_string());
-        let query = PageQuery { search, ..*query };
-        records.read(|connection| account_index.read_page(connection, &query, read_account, format_search_text))
+        let pattern = SearchPattern::new(&query.search, &self.genesis.currency);
+        self.storage.records.read(|connection| ACCOUNTS.read_page(connection, &pattern, query, read_account))
+    }
+
+    /// Lists the accounts whose identity record is lost, which no search by person can find.
+    pub fn list_unidentified_accounts(&self, officer: &Officer, query: &PageQuery) -> Result<Page<CustomerAccount>> {
+        officer.check_permission(Permission::ViewCustomers)?;
+        let mut search = Search::new("account_states");
+        search.add_condition("identity_status = 'missing'");
+        self.storage.records.read(|connection| search.read_page(connection, "account_number", query, read_account))
     }
 
     pub fn get_customer(&self, officer: &Officer, account_id: AccountId) -> Result<CustomerAccount> {
@@ -139,13 +67,57 @@ impl Console {
         self.log_view(officer, "view_customer", account_id, "").map(|()| account)
     }
 
-    /// Returns every account with the identity number of `account`.
+    fn load_owner_accounts(&self, identity: &IdentityRecord) -> Result<Vec<CustomerAccount>> {
+        let sql = "SELECT * FROM account_states WHERE identity_key = ? ORDER BY account_number";
+        let identity_key = derive_identity_key(&identity.identity_number);
+        self.storage.records.read(|connection| query_rows(connection, sql, [identity_key], read_account))
+    }
+
+    /// Returns every account with the identity number of `account`, in any spelling.
     pub fn list_owner_accounts(&self, officer: &Officer, account: &CustomerAccount) -> Result<Vec<CustomerAccount>> {
         officer.check_permission(Permission::ViewCustomers)?;
-        let sql = "SELECT * FROM account_states WHERE identity_number = ? ORDER BY account_number";
-        self.storage
-            .records
-            .read(|connection| query_rows(connection, sql, [&account.identity.identity_number], read_account))
+        if derive_identity_key(&account.identity.identity_number).is_empty() {
+            return Ok(vec![account.clone()]);
+        }
+        self.load_owner_accounts(&account.identity)
+    }
+
+    /// Returns the accounts with the name and date of birth of `account` and another identity number.
+    pub fn list_namesake_accounts(&self, officer: &Officer, account: &CustomerAccount) -> Result<Vec<CustomerAccount>> {
+        officer.check_permission(Permission::ViewCustomers)?;
+        if account.identity_status == IdentityStatus::Missing {
+            return Ok(Vec::new());
+        }
+        let IdentityRecord { name, date_of_birth, identity_number, .. } = &account.identity;
+        let parse_search = |text| SearchPattern::new(text, &self.genesis.currency);
+        let sql = "SELECT * FROM account_states
+                   WHERE account_number IN (SELECT rowid FROM account_search WHERE account_search MATCH ?)
+                       AND identity_key != derive_identity_key(?)
+                   ORDER BY account_number";
+        let values = (parse_search(date_of_birth).format_index_query(), identity_number);
+        let mut accounts = self.storage.records.read(|connection| query_rows(connection, sql, values, read_account))?;
+        // Either name may have a middle name that the other lacks.
+        let name_pattern = parse_search(name);
+        accounts.retain(|CustomerAccount { identity, .. }| {
+            identity.date_of_birth == *date_of_birth
+                && (name_pattern.matches_text(&identity.name)
+                    || SearchPattern::new(&identity.name, &self.genesis.currency).matches_text(name))
+        });
+        Ok(accounts)
+    }
+
+    /// Returns how many active freezes cover each of `accounts`.
+    pub async fn count_freezes(&self, accounts: &[CustomerAccount]) -> Result<Vec<usize>> {
+        let account_ids: Vec<_> = accounts.iter().map(|account| account.account_id).collect();
+        let statuses = tokio::time::timeout(FREEZE_QUERY_TIMEOUT, self.query_accounts(&account_ids)).await;
+        Ok(statuses.map_err(to_ledger_error)??.iter().map(|status| status.freeze_order_ids.len()).collect())
+    }
+
+    /// Returns how many accounts with the identity number of `identity` are frozen.
+    pub(super) async fn count_frozen_accounts(&self, identity: &IdentityRecord) -> Result<usize> {
+        let account_ids: Vec<_> =
+            self.load_owner_accounts(identity)?.iter().map(|account| account.account_id).collect();
+        Ok(self.query_accounts(&account_ids).await?.iter().filter(|status| !status.freeze_order_ids.is_empty()).count())
     }
 
     pub(super) fn load_account(&self, account_id: AccountId) -> Result<CustomerAccount> {

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use rusqlite::{Connection, OptionalExtension as _, Row};
+use anyhow::Context as _;
+use rusqlite::{Connection, OptionalExtension as _, Row, params_from_iter};
 use septet_crypto::{AccountId, Digest};
 use septet_ledger::{BankAction, Deposit, view::GetIssuance};
 
@@ -10,33 +11,119 @@ use super::{Console, Officer, Permission, normalize_text, transfers::Authorizati
 use crate::{
     Result,
     error::require,
-    model::{DepositRecord, DepositRequest, Page, PageQuery, Transfer, TransferKind},
+    matching::derive_reference_key,
+    model::{DepositRecord, DepositRequest, Page, PageQuery, Transfer, TransferKind, UNKNOWN_TEXT},
     storage::{RowExt as _, Search},
-    time::get_time_ms,
+    time::{format_time, get_time_ms},
 };
 
-const DEPOSITS: &str = "deposits JOIN operations USING (operation_id)";
 const MAX_REFERENCE_BYTES: usize = 200;
 
 fn read_deposit(row: &Row<'_>) -> rusqlite::Result<DepositRecord> {
+    let read_text =
+        |column| row.get::<_, Option<String>>(column).map(|text| text.unwrap_or_else(|| UNKNOWN_TEXT.into()));
     Ok(DepositRecord {
-        reference: row.get("reference")?,
+        reference: read_text("reference")?,
         account_id: row.parse_column("account_id")?,
         amount: row.parse_column("amount")?,
-        maker: row.get("maker")?,
+        maker: read_text("maker")?,
         checker: row.get("checker")?,
         created_ms: row.get("created_ms")?,
         sequence: row.get("sequence")?,
+        is_repeat: false,
     })
 }
 
-/// Returns the deposit with `reference` and the id of its operation.
-fn load_deposit(connection: &Connection, reference: &str) -> rusqlite::Result<(DepositRecord, Digest)> {
-    let sql = format!("SELECT * FROM {DEPOSITS} WHERE reference = ?");
-    connection.query_one(&sql, [reference], |row| Ok((read_deposit(row)?, row.parse_column("operation_id")?)))
+/// A deposit whose reference has the key of a requested one.
+struct EarlierDeposit {
+    record: DepositRecord,
+    operation_id: Digest,
+    /// False if only the ledger has the deposit, and the spelling of its reference is lost.
+    has_reference: bool,
 }
 
 impl Console {
+    /// The id derives from the reference, so that a restored console finds the reference's deposit on the ledger.
+    fn derive_deposit_id(&self, reference: &str) -> Digest {
+        self.storage.key.hash_value("septet/console/deposit-id/v2", &derive_reference_key(reference))
+    }
+
+    /// Returns the deposit that has used the reference of `transfer`. Of several, it is the most similar one.
+    fn find_deposit(&self, connection: &Connection, transfer: &Transfer) -> Result<Option<EarlierDeposit>> {
+        let reference = &transfer.reference;
+        // Release 0.1.0 derived the id from the exact spelling.
+        let release_ids = [reference.clone(), reference.to_uppercase(), reference.to_lowercase()]
+            .map(|spelling| self.storage.key.hash_value("septet/console/deposit-id/v1", &spelling));
+        let deposit_ids: Vec<_> = release_ids.into_iter().chain([self.derive_deposit_id(reference)]).collect();
+        let sql = "SELECT * FROM (
+                       SELECT * FROM deposit_states WHERE reference_key = derive_reference_key(?1)
+                       UNION ALL SELECT * FROM deposit_states WHERE deposit_id IN (?4, ?5, ?6, ?7)
+                   )
+                   ORDER BY reference IS NOT ?1, (account_id, amount) != (?2, ?3) LIMIT 1";
+        let values = [reference.clone(), transfer.payee.clone(), transfer.amount.to_string()];
+        let values = params_from_iter(values.into_iter().chain(deposit_ids.iter().map(Digest::to_string)));
+        let deposit = connection.prepare_cached(sql)?.query_one(values, |row| {
+            Ok(EarlierDeposit {
+                record: read_deposit(row)?,
+                operation_id: row.parse_column("operation_id")?,
+                has_reference: row.get::<_, Option<String>>("reference")?.is_some(),
+            })
+        });
+        Ok(deposit.optional()?)
+    }
+
+    /// Fails unless `transfer` repeats `earlier`. Another spelling is refused, because it may mean another deposit.
+    fn check_repetition(&self, earlier: &EarlierDeposit, transfer: &Transfer) -> Result<()> {
+        let DepositRecord { reference, account_id, amount, created_ms, .. } = &earlier.record;
+        let is_same_spelling = !earlier.has_reference || *reference == transfer.reference;
+        let spelling = if is_same_spelling { String::new() } else { format!(", spelled {reference:?},") };
+        require!(
+            is_same_spelling && account_id.to_string() == transfer.payee && *amount == transfer.amount,
+            Conflict,
+            "the reference {:?}{spelling} belongs to a deposit of {} to account {account_id} at {}; nothing was credited",
+            transfer.reference,
+            self.genesis.currency.format_amount(*amount),
+            format_time(*created_ms)
+        );
+        Ok(())
+    }
+
+    fn insert_deposit(
+        &self,
+        connection: &Connection,
+        authorization: Authorization<'_>,
+        transfer: &Transfer,
+        account_id: AccountId,
+    ) -> Result<Digest> {
+        let Transfer { reference, payee, amount, .. } = transfer;
+        let deposit = Deposit { deposit_id: self.derive_deposit_id(reference), account_id, amount: *amount };
+        let operation_id = self.insert_operation(connection, BankAction::Deposit(deposit))?;
+        let (maker, checker) = authorization.get_usernames();
+        connection.execute(
+            "INSERT INTO deposits (reference, reference_key, account_id, amount, maker, checker, created_ms, operation_id)
+             VALUES (?1, derive_reference_key(?1), ?2, ?3, ?4, ?5, ?6, ?7)",
+            (reference, payee, amount.to_string(), maker, checker, get_time_ms(), operation_id.to_string()),
+        )?;
+        self.complete_transfer(connection, authorization, transfer).map(|()| operation_id)
+    }
+
+    /// Stores a deposit that only the ledger had.
+    pub(super) fn insert_recovered_deposit(
+        &self,
+        connection: &Connection,
+        deposit: &Deposit,
+        created_ms: u64,
+        operation_id: Digest,
+    ) -> Result<()> {
+        let Deposit { deposit_id, account_id, amount } = deposit;
+        connection.execute(
+            "INSERT INTO recovered_deposits VALUES (?, ?, ?, ?, ?)",
+            (operation_id.to_string(), deposit_id.to_string(), account_id.to_string(), amount.to_string(), created_ms),
+        )?;
+        let amount = self.genesis.currency.format_amount(*amount);
+        self.get_audit_writer().log_console_action(connection, "recover_deposit", account_id, amount)
+    }
+
     pub async fn make_deposit(self: &Arc<Self>, officer: &Officer, request: &DepositRequest) -> Result<DepositRecord> {
         officer.check_permission(Permission::ServeCustomers)?;
         let transfer = Transfer {
@@ -45,6 +132,12 @@ impl Console {
             payee: request.account_id.to_string(),
             amount: request.amount,
         };
+        let reference = &transfer.reference;
+        require!(
+            !derive_reference_key(reference).is_empty(),
+            InvalidInput,
+            "the reference {reference:?} has no letter or digit"
+        );
         self.execute_deposit(Authorization::Maker(officer), &transfer).await
     }
 
@@ -53,37 +146,27 @@ impl Console {
         authorization: Authorization<'_>,
         transfer: &Transfer,
     ) -> Result<DepositRecord> {
-        let (reference, amount) = (&transfer.reference, transfer.amount);
         let account_id: AccountId = transfer.payee.parse().map_err(anyhow::Error::from)?;
-        if self.storage.records.read(|connection| Ok(load_deposit(connection, reference).optional()?))?.is_none() {
-            self.check_deposit(account_id, amount).await?;
+        if self.storage.records.read(|connection| self.find_deposit(connection, transfer))?.is_none() {
+            self.check_deposit(account_id, transfer.amount).await?;
         }
-        let (deposit, operation_id) = self.storage.records.write(|connection| {
-            if load_deposit(connection, reference).optional()?.is_none() {
-                if let Err(error) = self.authorize_transfer(connection, authorization, transfer)? {
-                    return Ok(Err(error));
-                }
-                // The id derives from the reference, so the ledger ignores a repetition even if this record is lost.
-                let deposit_id = self.storage.key.hash_value("septet/console/deposit-id/v1", reference);
-                let operation_id =
-                    self.insert_operation(connection, BankAction::Deposit(Deposit { deposit_id, account_id, amount }))?;
-                let (maker, checker) = authorization.get_usernames();
-                let (amount, operation_id) = (amount.to_string(), operation_id.to_string());
-                let values = (reference, &transfer.payee, amount, maker, checker, get_time_ms(), operation_id);
-                connection.execute("INSERT INTO deposits VALUES (?, ?, ?, ?, ?, ?, ?)", values)?;
-                self.complete_transfer(connection, authorization, transfer)?;
+        let (operation_id, is_repeat) = self.storage.records.write(|connection| {
+            if let Some(earlier) = self.find_deposit(connection, transfer)? {
+                self.check_repetition(&earlier, transfer)?;
+                // A restore can bring back a request that was approved.
+                let sql = "DELETE FROM transfer_requests WHERE request_number = ?";
+                connection.execute(sql, [authorization.get_request_number()])?;
+                return Ok(Ok((earlier.operation_id, true)));
             }
-            Ok(Ok(load_deposit(connection, reference)?))
+            if let Err(error) = self.authorize_transfer(connection, authorization, transfer)? {
+                return Ok(Err(error));
+            }
+            Ok(Ok((self.insert_deposit(connection, authorization, transfer, account_id)?, false)))
         })??;
-        require!(
-            (deposit.account_id, deposit.amount) == (account_id, amount),
-            Conflict,
-            "the reference {reference:?} belongs to a deposit of {} to account {}",
-            self.genesis.currency.format_amount(deposit.amount),
-            deposit.account_id
-        );
         self.commit_operation(operation_id).await?;
-        self.storage.records.read(|connection| Ok(load_deposit(connection, reference)?.0))
+        let deposit = self.storage.records.read(|connection| self.find_deposit(connection, transfer))?;
+        let record = deposit.context("the stored deposit is missing")?.record;
+        Ok(DepositRecord { reference: transfer.reference.clone(), is_repeat, ..record })
     }
 
     /// Refuses a deposit that the ledger would reject, before it is signed and becomes irrevocable.
@@ -113,7 +196,7 @@ impl Console {
     ) -> Result<Page<DepositRecord>> {
         officer.check_permission(Permission::ViewCustomers)?;
         self.storage.records.read(|connection| {
-            Search::new(DEPOSITS).add_filter("account_id = ?", Some(account_id)).read_page(
+            Search::new("deposit_states").add_filter("account_id = ?", Some(account_id)).read_page(
                 connection,
                 "created_ms DESC",
                 query,

@@ -1,17 +1,23 @@
 //! The console's logic. Every method that takes an [`Officer`] checks the officer's permission itself.
 
+mod anchors;
 mod audit_log;
 mod customers;
 mod deposits;
 mod failures;
 mod health;
+mod identity_escrow;
 mod jobs;
 mod officers;
+mod open_payouts;
 mod operations;
 pub(crate) mod orders;
 mod payouts;
 mod permissions;
 pub(crate) mod provisioning;
+mod reconciliation;
+mod registration;
+mod restored_access;
 pub(crate) mod results;
 mod sign_in;
 mod sign_in_limiter;
@@ -19,19 +25,17 @@ pub(crate) mod tokens;
 pub(crate) mod totp;
 mod transfers;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt::Display,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, fmt::Display, sync::Arc, time::Duration};
 
 use commonware_runtime::Supervisor as _;
 use parking_lot::Mutex;
 pub(crate) use permissions::{Officer, Permission};
 use septet_config::BankDirectory;
 use septet_crypto::{BANK_COUNT, BankId, PublicKey, SigningKey};
-use septet_ledger::{Genesis, Role, view::TypedQuery};
+use septet_ledger::{
+    Genesis, Role,
+    view::{GetStatus, LedgerStatus, TypedQuery},
+};
 use septet_link::{Client, TokioContext};
 use septet_messages::{
     console::ConsoleProtocol, custodian::CustodianProtocol, validator::ValidatorClient, worker::WorkerPool,
@@ -47,6 +51,8 @@ pub(crate) struct Console {
     pub bank: BankId,
     pub genesis: Genesis,
     pub directory: BankDirectory,
+    /// Set once the database agrees with the ledger.
+    pub reconciliation: tokio::sync::SetOnce<()>,
     context: TokioContext,
     console_key: SigningKey,
     storage: Storage,
@@ -62,8 +68,7 @@ pub(crate) struct Console {
     /// The block time up to which the console has recorded the ledger's orders.
     synchronized_ms: watch::Sender<u64>,
     jobs: jobs::JobTable,
-    /// The withdrawals whose payout this process has submitted to the ledger and not yet recorded.
-    pending_payouts: Mutex<BTreeSet<septet_ledger::Sequence>>,
+    anchors: anchors::AnchorState,
     sign_in_limiter: sign_in_limiter::SignInLimiter,
     recent_views: audit_log::RecentViews,
     checkpoint_samples: health::CheckpointSamples,
@@ -100,7 +105,8 @@ impl Console {
             order_committed: Notify::new(),
             synchronized_ms: watch::Sender::new(0),
             jobs: Default::default(),
-            pending_payouts: Default::default(),
+            reconciliation: Default::default(),
+            anchors: Default::default(),
             sign_in_limiter: Default::default(),
             recent_views: Default::default(),
             checkpoint_samples: Default::default(),
@@ -120,8 +126,7 @@ impl Console {
         tokio::spawn(self.clone().export_order_metrics());
         failures::register_metrics();
         self.follow_feeds();
-        let console = self.clone();
-        tokio::spawn(async move { console.index_customers() });
+        tokio::spawn(self.clone().run_anchor_loop());
         self.reset_missing_results()?;
         self.resume_jobs()
     }
@@ -136,6 +141,10 @@ impl Console {
 
     async fn query_ledger<Q: TypedQuery>(&self, query: Q) -> Result<Q::Output> {
         self.get_validator().run_query(query, QUERY_TIMEOUT).await.map_err(to_ledger_error)
+    }
+
+    async fn query_status(&self) -> Result<LedgerStatus> {
+        self.query_ledger(GetStatus).await
     }
 
     /// Reads the approval key for each use, so that a replaced key needs no restart.

@@ -3,12 +3,13 @@
 //! An administrator could use an invitation personally, and so become both a maker and a checker. An account therefore
 //! works only after an auditor or another administrator has confirmed it.
 
-use rusqlite::Connection;
+use rusqlite::{Connection, Row};
+use subtle::ConstantTimeEq as _;
 
 use super::{
     Console, Officer, Permission,
     sign_in::{StoredFactors, hash_password},
-    tokens::{TOKEN_BYTES, TokenKind, find_token, insert_token, revoke_other_tokens},
+    tokens::{TokenKind, find_token, insert_token, revoke_other_tokens},
     totp,
 };
 use crate::{
@@ -49,9 +50,9 @@ pub(super) fn replace_credentials(
     Ok(())
 }
 
-fn issue_invitation(connection: &Connection, inviter: &Officer, username: &str) -> Result<IssuedToken> {
+fn issue_invitation(connection: &Connection, inviter: &Officer, username: &str, token: Secret) -> Result<IssuedToken> {
     connection.execute("UPDATE officers SET inviter = ? WHERE username = ?", (&inviter.username, username))?;
-    insert_token(connection, TokenKind::Invitation, username, Secret::generate(TOKEN_BYTES), INVITATION_LIFETIME_MS)
+    insert_token(connection, TokenKind::Invitation, username, token, INVITATION_LIFETIME_MS)
 }
 
 /// Returns the normalized `username`, unless it is that of `administrator`, who would lose access.
@@ -60,6 +61,19 @@ fn check_other_officer(administrator: &Officer, username: &str) -> Result<String
     let username = normalize_username(username)?;
     require!(username != administrator.username, Conflict, "administrators cannot reset or disable their own account");
     Ok(username)
+}
+
+/// Fails if nobody could confirm the account `username` after `inviter` has reset it.
+fn check_confirmer(connection: &Connection, inviter: &Officer, username: &str) -> Result<()> {
+    let sql = "SELECT 1 FROM officers
+               WHERE status = 'active' AND role IN ('auditor', 'administrator') AND username NOT IN (?, ?)";
+    require!(
+        connection.prepare(sql)?.exists((&inviter.username, username))?,
+        Conflict,
+        "no other auditor or administrator could confirm {username:?} after a reset; have a second one confirmed \
+         first, or disable the account and ask the operator to run `septet officer provision`"
+    );
+    Ok(())
 }
 
 fn check_password_length(password: &Secret) -> Result<()> {
@@ -73,7 +87,7 @@ fn check_password_length(password: &Secret) -> Result<()> {
 }
 
 /// Identifies one enrollment, so that a confirmation does not activate a later one by someone else.
-fn derive_enrollment_code(password_hash: &str) -> String {
+pub(super) fn derive_enrollment_code(password_hash: &str) -> String {
     format!("{:.8}", septet_crypto::hash_value("septet/enrollment-code/v1", password_hash))
 }
 
@@ -94,7 +108,8 @@ impl Console {
         })
     }
 
-    pub fn invite_officer(&self, officer: &Officer, new_officer: &NewOfficer) -> Result<IssuedToken> {
+    /// Creates an officer, whose invitation is the random `token`.
+    pub fn invite_officer(&self, officer: &Officer, new_officer: &NewOfficer, token: Secret) -> Result<IssuedToken> {
         officer.check_permission(Permission::ManageOfficers)?;
         let username = normalize_username(&new_officer.username)?;
         self.storage.records.write(|connection| {
@@ -104,17 +119,28 @@ impl Console {
                 "the username {username:?} is taken"
             );
             self.log_action(connection, &officer.username, "invite_officer", &username, new_officer.role)?;
-            issue_invitation(connection, officer, &username)
+            issue_invitation(connection, officer, &username, token)
         })
     }
 
-    pub fn reset_officer(&self, officer: &Officer, username: &str) -> Result<IssuedToken> {
+    /// Returns the normalized `username` if `officer` can reset that account.
+    pub fn check_reset(&self, officer: &Officer, username: &str) -> Result<String> {
         let username = check_other_officer(officer, username)?;
-        self.storage.records.write(|connection| {
+        self.storage.records.read(|connection| check_confirmer(connection, officer, &username))?;
+        Ok(username)
+    }
+
+    /// Revokes an officer's credentials, and makes the random `token` the officer's invitation.
+    pub async fn reset_officer(&self, officer: &Officer, username: &str, token: Secret) -> Result<IssuedToken> {
+        let username = check_other_officer(officer, username)?;
+        let invitation = self.storage.records.write(|connection| {
             replace_credentials(connection, &username, OfficerStatus::Invited, None)?;
+            check_confirmer(connection, officer, &username)?;
             self.log_action(connection, &officer.username, "reset_officer", &username, "")?;
-            issue_invitation(connection, officer, &username)
-        })
+            issue_invitation(connection, officer, &username, token)
+        })?;
+        self.anchor_revocations().await;
+        Ok(invitation)
     }
 
     pub fn confirm_officer(&self, officer: &Officer, username: &str, enrollment_code: &str) -> Result<()> {
@@ -141,12 +167,14 @@ impl Console {
         })
     }
 
-    pub fn disable_officer(&self, officer: &Officer, username: &str) -> Result<()> {
+    pub async fn disable_officer(&self, officer: &Officer, username: &str) -> Result<()> {
         let username = check_other_officer(officer, username)?;
         self.storage.records.write(|connection| {
             replace_credentials(connection, &username, OfficerStatus::Disabled, None)?;
             self.log_action(connection, &officer.username, "disable_officer", &username, "")
-        })
+        })?;
+        self.anchor_revocations().await;
+        Ok(())
     }
 
     /// Replaces the password of `officer`, and revokes all of the officer's tokens except `current_token`.
@@ -164,19 +192,20 @@ impl Console {
             revoke_other_tokens(connection, username, current_token)?;
             self.log_action(connection, username, "change_password", "", "")
         };
-        self.check_factors(&SignInRequest { username: officer.username.clone(), password, code }, store_password).await
+        self.check_factors(&SignInRequest { username: officer.username.clone(), password, code }, store_password)
+            .await?;
+        self.anchor_revocations().await;
+        Ok(())
     }
 
     /// Consumes `invitation` and sets the officer's factors. `code` shows that the authenticator app has `totp_secret`.
-    ///
-    /// Returns the enrollment code that [`Self::confirm_officer`] requires.
     pub fn enroll_officer(
         &self,
         invitation: &Secret,
         password: &Secret,
         totp_secret: &Secret,
         code: &Secret,
-    ) -> Result<String> {
+    ) -> Result<()> {
         let username = self.authenticate_token(TokenKind::Invitation, invitation)?.username;
         check_password_length(password)?;
         let code = totp::check_code(totp_secret, code)?.ok_or_else(|| {
@@ -187,8 +216,16 @@ impl Console {
             find_token(connection, TokenKind::Invitation, invitation)?;
             replace_credentials(connection, &username, OfficerStatus::Unconfirmed, Some(&factors))?;
             connection.execute("UPDATE officers SET last_totp_step = ? WHERE username = ?", (code.step, &username))?;
-            self.log_action(connection, &username, "enroll", "", "")?;
-            Ok(derive_enrollment_code(&factors.password_hash))
+            self.log_action(connection, &username, "enroll", "", "")
         })
+    }
+
+    /// Returns the code that [`Self::confirm_officer`] requires for the unconfirmed officer who has `totp_secret`.
+    pub fn find_enrollment_code(&self, totp_secret: &Secret) -> Result<Option<String>> {
+        let sql = "SELECT totp_secret, password_hash FROM officers WHERE status = 'unconfirmed'";
+        let read_factors = |row: &Row<'_>| Ok((Secret::from(row.get::<_, String>(0)?), row.get::<_, String>(1)?));
+        let factors = self.storage.records.read(|connection| query_rows(connection, sql, (), read_factors))?;
+        let is_same = |secret: &Secret| bool::from(secret.expose().as_bytes().ct_eq(totp_secret.expose().as_bytes()));
+        Ok(factors.iter().find(|(secret, _)| is_same(secret)).map(|(_, hash)| derive_enrollment_code(hash)))
     }
 }

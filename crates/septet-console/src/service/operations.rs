@@ -76,7 +76,7 @@ impl Console {
         }
     }
 
-    pub(super) fn finish_operation(&self, operation_id: Digest, sequence: Sequence) -> Result<()> {
+    fn finish_operation(&self, operation_id: Digest, sequence: Sequence) -> Result<()> {
         let sql = "UPDATE operations SET pending_action = NULL, sequence = ? WHERE operation_id = ?";
         self.storage
             .records

@@ -1,26 +1,36 @@
-//! Payouts of withdrawals.
-//!
-//! Inserting the payout's row authorizes it, so concurrent requests succeed once. The payout is noted on the ledger
-//! before that, so an empty or outdated database cannot authorize it again.
+//! Checks withdrawal claims, and authorizes their payouts. [`super::open_payouts`] completes them.
 
 use std::sync::Arc;
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_ledger::{
-    BankAction, Operation, PaymentReference, WithdrawalClaim,
-    view::{FindOperations, GetWalletOperation, OperationStatus},
+    BankAction, PaymentReference, WithdrawalClaim,
+    view::{FindOperations, OperationStatus},
 };
 
-use super::{Console, Officer, Permission, is_control_character, transfers::Authorization};
+use super::{
+    Console, Officer, Permission, is_control_character,
+    open_payouts::{find_open_payout, has_payout_record, to_uncertainty_error},
+    transfers::Authorization,
+};
 use crate::{
     ErrorCode, Result,
     error::require,
-    model::{Page, PageQuery, Payout, Transfer, TransferKind},
-    storage::{RowExt as _, Storage},
+    matching::SearchPattern,
+    model::{Page, PageQuery, Payout, PayoutState, Transfer, TransferKind},
+    storage::{IndexedTable, RowExt as _},
     time::{format_time_with_seconds, get_time_ms},
 };
 
-fn read_payout(row: &Row<'_>) -> rusqlite::Result<Payout> {
+const PAYOUTS: IndexedTable = IndexedTable {
+    table: "payouts",
+    view: "payouts",
+    number_column: "payout_number",
+    index: "payout_search",
+    amount_column: Some("amount"),
+};
+
+pub(super) fn read_payout(row: &Row<'_>) -> rusqlite::Result<Payout> {
     Ok(Payout {
         reference: row.parse_column("reference")?,
         amount: row.parse_column("amount")?,
@@ -31,7 +41,7 @@ fn read_payout(row: &Row<'_>) -> rusqlite::Result<Payout> {
     })
 }
 
-fn check_unpaid(connection: &Connection, reference: PaymentReference) -> Result<()> {
+pub(super) fn check_unpaid(connection: &Connection, reference: PaymentReference) -> Result<()> {
     let sql = "SELECT * FROM payouts WHERE sequence = ?";
     match connection.query_one(sql, [reference.sequence.0], read_payout).optional()? {
         Some(Payout { maker, checker, created_ms, .. }) => Err(ErrorCode::AlreadyPaidOut.with_message(format_args!(
@@ -44,120 +54,103 @@ fn check_unpaid(connection: &Connection, reference: PaymentReference) -> Result<
 }
 
 impl Console {
+    /// Returns `result`, and logs it if it refuses a second payout of `reference`.
+    pub(super) fn log_refused_payout<T>(
+        &self,
+        officer: &Officer,
+        reference: PaymentReference,
+        result: Result<T>,
+    ) -> Result<T> {
+        if result.as_ref().is_err_and(|error| error.code == ErrorCode::AlreadyPaidOut) {
+            self.log_export(officer, "refuse_second_payout", reference, "")?;
+        }
+        result
+    }
+
     /// Returns the payout that `claim` would record, if it opens an unpaid, certified withdrawal at this bank.
     pub async fn check_claim(&self, officer: &Officer, claim: &WithdrawalClaim) -> Result<Transfer> {
         officer.check_permission(Permission::ServeCustomers)?;
+        // The customer may hold a certificate that this bank's validator has not executed yet.
+        self.wait_for_current_ledger().await?;
         let reference = claim.reference;
-        let to_error = || ErrorCode::NotFound.with_message(format_args!("the ledger has no withdrawal {reference}"));
-        let committed = self.query_ledger(GetWalletOperation(reference.sequence)).await?;
-        let committed = committed
-            .filter(|committed| committed.certificate.entry.to_reference() == reference)
-            .ok_or_else(to_error)?;
-        committed.verify(&self.genesis).map_err(anyhow::Error::from)?;
-        let Operation::Payment(payment) = committed.operation else {
-            return Err(to_error());
-        };
-        let withdrawal = payment.withdrawal.ok_or_else(to_error)?;
-        let paying_bank = self.get_bank_name(withdrawal.paying_bank);
-        require!(withdrawal.paying_bank == self.bank, Forbidden, "withdrawal {reference} is payable by {paying_bank}");
-        let is_opened = claim.compute_commitment() == withdrawal.beneficiary_commitment;
+        let withdrawal = self.find_withdrawal(reference.sequence).await?;
+        let withdrawal = withdrawal.filter(|withdrawal| withdrawal.reference == reference).ok_or_else(|| {
+            ErrorCode::NotFound.with_message(format_args!("the ledger has no withdrawal {reference}"))
+        })?;
+        let paying_bank = withdrawal.terms.paying_bank;
+        let bank_name = self.get_bank_name(paying_bank);
+        require!(paying_bank == self.bank, Forbidden, "withdrawal {reference} is payable by {bank_name}");
         require!(
-            is_opened,
+            claim.compute_commitment() == withdrawal.terms.beneficiary_commitment,
             InvalidInput,
             "the claim's beneficiary is not the one that withdrawal {reference} commits to"
         );
-        self.check_payable(reference).await?;
-        Ok(Transfer {
-            kind: TransferKind::Payout,
-            reference: reference.to_string(),
-            payee: claim.beneficiary.replace(is_control_character, "\u{fffd}"),
-            amount: withdrawal.amount.get(),
-        })
-    }
-
-    /// Fails if this database has a payout of `reference`, or the ledger has one that this process did not submit.
-    ///
-    /// A restored database can know of the submission and not of the payout that followed it.
-    async fn check_payable(&self, reference: PaymentReference) -> Result<()> {
-        self.storage.records.read(|connection| check_unpaid(connection, reference))?;
-        let operation_id =
-            self.sign_action(BankAction::RecordPayout(reference.sequence))?.compute_id(&self.genesis.get_ledger_id());
-        if let [OperationStatus::Committed(certificate)] =
-            &self.query_ledger(FindOperations(vec![operation_id])).await?[..]
-        {
-            let is_pending = self.pending_payouts.lock().contains(&reference.sequence);
-            let time = format_time_with_seconds(certificate.entry.time_ms);
-            require!(
-                is_pending,
-                AlreadyPaidOut,
-                "the ledger shows a payout of withdrawal {reference} at {time}, of which this console has no record; \
-                 check in the bank's accounts whether the money was sent"
-            );
+        let payee = claim.beneficiary.replace(is_control_character, "\u{fffd}");
+        let status = self.query_ledger(FindOperations(vec![self.derive_payout_id(reference)])).await?.pop();
+        if let Some(OperationStatus::Committed(certificate)) = status {
+            self.storage.records.write(|connection| {
+                self.insert_uncertain_payout(connection, &withdrawal, certificate.entry)?;
+                let sql =
+                    "UPDATE open_payouts SET beneficiary = ?, maker = ? WHERE sequence = ? AND beneficiary IS NULL";
+                Ok(connection.execute(sql, (&payee, &officer.username, reference.sequence.0))?)
+            })?;
         }
-        Ok(())
+        let verdict = self.storage.records.read(|connection| {
+            check_unpaid(connection, reference)?;
+            let uncertain =
+                find_open_payout(connection, reference)?.filter(|payout| payout.state == PayoutState::Uncertain);
+            uncertain.map_or(Ok(()), |payout| Err(to_uncertainty_error(&payout)))
+        });
+        self.log_refused_payout(officer, reference, verdict)?;
+        let amount = withdrawal.terms.amount.get();
+        Ok(Transfer { kind: TransferKind::Payout, reference: reference.to_string(), payee, amount })
     }
 
     pub async fn pay_out_withdrawal(self: &Arc<Self>, officer: &Officer, claim: &WithdrawalClaim) -> Result<Payout> {
-        officer.check_permission(Permission::ServeCustomers)?;
-        // The customer may hold a certificate that this bank's validator has not executed yet.
-        self.wait_for_current_ledger().await?;
         self.execute_payout(Authorization::Maker(officer), &self.check_claim(officer, claim).await?).await
     }
 
-    /// Like [`Console::authorize_transfer`], but charges a maker's limit once per withdrawal.
-    fn authorize_payout(
-        &self,
-        connection: &Connection,
-        authorization: Authorization<'_>,
-        reference: PaymentReference,
-        transfer: &Transfer,
-    ) -> Result<Result<()>> {
-        let sequence = reference.sequence.0;
-        if connection.prepare("SELECT 1 FROM charged_withdrawals WHERE sequence = ?")?.exists([sequence])? {
-            return Ok(Ok(()));
-        }
-        let outcome = self.authorize_transfer(connection, authorization, transfer)?;
-        if outcome.is_ok() && matches!(authorization, Authorization::Maker(_)) {
-            connection.execute("INSERT INTO charged_withdrawals VALUES (?)", [sequence])?;
-        }
-        Ok(outcome)
-    }
-
-    /// Records `transfer`, which [`Console::check_claim`] has returned.
+    /// Opens the payout of `transfer`, which [`Console::check_claim`] has returned, unless it is open, and completes it.
     pub(super) async fn execute_payout(
         self: &Arc<Self>,
         authorization: Authorization<'_>,
         transfer: &Transfer,
     ) -> Result<Payout> {
-        let (maker, checker) = authorization.get_usernames();
         let reference: PaymentReference = transfer.reference.parse().map_err(anyhow::Error::from)?;
-        // A validator that was restored together with the console may not show an earlier payout yet.
-        self.wait_for_current_ledger().await?;
-        self.check_payable(reference).await?;
-        self.storage
-            .records
-            .write(|connection| self.authorize_payout(connection, authorization, reference, transfer))??;
-        self.pending_payouts.lock().insert(reference.sequence);
-        let action = BankAction::RecordPayout(reference.sequence);
-        self.commit_operation(self.storage.records.write(|connection| self.insert_operation(connection, action))?)
-            .await?;
-        let payout = self.storage.records.write(|connection| {
-            check_unpaid(connection, reference)?;
-            self.complete_transfer(connection, authorization, transfer)?;
-            let (sequence, amount) = (reference.sequence.0, transfer.amount.to_string());
-            let sql = "INSERT INTO payouts VALUES (NULL, ?, ?, ?, ?, ?, ?, ?) RETURNING *";
-            let values = (sequence, &transfer.reference, amount, &transfer.payee, maker, checker, get_time_ms());
-            Ok(connection.query_one(sql, values, read_payout)?)
-        })?;
-        self.pending_payouts.lock().remove(&reference.sequence);
-        Ok(payout)
+        self.storage.records.write(|connection| {
+            if has_payout_record(connection, reference.sequence)? {
+                return Ok(Ok(()));
+            }
+            if let Err(error) = self.authorize_transfer(connection, authorization, transfer)? {
+                return Ok(Err(error));
+            }
+            let operation_id = self.insert_operation(connection, BankAction::RecordPayout(reference.sequence))?;
+            let (maker, checker) = authorization.get_usernames();
+            connection.execute(
+                "INSERT INTO open_payouts
+                     (sequence, reference, amount, beneficiary, maker, checker, request_number, created_ms, operation_id)
+                 VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                (
+                    reference.sequence.0,
+                    &transfer.reference,
+                    transfer.amount.to_string(),
+                    &transfer.payee,
+                    maker,
+                    checker,
+                    authorization.get_request_number(),
+                    get_time_ms(),
+                    operation_id.to_string(),
+                ),
+            )?;
+            self.complete_transfer(connection, authorization, transfer).map(Ok)
+        })??;
+        self.complete_payout(authorization.get_officer(), reference, None).await
     }
 
     pub fn list_payouts(&self, officer: &Officer, query: &PageQuery) -> Result<Page<Payout>> {
         officer.check_permission(Permission::ViewCustomers)?;
         self.log_page_view(officer, "list_payouts", "", query)?;
-        let Storage { records, payout_index, .. } = &self.storage;
-        let format_text = |payout: Payout| format!("{} {}", payout.reference, payout.beneficiary);
-        records.read(|connection| payout_index.read_page(connection, query, read_payout, format_text))
+        let pattern = SearchPattern::new(&query.search, &self.genesis.currency);
+        self.storage.records.read(|connection| PAYOUTS.read_page(connection, &pattern, query, read_payout))
     }
 }

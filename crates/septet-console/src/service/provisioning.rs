@@ -5,8 +5,9 @@ use septet_config::{BankDirectory, files};
 use septet_ledger::Role;
 
 use super::{
-    audit_log::append_entry,
+    audit_log::AuditWriter,
     officers::{insert_officer, replace_credentials},
+    restored_access::check_database_file,
     sign_in::{MAX_TOKEN_LIFETIME_HOURS, StoredFactors},
     tokens::{TOKEN_BYTES, TokenKind, insert_token},
     totp,
@@ -34,8 +35,10 @@ fn generate_credentials(console_url: &str, username: &str) -> Result<Credentials
 }
 
 fn store_officers(directory: &BankDirectory, officers: &[(OfficerRole, Credentials)]) -> Result<()> {
-    let (storage, console_key) = (Storage::open(directory)?, directory.read_signing_key(Role::Console)?);
-    let empty_head = AuditHead::new(&directory.genesis, directory.get_bank());
+    let storage = Storage::open(directory)?;
+    let console_key = directory.read_signing_key(Role::Console)?;
+    let log = AuditWriter { key: &console_key, empty_head: AuditHead::new(&directory.genesis, directory.get_bank()) };
+    check_database_file(&storage, &log)?;
     Ok(storage.records.write(|connection| {
         for (role, Credentials { username, api_token, password, totp_secret, .. }) in officers {
             let (password, totp_secret) =
@@ -59,12 +62,7 @@ fn store_officers(directory: &BankDirectory, officers: &[(OfficerRole, Credentia
                 api_token.clone(),
                 u64::from(MAX_TOKEN_LIFETIME_HOURS) * HOUR_MS,
             )?;
-            append_entry(
-                connection,
-                &console_key,
-                empty_head,
-                ["(operator)", "provision_officer", username, &role.to_string()],
-            )?;
+            log.append_entry(connection, ["(operator)", "provision_officer", username, &role.to_string()])?;
         }
         Ok(())
     })?)

@@ -9,6 +9,7 @@ use tokio::task::block_in_place;
 
 use super::{
     Console,
+    officers::derive_enrollment_code,
     sign_in_limiter::CodeCheck,
     tokens::{TOKEN_BYTES, TokenKind, insert_token},
     totp,
@@ -16,7 +17,7 @@ use super::{
 use crate::{
     ConsoleError, ErrorCode, Result,
     error::require,
-    model::{IssuedToken, Secret, SignInRequest, normalize_username},
+    model::{IssuedToken, Secret, SignInRequest, UNKNOWN_TEXT, normalize_username},
     time::{DAY_MS, HOUR_MS, MINUTE_MS, format_time, get_time_ms},
 };
 
@@ -65,16 +66,25 @@ fn compute_lockout_ms(failure_count: u32) -> u64 {
 }
 
 /// Returns whether `check` authenticates the officer, and updates the officer's lockout and last used code.
+///
+/// Correct factors of an unconfirmed officer give an error with the enrollment code, and change nothing.
 fn apply_check(connection: &Connection, username: &str, check: &FactorCheck) -> Result<bool> {
     let now_ms = get_time_ms();
-    let sql = "SELECT last_totp_step, one_factor_failure_count FROM officers
+    let sql = "SELECT last_totp_step, one_factor_failure_count, status = 'active' FROM officers
                WHERE username = ? AND password_hash = ? AND locked_until_ms <= ?";
     let state = connection.query_one(sql, (username, &check.password_hash, now_ms), |row| row.try_into()).optional()?;
-    let Some((last_totp_step, failure_count)): Option<(u64, u32)> = state else {
+    let Some((last_totp_step, failure_count, is_active)): Option<(u64, u32, bool)> = state else {
         return Ok(false);
     };
-    match (check.is_password_correct, check.totp_step.filter(|&step| step > last_totp_step)) {
+    // The code with which the officer has just enrolled may still be the current one.
+    match (check.is_password_correct, check.totp_step.filter(|&step| step > last_totp_step || !is_active)) {
         (true, Some(step)) => {
+            require!(
+                is_active,
+                Forbidden,
+                "your account is not confirmed yet; ask an auditor in person to confirm it with your enrollment code {}",
+                derive_enrollment_code(&check.password_hash)
+            );
             let sql = "UPDATE officers SET last_totp_step = ?, last_sign_in_ms = ?, one_factor_failure_count = 0
                        WHERE username = ?";
             connection.execute(sql, (step, now_ms, username))?;
@@ -106,7 +116,7 @@ fn count_failure(connection: &Connection, username_hash: &[u8; 32]) -> Result<Co
 }
 
 fn find_factors(connection: &Connection, username: &str) -> Result<Option<StoredFactors>> {
-    let sql = "SELECT password_hash, totp_secret FROM officers WHERE username = ? AND status = 'active'";
+    let sql = "SELECT password_hash, totp_secret FROM officers WHERE username = ? AND password_hash IS NOT NULL";
     let factors = connection.query_one(sql, [username], |row| {
         Ok(StoredFactors { password_hash: row.get(0)?, totp_secret: row.get::<_, String>(1)?.into() })
     });
@@ -175,8 +185,14 @@ impl Console {
                 connection.execute("DELETE FROM sign_in_failures WHERE username_hash = ?", [username_hash])?;
                 return on_success(connection, username).map(Ok);
             }
-            let logged_name = if check.is_some() { username } else { "(unknown)" };
-            self.log_action(connection, logged_name, "fail_sign_in", "", "")?;
+            // An unknown username may be a mistyped password.
+            let sql = "SELECT status FROM officers WHERE username = ?";
+            match connection.query_one(sql, [username], |row| row.get::<_, String>(0)).optional()? {
+                Some(status) => {
+                    self.log_action(connection, username, "fail_sign_in", "", format!("{status} account"))?
+                }
+                None => self.log_action(connection, UNKNOWN_TEXT, "fail_sign_in", "", "")?,
+            }
             count_failure(connection, &username_hash).map(Err)
         })?
     }

@@ -12,7 +12,7 @@ use crate::{
 };
 
 const SESSION_IDLE_TIMEOUT_MS: u64 = 30 * MINUTE_MS;
-pub(super) const TOKEN_BYTES: usize = 32;
+pub(crate) const TOKEN_BYTES: usize = 32;
 
 define_text_enum! {
     /// The interface that accepts a token.
@@ -41,7 +41,8 @@ pub(super) fn insert_token(
     let expires_ms = now_ms + lifetime_ms;
     connection.execute("DELETE FROM tokens WHERE expires_ms <= ?", [now_ms])?;
     connection.execute(
-        "INSERT INTO tokens VALUES (?, ?, ?, ?, ?)",
+        "INSERT INTO tokens (token_hash, kind, username, expires_ms, last_used_ms, created_ms)
+         VALUES (?1, ?2, ?3, ?4, ?5, ?5)",
         (hash_token(&token), kind.to_string(), username, expires_ms, now_ms),
     )?;
     Ok(IssuedToken { token, expires_ms })
@@ -76,6 +77,15 @@ impl Console {
     /// Returns the owner of `token`. This does not extend a session.
     pub fn authenticate_token(&self, kind: TokenKind, token: &Secret) -> Result<Officer> {
         Ok(self.storage.records.read(|connection| find_token(connection, kind, token))?.0)
+    }
+
+    /// Returns the owner and the expiry time of an unused `invitation`.
+    pub fn get_invitation(&self, invitation: &Secret) -> Result<(Officer, u64)> {
+        self.storage.records.read(|connection| {
+            let (officer, _) = find_token(connection, TokenKind::Invitation, invitation)?;
+            let sql = "SELECT expires_ms FROM tokens WHERE token_hash = ?";
+            Ok((officer, connection.query_one(sql, [hash_token(invitation)], |row| row.get(0))?))
+        })
     }
 
     /// Returns the owner of the session `token`, and restarts the session's idle timeout.

@@ -6,6 +6,7 @@ use totp_rs::{Builder, Totp};
 use crate::{ErrorCode, Result, model::Secret, time::get_time_ms};
 
 const CODE_LENGTH: usize = 6;
+const SECRET_BYTES: usize = 20;
 const STEP_SECONDS: u64 = 30;
 
 /// A correct code.
@@ -16,8 +17,18 @@ pub(crate) struct CodeMatch {
     pub has_previous_code: bool,
 }
 
+pub(super) fn to_step(time_ms: u64) -> u64 {
+    time_ms / 1000 / STEP_SECONDS
+}
+
 pub(crate) fn generate_secret() -> Secret {
-    totp_rs::Secret::from(rand::random::<[u8; 20]>().to_vec()).to_base32().into()
+    totp_rs::Secret::from(rand::random::<[u8; SECRET_BYTES]>().to_vec()).to_base32().into()
+}
+
+/// Returns the secret that the holder of the random `seed` gets for `invitation`.
+pub(crate) fn derive_secret(seed: &Secret, invitation: &Secret) -> Secret {
+    let hash = septet_crypto::hash_value("septet/console/totp-secret/v1", &(seed.expose(), invitation.expose()));
+    totp_rs::Secret::from(hash.0[..SECRET_BYTES].to_vec()).to_base32().into()
 }
 
 fn create_totp(secret: &Secret, builder: Builder) -> Result<Totp> {

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
+use septet_crypto::AccountId;
 
 use super::{Console, Officer, Permission};
 use crate::{
     ConsoleError, ErrorCode, Result,
     error::require,
-    model::{Page, PageQuery, Transfer, TransferKind, TransferRequest},
-    storage::{RowExt as _, Search},
+    model::{DEFAULT_PAGE_SIZE, Page, PageQuery, Transfer, TransferKind, TransferRequest},
+    storage::{RowExt as _, Search, query_rows},
     time::{DAY_MS, get_time_ms},
 };
 
@@ -29,6 +30,16 @@ impl<'a> Authorization<'a> {
             Self::Maker(maker) => (&maker.username, None),
             Self::Checker(checker, request) => (&request.maker, Some(&checker.username)),
         }
+    }
+
+    /// Returns the officer who is making the request.
+    pub fn get_officer(self) -> &'a Officer {
+        let (Self::Maker(officer) | Self::Checker(officer, _)) = self;
+        officer
+    }
+
+    pub fn get_request_number(self) -> Option<u64> {
+        if let Self::Checker(_, request) = self { Some(request.request_number) } else { None }
     }
 }
 
@@ -79,20 +90,22 @@ impl Console {
             return Ok(Ok(()));
         };
         let Transfer { kind, reference, payee, amount } = transfer;
-        let sql = "SELECT * FROM transfer_requests WHERE kind = ? AND reference = ?";
+        let sql = "SELECT * FROM transfer_requests WHERE kind = ?1 AND reference_key = derive_reference_key(?2)
+                   ORDER BY reference != ?2 LIMIT 1";
         if let Some(request) = connection.query_one(sql, (kind.to_string(), reference), read_request).optional()? {
             let number = request.request_number;
             require!(
                 request.transfer == *transfer,
                 Conflict,
-                "the reference {reference:?} belongs to request {number}, which has another account or amount"
+                "the reference {reference:?} belongs to request {number}, which has another account, amount or spelling"
             );
             return Ok(Err(to_approval_error(*kind, number)));
         }
         if self.charge_daily_limit(connection, maker, *amount)? {
             return Ok(Ok(()));
         }
-        let sql = "INSERT INTO transfer_requests VALUES (NULL, ?, ?, ?, ?, ?, ?) RETURNING request_number";
+        let sql = "INSERT INTO transfer_requests (kind, reference, reference_key, payee, amount, maker, created_ms)
+                   VALUES (?1, ?2, derive_reference_key(?2), ?3, ?4, ?5, ?6) RETURNING request_number";
         let values = (kind.to_string(), reference, payee, amount.to_string(), &maker.username, get_time_ms());
         let request_number = connection.query_one(sql, values, |row| row.get(0))?;
         self.log_transfer(connection, maker, "request", transfer)?;
@@ -147,9 +160,39 @@ impl Console {
         self.storage.records.read(|connection| search.read_page(connection, "request_number", query, read_request))
     }
 
+    pub fn get_transfer_request(&self, officer: &Officer, request_number: u64) -> Result<TransferRequest> {
+        officer.check_permission(Permission::ViewCustomers)?;
+        self.storage.records.read(|connection| load_request(connection, request_number))
+    }
+
+    /// Returns the newest waiting and rejected deposits to `account_id`, each with the officer who rejected it.
+    pub fn list_deposit_requests(
+        &self,
+        officer: &Officer,
+        account_id: AccountId,
+    ) -> Result<Vec<(TransferRequest, Option<String>)>> {
+        officer.check_permission(Permission::ViewCustomers)?;
+        let sql = "SELECT request_number, kind, reference, payee, amount, maker, created_ms, NULL AS rejecter
+                   FROM transfer_requests WHERE kind = 'deposit' AND payee = ?1
+                   UNION ALL SELECT * FROM rejected_requests WHERE kind = 'deposit' AND payee = ?1
+                   ORDER BY rejecter NULLS FIRST, request_number DESC LIMIT ?2";
+        let values = (account_id.to_string(), DEFAULT_PAGE_SIZE);
+        let read_row = |row: &Row<'_>| Ok((read_request(row)?, row.get("rejecter")?));
+        self.storage.records.read(|connection| query_rows(connection, sql, values, read_row))
+    }
+
     /// Makes the requested deposit, or records the requested payout. For a payout it succeeds once.
     pub async fn approve_transfer(self: &Arc<Self>, officer: &Officer, request_number: u64) -> Result<Transfer> {
         officer.check_permission(Permission::ApproveTransfers)?;
+        let interrupted_payout = self.storage.records.read(|connection| {
+            let sql = "SELECT reference FROM open_payouts WHERE request_number = ?";
+            Ok(connection
+                .query_one(sql, [request_number.to_string()], |row| row.parse_column("reference"))
+                .optional()?)
+        })?;
+        if let Some(reference) = interrupted_payout {
+            return self.complete_payout(officer, reference, None).await.map(Transfer::from);
+        }
         let request = self.storage.records.read(|connection| load_request(connection, request_number))?;
         let authorization = Authorization::Checker(officer, &request);
         match request.transfer.kind {
@@ -163,6 +206,10 @@ impl Console {
     pub fn reject_transfer(&self, officer: &Officer, request_number: u64) -> Result<()> {
         officer.check_permission(Permission::RejectTransfers)?;
         self.storage.records.write(|connection| {
+            let sql = "INSERT INTO rejected_requests
+                       SELECT request_number, kind, reference, payee, amount, maker, created_ms, ?
+                       FROM transfer_requests WHERE request_number = ?";
+            connection.execute(sql, (&officer.username, request_number.to_string()))?;
             let request = remove_request(connection, request_number)?;
             self.log_transfer(connection, officer, "reject", &request.transfer)
         })

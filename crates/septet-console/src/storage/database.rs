@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context as _, anyhow};
+use anyhow::{Context as _, anyhow, ensure};
 use borsh::BorshDeserialize;
 use parking_lot::{FairMutex, Mutex};
 use rusqlite::{Connection, ErrorCode, Params, Row, TransactionBehavior, types::FromSqlError};
@@ -52,15 +52,21 @@ pub(super) fn open_connection(path: &Path, key: &DatabaseKey) -> rusqlite::Resul
     Ok(connection)
 }
 
+/// Like [`open_connection`], but creates no file and names a wrong key.
+pub(super) fn open_existing(path: &Path, key: &DatabaseKey) -> anyhow::Result<Connection> {
+    ensure!(path.exists(), "the file does not exist");
+    open_connection(path, key).map_err(|error| match error.sqlite_error_code() {
+        Some(ErrorCode::NotADatabase) => anyhow!("the file is corrupt or was encrypted under another result key"),
+        _ => error.into(),
+    })
+}
+
 fn open_writer(path: &Path, key: &DatabaseKey, steps: &[&str]) -> anyhow::Result<Connection> {
     if !path.exists() {
         // SQLite gives its journal files the permissions of the database file.
         septet_config::files::write_private_file(path, &[])?;
     }
-    let mut connection = open_connection(path, key).map_err(|error| match error.sqlite_error_code() {
-        Some(ErrorCode::NotADatabase) => anyhow!("the file is corrupt or was encrypted under another result key"),
-        _ => error.into(),
-    })?;
+    let mut connection = open_existing(path, key)?;
     migrate_database(&mut connection, steps)?;
     Ok(connection)
 }

@@ -9,7 +9,9 @@ use rusqlite::{Connection, TransactionBehavior};
 pub(super) const RECORDS_STEPS: &[&str] = &[
     // Release 0.1.0.
     include_str!("schema/records_1.sql"),
+    // The next release.
     include_str!("schema/records_relay.sql"),
+    include_str!("schema/records_customers.sql"),
 ];
 
 /// The steps of `content.sqlite`.
@@ -74,12 +76,12 @@ mod tests {
         connection
     }
 
-    /// Returns a query of the stored columns of each table.
+    /// Returns a query of the stored columns of each table that later versions keep.
     fn list_table_queries(connection: &Connection) -> Vec<String> {
         let sql =
             "SELECT 'SELECT ' || group_concat(columns.name) || ' FROM ' || tables.name || ' ORDER BY 1, ' || count(*)
                    FROM sqlite_schema AS tables, pragma_table_info(tables.name) AS columns
-                   WHERE tables.type = 'table' GROUP BY tables.name";
+                   WHERE tables.type = 'table' AND tables.name != 'charged_withdrawals' GROUP BY tables.name";
         query_rows(connection, sql, (), |row| row.get(0)).unwrap()
     }
 

@@ -1,23 +1,54 @@
 //! The console's databases and encrypted files.
 
+mod backup;
 mod database;
 mod functions;
 mod migration;
 mod search;
 mod storage_key;
-mod word_index;
+mod text_index;
 
-use std::path::PathBuf;
+use std::{
+    fs::{File, TryLockError},
+    os::unix::fs::MetadataExt as _,
+    path::{Path, PathBuf},
+    time::UNIX_EPOCH,
+};
 
+use anyhow::{Context as _, bail, ensure};
+pub use backup::{BackupManifest, create_backup, restore_backup};
 pub(crate) use database::{Database, RowExt, query_rows};
 pub(crate) use search::Search;
 use septet_config::{BankDirectory, SecretName, files};
 use septet_crypto::OrderId;
 use septet_ledger::Role;
 pub(crate) use storage_key::StorageKey;
-use word_index::WordIndex;
+pub(crate) use text_index::IndexedTable;
 
 const RECORDS_FILE_NAME: &str = "records.sqlite";
+/// The file name and the schema of each database.
+const DATABASES: [(&str, &[&str]); 2] =
+    [(RECORDS_FILE_NAME, migration::RECORDS_STEPS), ("content.sqlite", migration::CONTENT_STEPS)];
+
+/// Excludes a second console and a restore from the console's directory `path`, until the result is dropped.
+pub(crate) fn lock_directory(path: &Path) -> anyhow::Result<File> {
+    files::create_private_directory(path)?;
+    let directory = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    match directory.try_lock() {
+        Ok(()) => Ok(directory),
+        Err(TryLockError::WouldBlock) => bail!("a console or a restore is using {}; stop it first", path.display()),
+        Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {}", path.display())),
+    }
+}
+
+fn check_no_restore(path: &Path) -> anyhow::Result<()> {
+    ensure!(
+        !path.join(backup::RESTORE_MARKER_NAME).exists(),
+        "the restore of {} is not complete; run `septet console restore` again",
+        path.display()
+    );
+    Ok(())
+}
 
 fn read_storage_key(directory: &BankDirectory) -> anyhow::Result<StorageKey> {
     Ok(StorageKey::derive(&directory.secrets.read_seed(SecretName::Result)?))
@@ -37,8 +68,6 @@ pub(crate) struct Storage {
     /// Documents and target lists.
     pub content: Database,
     pub key: StorageKey,
-    pub account_index: WordIndex,
-    pub payout_index: WordIndex,
     results_directory: PathBuf,
 }
 
@@ -49,15 +78,18 @@ impl Storage {
         let results_directory = path.join("results");
         files::create_private_directory(&path)?;
         files::create_private_directory(&results_directory)?;
+        check_no_restore(&path)?;
         let key = read_storage_key(directory)?;
-        Ok(Self {
-            records: Database::open(path.join(RECORDS_FILE_NAME), &key.database_key, migration::RECORDS_STEPS)?,
-            content: Database::open(path.join("content.sqlite"), &key.database_key, migration::CONTENT_STEPS)?,
-            key,
-            account_index: WordIndex::new("account_states", "account_number"),
-            payout_index: WordIndex::new("payouts", "payout_number"),
-            results_directory,
-        })
+        let [records, content] =
+            DATABASES.map(|(name, steps)| Database::open(path.join(name), &key.database_key, steps));
+        Ok(Self { records: records?, content: content?, key, results_directory })
+    }
+
+    /// Returns the inode and, if the file system keeps it, the creation time of the records' file.
+    pub fn read_file_identity(&self) -> std::io::Result<String> {
+        let metadata = std::fs::metadata(self.results_directory.with_file_name(RECORDS_FILE_NAME))?;
+        let age = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Ok(format!("{} {}", metadata.ino(), age.unwrap_or_default().as_nanos()))
     }
 
     /// Creates a directory on the console's disk that is deleted when the value is dropped.

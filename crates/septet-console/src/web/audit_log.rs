@@ -13,15 +13,15 @@ use super::{
 use crate::{
     Result,
     http::Query,
-    model::{AuditEntry, PageQuery},
+    model::{AuditEntry, AuditVerification, PageQuery},
     time::format_time_with_seconds,
 };
 
 pub(super) fn create_routes() -> Routes {
-    Routes::new()
-        .route("/audit-log", get(show_log))
-        .route("/audit-log/verify", post(verify_log))
-        .route("/audit-log/export", get(async |session: Session| session.console.export_audit_log(&session.officer)))
+    Routes::new().route("/audit-log", get(show_log)).route("/audit-log/verify", post(verify_log)).route(
+        "/audit-log/export",
+        get(async |session: Session| session.console.export_audit_log(&session.officer).await),
+    )
 }
 
 fn render_entry(entry: &AuditEntry) -> Markup {
@@ -50,21 +50,32 @@ async fn show_log(session: Session, Query(query): Query<PageQuery>) -> Result<Ma
 }
 
 async fn verify_log(Submission(session, _): Submission) -> Result<Markup> {
-    let content = match session.console.verify_audit_log(&session.officer)? {
-        Err(error) => html! { p.notice.error role="alert" { (capitalize(error)) "." } },
-        Ok(head) => html! {
-            p.notice.success role="status" {
-                "All " (group_digits(head.entry_count)) " entries are unchanged, in order and signed by this console."
+    let AuditVerification { head, anchor, gaps } = session.console.verify_audit_log(&session.officer).await?;
+    let content = html! {
+        @for gap in &gaps {
+            p.notice.error role="alert" {
+                "Entries were removed, or lost in a restore, before entry " (group_digits(gap.number)) ": " (gap.detail) "."
             }
-            section.card {
-                h2 { "Hash of the last entry" }
-                p { code { (head.hash) } }
-                p.hint {
-                    "Keep this hash outside the console. Only a later comparison shows whether final entries were "
-                    "removed: export the log and run " code { "septet officer verify-log --expected-hash" } "."
-                }
+        }
+        p.notice.(if gaps.is_empty() { "success" } else { "neutral" }) role="status" {
+            "All " (group_digits(head.entry_count)) " stored entries are unchanged, in order and signed by this console."
+        }
+        section.card {
+            h2 { "Comparison with the ledger" }
+            @if let Some(anchor) = anchor {
+                p { (capitalize(anchor)) ", and the log has them all. It fixes newer entries within a minute." }
+            } @else {
+                p { "No anchor on the ledger matches the log yet. Under rule version 2, the console adds one every minute." }
             }
-        },
+        }
+        section.card {
+            h2 { "Hash of the last entry" }
+            p { code { (head.hash) } }
+            p.hint {
+                "To check a later export without trusting this console, keep the hash and run "
+                code { "septet officer verify-log --expected-hash" } "."
+            }
+        }
     };
     let actions = html! { a.button href="/audit-log" { "Back to the log" } };
     Ok(render_page(&session, "Audit log verification", actions, content))

@@ -83,6 +83,14 @@ pub(super) fn render_paged_table<T>(
         let is_filtered = !query.search.is_empty() || query.offset > 0;
         return html! { p.empty { @if is_filtered { "Nothing matches the search." } @else { (empty_text) } } };
     }
+    html! {
+        (render_table(headings, html! { @for item in &page.items { tr { (render_cells(item)) } } }))
+        (render_pager(session, query, page))
+    }
+}
+
+/// Renders the links to the pages before and after `page`, if the list has several.
+pub(super) fn render_pager<T>(session: &Session, query: &PageQuery, page: &Page<T>) -> Markup {
     let format_link = |offset: usize| {
         let mut parameters = Fields::from_query(&session.uri);
         parameters.set_text("offset", offset);
@@ -90,7 +98,6 @@ pub(super) fn render_paged_table<T>(
     };
     let (start, end) = (query.offset as usize, query.offset as usize + page.items.len());
     html! {
-        (render_table(headings, html! { @for item in &page.items { tr { (render_cells(item)) } } }))
         @if page.items.len() < page.total_count {
             nav.pager aria-label="Pages" {
                 span { (group_digits(start + 1)) "–" (group_digits(end)) " of " (group_digits(page.total_count)) }

@@ -18,7 +18,11 @@ pub(super) struct Fields(pub Vec<(String, String)>);
 
 impl Fields {
     pub fn from_query(uri: &Uri) -> Self {
-        Self(serde_urlencoded::from_str(uri.query().unwrap_or_default()).unwrap_or_default())
+        Self::parse_query(uri.query().unwrap_or_default())
+    }
+
+    pub fn parse_query(query: &str) -> Self {
+        Self(serde_urlencoded::from_str(query).unwrap_or_default())
     }
 
     pub fn to_query(&self) -> String {

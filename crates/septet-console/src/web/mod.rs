@@ -3,14 +3,19 @@
 mod audit_log;
 mod components;
 mod customers;
+mod deposits;
+mod enrollment;
 mod form;
 mod health;
 mod intake;
 mod layout;
 mod officers;
+mod open_payouts;
 mod orders;
 mod password;
 mod payouts;
+mod registration;
+mod resubmission;
 mod results;
 mod session;
 mod sign_in;
@@ -55,20 +60,30 @@ pub(crate) fn create_router(console: Arc<Console>) -> Routes {
     }
     router
         .merge(sign_in::create_routes())
+        .merge(enrollment::create_routes())
         .merge(password::create_routes())
         .merge(orders::create_routes())
         .merge(intake::create_routes())
         .merge(results::create_routes())
         .merge(customers::create_routes())
+        .merge(registration::create_routes())
         .merge(payouts::create_routes())
+        .merge(open_payouts::create_routes())
         .merge(transfers::create_routes())
         .merge(health::create_routes())
         .merge(audit_log::create_routes())
         .merge(officers::create_routes())
         .fallback(async || ErrorCode::NotFound.with_message("there is no page at this address"))
         .method_not_allowed_fallback(async || Redirect::to("/"))
+        .layer(from_fn_with_state(console.clone(), resubmission::keep_expired_form))
         .layer(from_fn(refuse_cross_origin_forms))
         .layer(from_fn_with_state(console, render_error_page))
+}
+
+/// Explains why a console that has just started does not serve yet.
+pub(crate) fn render_startup_page(console: &Console, error: &ConsoleError) -> Response {
+    let content = html! { (render_error(Some(error))) a.button href="/" { "Try again" } };
+    form::respond_with_form(render_public_page(console, "Starting", content), Some(error))
 }
 
 async fn show_first_section(session: Session) -> Redirect {

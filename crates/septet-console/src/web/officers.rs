@@ -5,6 +5,7 @@ use axum::{
     routing::{get, post},
 };
 use maud::{Markup, html};
+use septet_crypto::hash_value;
 
 use super::{
     Routes,
@@ -16,8 +17,8 @@ use super::{
 use crate::{
     ConsoleError, ErrorCode, Result,
     http::Path,
-    model::{IssuedToken, NewOfficer, OfficerRole, OfficerStatus},
-    service::Permission,
+    model::{NewOfficer, OfficerRecord, OfficerRole, OfficerStatus, Secret, normalize_username},
+    service::{Permission, tokens::TOKEN_BYTES},
     time::format_time,
 };
 
@@ -29,8 +30,9 @@ pub(super) fn create_routes() -> Routes {
         )
         .route("/officers/{username}", get(show_officer))
         .route("/officers/{username}/confirm", post(confirm_officer))
-        .route("/officers/{username}/reset", post(reset_officer))
-        .route("/officers/{username}/disable", post(disable_officer))
+        .route("/officers/{username}/invitation", get(show_invitation))
+        .route("/officers/{username}/reset", get(show_reset).post(reset_officer))
+        .route("/officers/{username}/disable", get(show_disabling).post(disable_officer))
 }
 
 fn describe_role(role: OfficerRole) -> &'static str {
@@ -77,34 +79,57 @@ fn render_officers(session: &Session, fields: &Fields, error: Option<&ConsoleErr
     Ok(respond_with_form(render_page(session, "Officers", html! {}, content), error))
 }
 
-fn render_invitation(session: &Session, username: &str, invitation: &IssuedToken) -> Response {
-    let path = format!("/enroll/{}", invitation.token.expose());
+/// Returns the invitation that this session makes with `nonce`, so that its page can be shown again.
+fn derive_invitation(session: &Session, nonce: &str) -> Secret {
+    hash_value("septet/console/invitation/v1", &(session.token.expose(), nonce)).to_string().into()
+}
+
+/// Returns a new invitation, and the redirect to its page. Reloading that page repeats no action.
+fn create_invitation(session: &Session, username: &str) -> Result<(Secret, Redirect)> {
+    let nonce = Secret::generate(TOKEN_BYTES);
+    let path = format!("/officers/{}/invitation?nonce={}", normalize_username(username)?, nonce.expose());
+    Ok((derive_invitation(session, nonce.expose()), Redirect::to(&path)))
+}
+
+async fn show_invitation(session: Session) -> Result<Markup> {
+    session.officer.check_permission(Permission::ManageOfficers)?;
+    let invitation = derive_invitation(&session, Fields::from_query(&session.uri).get_text("nonce"));
+    let (officer, expires_ms) = session.console.get_invitation(&invitation).map_err(|error| match error.code {
+        ErrorCode::Unauthenticated => {
+            ErrorCode::NotFound.with_message("the invitation has been used or has expired, or is from another session")
+        }
+        _ => error,
+    })?;
     let content = html! {
         section.card {
-            p { "Give this link to " strong { (username) } " and to no one else. It is shown only now." }
-            p { code #invitation { (path) } }
+            p { "Give this link to " strong { (officer.username) } " and to no one else. Only this page shows it." }
+            p { code #invitation { "/enroll/" (invitation.expose()) } }
             p.hint {
                 "The officer opens it to set a password and an authenticator app. It works once, until "
-                (format_time(invitation.expires_ms)) ". An auditor or another administrator then confirms the account."
+                (format_time(expires_ms)) ". An auditor or another administrator then confirms the account."
             }
         }
     };
-    let actions = html! { a.button href="/officers" { "Back to officers" } };
-    render_page(session, "Invitation", actions, content).into_response()
+    Ok(render_page(&session, "Invitation", html! { a.button href="/officers" { "Back to officers" } }, content))
 }
 
 async fn invite_officer(Submission(session, fields): Submission) -> Result<Response> {
+    session.officer.check_permission(Permission::ManageOfficers)?;
     let new_officer = NewOfficer { username: fields.get_text("username").into(), role: fields.parse_field("role")? };
-    match session.console.invite_officer(&session.officer, &new_officer) {
-        Ok(invitation) => Ok(render_invitation(&session, &new_officer.username, &invitation)),
-        Err(error) => render_officers(&session, &fields, Some(&error)),
-    }
+    let redirect = create_invitation(&session, &new_officer.username).and_then(|(invitation, redirect)| {
+        session.console.invite_officer(&session.officer, &new_officer, invitation).map(|_| redirect)
+    });
+    redirect.map(Redirect::into_response).or_else(|error| render_officers(&session, &fields, Some(&error)))
+}
+
+fn load_officer(session: &Session, username: &str) -> Result<OfficerRecord> {
+    let officers = session.console.list_officers(&session.officer)?;
+    let officer = officers.into_iter().find(|officer| officer.username == username);
+    officer.ok_or_else(|| ErrorCode::NotFound.with_message("there is no such officer"))
 }
 
 async fn show_officer(session: Session, Path(username): Path<String>) -> Result<Markup> {
-    let officer =
-        session.console.list_officers(&session.officer)?.into_iter().find(|officer| officer.username == username);
-    let officer = officer.ok_or_else(|| ErrorCode::NotFound.with_message("there is no such officer"))?;
+    let officer = load_officer(&session, &username)?;
     let actions = [
         ("reset", "Reset credentials", "For a lost password or phone. Issues a new invitation."),
         ("disable", "Disable account", "For an officer who leaves or changes role. The audit log keeps the name."),
@@ -120,12 +145,11 @@ async fn show_officer(session: Session, Path(username): Path<String>) -> Result<
                 button.primary { "Confirm account" }
             }
         }
-        @if session.officer.has_permission(Permission::ManageOfficers) { .columns {
+        @if session.officer.has_permission(Permission::ManageOfficers) && username != session.officer.username { .columns {
             @for (action, label, description) in actions {
-                form.card method="post" action={ "/officers/" (username) "/" (action) } {
-                    (session.render_csrf_field())
-                    p { (description) " All credentials and sessions end immediately." }
-                    button.danger { (label) }
+                .card {
+                    p { (description) }
+                    a.button.danger href={ "/officers/" (username) "/" (action) } { (label) }
                 }
             }
         } }
@@ -138,10 +162,39 @@ async fn confirm_officer(Path(username): Path<String>, Submission(session, field
     Ok(Redirect::to("/officers"))
 }
 
-async fn reset_officer(Path(username): Path<String>, Submission(session, _): Submission) -> Result<Response> {
-    Ok(render_invitation(&session, &username, &session.console.reset_officer(&session.officer, &username)?))
+/// Asks before the action with `verb` is applied to the account `username`.
+fn render_confirmation(session: &Session, username: &str, verb: &str, consequence: &str) -> Result<Markup> {
+    session.officer.check_permission(Permission::ManageOfficers)?;
+    let officer = load_officer(session, username)?;
+    let content = html! {
+        p.lead { (capitalize(officer.role)) ", " (officer.status) }
+        form.card method="post" {
+            (session.render_csrf_field())
+            p { "The password, the authenticator key, all sessions and all API tokens end immediately. " (consequence) }
+            .actions { button.danger { (verb) " " (username) } a.button href={ "/officers/" (username) } { "Cancel" } }
+        }
+    };
+    Ok(render_page(session, &format!("{verb} {username}?"), html! {}, content))
+}
+
+async fn show_reset(session: Session, Path(username): Path<String>) -> Result<Markup> {
+    let username = session.console.check_reset(&session.officer, &username)?;
+    render_confirmation(&session, &username, "Reset", "The officer enrolls again, and needs a new confirmation.")
+}
+
+async fn show_disabling(session: Session, Path(username): Path<String>) -> Result<Markup> {
+    let consequence = match session.console.check_reset(&session.officer, &username) {
+        Ok(_) => "A reset brings the account back.",
+        Err(_) => "Nobody is then left to confirm your invitations, until the operator provisions an auditor.",
+    };
+    render_confirmation(&session, &username, "Disable", consequence)
+}
+
+async fn reset_officer(Path(username): Path<String>, Submission(session, _): Submission) -> Result<Redirect> {
+    let (invitation, redirect) = create_invitation(&session, &username)?;
+    session.console.reset_officer(&session.officer, &username, invitation).await.map(|_| redirect)
 }
 
 async fn disable_officer(Path(username): Path<String>, Submission(session, _): Submission) -> Result<Redirect> {
-    session.console.disable_officer(&session.officer, &username).map(|()| Redirect::to("/officers"))
+    session.console.disable_officer(&session.officer, &username).await.map(|()| Redirect::to("/officers"))
 }

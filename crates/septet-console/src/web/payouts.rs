@@ -11,13 +11,14 @@ use super::{
     components::{format_money, render_error, render_paged_table, render_search},
     form::{Fields, Submission, respond_with_form},
     layout::render_page,
+    open_payouts::render_open_payout_notice,
     session::Session,
     transfers::{render_completion_page, render_officers, render_request_page, render_transfer},
 };
 use crate::{
     ConsoleError, ErrorCode, Result,
     http::Query,
-    model::{PageQuery, Payout, Transfer, TransferKind},
+    model::{PageQuery, Payout},
     service::Permission,
     time::format_time,
 };
@@ -45,6 +46,7 @@ fn render_payouts(
     let headings = ["Time", "Withdrawal", ">Amount", "Beneficiary", "Officer"];
     let content = html! {
         (render_error(error))
+        (render_open_payout_notice(session)?)
         @if session.officer.has_permission(Permission::ServeCustomers) {
             form.card method="post" action="/payouts" {
                 h2 { "Pay out a withdrawal" }
@@ -55,7 +57,7 @@ fn render_payouts(
             }
         }
         h2 { "Recorded payouts" }
-        (render_search(query, "Payment reference or beneficiary", html! {}))
+        (render_search(query, "Payment reference, beneficiary or amount", html! {}))
         (render_paged_table(session, (query, &page), "No withdrawal has been paid out.", &headings, render_cells))
     };
     Ok(respond_with_form(render_page(session, "Withdrawals", html! {}, content), error))
@@ -85,15 +87,13 @@ async fn check_claim(Submission(session, fields): Submission) -> Result<Response
 }
 
 async fn record_payout(Submission(session, fields): Submission) -> Result<Response> {
-    let Payout { reference, beneficiary, amount, .. } =
-        match session.console.pay_out_withdrawal(&session.officer, &fields.parse_field("claim")?).await {
-            Err(error) if error.code == ErrorCode::CheckerApprovalRequired => {
-                return Ok(render_request_page(&session, &error));
-            }
-            result => result?,
-        };
-    let transfer =
-        Transfer { kind: TransferKind::Payout, reference: reference.to_string(), payee: beneficiary, amount };
+    let payout = match session.console.pay_out_withdrawal(&session.officer, &fields.parse_field("claim")?).await {
+        Ok(payout) => payout,
+        Err(error) if error.code == ErrorCode::CheckerApprovalRequired => {
+            return Ok(render_request_page(&session, &error));
+        }
+        Err(error) => return render_payouts(&session, &PageQuery::default(), &fields, Some(&error)),
+    };
     let actions = html! { a.button href="/payouts" { "Back to withdrawals" } };
-    Ok(render_completion_page(&session, &transfer, actions).into_response())
+    Ok(render_completion_page(&session, &payout.into(), actions).into_response())
 }

@@ -1,4 +1,4 @@
-//! The session cookie and the CSRF token.
+//! Cookies, the session and the CSRF token.
 
 use std::sync::Arc;
 
@@ -14,7 +14,10 @@ use crate::{
     ConsoleError, Result,
     error::require,
     model::Secret,
-    service::{Console, Officer, tokens::TokenKind},
+    service::{
+        Console, Officer,
+        tokens::{TOKEN_BYTES, TokenKind},
+    },
 };
 
 pub(super) const CSRF_FIELD: &str = "csrf_token";
@@ -31,29 +34,48 @@ pub(super) struct Session {
     pub is_refresh: bool,
 }
 
-/// The name has the bank's number because cookies ignore ports, and a test network's consoles share one host.
-fn format_cookie_name(console: &Console) -> String {
-    let prefix = if console.directory.config.console.tls.is_some() { "__Host-" } else { "" };
-    format!("{prefix}septet_session_{}", console.bank)
+#[derive(Clone, Copy)]
+pub(super) enum Cookie {
+    Session,
+    /// The seed of the authenticator key that an invitation's page shows.
+    Enrollment,
 }
 
-/// Returns the header that sets the session cookie to `token`, or deletes it.
-pub(super) fn create_cookie_header(console: &Console, token: Option<&Secret>) -> [(HeaderName, String); 1] {
-    let value = token.map_or("; Max-Age=0", Secret::expose);
-    let transport = if console.directory.config.console.tls.is_some() { "; Secure" } else { "" };
-    [(
-        header::SET_COOKIE,
-        format!("{}={value}; Path=/; HttpOnly; SameSite=Strict{transport}", format_cookie_name(console)),
-    )]
+impl Cookie {
+    /// The name has the bank's number because cookies ignore ports, and a test network's consoles share one host.
+    fn format_name(self, console: &Console) -> String {
+        let prefix = if console.directory.config.console.tls.is_some() { "__Host-" } else { "" };
+        let purpose = match self {
+            Self::Session => "session",
+            Self::Enrollment => "enrollment",
+        };
+        format!("{prefix}septet_{purpose}_{}", console.bank)
+    }
+
+    /// Returns the header that sets the cookie to `value`, or deletes it.
+    pub fn create_header(self, console: &Console, value: Option<&Secret>) -> [(HeaderName, String); 1] {
+        let value = value.map_or("; Max-Age=0", Secret::expose);
+        let transport = if console.directory.config.console.tls.is_some() { "; Secure" } else { "" };
+        let policy = match self {
+            Self::Session => "Strict",
+            // An invitation is opened from another site, such as the officer's mail.
+            Self::Enrollment => "Lax",
+        };
+        let name = self.format_name(console);
+        [(header::SET_COOKIE, format!("{name}={value}; Path=/; HttpOnly; SameSite={policy}{transport}"))]
+    }
+
+    pub fn read_value(self, console: &Console, headers: &HeaderMap) -> Option<Secret> {
+        let prefix = self.format_name(console) + "=";
+        let values = headers.get_all(header::COOKIE).into_iter().filter_map(|value| value.to_str().ok());
+        let value = values.flat_map(|value| value.split(';')).find_map(|cookie| cookie.trim().strip_prefix(&prefix));
+        value.filter(|value| value.len() == 2 * TOKEN_BYTES).map(|value| value.to_owned().into())
+    }
 }
 
 impl Session {
     pub fn authenticate(console: &Arc<Console>, headers: &HeaderMap, uri: &Uri) -> Result<Self> {
-        let prefix = format_cookie_name(console) + "=";
-        let values = headers.get_all(header::COOKIE).into_iter().filter_map(|value| value.to_str().ok());
-        let token = values.flat_map(|value| value.split(';')).find_map(|cookie| cookie.trim().strip_prefix(&prefix));
-        let token = Secret::from(token.unwrap_or_default().to_owned());
-        let is_refresh = headers.contains_key(REFRESH_HEADER);
+        let token = Cookie::Session.read_value(console, headers).unwrap_or_default();
         let officer = if is_refresh {
             console.authenticate_token(TokenKind::Session, &token)?
         } else {

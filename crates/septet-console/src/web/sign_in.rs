@@ -1,4 +1,4 @@
-//! Sign-in, sign-out and the page of an invitation.
+//! Sign-in and sign-out.
 
 use axum::{
     extract::State,
@@ -7,31 +7,26 @@ use axum::{
     routing::{get, post},
 };
 use maud::{Markup, html};
-use qrcode::{Color, QrCode};
 
 use super::{
     Routes,
     components::render_error,
     form::{Fields, Submission, respond_with_form},
     layout::render_public_page,
-    password::{read_new_password, render_new_password_inputs},
-    session::create_cookie_header,
+    resubmission::{KEPT_FORM_FIELD, render_kept_form},
+    session::{Cookie, Session},
 };
 use crate::{
     ConsoleError, Result,
-    http::{ConsoleState, Path},
-    model::{Secret, SignInRequest},
-    service::{Console, tokens::TokenKind, totp},
+    http::ConsoleState,
+    model::SignInRequest,
+    service::{Console, tokens::TokenKind},
 };
 
 const SESSION_LIFETIME_HOURS: u32 = 12;
-const QR_MARGIN: usize = 4;
 
 pub(super) fn create_routes() -> Routes {
-    Routes::new()
-        .route("/sign-in", get(show_sign_in).post(sign_in))
-        .route("/sign-out", post(sign_out))
-        .route("/enroll/{invitation}", get(show_enrollment).post(enroll_officer))
+    Routes::new().route("/sign-in", get(show_sign_in).post(sign_in)).route("/sign-out", post(sign_out))
 }
 
 /// Redirects to the sign-in page, which continues to `destination`.
@@ -42,22 +37,23 @@ pub(super) fn redirect_to_sign_in(destination: Option<&Uri>) -> Redirect {
 }
 
 /// Returns `path` if a browser resolves it within this site, and otherwise the start page.
-fn restrict_destination(path: &str) -> &str {
+pub(super) fn restrict_destination(path: &str) -> &str {
     let has_plain_characters = path.bytes().all(|byte| byte.is_ascii_graphic() && byte != b'\\');
     if has_plain_characters && path.starts_with('/') && !path.starts_with("//") { path } else { "/" }
 }
 
-fn render_code_input() -> Markup {
+pub(super) fn render_code_input() -> Markup {
     let hint = "The six digits that your authenticator app shows.";
     html! { (Fields::default().create_input("code", "Code").with_autocomplete("one-time-code").with_hint(hint)) }
 }
 
-fn render_sign_in(console: &Console, fields: &Fields, error: Option<&ConsoleError>) -> Response {
+pub(super) fn render_sign_in(console: &Console, fields: &Fields, error: Option<&ConsoleError>) -> Response {
     let blank = Fields::default();
     let content = html! {
         (render_error(error))
         form method="post" action="/sign-in" {
             input type="hidden" name="next" value=(fields.get_text("next"));
+            input type="hidden" name=(KEPT_FORM_FIELD) value=(fields.get_text(KEPT_FORM_FIELD));
             (fields.create_input("username", "Username").with_autocomplete("username"))
             (blank.create_input("password", "Password").with_type("password").with_autocomplete("current-password"))
             (render_code_input())
@@ -68,89 +64,33 @@ fn render_sign_in(console: &Console, fields: &Fields, error: Option<&ConsoleErro
 }
 
 async fn show_sign_in(State(console): ConsoleState, uri: Uri) -> Response {
-    render_sign_in(&console, &Fields::from_query(&uri), None)
+    // A link from another site must not supply a kept form.
+    let mut fields = Fields::default();
+    fields.set_text("next", Fields::from_query(&uri).get_text("next"));
+    render_sign_in(&console, &fields, None)
 }
 
-async fn sign_in(State(console): ConsoleState, fields: Fields) -> Response {
+async fn sign_in(State(console): ConsoleState, uri: Uri, fields: Fields) -> Result<Response> {
     let request = SignInRequest {
         username: fields.get_text("username").into(),
         password: fields.get_secret("password"),
         code: fields.get_secret("code"),
     };
-    match console.sign_in(&request, TokenKind::Session, SESSION_LIFETIME_HOURS).await {
-        Ok(issued) => {
-            let redirect = Redirect::to(restrict_destination(fields.get_text("next")));
-            (create_cookie_header(&console, Some(&issued.token)), redirect).into_response()
-        }
-        Err(error) => render_sign_in(&console, &fields, Some(&error)),
+    let token = match console.sign_in(&request, TokenKind::Session, SESSION_LIFETIME_HOURS).await {
+        Ok(issued) => issued.token,
+        Err(error) => return Ok(render_sign_in(&console, &fields, Some(&error))),
+    };
+    let cookie = Cookie::Session.create_header(&console, Some(&token));
+    if fields.get_text(KEPT_FORM_FIELD).is_empty() {
+        return Ok((cookie, Redirect::to(restrict_destination(fields.get_text("next")))).into_response());
     }
+    let officer = console.authenticate_token(TokenKind::Session, &token)?;
+    Ok((cookie, render_kept_form(&Session { console, officer, uri, token }, &fields)).into_response())
 }
 
 async fn sign_out(Submission(session, _): Submission) -> Result<Response> {
     session.console.revoke_token(&session.officer, &session.token)?;
-    Ok((create_cookie_header(&session.console, None), Redirect::to("/sign-in")).into_response())
-}
-
-fn render_qr_code(text: &str) -> Result<Markup> {
-    let code = QrCode::new(text).map_err(anyhow::Error::from)?;
-    let (width, size) = (code.width(), code.width() + 2 * QR_MARGIN);
-    let dark_modules = code.into_colors().into_iter().enumerate().filter(|&(_, color)| color == Color::Dark);
-    let path: String = dark_modules
-        .map(|(index, _)| format!("M{} {}h1v1h-1z", QR_MARGIN + index % width, QR_MARGIN + index / width))
-        .collect();
-    Ok(html! {
-        svg.qr-code viewBox={ "0 0 " (size) " " (size) } role="img" aria-label="QR code of the key" { path d=(path) {} }
-    })
-}
-
-fn render_enrollment(
-    console: &Console,
-    invitation: &Secret,
-    totp_secret: &Secret,
-    error: Option<&ConsoleError>,
-) -> Result<Response> {
-    let officer = console.authenticate_token(TokenKind::Invitation, invitation)?;
-    let url = totp::format_url(totp_secret, console.get_bank_name(console.bank), &officer.username)?;
-    let content = html! {
-        (render_error(error))
-        p { "Your username is " strong { (officer.username) } " and your role is " strong { (officer.role) } "." }
-        form method="post" {
-            input type="hidden" name="totp_secret" value=(totp_secret.expose());
-            (render_new_password_inputs())
-            p { "Scan this with an authenticator app, or enter the key " code #totp-secret { (totp_secret.expose()) } }
-            (render_qr_code(&url)?)
-            (render_code_input())
-            button.primary { "Set up account" }
-        }
-    };
-    Ok(respond_with_form(render_public_page(console, "Set up your account", content), error))
-}
-
-fn render_enrollment_code(console: &Console, enrollment_code: &str) -> Response {
-    let content = html! {
-        p.notice.success role="status" { "Your enrollment code is " code #enrollment-code { (enrollment_code) } }
-        p { "Write it down: it is shown only now. Ask an auditor in person to confirm your account with it." }
-        a.button href="/sign-in" { "Continue to sign-in" }
-    };
-    render_public_page(console, "Confirm your account", content).into_response()
-}
-
-async fn show_enrollment(State(console): ConsoleState, Path(invitation): Path<String>) -> Result<Response> {
-    render_enrollment(&console, &invitation.into(), &totp::generate_secret(), None)
-}
-
-async fn enroll_officer(
-    State(console): ConsoleState,
-    Path(invitation): Path<String>,
-    fields: Fields,
-) -> Result<Response> {
-    let (invitation, totp_secret) = (invitation.into(), fields.get_secret("totp_secret"));
-    let result = read_new_password(&fields)
-        .and_then(|password| console.enroll_officer(&invitation, &password, &totp_secret, &fields.get_secret("code")));
-    match result {
-        Ok(enrollment_code) => Ok(render_enrollment_code(&console, &enrollment_code)),
-        Err(error) => render_enrollment(&console, &invitation, &totp_secret, Some(&error)),
-    }
+    Ok((Cookie::Session.create_header(&session.console, None), Redirect::to("/sign-in")).into_response())
 }
 
 #[cfg(test)]

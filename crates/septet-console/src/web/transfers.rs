@@ -8,9 +8,11 @@ use maud::{Markup, html};
 
 use super::{
     Routes,
-    components::{abbreviate_id, capitalize, format_money, render_paged_table},
+    components::{abbreviate_id, capitalize, format_money, render_pager},
+    customers::get_owner_name,
     form::Submission,
     layout::render_page,
+    open_payouts::render_open_payout_notice,
     session::Session,
 };
 use crate::{
@@ -27,7 +29,7 @@ pub(super) fn create_routes() -> Routes {
     Routes::new()
         .route(LIST_PATH, get(show_requests))
         .route("/transfer-requests/{request_number}/approve", post(approve_transfer))
-        .route("/transfer-requests/{request_number}/reject", post(reject_transfer))
+        .route("/transfer-requests/{request_number}/reject", get(show_rejection).post(reject_transfer))
 }
 
 pub(super) fn render_officers(maker: &str, checker: Option<&str>) -> Markup {
@@ -38,7 +40,7 @@ fn render_payee(session: &Session, Transfer { kind, payee, .. }: &Transfer) -> M
     let account_id = payee.parse().ok().filter(|_| *kind == TransferKind::Deposit);
     match account_id.and_then(|account_id| session.console.get_customer(&session.officer, account_id).ok()) {
         Some(account) => html! {
-            a href={ "/customers/" (payee) } { (account.identity.name) } small { code { (abbreviate_id(payee)) } }
+            a href={ "/customers/" (payee) } { (get_owner_name(&account)) } small { code { (abbreviate_id(payee)) } }
         },
         None => html! { (payee) },
     }
@@ -72,39 +74,53 @@ pub(super) fn render_completion_page(session: &Session, transfer: &Transfer, act
     render_page(session, title, actions, content)
 }
 
+/// A card keeps its buttons beside its own transfer at every width, which a row of a table does not.
 fn render_request(session: &Session, request: &TransferRequest) -> Markup {
     let TransferRequest { request_number, transfer, maker, created_ms } = request;
-    let render_button = |action: &str| {
-        html! {
-            button.primary[action == "approve"] formaction={ (LIST_PATH) "/" (request_number) "/" (action) }
-                aria-label={ (capitalize(action)) " request " (request_number) } { (capitalize(action)) }
-        }
-    };
+    let path = format!("{LIST_PATH}/{request_number}");
     html! {
-        td.number { (request_number) }
-        td { (capitalize(transfer.kind)) small { (transfer.reference) } }
-        td { (render_payee(session, transfer)) }
-        td.number { (format_money(&session.console.genesis.currency, transfer.amount)) }
-        td.nowrap { (maker) small { (format_time(*created_ms)) } }
-        td { form.actions method="post" {
-            (session.render_csrf_field())
-            @if session.officer.has_permission(Permission::ApproveTransfers) { (render_button("approve")) }
-            (render_button("reject"))
-        } }
+        li.card.request {
+            div {
+                h2 { (capitalize(transfer.kind)) " of " (format_money(&session.console.genesis.currency, transfer.amount)) }
+                small { "Request " (request_number) " by " (maker) ", " (format_time(*created_ms)) }
+            }
+            div { (render_payee(session, transfer)) small { "Reference: " (transfer.reference) } }
+            form.actions method="post" action={ (path) "/approve" } {
+                (session.render_csrf_field())
+                @if session.officer.has_permission(Permission::ApproveTransfers) {
+                    button.primary aria-label={ "Approve request " (request_number) } { "Approve" }
+                }
+                a.button href={ (path) "/reject" } aria-label={ "Reject request " (request_number) } { "Reject" }
+            }
+        }
     }
 }
 
-/// The page is not live, because a row that moved under the pointer could get the wrong request approved.
+/// The page is not live, because a request that moved under the pointer could get the wrong one approved.
 async fn show_requests(session: Session, Query(query): Query<PageQuery>) -> Result<Markup> {
     let page = session.console.list_transfer_requests(&session.officer, &query)?;
-    let headings = [">No.", "Transfer", "Payee", ">Amount", "Entered by", "Decision"];
     let content = html! {
         p.lead { "A checker compares each deposit or payout with the bank's own books. An approval cannot be undone." }
-        (render_paged_table(&session, (&query, &page), "Nothing waits for a checker.", &headings, |request| {
-            render_request(&session, request)
-        }))
+        (render_open_payout_notice(&session)?)
+        @if page.total_count == 0 { p.empty { "Nothing waits for a checker." } }
+        ul.requests { @for request in &page.items { (render_request(&session, request)) } }
+        (render_pager(&session, &query, &page))
     };
     Ok(render_page(&session, "Transfer requests", html! {}, content))
+}
+
+async fn show_rejection(session: Session, Path(request_number): Path<u64>) -> Result<Markup> {
+    let request = session.console.get_transfer_request(&session.officer, request_number)?;
+    let content = html! {
+        p.lead { "No money moves. A maker can enter the " (request.transfer.kind) " again." }
+        (render_transfer(&session, &request.transfer))
+        form.actions method="post" {
+            (session.render_csrf_field())
+            button.danger { "Reject request" }
+            a.button href=(LIST_PATH) { "Cancel" }
+        }
+    };
+    Ok(render_page(&session, &format!("Reject request {request_number}?"), html! {}, content))
 }
 
 async fn approve_transfer(Path(request_number): Path<u64>, Submission(session, _): Submission) -> Result<Markup> {

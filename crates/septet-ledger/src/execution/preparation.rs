@@ -106,7 +106,8 @@ fn get_public_note(operation: &Operation) -> Option<Note> {
         | BankAction::Blame(_)
         | BankAction::PostCeremonyPart(_)
         | BankAction::RecordPayout(_)
-        | BankAction::RevokeOrder(_) | BankAction::AnchorAuditLog(_) => None,
+        | BankAction::RevokeOrder(_)
+        | BankAction::AnchorAuditLog(_) => None,
     }
 }
 

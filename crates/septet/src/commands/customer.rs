@@ -3,14 +3,17 @@
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use septet_console::{
-    model::{DepositRequest, IdentityRecord, RegistrationRequest, Transfer, TransferKind},
+    model::{
+        DepositRequest, IdentityRecord, PayoutFinding, RegistrationOptions, RegistrationRequest, Transfer,
+        TransferKind, UNKNOWN_TEXT,
+    },
     parse_account,
     time::format_time,
 };
 use septet_crypto::{AccountId, AccountKey};
-use septet_ledger::WithdrawalClaim;
+use septet_ledger::{PaymentReference, WithdrawalClaim};
 
-use super::console_access::{CredentialsOption, PageOptions, format_page};
+use super::console_access::{CredentialsOption, PageOptions, create_enum_parser, format_page};
 use crate::output::Output;
 
 #[derive(Args)]
@@ -40,6 +43,12 @@ enum Action {
         /// The postal address
         #[arg(long)]
         address: String,
+        /// Open the account although the identity number has a frozen one; no freeze covers the new account
+        #[arg(long)]
+        allow_frozen_owner: bool,
+        /// For a registered account whose identity record the console has lost: these are its first details
+        #[arg(long)]
+        reenter_identity: bool,
     },
     /// List accounts, or find them by name, date of birth, identity number or account
     List(PageOptions),
@@ -60,8 +69,18 @@ enum Action {
         /// The claim that the customer's wallet shows
         claim: WithdrawalClaim,
     },
-    /// List recorded payouts, or find them by payment reference or beneficiary
+    /// List recorded payouts, or find them by payment reference, beneficiary or amount
     Payouts(PageOptions),
+    /// List the payouts that a timeout, a restart or a restore has interrupted
+    OpenPayouts(PageOptions),
+    /// Complete an open payout; pay the beneficiary only if this command says so
+    CompletePayout {
+        /// The withdrawal's payment reference
+        reference: PaymentReference,
+        /// For an uncertain payout: what the bank's own accounts show (checker)
+        #[arg(long, value_parser = create_enum_parser(PayoutFinding::ALL))]
+        finding: Option<PayoutFinding>,
+    },
     /// List the deposits and payouts that wait for a checker, or find them by reference
     Requests(PageOptions),
     /// Make a requested deposit or record a requested payout (checker)
@@ -89,9 +108,19 @@ impl CustomerCommand {
         let client = self.credentials.create_client()?;
         let currency = client.get_profile().await?.currency;
         match self.action {
-            Action::Register { account_key, name, date_of_birth, identity_number, address } => {
+            Action::Register {
+                account_key,
+                name,
+                date_of_birth,
+                identity_number,
+                address,
+                allow_frozen_owner,
+                reenter_identity,
+            } => {
                 let identity = IdentityRecord { name, date_of_birth, identity_number, address };
-                let account = client.register_customer(&RegistrationRequest { account_key, identity }).await?;
+                let options = RegistrationOptions { allow_frozen_owner, reenter_identity };
+                let account =
+                    client.register_with_options(&RegistrationRequest { account_key, identity }, options).await?;
                 output.print(
                     &account,
                     format_args!(
@@ -111,7 +140,11 @@ impl CustomerCommand {
             Action::Deposit { account, amount, reference } => {
                 let amount = currency.parse_amount(&amount)?;
                 let deposit = client.make_deposit(&DepositRequest { reference, account_id: account, amount }).await?;
-                output.print(&deposit, describe_deposit(&deposit.reference, &currency.format_amount(amount)))
+                let mut text = describe_deposit(&deposit.reference, &currency.format_amount(amount));
+                if deposit.is_repeat {
+                    text += &format!(" It was made at {}, and nothing was added.", format_time(deposit.created_ms));
+                }
+                output.print(&deposit, text)
             }
             Action::PayOut { claim } => {
                 let payout = client.pay_out_withdrawal(&claim).await?;
@@ -125,6 +158,28 @@ impl CustomerCommand {
                     [time, payout.reference.to_string(), amount, payout.maker.clone(), payout.beneficiary.clone()]
                 });
                 output.print(&page, table)
+            }
+            Action::OpenPayouts(options) => {
+                let page = client.list_open_payouts(&options.into()).await?;
+                let table = format_page(&page, ["TIME", "WITHDRAWAL", "AMOUNT", "STATE", "BENEFICIARY"], |payout| {
+                    [
+                        format_time(payout.created_ms),
+                        payout.reference.to_string(),
+                        currency.format_amount(payout.amount),
+                        payout.state.to_string(),
+                        payout.beneficiary.clone().unwrap_or_else(|| UNKNOWN_TEXT.into()),
+                    ]
+                });
+                output.print(&page, table)
+            }
+            Action::CompletePayout { reference, finding } => {
+                let payout = client.complete_payout(reference, finding).await?;
+                let text = if finding == Some(PayoutFinding::Sent) {
+                    format!("Withdrawal {reference} is paid. Do not pay again.")
+                } else {
+                    describe_payout(&reference.to_string(), &currency.format_amount(payout.amount), &payout.beneficiary)
+                };
+                output.print(&payout, text)
             }
             Action::Requests(options) => {
                 let page = client.list_transfer_requests(&options.into()).await?;

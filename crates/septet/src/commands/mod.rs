@@ -3,6 +3,7 @@
 mod audit;
 mod bank;
 mod ceremony;
+mod console;
 mod console_access;
 mod customer;
 mod demo;
@@ -37,6 +38,9 @@ pub enum Command {
     /// Set up and run one bank
     #[command(subcommand)]
     Bank(bank::BankCommand),
+    /// Back up and restore a bank's customers, officers and audit log
+    #[command(subcommand)]
+    Console(console::ConsoleCommand),
     /// Create or verify a consortium's genesis
     #[command(subcommand)]
     Genesis(genesis::GenesisCommand),
@@ -72,6 +76,7 @@ impl Command {
             Self::Officer(command) => run_console_command(command.run(output)),
             Self::Devnet(command) => block_on(command.run(output)),
             Self::Bank(command) => command.run(output),
+            Self::Console(command) => command.run(output),
             Self::Genesis(command) => command.run(output),
             Self::Ceremony(command) => command.run(output),
             Self::Resolution(command) => command.run(output),

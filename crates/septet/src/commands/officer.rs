@@ -6,14 +6,14 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use septet_config::{BankDirectory, files};
 use septet_console::{
     ConsoleClient, Credentials, generate_totp_code,
     model::{
-        AuditEntry, AuditHead, IssuedToken, NewOfficer, OfficerRole, PasswordChange, Secret, SignInRequest,
-        TokenRequest,
+        AuditEntry, AuditHead, IssuedToken, MISSING_ENTRIES_ACTION, NewOfficer, OfficerRole, PasswordChange, Secret,
+        SignInRequest, TokenRequest,
     },
     provision_officer,
     time::format_time,
@@ -75,6 +75,8 @@ enum Action {
         #[arg(long = "output", value_name = "FILE")]
         output_path: PathBuf,
     },
+    /// Have the console verify its audit log, and compare it with its anchor on the ledger (auditor)
+    CheckLog(GapOptions),
     /// Verify an exported audit log offline
     VerifyLog(VerifyLogOptions),
 }
@@ -121,7 +123,16 @@ struct ProvisionOptions {
 }
 
 #[derive(Args)]
+struct GapOptions {
+    /// The number of an entry that reports lost entries, if a known restore explains them; may be repeated
+    #[arg(long = "accept-gap", value_name = "NUMBER")]
+    accepted_gaps: Vec<u64>,
+}
+
+#[derive(Args)]
 struct VerifyLogOptions {
+    #[command(flatten)]
+    gap_options: GapOptions,
     /// The exported log
     log: PathBuf,
     /// The ledger's genesis.json, which is the only trusted input
@@ -130,7 +141,7 @@ struct VerifyLogOptions {
     /// The number of the bank whose log it is
     #[arg(long)]
     bank: BankId,
-    /// The last hash of an earlier verification; without it, the removal of the final entries is not detected
+    /// The last hash of an earlier verification; with it, the check does not rely on the console to report removed final entries
     #[arg(long, value_name = "HASH")]
     expected_hash: Option<Digest>,
 }
@@ -167,6 +178,15 @@ impl OfficerCommand {
             Action::ExportLog { output_path } => {
                 let client = create_client()?;
                 save_download(&output_path, output, async |file| client.download_audit_log(file).await).await
+            }
+            Action::CheckLog(gap_options) => {
+                let verification = create_client()?.verify_audit_log().await?;
+                let anchor = verification
+                    .anchor
+                    .map_or("no anchor on the ledger matches them yet".into(), |anchor| anchor.to_string());
+                let text = format!("All {} stored entries are valid, and {anchor}.", verification.head.entry_count);
+                output.print(&verification, text)?;
+                gap_options.check_gaps(&verification.gaps)
             }
             Action::VerifyLog(options) => options.verify_log(output),
         }
@@ -262,6 +282,18 @@ async fn list_officers(client: &ConsoleClient, output: Output) -> Result<()> {
     output.print(&officers, format_table(["USERNAME", "ROLE", "STATUS", "LAST SIGN-IN"], rows))
 }
 
+impl GapOptions {
+    /// Fails if one of `gaps` is not accepted.
+    fn check_gaps(&self, gaps: &[AuditEntry]) -> Result<()> {
+        match gaps.iter().find(|gap| !self.accepted_gaps.contains(&gap.number)) {
+            Some(AuditEntry { number, detail, .. }) => bail!(
+                "entries before entry {number} were removed: {detail}; if a restore explains it, add `--accept-gap {number}`"
+            ),
+            None => Ok(()),
+        }
+    }
+}
+
 impl VerifyLogOptions {
     fn verify_log(self, output: Output) -> Result<()> {
         let genesis: Genesis = files::read_json(&self.genesis)?;
@@ -273,6 +305,8 @@ impl VerifyLogOptions {
             let chunk: Vec<_> =
                 entries.by_ref().take(ENTRIES_PER_CHECK).collect::<Result<_, _>>().with_context(describe_failure)?;
             head.verify_entries(&genesis.get_bank(self.bank).console_key, &chunk)?;
+            let gaps: Vec<_> = chunk.iter().filter(|entry| entry.action == MISSING_ENTRIES_ACTION).cloned().collect();
+            self.gap_options.check_gaps(&gaps)?;
             has_expected_hash |= chunk.iter().any(|entry| Some(entry.hash) == self.expected_hash);
         }
         ensure!(head.entry_count > 0, "the log is empty");

@@ -1,0 +1,217 @@
+//! Payouts from their authorization until an officer is told to pay, which happens once and after the ledger's note.
+//!
+//! A restored database can have a payout as open that was completed later, and cannot always tell that it was restored.
+//! A payout that the ledger noted before the console started is therefore uncertain, and a checker settles it.
+
+use std::sync::Arc;
+
+use rusqlite::{Connection, OptionalExtension as _, Row};
+use septet_crypto::Digest;
+use septet_ledger::{BankAction, LedgerEntry, Operation, PaymentReference, Sequence, view::GetWalletOperation};
+
+use super::{
+    Console, Officer, Permission,
+    payouts::{check_unpaid, read_payout},
+};
+use crate::{
+    ConsoleError, ErrorCode, Result,
+    error::require,
+    model::{OpenPayout, Page, PageQuery, Payout, PayoutFinding, PayoutState, UNKNOWN_TEXT},
+    storage::{RowExt as _, Search},
+    time::{format_time_with_seconds, get_time_ms},
+};
+
+const OPEN_PAYOUTS: &str = "(SELECT open_payouts.*, operations.sequence IS NOT NULL AS is_committed
+                             FROM open_payouts JOIN operations USING (operation_id))";
+
+/// A certified withdrawal.
+pub(super) struct Withdrawal {
+    pub reference: PaymentReference,
+    pub terms: septet_ledger::Withdrawal,
+}
+
+fn read_open_payout(row: &Row<'_>) -> rusqlite::Result<OpenPayout> {
+    Ok(OpenPayout {
+        reference: row.parse_column("reference")?,
+        amount: row.parse_column("amount")?,
+        beneficiary: row.get("beneficiary")?,
+        maker: row.get("maker")?,
+        checker: row.get("checker")?,
+        created_ms: row.get("created_ms")?,
+        state: match (row.get("is_uncertain")?, row.get("is_committed")?) {
+            (true, _) => PayoutState::Uncertain,
+            (false, true) => PayoutState::Payable,
+            (false, false) => PayoutState::Pending,
+        },
+    })
+}
+
+pub(super) fn find_open_payout(connection: &Connection, reference: PaymentReference) -> Result<Option<OpenPayout>> {
+    let sql = format!("SELECT * FROM {OPEN_PAYOUTS} WHERE sequence = ? AND reference = ?");
+    Ok(connection.query_one(&sql, (reference.sequence.0, reference.to_string()), read_open_payout).optional()?)
+}
+
+fn load_open_payout(connection: &Connection, reference: PaymentReference) -> Result<OpenPayout> {
+    check_unpaid(connection, reference)?;
+    find_open_payout(connection, reference)?
+        .ok_or_else(|| ErrorCode::NotFound.with_message(format_args!("withdrawal {reference} has no open payout")))
+}
+
+/// Returns whether the withdrawal with `sequence` has an open or a completed payout.
+pub(super) fn has_payout_record(connection: &Connection, sequence: Sequence) -> Result<bool> {
+    let sql = "SELECT 1 FROM payouts WHERE sequence = ?1 UNION ALL SELECT 1 FROM open_payouts WHERE sequence = ?1";
+    Ok(connection.prepare_cached(sql)?.exists([sequence.0])?)
+}
+
+pub(super) fn to_uncertainty_error(payout: &OpenPayout) -> ConsoleError {
+    ErrorCode::AlreadyPaidOut.with_message(format_args!(
+        "the ledger shows a payout of withdrawal {} at {}, and the console cannot tell whether the money was sent; a \
+         checker looks it up in the bank's accounts and settles it under Withdrawals, or with `septet customer \
+         complete-payout`",
+        payout.reference,
+        format_time_with_seconds(payout.created_ms)
+    ))
+}
+
+impl Console {
+    pub(super) fn derive_payout_id(&self, reference: PaymentReference) -> Digest {
+        BankAction::RecordPayout(reference.sequence).compute_id(&self.genesis.get_ledger_id(), self.bank)
+    }
+
+    /// Returns the withdrawal that the entry with `sequence` makes, if any.
+    pub(super) async fn find_withdrawal(&self, sequence: Sequence) -> Result<Option<Withdrawal>> {
+        let Some(committed) = self.query_ledger(GetWalletOperation(sequence)).await? else { return Ok(None) };
+        committed.verify(&self.genesis).map_err(anyhow::Error::from)?;
+        let Operation::Payment(payment) = committed.operation else { return Ok(None) };
+        Ok(payment.withdrawal.map(|terms| Withdrawal { reference: committed.certificate.entry.to_reference(), terms }))
+    }
+
+    /// Records that the ledger noted a payout of `withdrawal` in `entry`, unless the database knows that.
+    pub(super) fn insert_uncertain_payout(
+        &self,
+        connection: &Connection,
+        withdrawal: &Withdrawal,
+        entry: LedgerEntry,
+    ) -> Result<()> {
+        let reference = withdrawal.reference;
+        if has_payout_record(connection, reference.sequence)? {
+            return Ok(());
+        }
+        let operation_id = self.derive_payout_id(reference).to_string();
+        let sql = "INSERT OR IGNORE INTO operations (operation_id, sequence) VALUES (?, ?)";
+        connection.execute(sql, (&operation_id, entry.sequence.0))?;
+        let sql = "DELETE FROM transfer_requests WHERE kind = 'payout' AND reference = ? RETURNING payee, maker";
+        let request = connection.query_one(sql, [reference.to_string()], |row| <(String, String)>::try_from(row));
+        let (beneficiary, maker) = request.optional()?.unzip();
+        let amount = withdrawal.terms.amount.get();
+        connection.execute(
+            "INSERT INTO open_payouts
+                 (sequence, reference, amount, beneficiary, maker, created_ms, operation_id, is_uncertain)
+             VALUES (?, ?, ?, ?, ?, ?, ?, TRUE)",
+            (
+                reference.sequence.0,
+                reference.to_string(),
+                amount.to_string(),
+                beneficiary,
+                maker,
+                entry.time_ms,
+                operation_id,
+            ),
+        )?;
+        let amount = self.genesis.currency.format_amount(amount);
+        self.get_audit_writer().log_console_action(connection, "recover_payout", reference, amount)
+    }
+
+    pub(super) fn mark_uncertain_payouts(&self) -> Result<()> {
+        let sql = "UPDATE open_payouts SET is_uncertain = TRUE
+                   WHERE (SELECT sequence FROM operations WHERE operation_id = open_payouts.operation_id) IS NOT NULL";
+        self.storage.records.write(|connection| Ok(connection.execute(sql, ()).map(drop)?))
+    }
+
+    pub fn list_open_payouts(&self, officer: &Officer, query: &PageQuery) -> Result<Page<OpenPayout>> {
+        officer.check_permission(Permission::ViewCustomers)?;
+        self.log_page_view(officer, "list_open_payouts", "", query)?;
+        let mut search = Search::new(OPEN_PAYOUTS);
+        search.add_filter("instr(lower(reference), lower(?))", Some(query.search.trim()));
+        self.storage.records.read(|connection| search.read_page(connection, "created_ms", query, read_open_payout))
+    }
+
+    pub fn count_open_payouts(&self, officer: &Officer) -> Result<usize> {
+        officer.check_permission(Permission::ViewCustomers)?;
+        self.storage.records.read(|connection| Search::new("open_payouts").count_rows(connection))
+    }
+
+    pub fn get_open_payout(&self, officer: &Officer, reference: PaymentReference) -> Result<OpenPayout> {
+        officer.check_permission(Permission::ViewCustomers)?;
+        self.log_view(officer, "view_open_payout", reference, "")?;
+        self.storage.records.read(|connection| load_open_payout(connection, reference))
+    }
+
+    /// Completes an open payout. It succeeds once, and the officer then pays unless `finding` says that it was sent.
+    pub async fn complete_payout(
+        self: &Arc<Self>,
+        officer: &Officer,
+        reference: PaymentReference,
+        finding: Option<PayoutFinding>,
+    ) -> Result<Payout> {
+        officer.check_permission(if finding.is_some() {
+            Permission::ApproveTransfers
+        } else {
+            Permission::CompletePayouts
+        })?;
+        let payout = self.close_payout(officer, reference, finding).await;
+        self.log_refused_payout(officer, reference, payout)
+    }
+
+    async fn close_payout(
+        self: &Arc<Self>,
+        officer: &Officer,
+        reference: PaymentReference,
+        finding: Option<PayoutFinding>,
+    ) -> Result<Payout> {
+        self.storage.records.read(|connection| load_open_payout(connection, reference))?;
+        self.commit_operation(self.derive_payout_id(reference)).await.map_err(|error| {
+            error.code.with_message(format_args!(
+                "do not pay yet: the payout is stored as open, and the ledger has not noted it; repeat the request, or \
+                 complete it later under Withdrawals ({error})"
+            ))
+        })?;
+        self.storage.records.write(|connection| {
+            let payout = load_open_payout(connection, reference)?;
+            let (action, checker) = match (payout.state == PayoutState::Uncertain, finding) {
+                (false, None) => ("complete_payout", payout.checker.as_ref()),
+                (true, Some(PayoutFinding::NotSent)) => ("settle_unsent_payout", Some(&officer.username)),
+                (true, Some(PayoutFinding::Sent)) => ("settle_sent_payout", Some(&officer.username)),
+                (true, None) => return Err(to_uncertainty_error(&payout)),
+                (false, Some(_)) => {
+                    let message =
+                        format!("nobody was told to pay withdrawal {reference}, so complete it without a finding");
+                    return Err(ErrorCode::Conflict.with_message(message));
+                }
+            };
+            require!(
+                payout.beneficiary.is_some() || finding == Some(PayoutFinding::Sent),
+                Conflict,
+                "the beneficiary of withdrawal {reference} is unknown; a maker must enter the customer's claim first"
+            );
+            connection.execute("DELETE FROM open_payouts WHERE sequence = ?", [reference.sequence.0])?;
+            let amount = self.genesis.currency.format_amount(payout.amount);
+            self.log_action(connection, &officer.username, action, reference, amount)?;
+            let [beneficiary, maker] =
+                [&payout.beneficiary, &payout.maker].map(|text| text.as_deref().unwrap_or(UNKNOWN_TEXT));
+            let paid_ms = if finding == Some(PayoutFinding::Sent) { payout.created_ms } else { get_time_ms() };
+            let sql = "INSERT INTO payouts (sequence, reference, amount, beneficiary, maker, checker, created_ms)
+                       VALUES (?, ?, ?, ?, ?, ?, ?) RETURNING *";
+            let values = (
+                reference.sequence.0,
+                reference.to_string(),
+                payout.amount.to_string(),
+                beneficiary,
+                maker,
+                checker,
+                paid_ms,
+            );
+            Ok(connection.query_one(sql, values, read_payout)?)
+        })
+    }
+}

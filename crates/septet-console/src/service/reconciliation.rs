@@ -1,0 +1,156 @@
+//! Adds to the database the bank's registrations, deposits and payouts that only the ledger has.
+//!
+//! A console cannot always tell that it was restored, so it does this at every start, before it serves a request.
+
+use std::{sync::Arc, time::Duration};
+
+use rusqlite::Connection;
+use septet_crypto::Digest;
+use septet_ledger::{
+    BankAction, LedgerEntry, Sequence,
+    view::{BankActionPage, ListBankActions},
+};
+
+use super::{
+    Console,
+    anchors::AnchorContent,
+    failures::FailureTracker,
+    open_payouts::{Withdrawal, has_payout_record},
+    restored_access::{check_database_file, record_database_file, revoke_restored_access},
+};
+use crate::{Result, error::require, model::IdentityRecord};
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// What the console must record for one of its bank's actions.
+enum Finding {
+    /// The action needs no record beyond its operation.
+    Known,
+    Registration(septet_crypto::AccountId, Option<IdentityRecord>),
+    Deposit(septet_ledger::Deposit),
+    Payout(Withdrawal),
+    Anchor(Option<AnchorContent>),
+}
+
+struct CommittedAction {
+    entry: LedgerEntry,
+    operation_id: Digest,
+    /// Whether the database lacks the operation, which the console stores before it signs one.
+    is_lost: bool,
+    finding: Finding,
+}
+
+impl Console {
+    /// Returns when the database has everything that the ledger can tell of its past.
+    pub async fn reconcile_at_start(self: &Arc<Self>) {
+        let mut failures = FailureTracker::new("reconcile", ());
+        loop {
+            let result = self.attempt_reconciliation().await;
+            failures.record_result(&result);
+            if result.is_ok() {
+                return;
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn attempt_reconciliation(&self) -> Result<()> {
+        check_database_file(&self.storage, &self.get_audit_writer())?;
+        // The validator may have been restored too.
+        self.wait_for_current_ledger().await?;
+        self.read_own_actions(true).await?;
+        self.mark_uncertain_payouts()?;
+        self.check_newest_anchor().await?;
+        self.enable_anchors().await?;
+        record_database_file(&self.storage)
+    }
+
+    /// Records the bank's actions up to the end of the ledger. At the start, a lost one reveals a restore.
+    pub(super) async fn read_own_actions(&self, is_start: bool) -> Result<()> {
+        let (mut first_sequence, newest_known_sequence): (u64, Option<u64>) =
+            self.storage.records.read(|connection| {
+                let sql = "SELECT next_sequence, (SELECT max(sequence) FROM operations) FROM console_state";
+                Ok(connection.query_one(sql, (), |row| row.try_into())?)
+            })?;
+        let end_sequence = self.query_status().await?.certified_checkpoint.checkpoint.entry_count;
+        while first_sequence < end_sequence {
+            let query = ListBankActions { bank: self.bank, first_sequence: Sequence(first_sequence) };
+            let BankActionPage { actions, next_sequence } = self.query_ledger(query).await?;
+            require!(
+                next_sequence.0 > first_sequence,
+                Unavailable,
+                "this bank's ledger ends before entry {first_sequence}"
+            );
+            let mut committed_actions = Vec::new();
+            for (entry, action) in actions {
+                committed_actions.extend(self.examine_action(entry, action).await?);
+            }
+            self.storage.records.write(|connection| {
+                for action in &committed_actions {
+                    self.record_action(connection, action)?;
+                }
+                // A gap before the newest known action is from a restore that release 0.1.0 has served since.
+                let lost_entry = committed_actions.iter().rfind(|action| action.is_lost).map(|action| action.entry);
+                if let Some(entry) =
+                    lost_entry.filter(|entry| is_start && Some(entry.sequence.0) > newest_known_sequence)
+                {
+                    revoke_restored_access(connection, &self.get_audit_writer(), entry.time_ms)?;
+                }
+                Ok(connection.execute("UPDATE console_state SET next_sequence = ?", [next_sequence.0])?)
+            })?;
+            first_sequence = next_sequence.0;
+        }
+        Ok(())
+    }
+
+    async fn examine_action(&self, entry: LedgerEntry, action: BankAction) -> Result<Option<CommittedAction>> {
+        let operation_id = action.compute_id(&self.genesis.get_ledger_id(), self.bank);
+        let mut is_lost = !self.storage.records.read(|connection| {
+            let sql = "SELECT 1 FROM operations WHERE operation_id = ?";
+            Ok(connection.prepare_cached(sql)?.exists([operation_id.to_string()])?)
+        })?;
+        let finding = match action {
+            BankAction::Register(registration) if is_lost => {
+                let account_id = septet_crypto::AccountId::derive(&registration.account_key, self.bank);
+                Finding::Registration(
+                    account_id,
+                    self.recover_identity(account_id, &registration, entry.time_ms).await?,
+                )
+            }
+            BankAction::Deposit(deposit) if is_lost => Finding::Deposit(deposit),
+            BankAction::Register(_) | BankAction::Deposit(_) => Finding::Known,
+            BankAction::RecordPayout(sequence) => {
+                let is_recorded = self.storage.records.read(|connection| has_payout_record(connection, sequence))?;
+                let withdrawal = if is_recorded { None } else { self.find_withdrawal(sequence).await? };
+                withdrawal.map_or(Finding::Known, Finding::Payout)
+            }
+            BankAction::AnchorAuditLog(anchor) => {
+                let content = self.open_anchor(&anchor);
+                is_lost = !self.is_anchor_in_log(content.as_ref())?;
+                Finding::Anchor(content)
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(CommittedAction { entry, operation_id, is_lost, finding }))
+    }
+
+    fn record_action(&self, connection: &Connection, action: &CommittedAction) -> Result<()> {
+        let CommittedAction { entry, operation_id, .. } = *action;
+        if let Finding::Anchor(content) = &action.finding {
+            return content.as_ref().map_or(Ok(()), |content| self.apply_revocation(connection, content));
+        }
+        let sql = "INSERT INTO operations (operation_id, sequence) VALUES (?1, ?2)
+                   ON CONFLICT DO UPDATE SET pending_action = NULL, sequence = ?2 WHERE sequence IS NULL";
+        connection.prepare_cached(sql)?.execute((operation_id.to_string(), entry.sequence.0))?;
+        match &action.finding {
+            Finding::Known | Finding::Anchor(_) => Ok(()),
+            Finding::Registration(account_id, identity) => {
+                self.insert_recovered_account(connection, *account_id, identity.as_ref(), entry.time_ms, operation_id)
+            }
+            Finding::Deposit(deposit) => {
+                self.insert_recovered_deposit(connection, deposit, entry.time_ms, operation_id)
+            }
+            Finding::Payout(withdrawal) => self.insert_uncertain_payout(connection, withdrawal, entry),
+        }
+    }
+}

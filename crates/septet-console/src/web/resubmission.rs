@@ -1,0 +1,66 @@
+//! Keeps a form that was sent after its session had expired, through the sign-in, and offers to send it again.
+
+use axum::{
+    extract::{FromRequest as _, Request, State},
+    http::{Method, header},
+    middleware::Next,
+    response::Response,
+};
+use maud::{Markup, html};
+
+use super::{
+    components::capitalize,
+    form::Fields,
+    layout::render_page,
+    session::{CSRF_FIELD, Session},
+    sign_in::{render_sign_in, restrict_destination},
+};
+use crate::{
+    ErrorCode, Result,
+    http::{ConsoleState, get_header},
+};
+
+/// The field of the sign-in form that holds the kept form's fields. Its field `next` holds that form's path.
+pub(super) const KEPT_FORM_FIELD: &str = "kept_form";
+/// These forms need no session, or have secrets, which no page may repeat.
+const EXCLUDED_PATHS: [&str; 4] = ["/sign-in", "/sign-out", "/enroll/", "/password"];
+
+pub(super) async fn keep_expired_form(State(console): ConsoleState, request: Request, next: Next) -> Result<Response> {
+    let media_type = get_header(request.headers(), header::CONTENT_TYPE).unwrap_or_default();
+    let is_session_form = request.method() == Method::POST
+        && media_type.starts_with("application/x-www-form-urlencoded")
+        && !EXCLUDED_PATHS.iter().any(|path| request.uri().path().starts_with(path));
+    let session = is_session_form.then(|| Session::authenticate(&console, request.headers(), request.uri()));
+    if !session.is_some_and(|session| session.is_err_and(|error| error.code == ErrorCode::Unauthenticated)) {
+        return Ok(next.run(request).await);
+    }
+    let mut sign_in_fields = Fields::default();
+    sign_in_fields.set_text("next", request.uri().path_and_query().map_or("/", |path| path.as_str()));
+    let mut fields = Fields::from_request(request, &()).await?;
+    // An empty token keeps the list from being empty for a form that is only a button.
+    fields.set_text(CSRF_FIELD, "");
+    sign_in_fields.set_text(KEPT_FORM_FIELD, fields.to_query());
+    let message = "your session has expired, so the form had no effect; sign in to send it again";
+    Ok(render_sign_in(&console, &sign_in_fields, Some(&ErrorCode::Unauthenticated.with_message(message))))
+}
+
+/// Shows the form that `sign_in_fields` have kept. The officer must send it, because someone else may have filled it.
+pub(super) fn render_kept_form(session: &Session, sign_in_fields: &Fields) -> Markup {
+    let path = restrict_destination(sign_in_fields.get_text("next"));
+    let mut fields = Fields::parse_query(sign_in_fields.get_text(KEPT_FORM_FIELD));
+    fields.0.retain(|(name, _)| name != CSRF_FIELD);
+    let content = html! {
+        p.lead { "Your session had expired when you sent this form, so it had no effect." }
+        dl.card.details {
+            dt { "Form" } dd { code { (path) } }
+            @for (name, value) in &fields.0 { dt { (capitalize(name)) } dd { (value) } }
+        }
+        form.actions method="post" action=(path) {
+            (session.render_csrf_field())
+            @for (name, value) in &fields.0 { input type="hidden" name=(name) value=(value); }
+            button.primary { "Send again" }
+            a.button href="/" { "Discard" }
+        }
+    };
+    render_page(session, "Send the form again", html! {}, content)
+}
