@@ -176,7 +176,7 @@ async fn commits_rerandomized_payment_once() {
     assert_deposit_commits_once(&run, first.unwrap()).await;
 }
 
-/// Submits a deposit concurrently through every bank. `last_sequence` is the ledger's last entry.
+/// Submits a deposit concurrently through every bank. `last_sequence` is the ledger's last payment.
 async fn assert_deposit_commits_once(run: &TestRun, last_sequence: Sequence) {
     let mut earlier_sequences = (0..last_sequence.0).rev().map(Sequence);
     let (bank, deposit) = loop {
@@ -190,9 +190,9 @@ async fn assert_deposit_commits_once(run: &TestRun, last_sequence: Sequence) {
         (run.devnet.network.genesis.get_ledger_id(), run.devnet.get_bank(bank).secrets.read_approval_key());
     let operation = Operation::Bank(SignedAction::sign(&ledger_id, bank, BankAction::Deposit(deposit), &key.unwrap()));
     let submit_deposit = async |bank| MockWorker::start(run, bank).await.submit_operation(operation.clone()).await;
-    for certificate in join_all(BANKS.map(submit_deposit)).await {
-        assert_eq!(certificate.entry.sequence.0, last_sequence.0 + 1);
-    }
+    let certificates = join_all(BANKS.map(submit_deposit)).await;
+    assert!(certificates[0].entry.sequence > last_sequence);
+    assert!(certificates.iter().all(|certificate| certificate.entry == certificates[0].entry));
 }
 
 #[tokio::test(flavor = "multi_thread")]

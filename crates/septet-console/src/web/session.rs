@@ -76,6 +76,7 @@ impl Cookie {
 impl Session {
     pub fn authenticate(console: &Arc<Console>, headers: &HeaderMap, uri: &Uri) -> Result<Self> {
         let token = Cookie::Session.read_value(console, headers).unwrap_or_default();
+        let is_refresh = headers.contains_key(REFRESH_HEADER);
         let officer = if is_refresh {
             console.authenticate_token(TokenKind::Session, &token)?
         } else {

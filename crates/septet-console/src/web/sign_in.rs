@@ -85,7 +85,8 @@ async fn sign_in(State(console): ConsoleState, uri: Uri, fields: Fields) -> Resu
         return Ok((cookie, Redirect::to(restrict_destination(fields.get_text("next")))).into_response());
     }
     let officer = console.authenticate_token(TokenKind::Session, &token)?;
-    Ok((cookie, render_kept_form(&Session { console, officer, uri, token }, &fields)).into_response())
+    Ok((cookie, render_kept_form(&Session { console, officer, uri, token, is_refresh: false }, &fields))
+        .into_response())
 }
 
 async fn sign_out(Submission(session, _): Submission) -> Result<Response> {

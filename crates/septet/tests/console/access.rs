@@ -13,8 +13,9 @@ use septet_console::{
     time::get_time_ms,
 };
 use septet_crypto::{AccountId, Digest, OrderId};
-use septet_devnet::{Devnet, PortReservation};
+use septet_devnet::PortReservation;
 use septet_ledger::WithdrawalClaim;
+use septet_process::{Cluster, Program};
 
 use crate::{
     common::{create_devnet, retry_until_ok},
@@ -38,6 +39,10 @@ async fn make_all_requests(client: &ConsoleClient) -> Vec<(&'static [OfficerRole
         (&[Maker, Checker], get_error_code(client.reject_transfer(1).await)),
         (&[Maker, Checker], get_error_code(client.list_transfer_requests(query).await)),
         (&[Maker, Checker], get_error_code(client.find_customers(query).await)),
+        (&[Maker, Checker], get_error_code(client.list_open_payouts(query).await)),
+        (&[Maker, Checker], get_error_code(client.complete_payout(claim.reference, None).await)),
+        (&[Checker], get_error_code(client.complete_payout(claim.reference, Some(PayoutFinding::Sent)).await)),
+        (&[Auditor], get_error_code(client.verify_audit_log().await)),
         (&[Maker, Checker], get_error_code(client.list_payouts(query).await)),
         (&[Maker, Checker], get_error_code(client.approve_order(order_id).await)),
         (&[Maker, Checker], get_error_code(client.reject_order(order_id, "reason").await)),
@@ -74,13 +79,6 @@ fn create_sign_in(credentials: Credentials) -> SignInRequest {
 
 async fn attempt_sign_in(consoles: &Consoles, bank: u8, sign_in: SignInRequest) -> Option<ErrorCode> {
     get_error_code(consoles.get_maker(bank).create_token(&TokenRequest { sign_in, lifetime_hours: 1 }).await)
-}
-
-/// Starts the console of bank 1 without any other process. Dropping the result kills it.
-fn start_first_console(devnet: &Devnet) -> tokio::process::Child {
-    let mut command = tokio::process::Command::new(EXECUTABLE);
-    command.args(["bank", "run", "--role", "console", "--directory", "bank-1"]).current_dir(&devnet.path);
-    command.kill_on_drop(true).spawn().unwrap()
 }
 
 fn execute_statement(consoles: &Consoles, bank: u8, statement: &str) {
@@ -153,13 +151,9 @@ async fn throttles_sign_in_and_expires_sessions() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn admits_officers_during_flood_of_failed_sign_ins() {
-    let (directory, ports) = (tempfile::tempdir().unwrap(), PortReservation::acquire().unwrap());
-    let devnet = create_devnet(directory.path(), &ports, |_| {});
-    let _console = start_first_console(&devnet);
-    let read_credentials =
-        |role| Credentials::read(&Credentials::get_test_officer_path(&devnet.banks[0].path, role)).unwrap();
-    let client = ConsoleClient::new(&read_credentials(Maker)).unwrap();
-    retry_until_ok(async || client.get_profile().await).await;
+    let consoles = Consoles::start().await;
+    let read_credentials = |role| read_credentials(&consoles, 1, role);
+    let client = consoles.get_maker(1);
     let create_token = async |sign_in| client.create_token(&TokenRequest { sign_in, lifetime_hours: 1 }).await;
 
     let queue_full = tokio::sync::Notify::new();
@@ -249,7 +243,8 @@ async fn serves_only_tls_with_configured_certificate() {
         identity.signing_key.serialize_pem().as_bytes(),
     )
     .unwrap();
-    let _console = start_first_console(&devnet);
+    let mut cluster = Cluster::new(&devnet.banks, Program::from_septet(EXECUTABLE));
+    cluster.start_all().unwrap();
 
     let plaintext = Credentials::read(&Credentials::get_test_officer_path(path, Maker)).unwrap();
     let untrusted = Credentials { console_url: plaintext.console_url.replace("http:", "https:"), ..plaintext.clone() };

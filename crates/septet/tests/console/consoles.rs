@@ -1,11 +1,13 @@
-//! Seven running banks without proof parameters, which orders and registrations do not need.
+//! Seven running banks. By default they have no proof parameters, which orders and registrations do not need.
+
+use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use septet_console::{
     ConsoleClient, ErrorCode,
-    model::{OfficerRole, OrderDetail, OrderRequest, OrderStatus, RegistrationRequest},
+    model::{AuditEntry, OfficerRole, OrderDetail, OrderRequest, OrderStatus, RegistrationRequest},
 };
 use septet_crypto::{AccountId, AccountKey, BankId, OrderId};
-use septet_devnet::{Cluster, Devnet, ProcessId};
+use septet_devnet::{Cluster, Devnet, DevnetOptions, ProcessId};
 use septet_ledger::{OrderKind, Role};
 
 use crate::common::{self, Resources};
@@ -39,8 +41,13 @@ pub struct Consoles {
 
 impl Consoles {
     pub async fn start() -> Self {
+        Self::start_with_options(|_| {}).await
+    }
+
+    pub async fn start_with_options<'a>(edit_options: impl FnOnce(&mut DevnetOptions<'a>)) -> Self {
         let (cluster, devnet, resources) = common::start_devnet(|options| {
-            options.layouts[0].config.console.maker_daily_limit = Some(MAKER_DAILY_LIMIT)
+            options.layouts[0].config.console.maker_daily_limit = Some(MAKER_DAILY_LIMIT);
+            edit_options(options);
         })
         .await;
         let create_clients =
@@ -61,7 +68,7 @@ impl Consoles {
         self.get_client(bank, OfficerRole::Checker)
     }
 
-    pub fn get_data_directory(&self, bank: u8) -> std::path::PathBuf {
+    pub fn get_data_directory(&self, bank: u8) -> PathBuf {
         self.devnet.get_bank(to_bank(bank)).get_data_directory(Role::Console, 0)
     }
 
@@ -71,6 +78,36 @@ impl Consoles {
 
     pub fn start_console(&mut self, bank: u8) {
         self.cluster.start_process(ProcessId::new(to_bank(bank), Role::Console)).unwrap();
+    }
+
+    pub async fn restart_console(&mut self, bank: u8) {
+        self.kill_console(bank);
+        self.start_console(bank);
+        self.cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    }
+
+    /// Returns the databases of a killed console, with their write-ahead logs.
+    pub fn read_console_files(&self, bank: u8) -> BTreeMap<PathBuf, Vec<u8>> {
+        let paths = fs::read_dir(self.get_data_directory(bank)).unwrap().map(|entry| entry.unwrap().path());
+        paths.filter(|path| path.is_file()).map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+    }
+
+    /// Kills the console, and writes `files` over its own.
+    pub fn overwrite_console_files(&mut self, bank: u8, files: &BTreeMap<PathBuf, Vec<u8>>) {
+        self.kill_console(bank);
+        files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    }
+
+    /// Makes the credentials of the test officers valid again.
+    pub fn provision_officers(&self, bank: u8) {
+        let url = self.devnet.get_console_url(to_bank(bank));
+        septet_console::provision_test_officers(self.devnet.get_bank(to_bank(bank)), &url).unwrap();
+    }
+
+    pub async fn list_audit_entries(&self, bank: u8) -> Vec<AuditEntry> {
+        let mut log = Vec::new();
+        self.get_client(bank, OfficerRole::Auditor).download_audit_log(&mut log).await.unwrap();
+        serde_json::Deserializer::from_slice(&log).into_iter().map(Result::unwrap).collect()
     }
 
     /// Registers customer `number` at bank 1.

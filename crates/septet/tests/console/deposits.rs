@@ -1,8 +1,17 @@
 //! Deposits that are interrupted or need a checker.
 
 use septet_console::{ErrorCode, model::*};
+use septet_crypto::AccountId;
 
 use crate::consoles::*;
+
+/// Returns the sum of the deposits of bank 1 on the ledger. The refusal of an excessive deposit states the rest.
+async fn get_deposited_amount(consoles: &Consoles, account_id: AccountId) -> u64 {
+    let request = DepositRequest { reference: "excessive".into(), account_id, amount: u64::MAX };
+    let message = consoles.get_maker(1).make_deposit(&request).await.unwrap_err().message;
+    let available_amount: u64 = message.replace(|character: char| !character.is_ascii_digit(), "").parse().unwrap();
+    consoles.devnet.network.genesis.issuance_limits[0] - available_amount
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn commits_interrupted_deposit_once() {
@@ -34,11 +43,9 @@ async fn commits_interrupted_deposit_once() {
 
     let deposits =
         futures::future::try_join_all((0..8).map(|_| consoles.get_maker(1).make_deposit(&request))).await.unwrap();
-    let registration = consoles.get_maker(1).register_customer(&create_registration(1)).await.unwrap();
-    let next_registration = consoles.get_maker(1).register_customer(&create_registration(2)).await.unwrap();
-    let expected_sequence = registration.sequence.unwrap() + 1;
-    assert!(deposits.iter().all(|deposit| deposit.sequence == Some(expected_sequence)), "{deposits:?}");
-    assert_eq!(next_registration.sequence, Some(expected_sequence + 1));
+    let sequence = deposits[0].sequence;
+    assert!(sequence.is_some() && deposits.iter().all(|deposit| deposit.is_repeat && deposit.sequence == sequence));
+    assert_eq!(get_deposited_amount(&consoles, request.account_id).await, 500);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -49,12 +56,18 @@ async fn requires_checker_past_daily_limit() {
     let make_deposit = async |reference: &str, amount| {
         maker.make_deposit(&DepositRequest { reference: reference.into(), account_id, amount }).await
     };
-    let first_sequence = make_deposit("D-1", MAKER_DAILY_LIMIT).await.unwrap().sequence.unwrap();
+    assert!(!make_deposit("D-1", MAKER_DAILY_LIMIT).await.unwrap().is_repeat);
+    for (reference, expected) in
+        [("d-1", ErrorCode::Conflict), ("D 1", ErrorCode::Conflict), ("-", ErrorCode::InvalidInput)]
+    {
+        assert_eq!(get_error_code(make_deposit(reference, MAKER_DAILY_LIMIT).await), Some(expected), "{reference}");
+    }
     for (amount, expected) in
         [(1, ErrorCode::CheckerApprovalRequired), (1, ErrorCode::CheckerApprovalRequired), (2, ErrorCode::Conflict)]
     {
         assert_eq!(get_error_code(make_deposit("D-2", amount).await), Some(expected));
     }
+    assert_eq!(get_error_code(make_deposit("d2", 1).await), Some(ErrorCode::Conflict));
 
     // The approval of a replaced request must not apply to its replacement.
     maker.reject_transfer(1).await.unwrap();
@@ -65,6 +78,7 @@ async fn requires_checker_past_daily_limit() {
     let approvals = futures::future::join_all((0..4).map(|_| checker.approve_transfer(request.request_number))).await;
     assert!(approvals.contains(&Ok(request.transfer)), "{approvals:?}");
     let deposit = make_deposit("D-2", 2).await.unwrap();
-    assert_eq!((deposit.checker.as_deref(), deposit.sequence), (Some("checker-1"), Some(first_sequence + 1)));
+    assert_eq!((deposit.checker.as_deref(), deposit.is_repeat), (Some("checker-1"), true));
+    assert_eq!(get_deposited_amount(&consoles, account_id).await, MAKER_DAILY_LIMIT + 2);
     assert_eq!(checker.list_transfer_requests(&PageQuery::default()).await.unwrap().total_count, 0);
 }

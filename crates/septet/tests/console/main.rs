@@ -6,6 +6,9 @@ mod commands;
 #[path = "../common/mod.rs"]
 mod common;
 mod consoles;
+mod customers;
 mod deposits;
 mod orders;
 mod outages;
+mod payouts;
+mod restore;

@@ -1,0 +1,47 @@
+//! Audit anchors, and the query of one bank's actions.
+
+use crate::{rule_versions::create_first_version_bank, test_bank::*};
+use septet_crypto::BankId;
+use septet_ledger::{
+    AuditAnchor, BankAction, Operation, Rejection, Sequence, execution::Outcome, view::ListBankActions,
+};
+
+fn create_anchor(bank: &TestBank, number: u64, byte: u8) -> Operation {
+    bank.sign_action(BankAction::AnchorAuditLog(AuditAnchor { number, ciphertext: [byte; _] }))
+}
+
+#[test]
+fn accepts_one_anchor_per_number_from_second_version() {
+    let mut bank = create_first_version_bank();
+    bank.assert_rejected(&create_anchor(&bank, 1, 0), Rejection::InactiveRule);
+
+    let mut bank = TestBank::with_escrow_key();
+    let Operation::Bank(mut forged) = create_anchor(&bank, 1, 0) else { unreachable!() };
+    forged.action = BankAction::AnchorAuditLog(AuditAnchor { number: 1, ciphertext: [1; _] });
+    bank.assert_rejected(&Operation::Bank(forged), Rejection::InvalidSignature);
+    let sequence = bank.assert_accepted(&create_anchor(&bank, 1, 0));
+    assert_eq!(bank.submit_operation(&create_anchor(&bank, 1, 1)), Outcome::Duplicate { sequence });
+    bank.assert_accepted(&create_anchor(&bank, 2, 0));
+}
+
+#[test]
+fn lists_every_action_of_one_bank_across_pages() {
+    let mut bank = TestBank::with_escrow_key();
+    let first_sequence = Sequence(bank.store.get_checkpoint().entry_count);
+    let mut operations = vec![bank.create_registration(1), bank.create_payment(0), bank.create_deposit(1, 5)];
+    operations.extend((0..1100).map(|number| create_anchor(&bank, number, 0)));
+    operations.extend([bank.create_payment(1), bank.create_deposit(1, 6), bank.create_payment(2)]);
+    bank.commit_block(1, operations.clone());
+
+    for (signer, expected_count) in [(BANK_1, 1103), (BankId::ALL[1], 0)] {
+        let first_page = bank.run_query(ListBankActions { bank: signer, first_sequence });
+        let last_page = bank.run_query(ListBankActions { bank: signer, first_sequence: first_page.next_sequence });
+        assert!(first_page.next_sequence < last_page.next_sequence);
+        assert_eq!(last_page.next_sequence.0, bank.store.get_checkpoint().entry_count);
+        let actions = [first_page.actions, last_page.actions].concat();
+        assert_eq!(actions.len(), expected_count);
+        for (entry, action) in actions {
+            assert_eq!(bank.sign_action(action), operations[(entry.sequence.0 - first_sequence.0) as usize]);
+        }
+    }
+}

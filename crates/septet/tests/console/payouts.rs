@@ -1,0 +1,120 @@
+//! Payouts that a timeout, a restart or a restore interrupts.
+
+use std::process::Command;
+
+use septet_bench::simulator::PROVING_KEY;
+use septet_console::{ErrorCode, model::*};
+use septet_ledger::WithdrawalClaim;
+use serde_json::Value;
+
+use crate::{
+    common::{create_identity, wait_until},
+    consoles::*,
+};
+
+fn run_wallet_command(consoles: &Consoles, arguments: &[&str]) -> Value {
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["--json", "wallet", "--wallet", "wallet"]).args(arguments).current_dir(&consoles.devnet.path);
+    command.env("SEPTET_NETWORK", "network.json").env("SEPTET_WALLET_PASSPHRASE", "a test passphrase");
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+/// Returns the claim of a withdrawal at bank 1 for each of `amounts`.
+async fn create_claims<const N: usize>(consoles: &Consoles, amounts: [&str; N]) -> [WithdrawalClaim; N] {
+    let wallet = run_wallet_command(consoles, &["init", "--home-bank", "1"]);
+    let account_key = wallet["account_key"].as_str().unwrap().parse().unwrap();
+    let registration = RegistrationRequest { account_key, identity: create_identity(1) };
+    let account_id = consoles.get_maker(1).register_customer(&registration).await.unwrap().account_id;
+    let deposit = DepositRequest { reference: "D-1".into(), account_id, amount: 200_000 };
+    assert_eq!(
+        get_error_code(consoles.get_maker(1).make_deposit(&deposit).await),
+        Some(ErrorCode::CheckerApprovalRequired)
+    );
+    consoles.get_checker(1).approve_transfer(1).await.unwrap();
+    run_wallet_command(consoles, &["register"]);
+    run_wallet_command(consoles, &["sync"]);
+    amounts.map(|amount| {
+        let withdrawal = run_wallet_command(consoles, &["withdraw", "--amount", amount, "--beneficiary", "Anna Weiß"]);
+        withdrawal["withdrawal_claim"].as_str().unwrap().parse().unwrap()
+    })
+}
+
+async fn wait_for_states(consoles: &Consoles, expected: &[PayoutState]) {
+    let has_states = async || {
+        let page = consoles.get_maker(1).list_open_payouts(&PageQuery::default()).await.unwrap();
+        page.items.iter().map(|payout| payout.state).eq(expected.iter().copied())
+    };
+    wait_until(&format!("the open payouts are {expected:?}"), has_states).await;
+}
+
+/// Abandons `request` while the bank's worker is down, and waits until the ledger has noted the payout.
+async fn interrupt_payout<T: std::fmt::Debug>(consoles: &mut Consoles, request: impl Future<Output = T>) {
+    let worker = septet_devnet::ProcessId::new(to_bank(1), septet_ledger::Role::Worker);
+    consoles.cluster.kill_processes(|process| process == worker);
+    tokio::select! {
+        result = request => panic!("without a worker: {result:?}"),
+        () = wait_for_states(consoles, &[PayoutState::Pending]) => {}
+    }
+    consoles.cluster.start_process(worker).unwrap();
+    wait_for_states(consoles, &[PayoutState::Payable]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn completes_each_interrupted_payout_once() {
+    let mut consoles = Consoles::start_with_options(|options| options.proving_key = Some(&PROVING_KEY)).await;
+    let [retried, approved, restarted, restored] = create_claims(&consoles, ["6", "1250", "3", "1"]).await;
+    let [maker, checker] = [consoles.get_maker(1), consoles.get_checker(1)].map(Clone::clone);
+    let already_paid = Some(ErrorCode::AlreadyPaidOut);
+
+    // The amount is more than half of the maker's limit, so the retry must not be charged again.
+    interrupt_payout(&mut consoles, maker.pay_out_withdrawal(&retried)).await;
+    let retries = futures::future::join_all((0..4).map(|_| maker.pay_out_withdrawal(&retried))).await;
+    let mut codes: Vec<_> = retries.into_iter().map(get_error_code).collect();
+    codes.sort_by_key(Option::is_some);
+    assert_eq!(codes, [None, already_paid, already_paid, already_paid]);
+
+    assert_eq!(get_error_code(maker.pay_out_withdrawal(&approved).await), Some(ErrorCode::CheckerApprovalRequired));
+    interrupt_payout(&mut consoles, checker.approve_transfer(2)).await;
+    assert_eq!(checker.approve_transfer(2).await.unwrap().amount, 125_000);
+    assert_eq!(get_error_code(checker.approve_transfer(2).await), Some(ErrorCode::NotFound));
+
+    interrupt_payout(&mut consoles, maker.pay_out_withdrawal(&restarted)).await;
+    consoles.kill_console(1);
+    let files = consoles.read_console_files(1);
+    consoles.restart_console(1).await;
+    wait_for_states(&consoles, &[PayoutState::Uncertain]).await;
+    let not_sent = Some(PayoutFinding::NotSent);
+    assert_eq!(get_error_code(maker.pay_out_withdrawal(&restarted).await), already_paid);
+    assert_eq!(get_error_code(checker.complete_payout(restarted.reference, None).await), already_paid);
+    assert_eq!(get_error_code(maker.complete_payout(restarted.reference, not_sent).await), Some(ErrorCode::Forbidden));
+    let payout = checker.complete_payout(restarted.reference, not_sent).await.unwrap();
+    assert_eq!((payout.amount, payout.beneficiary.as_str(), payout.maker.as_str()), (300, "Anna Weiß", "maker-1"));
+    assert_eq!(get_error_code(checker.complete_payout(restarted.reference, not_sent).await), already_paid);
+
+    // The older files have one of these payouts as open, and lack the other.
+    maker.pay_out_withdrawal(&restored).await.unwrap();
+    consoles.overwrite_console_files(1, &files);
+    consoles.restart_console(1).await;
+    consoles.provision_officers(1);
+    wait_for_states(&consoles, &[PayoutState::Uncertain; 2]).await;
+    assert_eq!(get_error_code(checker.complete_payout(restored.reference, not_sent).await), Some(ErrorCode::Conflict));
+    for claim in [&restarted, &restored] {
+        assert_eq!(get_error_code(maker.pay_out_withdrawal(claim).await), already_paid);
+        let payout = checker.complete_payout(claim.reference, Some(PayoutFinding::Sent)).await.unwrap();
+        assert_eq!(payout.beneficiary, "Anna Weiß");
+    }
+    wait_for_states(&consoles, &[]).await;
+
+    let reference = retried.reference.to_string();
+    for (search, expected_count) in [("", 4), ("weiss", 4), ("1,250", 1), ("€3.00", 1), (&reference, 1), ("Otto", 0)]
+    {
+        let page = maker.list_payouts(&PageQuery { search: search.into(), ..PageQuery::default() }).await.unwrap();
+        assert_eq!((page.total_count, page.items.len()), (expected_count, expected_count), "{search}");
+    }
+    let entries = consoles.list_audit_entries(1).await;
+    let actions: Vec<_> =
+        entries.iter().filter(|entry| entry.subject == reference).map(|entry| &entry.action).collect();
+    assert_eq!(actions, [&["make_payout", "complete_payout"][..], &["refuse_second_payout"; 3]].concat());
+}
