@@ -19,7 +19,6 @@ use crate::{
     error::STORAGE_FAILURE,
     http::{self, ConsoleState},
     service::Console,
-    storage::lock_directory,
     web,
 };
 
@@ -34,9 +33,8 @@ pub fn run(directory: &BankDirectory) -> anyhow::Result<()> {
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::debug!(%error, "cannot disable transparent huge pages");
     }
-    let path = directory.get_data_directory(Role::Console, 0);
-    let _lock = lock_directory(&path)?;
-    run_process(&path.join("runtime"), ASYNC_THREAD_COUNT, |context| serve_console(context, directory))
+    let runtime_directory = directory.get_data_directory(Role::Console, 0).join("runtime");
+    run_process(&runtime_directory, ASYNC_THREAD_COUNT, |context| serve_console(context, directory))
 }
 
 /// A restored database can hold revoked tokens and lack deposits, so it answers nothing until it is reconciled.

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     DATABASES, RECORDS_FILE_NAME,
     database::{Database, DatabaseKey, open_existing},
-    lock_directory, read_storage_key,
+    read_storage_key,
 };
 use crate::time::get_time_ms;
 
@@ -111,11 +111,11 @@ fn read_manifest(directory: &BankDirectory, backup_path: &Path) -> Result<Backup
 
 /// Replaces the databases of the stopped console of `directory` with the backup in `backup_path`.
 ///
-/// Returns the backup's manifest, and the directory to which the previous databases were moved.
+/// The caller must hold the lock on the console's directory. Returns the backup's manifest,
+/// and the directory to which the previous databases were moved.
 pub fn restore_backup(directory: &BankDirectory, backup_path: &Path) -> Result<(BackupManifest, PathBuf)> {
     let manifest = read_manifest(directory, backup_path)?;
     let console_path = directory.get_data_directory(Role::Console, 0);
-    let _lock = lock_directory(&console_path)?;
     let key = read_storage_key(directory)?.database_key;
     // Opening a database creates files beside it, and the backup may be on a read-only medium.
     let [source, copy] = [tempfile::tempdir_in(&console_path)?, tempfile::tempdir_in(&console_path)?];

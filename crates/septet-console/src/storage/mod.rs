@@ -9,13 +9,12 @@ mod storage_key;
 mod text_index;
 
 use std::{
-    fs::{File, TryLockError},
     os::unix::fs::MetadataExt as _,
     path::{Path, PathBuf},
     time::UNIX_EPOCH,
 };
 
-use anyhow::{Context as _, bail, ensure};
+use anyhow::ensure;
 pub use backup::{BackupManifest, create_backup, restore_backup};
 pub(crate) use database::{Database, RowExt, query_rows};
 pub(crate) use search::Search;
@@ -29,17 +28,6 @@ const RECORDS_FILE_NAME: &str = "records.sqlite";
 /// The file name and the schema of each database.
 const DATABASES: [(&str, &[&str]); 2] =
     [(RECORDS_FILE_NAME, migration::RECORDS_STEPS), ("content.sqlite", migration::CONTENT_STEPS)];
-
-/// Excludes a second console and a restore from the console's directory `path`, until the result is dropped.
-pub(crate) fn lock_directory(path: &Path) -> anyhow::Result<File> {
-    files::create_private_directory(path)?;
-    let directory = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-    match directory.try_lock() {
-        Ok(()) => Ok(directory),
-        Err(TryLockError::WouldBlock) => bail!("a console or a restore is using {}; stop it first", path.display()),
-        Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {}", path.display())),
-    }
-}
 
 fn check_no_restore(path: &Path) -> anyhow::Result<()> {
     ensure!(

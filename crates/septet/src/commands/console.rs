@@ -2,9 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use clap::Subcommand;
 use septet_console::{create_backup, restore_backup, time::format_time_with_seconds};
+use septet_ledger::Role;
+use septet_process::lock_directory;
 use serde_json::json;
 
 use super::bank::DirectoryOption;
@@ -40,7 +42,9 @@ impl ConsoleCommand {
                 )
             }
             Self::Restore { bank, backup } => {
-                let (manifest, previous_path) = restore_backup(&bank.open()?, &backup)?;
+                let directory = bank.open()?;
+                lock_directory(&directory.get_data_directory(Role::Console, 0)).context("stop the console first")?;
+                let (manifest, previous_path) = restore_backup(&directory, &backup)?;
                 output.print(
                     &json!({ "created_ms": manifest.created_ms, "previous_path": previous_path }),
                     format_args!(

@@ -71,8 +71,10 @@ async fn assert_only_checker_disabled(consoles: &Consoles, bank: u8) {
 
 fn check_restore_refusals(consoles: &mut Consoles) {
     assert!(run_console_command(consoles, "backup --directory bank-1 --output backup").contains("already exists"));
-    assert!(run_console_command(consoles, "restore --directory bank-1 backup").contains("stop it first"));
+    assert!(run_console_command(consoles, "restore --directory bank-1 backup").contains("stop the console first"));
+    consoles.kill_console(2);
     assert!(run_console_command(consoles, "restore --directory bank-2 backup").contains("is of bank 1"));
+    consoles.start_console(2);
     consoles.kill_console(1);
     let files = consoles.read_console_files(1);
     let path = consoles.devnet.path.join("backup/records.sqlite");
