@@ -37,6 +37,11 @@ impl<T> Watched<T> {
         result
     }
 
+    /// Returns a future that completes at the first update after this call.
+    pub fn wait_for_update(&self) -> impl Future<Output = ()> {
+        self.changed.notified()
+    }
+
     /// Evaluates `condition` now and after every update, until it returns a value.
     pub async fn wait_until<R>(&self, mut condition: impl FnMut(&mut T) -> Option<R>) -> R {
         loop {

@@ -36,10 +36,12 @@ pub enum PeerMessage {
     Proposal(Arc<Block>),
     /// A starting validator's value for [`Block::nonces`].
     Nonce(Digest),
-    /// The sender has executed and synced the block at `height`.
+    /// The sender has executed a block, and has voted to finalize it or knows it to be final.
     CheckpointSignature {
         /// Height of the checkpoint.
         height: Height,
+        /// Digest of the block.
+        block_digest: Digest,
         /// Signature of the checkpoint's hash.
         signature: Signature,
     },

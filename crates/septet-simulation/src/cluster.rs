@@ -13,16 +13,16 @@ use parking_lot::Mutex;
 use rand::RngExt as _;
 use septet_crypto::{BANK_COUNT, BankId};
 use septet_fixtures::derive_link_key;
-use septet_ledger::Role;
+use septet_ledger::{Genesis, Height, Role};
 use septet_link::run_with_timeout;
-use septet_messages::validator::{ValidatorClient, ValidatorStatus};
+use septet_messages::validator::{PeerMessage, ValidatorClient, ValidatorStatus};
 use septet_node::{validator::Hooks, worker::Worker};
-use septet_store::{Disk as _, MemoryDisk};
+use septet_store::{Disk as _, MemoryDisk, Store, StoreOptions};
 
 use crate::{
     environment::{CrashKind, MachineConditions, ProcessResources, SimulatedContext, SimulatedNetwork},
     genesis::GENESIS,
-    monitor::{Monitor, MonitoringHooks},
+    monitor::{MessageFilter, Monitor, MonitoringHooks},
     process::{ProcessId, WorkerSlot},
 };
 
@@ -91,6 +91,7 @@ pub struct Cluster {
     network: Arc<SimulatedNetwork>,
     conditions: [Arc<Mutex<MachineConditions>>; BANK_COUNT],
     hooks: Mutex<BTreeMap<BankId, Arc<dyn Hooks>>>,
+    message_filter: Arc<Mutex<Option<MessageFilter>>>,
     processes: Mutex<BTreeMap<ProcessId, Process>>,
 }
 
@@ -104,6 +105,7 @@ impl Cluster {
             validators: Vec::new(),
             conditions: Default::default(),
             hooks: Mutex::default(),
+            message_filter: Arc::default(),
             processes: Mutex::default(),
         };
         for bank in BankId::ALL {
@@ -160,6 +162,7 @@ impl Cluster {
             min_served_height: self.monitor.lock().served_height,
             monitor: self.monitor.clone(),
             inner,
+            message_filter: self.message_filter.clone(),
         });
         let (resources, worker_slot, cluster) = (context.resources.clone(), WorkerSlot::default(), self.clone());
         let slot = worker_slot.clone();
@@ -249,6 +252,11 @@ impl Cluster {
         self.hooks.lock().insert(bank, hooks);
     }
 
+    /// Drops the messages between validators for which `is_delivered` is false, given sender and recipient.
+    pub fn filter_messages(&self, is_delivered: impl FnMut(BankId, BankId, &PeerMessage) -> bool + Send + 'static) {
+        *self.message_filter.lock() = Some(Box::new(is_delivered));
+    }
+
     /// Holds back what `banks` send to the others and, unless `is_one_way` is true, what the others send to them.
     pub fn partition_banks(&self, banks: &[BankId], is_one_way: bool) {
         self.block_routes(|source, destination| {
@@ -279,9 +287,10 @@ impl Cluster {
         self.conditions[bank.to_index()].lock().clock_offset_ms = offset_ms;
     }
 
-    /// Ends the partition, corrects all clocks, and sets 30 ms round trips and 1 ms syncs.
+    /// Ends the partition and the message filter, corrects all clocks, and sets 30 ms round trips and 1 ms syncs.
     pub fn reset_conditions(&self) {
         self.partition_banks(&[], false);
+        *self.message_filter.lock() = None;
         self.set_round_trip(Duration::from_millis(30));
         self.set_sync_duration(&BankId::ALL, Duration::from_millis(1));
         BankId::ALL.into_iter().for_each(|bank| self.set_clock_offset(bank, 0));
@@ -296,6 +305,19 @@ impl Cluster {
     pub fn get_consensus_log_size(&self, bank: BankId) -> io::Result<u64> {
         let disk = self.processes.lock()[&ProcessId::Validator(bank)].disks.runtime.clone();
         disk.list_files()?.iter().map(|name| disk.open_file(name)?.get_size()).sum()
+    }
+
+    /// Returns the height that the ledger store of the stopped `bank` recovers.
+    pub fn read_stored_height(&self, bank: BankId) -> Result<Height> {
+        let disk = self.processes.lock()[&ProcessId::Validator(bank)].disks.ledger.copy_after_process_crash();
+        Ok(Store::open_on(Arc::new(disk), Genesis::clone(&GENESIS), StoreOptions::deterministic())?
+            .get_checkpoint()
+            .height)
+    }
+
+    /// Returns the highest checkpoint that any validator has served to its own bank.
+    pub fn get_served_height(&self) -> Height {
+        self.monitor.lock().served_height
     }
 
     /// Returns the number of views in which `bank` has ever sent a vote.

@@ -13,7 +13,7 @@ use commonware_consensus::{
 use commonware_cryptography::sha256;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use septet_crypto::{BankId, Digest, Signature};
+use septet_crypto::{BANK_COUNT, BankId, Digest, QUORUM, Signature};
 use septet_ledger::Height;
 use septet_messages::validator::{Block, EngineChannel, PeerMessage, Response};
 use septet_node::validator::Hooks;
@@ -31,7 +31,8 @@ struct ViewVotes {
 pub struct Monitor {
     /// Keyed by bank, epoch and view.
     votes: BTreeMap<(BankId, u64, u64), ViewVotes>,
-    checkpoint_signatures: BTreeMap<(BankId, u64), Signature>,
+    /// Keyed by height and block digest.
+    checkpoint_signatures: BTreeMap<Height, BTreeMap<Digest, BTreeMap<BankId, Signature>>>,
     parent_digests: BTreeMap<Digest, Digest>,
     /// The proposed blocks that list each batch.
     batch_blocks: BTreeMap<Digest, Vec<Digest>>,
@@ -63,6 +64,20 @@ impl Monitor {
         }
     }
 
+    /// Two faulty banks could complete a certificate from three honest signatures, so one block per height may have them.
+    fn record_signature(&mut self, bank: BankId, height: Height, block_digest: Digest, signature: Signature) {
+        let blocks = self.checkpoint_signatures.entry(height).or_default();
+        if *blocks.entry(block_digest).or_default().entry(bank).or_insert(signature) != signature {
+            self.violations.push(format!("bank {bank} signed two checkpoints for one block at height {height}"));
+        }
+        let is_certifiable = |signatures: &&BTreeMap<BankId, Signature>| {
+            signatures.keys().filter(|signer| !self.faulty_banks.contains(signer)).count() > BANK_COUNT - QUORUM
+        };
+        if blocks.values().filter(is_certifiable).count() > 1 {
+            self.violations.push(format!("two blocks at height {height} have three honest signatures each"));
+        }
+    }
+
     fn record_message(&mut self, bank: BankId, message: &PeerMessage) {
         match *message {
             PeerMessage::Engine { epoch, channel: EngineChannel::Votes, ref bytes } => {
@@ -72,10 +87,8 @@ impl Monitor {
                     &Vote::decode(bytes.clone()).expect("a validator sends only valid votes"),
                 );
             }
-            PeerMessage::CheckpointSignature { height, signature }
-                if *self.checkpoint_signatures.entry((bank, height.0)).or_insert(signature) != signature =>
-            {
-                self.violations.push(format!("bank {bank} signed two checkpoints at height {height}"));
+            PeerMessage::CheckpointSignature { height, block_digest, signature } => {
+                self.record_signature(bank, height, block_digest, signature);
             }
             _ => {}
         }
@@ -107,6 +120,9 @@ impl Monitor {
     }
 }
 
+/// Decides from sender, recipient and message whether a message between validators is delivered.
+pub type MessageFilter = Box<dyn FnMut(BankId, BankId, &PeerMessage) -> bool + Send>;
+
 /// Reports one validator's unaltered output to the monitor, and then applies `inner`.
 pub struct MonitoringHooks {
     pub resources: Arc<crate::environment::ProcessResources>,
@@ -115,6 +131,7 @@ pub struct MonitoringHooks {
     pub min_served_height: Height,
     pub monitor: Arc<Mutex<Monitor>>,
     pub inner: Arc<dyn Hooks>,
+    pub message_filter: Arc<Mutex<Option<MessageFilter>>>,
 }
 
 impl Hooks for MonitoringHooks {
@@ -130,6 +147,9 @@ impl Hooks for MonitoringHooks {
             messages.iter().for_each(|message| self.monitor.lock().record_message(self.bank, message));
         }
         self.inner.edit_messages(recipient, messages);
+        if let Some(is_delivered) = &mut *self.message_filter.lock() {
+            messages.retain(|message| is_delivered(self.bank, recipient, message));
+        }
     }
 
     fn edit_response<'a>(&'a self, caller: BankId, response: &'a mut Response) -> BoxFuture<'a, ()> {

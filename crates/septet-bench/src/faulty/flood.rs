@@ -99,7 +99,11 @@ async fn flood_peers<P: Protocol>(clients: &[Client<P>], request: &P::Request) -
 fn list_validator_requests() -> Vec<Request> {
     let create_message = |index: u64| match index % 3 {
         0 => PeerMessage::Nonce(Digest(rand::random())),
-        1 => PeerMessage::CheckpointSignature { height: Height(index), signature: Signature([1; 64]) },
+        1 => PeerMessage::CheckpointSignature {
+            height: Height(index),
+            block_digest: Digest(rand::random()),
+            signature: Signature([1; 64]),
+        },
         _ => PeerMessage::Engine {
             epoch: RestartEpoch(0),
             channel: EngineChannel::Votes,

@@ -124,9 +124,8 @@ pub(super) struct FalseCheckpoints;
 impl Hooks for FalseCheckpoints {
     fn edit_messages(&self, _: BankId, messages: &mut Vec<PeerMessage>) {
         for message in messages {
-            // The signature is genuine, but of another checkpoint, and it arrives before the honest ones.
-            if let PeerMessage::CheckpointSignature { height, .. } = message {
-                *height += 1;
+            if let PeerMessage::CheckpointSignature { signature, .. } = message {
+                signature.0[0] ^= 1;
             }
         }
     }

@@ -1,59 +1,89 @@
 //! Signs checkpoints and collects five signatures for them.
 //!
-//! A checkpoint's roots are cumulative, so a height whose signatures are lost is covered by any later one.
+//! A validator signs the checkpoint of a block that it has executed, once its own finalize vote for that block is
+//! durable or it knows the block to be final. A checkpoint's roots are cumulative, so a height whose signatures are
+//! lost is covered by any later one.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::Context as _;
 use futures::StreamExt as _;
-use septet_crypto::{BANK_COUNT, BankId, QUORUM, Signature, encoding::encode_hex};
+use septet_crypto::{BANK_COUNT, BankId, Digest, QUORUM, Signature, encoding::encode_hex};
 use septet_ledger::{BankSignatures, CertifiedCheckpoint, Checkpoint, Height};
-use septet_link::{Environment, Watched, run_blocking, run_with_timeout};
+use septet_link::{Environment, Watched, run_blocking};
 use septet_messages::validator::{PeerMessage, Request, Response};
 use septet_store::{Reader, Store};
 
-use super::Services;
+use super::{
+    Services,
+    timers::{get_elapsed_time, record_stage},
+};
 
-/// Number of uncertified heights for which checkpoints, and each bank's signatures, are kept.
-const MAX_PENDING_HEIGHTS: usize = 512;
-const RESEND_INTERVAL: Duration = Duration::from_millis(250);
+/// Number of uncertified blocks for which checkpoints, and each bank's signatures, are kept.
+const MAX_PENDING_BLOCKS: usize = 1_024;
+const RESEND_INTERVAL: Duration = Duration::from_millis(200);
 const PEER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-/// This validator's uncertified checkpoints, and the unverified signatures of all banks.
+/// A block's height and digest. Until a height is final, an honest bank can sign several of its blocks.
+type BlockId = (Height, Digest);
+
+/// What this validator knows of an uncertified block.
 #[derive(Default)]
-struct PendingSignatures {
-    checkpoints: BTreeMap<Height, Checkpoint>,
-    /// `None` replaces an invalid signature, so that a bank causes one verification per height at most.
-    signatures: [BTreeMap<Height, Option<Signature>>; BANK_COUNT],
+struct Candidate {
+    checkpoint: Option<Checkpoint>,
+    /// When execution learned of the block, if it has batches.
+    arrival_time: Option<SystemTime>,
+    /// When the own finalize vote became durable, or the block became known as final.
+    permission_time: Option<SystemTime>,
+    signing_time: Option<SystemTime>,
+    is_final: bool,
 }
 
-fn insert_bounded<T>(map: &mut BTreeMap<Height, T>, height: Height, value: T) {
-    map.entry(height).or_insert(value);
-    if map.len() > MAX_PENDING_HEIGHTS {
+#[derive(Default)]
+struct PendingSignatures {
+    candidates: BTreeMap<BlockId, Candidate>,
+    /// Unverified. `None` replaces an invalid signature, so that a bank causes one verification per block at most.
+    signatures: [BTreeMap<BlockId, Option<Signature>>; BANK_COUNT],
+    /// Nothing below this height is kept.
+    first_height: Height,
+}
+
+/// Removes the lowest block from `map` if it is full and lacks `id`.
+fn reserve_entry<T>(map: &mut BTreeMap<BlockId, T>, id: &BlockId) {
+    if map.len() >= MAX_PENDING_BLOCKS && !map.contains_key(id) {
         map.pop_first();
     }
 }
 
 impl PendingSignatures {
-    fn add_signature(&mut self, bank: BankId, height: Height, signature: Signature) {
-        insert_bounded(&mut self.signatures[bank.to_index()], height, Some(signature));
+    fn add_signature(&mut self, bank: BankId, id: BlockId, signature: Signature) {
+        if id.0 >= self.first_height {
+            let signatures = &mut self.signatures[bank.to_index()];
+            reserve_entry(signatures, &id);
+            signatures.entry(id).or_insert(Some(signature));
+        }
     }
 
-    fn list_signatures(&self, height: Height) -> impl Iterator<Item = (BankId, Signature)> {
-        BankId::ALL.into_iter().filter_map(move |bank| Some((bank, (*self.signatures[bank.to_index()].get(&height)?)?)))
+    fn list_signatures(&self, id: BlockId) -> impl Iterator<Item = (BankId, Signature)> {
+        BankId::ALL.into_iter().filter_map(move |bank| Some((bank, (*self.signatures[bank.to_index()].get(&id)?)?)))
     }
 
-    /// Returns the highest checkpoint that five banks claim to have signed.
-    fn find_candidate(&self) -> Option<(Checkpoint, Vec<(BankId, Signature)>)> {
-        let (&height, checkpoint) =
-            self.checkpoints.iter().rfind(|(height, _)| self.list_signatures(**height).count() >= QUORUM)?;
-        Some((*checkpoint, self.list_signatures(height).collect()))
+    /// Returns the own checkpoint of the block `id` if five banks claim to have signed it.
+    fn find_claimed_checkpoint(&self, id: BlockId) -> Option<Checkpoint> {
+        self.candidates.get(&id)?.checkpoint.filter(|_| self.list_signatures(id).count() >= QUORUM)
     }
 
     fn remove_certified(&mut self, certified_height: Height) {
-        self.checkpoints = self.checkpoints.split_off(&(certified_height + 1));
+        self.first_height = self.first_height.max(certified_height + 1);
+        let first_id = (self.first_height, Digest::default());
+        self.candidates = self.candidates.split_off(&first_id);
         for signatures in &mut self.signatures {
-            *signatures = signatures.split_off(&(certified_height + 1));
+            *signatures = signatures.split_off(&first_id);
         }
     }
 }
@@ -62,124 +92,198 @@ pub(super) struct Certifier<E> {
     context: E,
     services: Services<E>,
     reader: Reader,
-    pending_signatures: Watched<PendingSignatures>,
+    pending: Watched<PendingSignatures>,
 }
 
 impl<E: Environment> Certifier<E> {
     pub fn new(context: E, services: Services<E>, reader: Reader) -> Self {
-        Self { context, services, reader, pending_signatures: Default::default() }
+        Self { context, services, reader, pending: Default::default() }
     }
 
-    pub fn receive_signature(&self, bank: BankId, height: Height, signature: Signature) {
-        self.pending_signatures.update(|pending| pending.add_signature(bank, height, signature));
+    pub fn receive_signature(&self, bank: BankId, height: Height, block_digest: Digest, signature: Signature) {
+        let id = (height, block_digest);
+        self.pending.lock_silently().add_signature(bank, id, signature);
+        self.wake_if_claimed(id);
     }
 
-    /// Publishes a state that did not come from execution in this process: at startup and after an import.
-    pub fn publish_store_state(&self, store: &Store) {
-        let checkpoint = store.get_checkpoint();
-        let progress = &self.services.progress;
-        progress.set_executed_height(checkpoint.height);
-        if let Some(certified) = self.reader.get_certified() {
-            progress.raise_certified(Arc::new(certified));
+    /// Adds the result of executing the block `block_digest`, which may never become final.
+    pub fn add_checkpoint(&self, block_digest: Digest, checkpoint: Checkpoint, arrival_time: Option<SystemTime>) {
+        self.send_signature(self.update_candidate((checkpoint.height, block_digest), |candidate| {
+            candidate.checkpoint = Some(checkpoint);
+            candidate.arrival_time = arrival_time;
+        }));
+    }
+
+    /// Records that the own finalize vote for a block is durable. Returns the signature to send with that vote.
+    pub fn record_finalize_vote(&self, height: Height, block_digest: Digest) -> Option<PeerMessage> {
+        self.update_candidate((height, block_digest), |candidate| {
+            candidate.permission_time.get_or_insert(self.context.current());
+        })
+    }
+
+    /// Signs the checkpoint of the final block `block_digest`, unless it is signed or certified already.
+    pub fn sign_final_checkpoint(&self, block_digest: Digest, checkpoint: Checkpoint) {
+        self.send_signature(self.update_candidate((checkpoint.height, block_digest), |candidate| {
+            candidate.checkpoint = Some(checkpoint);
+            candidate.permission_time.get_or_insert(self.context.current());
+            candidate.is_final = true;
+        }));
+    }
+
+    /// Applies `change`, and returns a new signature if the candidate now has a checkpoint that may be signed.
+    fn update_candidate(&self, id: BlockId, change: impl FnOnce(&mut Candidate)) -> Option<PeerMessage> {
+        let mut pending = self.pending.lock_silently();
+        if id.0 < pending.first_height {
+            return None;
         }
-        if progress.read().get_certified_height() != checkpoint.height {
-            self.sign_checkpoints(vec![checkpoint]);
-        }
-    }
-
-    /// Signs `checkpoints`, whose blocks are finalized, executed and durable. Execution is deterministic, so these
-    /// signatures never conflict, whatever the state of the consensus log.
-    pub fn sign_checkpoints(&self, checkpoints: Vec<Checkpoint>) {
-        let sign = |checkpoint: Checkpoint| {
-            (checkpoint.height, self.services.config.signing_key.sign(&checkpoint.compute_hash()), checkpoint)
-        };
-        let signed: Vec<_> = checkpoints.into_iter().map(sign).collect();
-        self.services.peers.broadcast_messages(
-            signed.iter().map(|&(height, signature, _)| PeerMessage::CheckpointSignature { height, signature }),
-        );
-        self.pending_signatures.update(|pending| {
-            for (height, signature, checkpoint) in signed {
-                insert_bounded(&mut pending.checkpoints, height, checkpoint);
-                pending.add_signature(self.services.config.bank, height, signature);
-            }
+        reserve_entry(&mut pending.candidates, &id);
+        let candidate = pending.candidates.entry(id).or_default();
+        change(candidate);
+        let is_due = candidate.permission_time.is_some() && candidate.signing_time.is_none();
+        let signature = candidate.checkpoint.filter(|_| is_due).map(|checkpoint| {
+            candidate.signing_time = Some(self.context.current());
+            self.services.config.signing_key.sign(&checkpoint.compute_hash())
         });
+        signature.into_iter().for_each(|signature| pending.add_signature(self.services.config.bank, id, signature));
+        drop(pending);
+        self.wake_if_claimed(id);
+        signature.map(|signature| create_message(id, signature))
     }
 
-    /// Certifies checkpoints as their signatures arrive, and repeats the last own signature while it is uncertified.
-    pub async fn certify_checkpoints(self: Arc<Self>) -> anyhow::Result<Infallible> {
+    fn send_signature(&self, message: Option<PeerMessage>) {
+        if let Some(message) = message {
+            self.services.peers.broadcast_messages([message]);
+        }
+    }
+
+    fn wake_if_claimed(&self, id: BlockId) {
+        if self.pending.lock().find_claimed_checkpoint(id).is_some() {
+            self.pending.update(|_| ());
+        }
+    }
+
+    /// Repeats the signature of the highest final block, if it has been uncertified for [`RESEND_INTERVAL`].
+    pub fn resend_final_signature(&self) {
+        let pending = self.pending.lock();
+        let is_overdue = |time| get_elapsed_time(&self.context, time) >= RESEND_INTERVAL;
+        let last_final = pending.candidates.iter().rfind(|(_, candidate)| candidate.is_final);
+        let message =
+            last_final.filter(|(_, candidate)| candidate.signing_time.is_some_and(is_overdue)).and_then(|(&id, _)| {
+                Some(create_message(id, (*pending.signatures[self.services.config.bank.to_index()].get(&id)?)?))
+            });
+        drop(pending);
+        self.send_signature(message);
+    }
+
+    /// Returns the next certificate that five signatures form. Cancellation loses none.
+    pub async fn wait_for_certificate(&self) -> Arc<CertifiedCheckpoint> {
+        let find_claims = |pending: &mut PendingSignatures| {
+            let (id, checkpoint) =
+                pending.candidates.keys().rev().find_map(|&id| Some((id, pending.find_claimed_checkpoint(id)?)))?;
+            Some((id, checkpoint, pending.list_signatures(id).collect()))
+        };
         loop {
-            let candidate = self.pending_signatures.wait_until(|pending| pending.find_candidate());
-            let Some((checkpoint, claims)) = run_with_timeout(&self.context, RESEND_INTERVAL, candidate).await else {
-                self.resend_last_signature();
-                continue;
-            };
-            let signatures = self.verify_signatures(&checkpoint, claims);
+            let (id, checkpoint, claims) = self.pending.wait_until(find_claims).await;
+            let signatures = self.verify_signatures(id, &checkpoint, claims);
             if signatures.has_quorum() {
-                self.record_certified(Arc::new(CertifiedCheckpoint { checkpoint, signatures })).await?;
+                // Another bank may lack one of these five signatures.
+                self.sign_final_checkpoint(id.1, checkpoint);
+                self.record_durations(id);
+                self.pending.lock_silently().remove_certified(checkpoint.height);
+                return Arc::new(CertifiedCheckpoint { checkpoint, signatures });
             }
         }
     }
 
-    fn resend_last_signature(&self) {
-        let pending = self.pending_signatures.lock();
-        if let Some((&height, &Some(signature))) =
-            pending.signatures[self.services.config.bank.to_index()].last_key_value()
+    fn record_durations(&self, id: BlockId) {
+        if let Some(&Candidate {
+            arrival_time: Some(arrival_time),
+            permission_time: Some(permission_time),
+            signing_time: Some(signing_time),
+            ..
+        }) = self.pending.lock().candidates.get(&id)
         {
-            self.services.peers.broadcast_messages([PeerMessage::CheckpointSignature { height, signature }]);
+            let permission_time = permission_time.max(arrival_time);
+            record_stage("voting", permission_time.duration_since(arrival_time).unwrap_or_default());
+            record_stage("execution_wait", signing_time.duration_since(permission_time).unwrap_or_default());
+            record_stage("certification", get_elapsed_time(&self.context, signing_time));
         }
     }
 
     /// Returns up to five valid signatures among `claims`, and discards the invalid ones that it encounters.
-    fn verify_signatures(&self, checkpoint: &Checkpoint, claims: Vec<(BankId, Signature)>) -> BankSignatures {
+    fn verify_signatures(
+        &self,
+        id: BlockId,
+        checkpoint: &Checkpoint,
+        mut claims: Vec<(BankId, Signature)>,
+    ) -> BankSignatures {
+        let Services { config, faults, .. } = &self.services;
         let hash = checkpoint.compute_hash();
         let is_valid = |&(bank, signature): &(BankId, Signature)| {
-            let is_valid = bank == self.services.config.bank
-                || self.services.config.genesis.get_bank(bank).consensus_key.verify(&hash, &signature);
+            let is_valid = bank == config.bank || config.genesis.get_bank(bank).consensus_key.verify(&hash, &signature);
             if !is_valid {
-                self.pending_signatures
-                    .update(|pending| pending.signatures[bank.to_index()].insert(checkpoint.height, None));
-                self.services.faults.report_misbehavior(bank, "its signature does not match this bank's checkpoint");
+                self.pending.lock_silently().signatures[bank.to_index()].insert(id, None);
+                faults.report_misbehavior(bank, "its signature does not match this bank's checkpoint");
             }
             is_valid
         };
+        claims.sort_by_key(|&(bank, _)| bank != config.bank);
         claims.into_iter().filter(is_valid).take(QUORUM).collect()
     }
 
-    /// Publishes a verified checkpoint of an executed height, or fails if this validator's own checkpoint differs.
-    async fn record_certified(&self, certified: Arc<CertifiedCheckpoint>) -> anyhow::Result<()> {
-        let (reader, copy) = (self.reader.clone(), CertifiedCheckpoint::clone(&certified));
-        let result = run_blocking(&self.context, move || reader.record_certified(copy)).await;
-        result.with_context(|| format!("cannot record the certified checkpoint {}", encode_hex(&certified)))?;
-        self.pending_signatures.lock_silently().remove_certified(certified.checkpoint.height);
-        self.services.progress.raise_certified(certified);
-        Ok(())
+    /// Publishes a certificate that has passed [`record_certificate`].
+    pub fn publish_recorded(&self, certified: Arc<CertifiedCheckpoint>) {
+        self.pending.lock_silently().remove_certified(certified.checkpoint.height);
+        self.services.progress.raise_readable(certified);
+    }
+
+    /// Publishes a state that did not come from execution in this process: at startup and after an import.
+    pub fn publish_store_state(&self, store: &Store) {
+        self.services.progress.set_executed_height(store.get_checkpoint().height);
+        if let Some(certified) = self.reader.get_certified() {
+            self.publish_recorded(Arc::new(certified));
+        }
+        if store.get_checkpoint().height > Height::ZERO {
+            self.sign_final_checkpoint(get_block_digest(store), store.get_checkpoint());
+        }
     }
 
     /// Compares the peers' certified checkpoints with this validator's, to detect lag, lost signatures and forks.
     pub async fn poll_peer_checkpoints(self: Arc<Self>) -> anyhow::Result<Infallible> {
-        let mut responses =
-            self.services.peers.poll_peers(&self.context, Request::GetCertifiedCheckpoint, PEER_POLL_INTERVAL);
+        let Services { config, peers, faults, progress } = &self.services;
+        let mut responses = peers.poll_peers(&self.context, Request::GetCertifiedCheckpoint, PEER_POLL_INTERVAL);
         loop {
             let Some((bank, Response::CertifiedCheckpoint(Some(certified)))) = responses.next().await else { continue };
-            let height = certified.checkpoint.height;
-            let is_same = |known: &Option<Arc<CertifiedCheckpoint>>| {
-                known.as_ref().is_some_and(|known| known.checkpoint == certified.checkpoint)
-            };
-            let (is_executed, is_known) = {
-                let progress = self.services.progress.read();
-                let is_executed = height <= progress.executed_height;
-                (is_executed, is_same(if is_executed { &progress.certified } else { &progress.peer_certified }))
-            };
-            if is_known {
+            let known = progress.read().clone();
+            let is_executed = certified.checkpoint.height <= known.executed_height;
+            let known_certified = if is_executed { known.certified } else { known.peer_certified };
+            if known_certified.is_some_and(|known| known.checkpoint == certified.checkpoint) {
                 continue;
             }
-            if certified.verify(&self.services.config.genesis).is_err() {
-                self.services.faults.report_misbehavior(bank, "its certified checkpoint is invalid");
+            if certified.verify(&config.genesis).is_err() {
+                faults.report_misbehavior(bank, "its certified checkpoint is invalid");
             } else if is_executed {
-                self.record_certified(certified).await?;
+                let reader = self.reader.clone();
+                let record = move || record_certificate(&reader, &certified).map(|()| certified);
+                self.publish_recorded(run_blocking(&self.context, record).await?);
             } else {
-                self.services.progress.raise_peer_certified(certified);
+                progress.raise_peer_certified(certified);
             }
         }
     }
+}
+
+fn create_message((height, block_digest): BlockId, signature: Signature) -> PeerMessage {
+    PeerMessage::CheckpointSignature { height, block_digest, signature }
+}
+
+/// Returns the digest of the last committed block, or zeros at height 0.
+pub fn get_block_digest(store: &Store) -> Digest {
+    Digest(store.get_consensus_data().try_into().unwrap_or_default())
+}
+
+/// Lets `reader` answer from the verified certificate of a committed block. Fails if the own checkpoint differs.
+pub fn record_certificate(reader: &Reader, certified: &CertifiedCheckpoint) -> anyhow::Result<()> {
+    let result = reader.record_certified(certified.clone());
+    result.with_context(|| format!("cannot record the certified checkpoint {}", encode_hex(certified)))
 }

@@ -21,6 +21,7 @@ mod progress;
 mod queries;
 mod results;
 mod service;
+mod timers;
 mod transfer;
 
 use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
@@ -35,7 +36,7 @@ use septet_store::{Disk, Store, StoreError, StoreOptions};
 
 use self::{
     certifier::Certifier,
-    execution::{ChainExecutor, Fetcher},
+    execution::{ChainExecutor, ChainHead, Fetcher},
     faults::{FaultReporter, HaltError},
     log::LogWriter,
     ordering::Orderer,
@@ -120,15 +121,17 @@ pub async fn start<E: Environment>(
     let store = septet_link::run_blocking(&context, move || Store::open_on(disk, genesis, options)).await?;
 
     let results = Arc::new(RecentResults::default());
-    let fetcher = Arc::new(Fetcher::new(context.child("fetcher"), &services));
-    let orderer =
-        Arc::new(Orderer::new(context.child("orderer"), &services, writer.get_log(), blocks, fetcher.clone()));
+    let head = Arc::new(ChainHead::default());
     let certifier = Arc::new(Certifier::new(context.child("certifier"), services.clone(), store.get_reader()));
+    let log = writer.get_log();
+    let orderer =
+        Arc::new(Orderer::new(context.child("orderer"), &services, log, blocks, head.clone(), certifier.clone()));
     let executor = ChainExecutor {
         context: context.child("executor"),
         services: services.clone(),
         chain: orderer.get_finalized_chain(),
-        fetcher,
+        head,
+        fetcher: Fetcher::new(context.child("fetcher"), &services.config),
         certifier: certifier.clone(),
         results: results.clone(),
     };
@@ -152,7 +155,6 @@ pub async fn start<E: Environment>(
         ),
         ("history", transfer::restore_history(context.child("restorer"), services.clone(), store.get_reader()).boxed()),
         ("execution", run_execution(executor, store).boxed()),
-        ("certification", certifier.clone().certify_checkpoints().boxed()),
         ("poller", certifier.poll_peer_checkpoints().boxed()),
         ("maintenance", run_maintenance(service).boxed()),
     ];

@@ -8,6 +8,8 @@ use septet_messages::validator::{MAX_LAG_MS, VotingMode};
 
 /// A validator that is behind by at most this many blocks is current, however old they are.
 const MAX_LAG_BLOCKS: u64 = 8;
+/// A validator becomes ready within this many blocks of the others, which is under half a second under load.
+const MAX_READY_LAG_BLOCKS: u64 = 32;
 
 #[derive(Clone, Default)]
 pub struct Progress {
@@ -18,7 +20,10 @@ pub struct Progress {
     pub finalized_height: Height,
     /// Time of the block at `finalized_height`.
     pub finalized_time_ms: u64,
+    /// Height of the last committed block.
     pub executed_height: Height,
+    /// Height of the certified checkpoint from which queries are answered. It trails `certified` by one commit.
+    readable_height: Height,
     /// The highest certified checkpoint that this validator has executed.
     pub certified: Option<Arc<CertifiedCheckpoint>>,
     /// The highest certified checkpoint that a peer has shown.
@@ -34,6 +39,11 @@ fn get_height(certified: &Option<Arc<CertifiedCheckpoint>>) -> Height {
 impl Progress {
     pub fn get_certified_height(&self) -> Height {
         get_height(&self.certified)
+    }
+
+    /// Returns the highest known certificate, whether or not this validator has executed its block.
+    pub fn get_highest_certified(&self) -> Option<&CertifiedCheckpoint> {
+        [&self.certified, &self.peer_certified].into_iter().max_by_key(|certified| get_height(certified))?.as_deref()
     }
 
     /// Returns the highest height that is known to be certified, whether or not this validator has executed it.
@@ -53,14 +63,20 @@ impl Progress {
             && peer.checkpoint.time_ms > own.checkpoint.time_ms + MAX_LAG_MS
     }
 
+    fn raise_certified(&mut self, certified: Arc<CertifiedCheckpoint>) {
+        if certified.checkpoint.height > self.get_certified_height() {
+            self.certified = Some(certified);
+        }
+    }
+
     /// Queries are answered from the certified checkpoint, whose saved copy can be arbitrarily old. The block with the
     /// startup nonce is above every checkpoint that any bank served before this process started.
     fn has_caught_up(&self) -> bool {
         let height = self.get_certified_height();
         self.mode == VotingMode::Voting
             && self.nonce_height.is_some_and(|nonce_height| height >= nonce_height)
-            && self.finalized_height <= self.executed_height + MAX_LAG_BLOCKS
-            && self.get_highest_certified_height() <= height + MAX_LAG_BLOCKS
+            && self.finalized_height <= self.executed_height + MAX_READY_LAG_BLOCKS
+            && self.get_highest_certified_height() <= height + MAX_READY_LAG_BLOCKS
     }
 }
 
@@ -104,11 +120,21 @@ impl ProgressTracker {
     }
 
     pub fn raise_certified(&self, certified: Arc<CertifiedCheckpoint>) {
+        self.update(|progress| progress.raise_certified(certified));
+    }
+
+    /// Records that queries are answered from `certified`.
+    pub fn raise_readable(&self, certified: Arc<CertifiedCheckpoint>) {
         self.update(|progress| {
-            if certified.checkpoint.height > progress.get_certified_height() {
-                progress.certified = Some(certified);
-            }
+            progress.readable_height = progress.readable_height.max(certified.checkpoint.height);
+            progress.raise_certified(certified);
         });
+    }
+
+    /// Waits until queries see every checkpoint that has been published so far.
+    pub async fn wait_until_readable(&self) {
+        let certified_height = self.read().get_certified_height();
+        self.wait_until(|progress| (progress.readable_height >= certified_height).then_some(())).await;
     }
 
     pub fn raise_peer_certified(&self, certified: Arc<CertifiedCheckpoint>) {

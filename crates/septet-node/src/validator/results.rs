@@ -4,10 +4,11 @@ use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
 use septet_crypto::Digest;
-use septet_ledger::{Height, LedgerEntry, execution::Outcome, merkle_log::Frontier};
+use septet_ledger::{Height, LedgerEntry, batch::BatchHeader, execution::Outcome, merkle_log::Frontier};
 use septet_messages::validator::CertifiedResults;
+use septet_store::PreparedBlock;
 
-use super::progress::ProgressTracker;
+use super::{ordering::HashedBlock, progress::ProgressTracker};
 
 const MAX_RETAINED_BLOCKS: usize = 1_024;
 /// About 30 MB.
@@ -20,6 +21,23 @@ pub struct BlockResult {
     pub entries: Vec<LedgerEntry>,
     pub batches: Vec<(Digest, Vec<Outcome>)>,
     pub operation_count: usize,
+}
+
+impl BlockResult {
+    /// Assigns the outcomes of `prepared` to the batches of `block`.
+    pub fn new(block: &HashedBlock, PreparedBlock { result, frontier_before, .. }: &PreparedBlock) -> Self {
+        let mut outcomes = result.outcomes.iter().copied();
+        let take_outcomes = |(digest, batch): (_, &BatchHeader)| {
+            (digest, outcomes.by_ref().take(batch.operation_count as usize).collect())
+        };
+        Self {
+            height: block.height,
+            frontier_before: frontier_before.clone(),
+            entries: result.entries.iter().map(|item| item.entry).collect(),
+            batches: block.list_batches().map(take_outcomes).collect(),
+            operation_count: result.outcomes.len(),
+        }
+    }
 }
 
 #[derive(Default)]

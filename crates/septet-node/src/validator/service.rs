@@ -62,13 +62,17 @@ impl<E: Environment> LinkService<E> {
                 let results = self.results.wait_for_results(progress, after_height, self.queries.get_durable_time_ms());
                 Response::Results(run_with_timeout(&self.context, RESULTS_POLL_TIMEOUT, results).await.map(Box::new))
             }
-            Request::Query(query) if is_own_bank => Response::Query(self.queries.answer_own_bank(*query).await),
+            Request::Query(query) if is_own_bank => {
+                progress.wait_until_readable().await;
+                Response::Query(self.queries.answer_own_bank(*query).await)
+            }
             Request::Query(query) if is_peer && query.is_for_state_transfer() => {
                 Response::Query(self.queries.answer_peer(bank, *query).await)
             }
             Request::WalletQueries(queries)
                 if is_own_bank && role == Role::Worker && queries.iter().all(Query::is_public) =>
             {
+                progress.wait_until_readable().await;
                 Response::WalletQueries(self.queries.answer_wallets(queries).await)
             }
             Request::GetBlocks { digest, count } if is_peer => {
@@ -95,8 +99,8 @@ impl<E: Environment> LinkService<E> {
                 }
                 PeerMessage::Proposal(block) => self.orderer.cache_proposal(bank, block),
                 PeerMessage::Nonce(nonce) => self.orderer.receive_nonce(bank, nonce),
-                PeerMessage::CheckpointSignature { height, signature } => {
-                    self.certifier.receive_signature(bank, height, signature);
+                PeerMessage::CheckpointSignature { height, block_digest, signature } => {
+                    self.certifier.receive_signature(bank, height, block_digest, signature);
                 }
                 PeerMessage::BatchCertificates(certificates) => relayed_certificates.extend(certificates),
             }

@@ -8,6 +8,7 @@ mod proposed_batches;
 mod random;
 mod restart;
 mod snapshots;
+mod speculation;
 mod timing;
 
 use std::{sync::Arc, time::Duration};

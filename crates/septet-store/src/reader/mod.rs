@@ -166,7 +166,8 @@ impl Reader {
         let mut synced_height = synced_height.lock();
         *synced_height = checkpoint.height.max(*synced_height);
         drop(synced_height);
-        if let Some(view) = view {
+        let newer_view = certified.read().clone().filter(|view| view.state.checkpoint.height <= checkpoint.height);
+        if let Some(view) = newer_view.or(view) {
             let result = tables.certificates.save_newest(&view.certified_checkpoint);
             result.inspect_err(|error| tables.record_failure(error))?;
         }

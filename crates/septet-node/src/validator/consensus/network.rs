@@ -17,7 +17,7 @@ use septet_link::Environment;
 use septet_messages::validator::{EngineChannel, PeerMessage};
 
 use super::{Adapter, Committee};
-use crate::validator::log::Effect;
+use crate::validator::log::{ArtifactKind, Effect};
 
 /// Messages of one bank on one channel beyond this number are dropped.
 const QUEUE_CAPACITY: NonZeroUsize = NonZeroUsize::new(128).unwrap();
@@ -145,7 +145,11 @@ impl<E: Environment> CheckedSender for ChannelSender<E> {
             let message = PeerMessage::Engine { epoch: committee.epoch, channel: self.channel, bytes: bytes.clone() };
             let effect = Effect::Send { recipient, message };
             if self.channel == EngineChannel::Votes {
-                validator.log.append_artifact(super::artifact::decode_own_vote(&bytes), Some(effect));
+                let vote = super::artifact::decode_own_vote(&bytes);
+                let finalized_digest = vote.block_digest.filter(|_| vote.kind == ArtifactKind::FinalizeVote);
+                validator
+                    .log
+                    .append_artifact(vote, [effect].into_iter().chain(finalized_digest.map(Effect::SignCheckpoint)));
             } else {
                 validator.log.queue_effect(effect);
             }

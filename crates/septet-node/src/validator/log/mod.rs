@@ -64,7 +64,9 @@ impl Record {
 pub enum Effect {
     /// Sends a message to one bank, or to all if `recipient` is `None`.
     Send { recipient: Option<BankId>, message: PeerMessage },
-    /// Releases a block and its ancestors for execution.
+    /// Permits the checkpoint signature for a block. It follows the own finalize vote for that block.
+    SignCheckpoint(Digest),
+    /// Marks a block and its ancestors as final.
     Finalize(Digest),
     /// Wakes a caller of [`ConsensusLog::wait_until_durable`].
     Wake(oneshot::Sender<()>),
@@ -137,13 +139,13 @@ impl ConsensusLog {
     }
 
     /// Appends `artifact` unless it is known or obsolete. If it is a vote, later effects wait until it is durable.
-    pub fn append_artifact(&self, artifact: Artifact, effect: Option<Effect>) {
+    pub fn append_artifact(&self, artifact: Artifact, effects: impl IntoIterator<Item = Effect>) {
         self.0.update(|queue| {
             if queue.state.add_artifact(&artifact) {
                 queue.needs_sync |= artifact.kind.is_vote();
                 queue.records.push(Record::Artifact(artifact));
             }
-            effect.into_iter().for_each(|effect| queue.add_effect(effect));
+            effects.into_iter().for_each(|effect| queue.add_effect(effect));
         });
     }
 

@@ -42,6 +42,7 @@ impl<E: Environment> Orderer<E> {
                 self.log.append_block(block.block.clone());
             }
         });
+        self.head.offer_block(block);
     }
 
     /// Releases the block `digest` and its ancestors for execution.

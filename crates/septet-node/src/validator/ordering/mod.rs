@@ -25,8 +25,9 @@ pub use self::block::HashedBlock;
 use self::{chain::Chain, pool::Pool, startup::StartupNonce};
 use super::{
     Services, ValidatorConfig,
+    certifier::Certifier,
     consensus::{EngineClock, Inbox},
-    execution::Fetcher,
+    execution::ChainHead,
     faults::FaultReporter,
     log::{ConsensusLog, Effect, VoteState},
     peers::Peers,
@@ -53,7 +54,8 @@ pub struct Orderer<E: Environment> {
     pub(super) engine_clock: Arc<EngineClock<E>>,
     pub(super) inbox: Mutex<Inbox>,
     proposals: Watched<ProposalCaches>,
-    fetcher: Arc<Fetcher<E>>,
+    head: Arc<ChainHead>,
+    certifier: Arc<Certifier<E>>,
 }
 
 impl<E: Environment> Orderer<E> {
@@ -63,7 +65,8 @@ impl<E: Environment> Orderer<E> {
         services: &Services<E>,
         log: Arc<ConsensusLog>,
         logged_blocks: Vec<Arc<Block>>,
-        fetcher: Arc<Fetcher<E>>,
+        head: Arc<ChainHead>,
+        certifier: Arc<Certifier<E>>,
     ) -> Self {
         let mut chain = Chain::default();
         for block in logged_blocks.into_iter().chain([Arc::new(Block::create_genesis(&services.config.genesis))]) {
@@ -85,7 +88,8 @@ impl<E: Environment> Orderer<E> {
             log,
             inbox: Default::default(),
             proposals: Default::default(),
-            fetcher,
+            head,
+            certifier,
         }
     }
 
@@ -114,6 +118,11 @@ impl<E: Environment> Orderer<E> {
         for effect in effects {
             match effect {
                 Effect::Send { recipient, message } => messages.push((recipient, message)),
+                Effect::SignCheckpoint(digest) => {
+                    let height = self.chain.lock().get_block(&digest).map(|block| block.height);
+                    let signature = height.and_then(|height| self.certifier.record_finalize_vote(height, digest));
+                    messages.extend(signature.map(|signature| (None, signature)));
+                }
                 Effect::Finalize(digest) => {
                     self.chain.lock_silently().clear_missing_tip();
                     self.finalize_block(digest);
@@ -148,7 +157,7 @@ impl<E: Environment> Orderer<E> {
     }
 }
 
-/// Read access to the finalized blocks.
+/// Read access to the finalized blocks and their possible descendants.
 #[derive(Clone)]
 pub struct FinalizedChain(Arc<Watched<Chain>>);
 
@@ -165,7 +174,13 @@ impl FinalizedChain {
             .collect()
     }
 
-    pub async fn wait_for_block(&self, height: Height) {
-        self.0.wait_until(|chain| chain.get_finalized_block(height).map(|_| ())).await;
+    /// Returns a stored block, which need not be finalized.
+    pub fn get_block(&self, digest: &Digest) -> Option<Arc<HashedBlock>> {
+        self.0.lock().get_block(digest).cloned()
+    }
+
+    /// Returns a future that completes when a block is next stored or finalized.
+    pub fn wait_for_update(&self) -> impl Future<Output = ()> {
+        self.0.wait_for_update()
     }
 }

@@ -120,7 +120,6 @@ impl<E: Environment> Orderer<E> {
         };
         self.config.hooks.edit_proposal(&mut block).await;
         let block = HashedBlock::new(Arc::new(block));
-        self.fetcher.prefetch_operations(&block);
         self.store_block(&block);
         block.digest
     }
@@ -175,7 +174,6 @@ impl<E: Environment> Orderer<E> {
         while self.get_time_ms() < earliest_vote_time_ms {
             self.context.sleep(Duration::from_millis(MIN_BLOCK_INTERVAL_MS)).await;
         }
-        self.fetcher.prefetch_operations(block);
         self.store_block(block);
         Ok(())
     }

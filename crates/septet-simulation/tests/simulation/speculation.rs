@@ -1,0 +1,138 @@
+//! Checkpoints that are signed before their block is known to be final.
+
+use std::{sync::Arc, time::Duration};
+
+use commonware_codec::{Decode as _, DecodeExt as _};
+use commonware_consensus::{
+    Viewable as _,
+    simplex::{
+        scheme::ed25519::Scheme,
+        types::{Certificate, Vote},
+    },
+};
+use commonware_cryptography::sha256;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use septet_crypto::{BANK_COUNT, BankId};
+use septet_messages::validator::{Block, EngineChannel, PeerMessage};
+use septet_node::validator::Hooks;
+use septet_simulation::CrashKind;
+
+use crate::{BANKS, run_scenario, settle_payments};
+
+/// Returns the view of a vote or certificate that supports a block.
+fn find_supported_view(message: &PeerMessage) -> Option<u64> {
+    let view = match message {
+        PeerMessage::Engine { channel: EngineChannel::Votes, bytes, .. } => {
+            let vote = Vote::<Scheme, sha256::Digest>::decode(bytes.clone()).unwrap();
+            (!matches!(vote, Vote::Nullify(_))).then(|| vote.view())
+        }
+        PeerMessage::Engine { channel: EngineChannel::Certificates, bytes, .. } => {
+            let certificate = Certificate::<Scheme, sha256::Digest>::decode_cfg(bytes.clone(), &BANK_COUNT).unwrap();
+            (!matches!(certificate, Certificate::Nullification(_))).then(|| certificate.view())
+        }
+        _ => None,
+    };
+    view.map(|view| view.get())
+}
+
+/// One block that two leaders propose in turn.
+#[derive(Default)]
+struct RepeatedBlock {
+    is_enabled: bool,
+    block: Option<Block>,
+    /// The views in which `block` has been proposed.
+    views: Vec<u64>,
+}
+
+/// The leader that proposes the block after `earlier_count` others have.
+struct RepeatingLeader {
+    earlier_count: usize,
+    repeated: Arc<Mutex<RepeatedBlock>>,
+}
+
+impl Hooks for RepeatingLeader {
+    fn edit_proposal<'a>(&'a self, block: &'a mut Block) -> BoxFuture<'a, ()> {
+        let repeated = &mut *self.repeated.lock();
+        if repeated.is_enabled && repeated.views.len() == self.earlier_count {
+            let first_block = repeated.block.get_or_insert_with(|| block.clone());
+            assert_eq!(first_block.parent, block.parent);
+            repeated.views.push(block.get_round().unwrap().view.0);
+            block.clone_from(first_block);
+        }
+        Box::pin(async {})
+    }
+}
+
+/// Banks 6 and 7 alone see the block notarized in its first view, and bank 5 alone would in the second. Both views are
+/// nullified, so the signatures of these three and of the two leaders would certify an abandoned block.
+#[test]
+fn signs_no_block_in_a_second_view() {
+    run_scenario(0, async |cluster, clients| {
+        let repeated = Arc::new(Mutex::new(RepeatedBlock::default()));
+        for (earlier_count, &bank) in BANKS[..2].iter().enumerate() {
+            cluster.set_hooks(bank, Arc::new(RepeatingLeader { earlier_count, repeated: repeated.clone() }));
+        }
+        cluster.crash_banks(&BANKS[..2], CrashKind::Kill);
+        cluster.start_banks(&BANKS);
+        cluster.wait_until_ready(&BANKS).await?;
+
+        settle_payments(clients, 4).await?;
+        let signers = Arc::new(Mutex::new(Vec::<BankId>::new()));
+        let (filtered, recorded_signers) = (repeated.clone(), signers.clone());
+        cluster.filter_messages(move |sender, recipient, message| {
+            let RepeatedBlock { block: Some(block), views, .. } = &*filtered.lock() else { return true };
+            if matches!(message, PeerMessage::CheckpointSignature { block_digest, .. } if *block_digest == block.compute_digest()) {
+                recorded_signers.lock().push(sender);
+            }
+            let index = find_supported_view(message).and_then(|view| views.iter().position(|&other| other == view));
+            // A bank learns of a proposal from the vote of its leader.
+index.is_none_or(|index| sender == BANKS[index] || [&BANKS[5..], &BANKS[4..5]][index].contains(&recipient))
+        });
+        repeated.lock().is_enabled = true;
+        while repeated.lock().views.len() < 2 {
+            clients.settle_payment().await?;
+        }
+        settle_payments(clients, 3).await?;
+
+        let signers: std::collections::BTreeSet<_> = signers.lock().iter().copied().collect();
+        assert_eq!(Vec::from_iter(signers), BANKS[5..], "the signers of the abandoned block");
+        assert!(cluster.list_accused_banks().contains(&BANKS[1]));
+        Ok(())
+    });
+}
+
+/// The syncs are slower than the network, and after the restart no old vote for a block arrives. A block therefore
+/// survives only if the votes that its signatures stand for were durable.
+#[test]
+fn keeps_a_certified_block_when_all_banks_lose_power() {
+    run_scenario(0, async |cluster, clients| {
+        let mut unsynced_count = 0;
+        for kind in [CrashKind::PowerLoss, CrashKind::TornWrites, CrashKind::PowerLoss] {
+            cluster.set_sync_duration(&BANKS, Duration::from_millis(40));
+            let highest_view = Arc::new(Mutex::new(0));
+            let recorded_view = highest_view.clone();
+            cluster.filter_messages(move |_, _, message| {
+                let mut view = recorded_view.lock();
+                *view = find_supported_view(message).unwrap_or(0).max(*view);
+                true
+            });
+            clients.settle_payment().await?;
+            cluster.crash_banks(&BANKS, kind);
+            let served_height = cluster.get_served_height();
+
+            cluster.reset_conditions();
+            let last_old_view = *highest_view.lock();
+            cluster.filter_messages(move |_, _, message| {
+                let is_vote = matches!(message, PeerMessage::Engine { channel: EngineChannel::Votes, .. });
+                !is_vote || find_supported_view(message).is_none_or(|view| view > last_old_view)
+            });
+            let stored_heights = BANKS.map(|bank| cluster.read_stored_height(bank).unwrap());
+            unsynced_count += usize::from(stored_heights.iter().all(|&height| height < served_height));
+            cluster.start_banks(&BANKS);
+            cluster.wait_until_ready(&BANKS).await?;
+        }
+        assert!(unsynced_count > 0, "some ledger store always had the certified block");
+        Ok(())
+    });
+}
