@@ -100,6 +100,11 @@ impl<E: Environment> Certifier<E> {
         Self { context, services, reader, pending: Default::default() }
     }
 
+    #[cfg(test)]
+    pub fn get_reader(&self) -> &Reader {
+        &self.reader
+    }
+
     pub fn receive_signature(&self, bank: BankId, height: Height, block_digest: Digest, signature: Signature) {
         let id = (height, block_digest);
         self.pending.lock_silently().add_signature(bank, id, signature);

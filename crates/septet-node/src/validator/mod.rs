@@ -19,6 +19,8 @@ mod peers;
 mod process;
 mod progress;
 mod queries;
+#[cfg(test)]
+mod replay_benchmark;
 mod results;
 mod service;
 mod timers;
@@ -106,19 +108,30 @@ pub async fn start<E: Environment>(
     disk: Arc<dyn Disk>,
     options: StoreOptions,
 ) -> Result<Infallible> {
+    let (service, writer, tasks) = open_components(&context, config, disk, options).await?;
+    run_tasks(context, &service, writer, tasks).await
+}
+
+/// Opens the log and the store, connects the components, and starts the server.
+async fn open_components<E: Environment>(
+    context: &E,
+    config: ValidatorConfig,
+    disk: Arc<dyn Disk>,
+    options: StoreOptions,
+) -> Result<(Arc<LinkService<E>>, LogWriter<E>, Vec<Task>)> {
     let (writer, blocks) = LogWriter::open(context.child("log")).await?;
     if let LogStatus::Halted { reason } = writer.get_log().read_state(|state| state.status.clone()) {
         bail!(HaltError(reason));
     }
     let services = Services {
-        peers: Arc::new(Peers::connect(&context, &config)),
+        peers: Arc::new(Peers::connect(context, &config)),
         faults: Arc::new(FaultReporter::new(context.child("faults"), config.hooks.clone())),
         progress: Arc::default(),
         config: Arc::new(config),
     };
     let genesis = Genesis::clone(&services.config.genesis);
-    transfer::install_base(&context, &services, &disk).await?;
-    let store = septet_link::run_blocking(&context, move || Store::open_on(disk, genesis, options)).await?;
+    transfer::install_base(context, &services, &disk).await?;
+    let store = septet_link::run_blocking(context, move || Store::open_on(disk, genesis, options)).await?;
 
     let results = Arc::new(RecentResults::default());
     let head = Arc::new(ChainHead::default());
@@ -156,9 +169,9 @@ pub async fn start<E: Environment>(
         ("history", transfer::restore_history(context.child("restorer"), services.clone(), store.get_reader()).boxed()),
         ("execution", run_execution(executor, store).boxed()),
         ("poller", certifier.poll_peer_checkpoints().boxed()),
-        ("maintenance", run_maintenance(service).boxed()),
+        ("maintenance", run_maintenance(service.clone()).boxed()),
     ];
-    run_tasks(context, &services.faults, orderer, writer, tasks).await
+    Ok((service, writer, tasks))
 }
 
 async fn run_execution<E: Environment>(executor: ChainExecutor<E>, store: Store) -> Result<Infallible> {
@@ -173,18 +186,18 @@ async fn run_execution<E: Environment>(executor: ChainExecutor<E>, store: Store)
 /// Runs `writer` and `tasks` until one fails. A halt stops `tasks` and is then recorded in the log.
 async fn run_tasks<E: Environment>(
     context: E,
-    faults: &FaultReporter<E>,
-    orderer: Arc<Orderer<E>>,
+    service: &LinkService<E>,
     writer: LogWriter<E>,
     tasks: Vec<Task>,
 ) -> Result<Infallible> {
     let log = writer.get_log();
+    let orderer = service.orderer.clone();
     let mut writer = context.child("writer").spawn(|_| writer.run(move |effects| orderer.release_effects(effects)));
     let tasks: Vec<_> = tasks.into_iter().map(|(name, task)| context.child(name).spawn(|_| task)).collect();
     let tasks = Handle::select(tasks);
     let halt_reason = tokio::select! {
         biased;
-        reason = faults.wait_for_halt() => reason,
+        reason = service.services.faults.wait_for_halt() => reason,
         result = &mut writer => return result?,
         result = tasks => match result? {
             Err(error) if matches!(error.downcast_ref(), Some(StoreError::ConflictingCheckpoint { .. })) => format!("{error:#}"),
