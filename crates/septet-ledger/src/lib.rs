@@ -12,6 +12,7 @@ mod genesis;
 mod height;
 mod key_replacement;
 pub mod merkle_log;
+pub mod merkle_range;
 mod operation;
 mod order;
 mod payment;

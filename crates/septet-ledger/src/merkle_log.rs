@@ -12,6 +12,16 @@ pub fn hash_children(left: &Digest, right: &Digest) -> Digest {
     Hasher::new("septet/log-node/v1").update(&left.0).update(&right.0).finalize()
 }
 
+/// Returns the number of complete nodes in a log of `leaf_count` leaves.
+pub fn count_nodes(leaf_count: u64) -> u64 {
+    2 * leaf_count - u64::from(leaf_count.count_ones())
+}
+
+/// Returns the index of a complete node in the order of completion: `level` after that of its last leaf.
+pub fn get_post_order_index(level: u32, index: u64) -> u64 {
+    count_nodes(((index + 1) << level) - 1) + u64::from(level)
+}
+
 /// Lists the complete subtrees that cover leaves `start..end`, left to right. `start` is aligned to the largest.
 fn list_subtrees(start: u64, end: u64) -> impl Iterator<Item = (u32, u64)> {
     let leaf_count = end - start;
@@ -113,47 +123,18 @@ impl PathBuilder {
         mut get_node: impl FnMut(u32, u64) -> Result<Digest, E>,
     ) -> Result<Vec<Digest>, E> {
         assert!(leaf_index < self.leaf_count, "leaf_index {leaf_index} is not below leaf_count {}", self.leaf_count);
-        let get_sibling = |(level, index)| match self.leaf_count >> level {
-            complete_count if index < complete_count => get_node(level, index),
-            _ => Ok(self.suffix_roots[u64::count_ones(index) as usize]),
-        };
+        let get_sibling =
+            |(level, index)| self.get_incomplete_node(level, index).map_or_else(|| get_node(level, index), Ok);
         list_siblings(leaf_index, self.leaf_count).map(get_sibling).collect()
     }
-}
 
-/// The nodes that a run of appended leaves adds to a log: enough to build the paths of those leaves.
-#[derive(Clone, Debug)]
-pub struct Extension {
-    first_leaf_index: u64,
-    /// Level `l` starts at the even index that is at or just below `first_leaf_index >> l`.
-    levels: Vec<Vec<Digest>>,
-    path_builder: PathBuilder,
-}
-
-impl Extension {
-    /// Appends `leaf_hashes` to `frontier`.
-    pub fn new(frontier: &mut Frontier, leaf_hashes: impl IntoIterator<Item = Digest>) -> Self {
-        let first_leaf_index = frontier.leaf_count;
-        let mut levels = vec![Vec::new(); u64::BITS as usize];
-        for ((level, _), root) in list_subtrees(0, first_leaf_index).zip(&frontier.subtree_roots) {
-            levels[level as usize].push(*root);
-        }
-        for leaf_hash in leaf_hashes {
-            frontier.append(leaf_hash, |level, _, node| levels[level as usize].push(node));
-        }
-        Self { first_leaf_index, levels, path_builder: frontier.to_path_builder() }
+    pub(crate) fn get_leaf_count(&self) -> u64 {
+        self.leaf_count
     }
 
-    /// Returns the inclusion path of `leaf_index`, or `None` if it is not one of the appended leaves.
-    pub fn build_path(&self, leaf_index: u64) -> Option<Vec<Digest>> {
-        if !(self.first_leaf_index..self.path_builder.leaf_count).contains(&leaf_index) {
-            return None;
-        }
-        let get_node = |level: u32, index: u64| {
-            let offset = index - (self.first_leaf_index >> level & !1);
-            Ok::<_, std::convert::Infallible>(self.levels[level as usize][offset as usize])
-        };
-        self.path_builder.build_path(leaf_index, get_node).ok()
+    /// Returns the node of the log at `level` and `index`, unless it is complete.
+    pub(crate) fn get_incomplete_node(&self, level: u32, index: u64) -> Option<Digest> {
+        (index >= self.leaf_count >> level).then(|| self.suffix_roots[index.count_ones() as usize])
     }
 }
 
@@ -191,12 +172,11 @@ mod tests {
                 Ok::<_, ()>(compute_reference_root(&leaves[(index << level) as usize..][..1 << level]))
             };
             let mut frontier = Frontier::from_nodes(old_count, get_node).unwrap();
-            let extension = Extension::new(&mut frontier, leaves[old_count as usize..].iter().copied());
+            leaves[old_count as usize..].iter().for_each(|&leaf| frontier.append(leaf, |_, _, _| {}));
             let expected_root = Some(compute_reference_root(&leaves));
             prop_assert_eq!(Some(frontier.compute_root()), expected_root);
             for (index, leaf) in (0..).zip(&leaves) {
                 let mut path = frontier.to_path_builder().build_path(index, get_node).unwrap();
-                prop_assert_eq!(extension.build_path(index), (index >= old_count).then(|| path.clone()));
                 prop_assert_eq!(compute_path_root(*leaf, index, leaf_count, &path), expected_root);
                 prop_assert_ne!(compute_path_root(*leaf, index ^ 1, leaf_count, &path), expected_root);
                 path.push(*leaf);

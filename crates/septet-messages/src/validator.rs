@@ -8,7 +8,6 @@ use septet_ledger::{
     CertifiedCheckpoint, Height, LedgerEntry,
     batch::{BatchAcknowledgement, BatchCertificate},
     execution::Outcome,
-    merkle_log::Frontier,
     view::{Query, QueryError, QueryResult, TypedQuery},
 };
 
@@ -83,6 +82,8 @@ pub enum Request {
     GetResults {
         /// Height of the last checkpoint that the caller has received.
         after_height: Option<Height>,
+        /// The index of the worker whose batches are reported in detail, if any.
+        worker_index: Option<u32>,
     },
     /// The own bank: any query. Other validators: the queries of state transfer.
     Query(Box<Query>),
@@ -148,18 +149,29 @@ pub struct CertifiedResults {
     pub first_height: Height,
     /// The checkpoint of the last block.
     pub checkpoint: CertifiedCheckpoint,
-    /// The ledger's Merkle frontier before `entries`. It is empty if there are no blocks.
-    pub frontier: Frontier,
-    /// Every entry from `frontier` up to `checkpoint`.
-    pub entries: Vec<LedgerEntry>,
-    /// The digest of each batch, with one outcome per operation.
-    pub batches: Vec<(Digest, Vec<Outcome>)>,
+    /// The digests of all batches in the blocks.
+    pub batch_digests: Vec<Digest>,
+    /// The own bank's batches whose digest [selects](crate::worker::select_worker_index) the requested worker.
+    pub own_batches: Vec<ExecutedBatch>,
     /// Whether other banks have certified a checkpoint that is over [`MAX_LAG_MS`] newer than `checkpoint`.
     pub is_lagging: bool,
     /// The block time between `checkpoint` and the newest finalized block.
     pub execution_delay_ms: u64,
     /// The block time up to which the validator can serve certified blocks after a power loss.
     pub durable_time_ms: u64,
+}
+
+/// What execution did with one batch.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ExecutedBatch {
+    /// The batch's digest.
+    pub digest: Digest,
+    /// One outcome per operation.
+    pub outcomes: Vec<Outcome>,
+    /// The consecutive entries of the accepted operations.
+    pub entries: Vec<LedgerEntry>,
+    /// The [nodes](septet_ledger::merkle_range) that connect `entries` to the checkpoint's `ledger_root`.
+    pub boundary: Vec<Digest>,
 }
 
 /// A validator's part in consensus.
@@ -238,8 +250,12 @@ impl ValidatorClient {
     }
 
     /// Calls [`Request::GetResults`].
-    pub async fn get_results(&self, after_height: Option<Height>) -> Result<Option<CertifiedResults>, ValidatorError> {
-        match self.call(Request::GetResults { after_height }, 4 * RESULTS_POLL_TIMEOUT).await? {
+    pub async fn get_results(
+        &self,
+        after_height: Option<Height>,
+        worker_index: Option<u32>,
+    ) -> Result<Option<CertifiedResults>, ValidatorError> {
+        match self.call(Request::GetResults { after_height, worker_index }, 4 * RESULTS_POLL_TIMEOUT).await? {
             Response::Results(results) => Ok(results.map(|results| *results)),
             _ => Err(ValidatorError::Refused),
         }

@@ -7,11 +7,14 @@ use crate::{
     error::Result,
     frame::{encode_frame, read_frame_file},
     manifest::Snapshot,
-    streams::{Streams, get_node_index},
+    streams::Streams,
     tables::BlockRecord,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_ledger::{Checkpoint, merkle_log::Frontier};
+use septet_ledger::{
+    Checkpoint,
+    merkle_log::{Frontier, get_post_order_index},
+};
 use std::ops::Range;
 
 const FILE_NAME: &str = "gap";
@@ -75,7 +78,9 @@ impl Gap {
         let GapEnd { checkpoint, log_size, ref ledger, ref history } = self.end;
         streams.blocks.pin_record(checkpoint.height.0, BlockRecord { checkpoint, log_range: log_size..log_size });
         for (array, frontier) in [(&mut streams.ledger_nodes, ledger), (&mut streams.history_nodes, history)] {
-            frontier.list_nodes().for_each(|(level, index, node)| array.pin_record(get_node_index(level, index), node));
+            frontier
+                .list_nodes()
+                .for_each(|(level, index, node)| array.pin_record(get_post_order_index(level, index), node));
         }
         Ok(())
     }

@@ -7,7 +7,9 @@ use crate::{
 use septet_crypto::CompletedNodes;
 use septet_ledger::{
     Genesis, Height, Sequence,
-    execution::{Block, BlockResult, Executor, ExecutorSnapshot, IndexKey, KeyOrigin, LedgerIndex, Verification},
+    execution::{
+        Block, BlockResult, Executor, ExecutorSnapshot, IndexKey, KeyOrigin, LedgerIndex, LedgerState, Verification,
+    },
     merkle_log::Frontier,
 };
 use std::{
@@ -24,6 +26,13 @@ pub struct PreparedBlock {
     /// The state after the block.
     pub(crate) snapshot: ExecutorSnapshot,
     pub(crate) tile_nodes: Vec<CompletedNodes>,
+}
+
+impl PreparedBlock {
+    /// Returns the state after the block.
+    pub fn get_state(&self) -> &LedgerState {
+        &self.snapshot.state
+    }
 }
 
 /// A chain of prepared blocks on top of a committed one. It works while another thread commits.

@@ -10,7 +10,7 @@ use crate::{
     tiles::Tiles,
 };
 use septet_crypto::Digest;
-use septet_ledger::{Checkpoint, Height};
+use septet_ledger::{Checkpoint, Height, merkle_log::count_nodes};
 
 pub(crate) struct Streams {
     pub log: BlockLog,
@@ -20,22 +20,12 @@ pub(crate) struct Streams {
     pub entries: RecordArray<EntryRecord>,
     /// By note position, less the number of base notes.
     pub notes: RecordArray<NoteRecord>,
-    /// By [`get_node_index`].
+    /// By post-order index.
     pub ledger_nodes: RecordArray<Digest>,
-    /// By [`get_node_index`].
+    /// By post-order index.
     pub history_nodes: RecordArray<Digest>,
     pub tiles: Tiles,
     base_note_count: u64,
-}
-
-/// Returns the number of complete nodes in a Merkle log of `leaf_count` leaves.
-fn count_nodes(leaf_count: u64) -> u64 {
-    2 * leaf_count - u64::from(leaf_count.count_ones())
-}
-
-/// Returns the post-order index of a complete node: `level` after that of its last leaf.
-pub(crate) fn get_node_index(level: u32, index: u64) -> u64 {
-    count_nodes(((index + 1) << level) - 1) + u64::from(level)
 }
 
 impl Streams {

@@ -117,10 +117,10 @@ impl MockWorker {
         let mut height = validator.get_status(CALL_TIMEOUT).await.unwrap().certified_height;
         self.submit_certificate(certificate).await;
         let find_outcomes = async || {
-            let results = validator.get_results(Some(height)).await?.context("no checkpoint is certified")?;
+            let results = validator.get_results(Some(height), Some(0)).await?.context("no checkpoint is certified")?;
             height = results.checkpoint.checkpoint.height;
-            let batch = results.batches.into_iter().find(|(digest, _)| *digest == certificate.get_digest());
-            Ok((batch.context("the batch is not executed")?.1, results.checkpoint.checkpoint.time_ms))
+            let batch = results.own_batches.into_iter().find(|batch| batch.digest == certificate.get_digest());
+            Ok((batch.context("the batch is not executed")?.outcomes, results.checkpoint.checkpoint.time_ms))
         };
         retry_until(create_deadline(), find_outcomes).await.unwrap()
     }

@@ -64,7 +64,7 @@ impl Console {
 
     async fn wait_for_sample(&self) -> Option<Sample> {
         let height = self.get_validator().get_status(STATUS_TIMEOUT).await.ok()?.certified_height;
-        let checkpoint = self.get_validator().get_results(Some(height)).await.ok()??.checkpoint.checkpoint;
+        let checkpoint = self.get_validator().get_results(Some(height), None).await.ok()??.checkpoint.checkpoint;
         let latency_ms = get_time_ms().saturating_sub(checkpoint.time_ms);
         Some(Sample { time: Instant::now(), entry_count: checkpoint.entry_count, latency_ms })
     }

@@ -133,7 +133,7 @@ async fn open_components<E: Environment>(
     transfer::install_base(context, &services, &disk).await?;
     let store = septet_link::run_blocking(context, move || Store::open_on(disk, genesis, options)).await?;
 
-    let results = Arc::new(RecentResults::default());
+    let results = Arc::new(RecentResults::new(&services.config));
     let head = Arc::new(ChainHead::default());
     let certifier = Arc::new(Certifier::new(context.child("certifier"), services.clone(), store.get_reader()));
     let log = writer.get_log();

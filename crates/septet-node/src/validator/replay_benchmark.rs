@@ -153,7 +153,7 @@ async fn run_mock_workers(
 ) -> Result<Vec<Duration>> {
     let worker_key = derive_link_key(BANK, Role::Worker);
     let validator_key = config.genesis.get_bank(BANK).consensus_key;
-    let run_worker = async |(_worker_index, &address): (usize, &SocketAddr)| {
+    let run_worker = async |(worker_index, &address): (u32, &SocketAddr)| {
         let bodies = input.clone();
         let handler = move |_, request| {
             std::future::ready(match request {
@@ -169,7 +169,7 @@ async fn run_mock_workers(
         let mut latencies = Vec::new();
         let mut height = Height(1);
         while height.0 + 1 < input.blocks.len() as u64 {
-            let Ok(Some(results)) = client.get_results(Some(height)).await else {
+            let Ok(Some(results)) = client.get_results(Some(height), Some(worker_index)).await else {
                 context.sleep(Duration::from_millis(10)).await;
                 continue;
             };
@@ -180,7 +180,7 @@ async fn run_mock_workers(
         }
         anyhow::Ok(latencies)
     };
-    Ok(try_join_all(addresses.iter().enumerate().map(run_worker)).await?.concat())
+    Ok(try_join_all((0..).zip(addresses).map(run_worker)).await?.concat())
 }
 
 /// Proposes and finalizes each block at its time.

@@ -58,8 +58,13 @@ impl<E: Environment> LinkService<E> {
             }
             Request::GetStatus => Response::Status(self.get_status()),
             _ if is_own_bank && !progress.read().is_ready => Response::Unavailable,
-            Request::GetResults { after_height } if is_own_bank => {
-                let results = self.results.wait_for_results(progress, after_height, self.queries.get_durable_time_ms());
+            Request::GetResults { after_height, worker_index } if is_own_bank => {
+                let results = self.results.wait_for_results(
+                    progress,
+                    after_height,
+                    worker_index,
+                    self.queries.get_durable_time_ms(),
+                );
                 Response::Results(run_with_timeout(&self.context, RESULTS_POLL_TIMEOUT, results).await.map(Box::new))
             }
             Request::Query(query) if is_own_bank => {

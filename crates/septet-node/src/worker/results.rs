@@ -7,41 +7,42 @@ use septet_crypto::Digest;
 use septet_ledger::{
     CertifiedCheckpoint, CommitCertificate, Height, LedgerEntry, Sequence,
     execution::Outcome,
-    merkle_log::Extension,
+    merkle_range::RangePaths,
     view::{GetStatus, LedgerStatus},
 };
 use septet_link::{Environment, run_blocking};
-use septet_messages::validator::{CertifiedResults, ValidatorError};
+use septet_messages::validator::{CertifiedResults, ExecutedBatch, ValidatorError};
 use tokio::sync::oneshot;
 
 use super::{Worker, ledger_view::LedgerView, proof_keys::ProofKeys, queries::QUERY_TIMEOUT};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
-/// The entries that one checkpoint newly certifies.
-struct CertifiedEntries {
-    checkpoint: CertifiedCheckpoint,
-    entries: Vec<LedgerEntry>,
-    extension: Extension,
-}
-
 /// What execution did with a batch.
 pub struct BatchResult {
     /// One outcome per operation.
     pub outcomes: Vec<Outcome>,
-    certified: Arc<CertifiedEntries>,
+    checkpoint: CertifiedCheckpoint,
+    entries: Vec<LedgerEntry>,
+    /// `None` if there are no entries.
+    paths: Option<RangePaths>,
 }
 
 impl BatchResult {
+    fn new(ExecutedBatch { outcomes, entries, boundary, .. }: ExecutedBatch, checkpoint: CertifiedCheckpoint) -> Self {
+        let paths = entries.first().and_then(|first| {
+            let leaf_hashes = entries.iter().map(LedgerEntry::compute_hash).collect();
+            RangePaths::new(first.sequence.0, leaf_hashes, checkpoint.checkpoint.entry_count, &boundary)
+        });
+        let paths = paths.filter(|paths| paths.get_root() == checkpoint.checkpoint.ledger_root);
+        Self { outcomes, checkpoint, entries, paths }
+    }
+
     /// Returns the certificate of an operation that the batch added to the ledger at `sequence`.
     pub fn build_certificate(&self, sequence: Sequence) -> Option<CommitCertificate> {
-        let CertifiedEntries { checkpoint, entries, extension } = &*self.certified;
-        let entry = *entries.get(sequence.0.checked_sub(entries.first()?.sequence.0)? as usize)?;
-        Some(CommitCertificate {
-            entry,
-            path: extension.build_path(sequence.0)?,
-            certified_checkpoint: checkpoint.clone(),
-        })
+        let entry = *self.entries.get(sequence.0.checked_sub(self.entries.first()?.sequence.0)? as usize)?;
+        let path = self.paths.as_ref()?.build_path(sequence.0)?;
+        Some(CommitCertificate { entry, path, certified_checkpoint: self.checkpoint.clone() })
     }
 }
 
@@ -77,17 +78,15 @@ impl LedgerFollower {
     }
 
     fn notify_subscribers(&self, results: CertifiedResults) {
-        let CertifiedResults { checkpoint, mut frontier, entries, batches, .. } = results;
-        let take_subscriber = |(digest, outcomes)| Some((self.subscribers.lock().remove(&digest)?.1, outcomes));
-        let own_batches: Vec<_> = batches.into_iter().filter_map(take_subscriber).collect();
-        if own_batches.is_empty() {
-            return;
+        for batch in results.own_batches {
+            let subscriber = self.subscribers.lock().remove(&batch.digest);
+            if let Some((_, sender)) = subscriber {
+                let _ = sender.send(BatchResult::new(batch, results.checkpoint.clone()));
+            }
         }
-        let extension = Extension::new(&mut frontier, entries.iter().map(LedgerEntry::compute_hash));
-        let certified = Arc::new(CertifiedEntries { checkpoint, entries, extension });
-        for (subscriber, outcomes) in own_batches {
-            let _ = subscriber.send(BatchResult { outcomes, certified: certified.clone() });
-        }
+        // A batch whose digest selects another worker has no details here, so its outcome is unknown.
+        let mut subscribers = self.subscribers.lock();
+        results.batch_digests.iter().for_each(|digest| _ = subscribers.remove(digest));
     }
 }
 
@@ -113,12 +112,13 @@ impl<E: Environment> Worker<E> {
 
     /// Applies the results that follow `height`, and advances it.
     async fn poll_results(&self, height: &mut Option<Height>) -> Result<(), ValidatorError> {
-        let Some(results) = self.get_own_validator().get_results(*height).await? else { return Ok(()) };
+        let worker_index = Some(self.config.worker_index as u32);
+        let Some(results) = self.get_own_validator().get_results(*height, worker_index).await? else { return Ok(()) };
         self.update_view(&results).await?;
         let checkpoint = results.checkpoint.checkpoint;
         let has_gap = height.replace(checkpoint.height).is_some_and(|height| results.first_height > height + 1);
         let mut credits = self.credits.lock();
-        results.batches.iter().for_each(|(digest, _)| credits.record_execution(*digest));
+        results.batch_digests.iter().for_each(|digest| credits.record_execution(*digest));
         credits.release_expired(checkpoint.time_ms);
         if has_gap {
             credits.release_acknowledged();

@@ -2,11 +2,12 @@
 //!
 //! A query reads entries on its caller's thread, so that execution does not wait behind it in the thread pool.
 
-use crate::{StoreError, record_array::RecordArray, streams::get_node_index, tables::Tables};
+use crate::{StoreError, record_array::RecordArray, tables::Tables};
 use septet_crypto::Digest;
 use septet_ledger::{
     CertifiedCheckpoint, CommitCertificate, LedgerEntry, Sequence,
     execution::{IndexKey, KeyOrigin, LedgerIndex, LedgerState},
+    merkle_log::get_post_order_index,
     view::{CommittedOperation, MAX_QUERY_ITEMS, Query, QueryError, QueryResult, TypedQuery},
 };
 use std::collections::HashMap;
@@ -95,7 +96,7 @@ impl CertifiedView {
 pub(super) fn create_node_reader(nodes: &RecordArray<Digest>) -> impl FnMut(u32, u64) -> Result<Digest, StoreError> {
     let mut cache = HashMap::new();
     move |level, index| {
-        let node_index = get_node_index(level, index);
+        let node_index = get_post_order_index(level, index);
         if let Some(&node) = cache.get(&node_index) {
             return Ok(node);
         }

@@ -18,7 +18,6 @@ use super::{
 use crate::validator::{
     certifier::{get_block_digest, record_certificate},
     ordering::HashedBlock,
-    results::BlockResult,
     timers::{get_elapsed_time, record_stage},
 };
 
@@ -149,7 +148,7 @@ impl<'a, E: Environment> Pipeline<'a, E> {
     fn finalize_blocks(&mut self, height: Height) {
         while let Some((block, prepared)) = self.pending.finalize_next_block(|block| block.height <= height) {
             self.executor.certifier.sign_final_checkpoint(block.digest, prepared.result.checkpoint);
-            self.executor.results.add_result(BlockResult::new(&block, &prepared));
+            self.executor.results.add_block(&block, &prepared);
         }
     }
 
