@@ -38,8 +38,8 @@ pub enum WorkerRequest {
     StoreBatch(Box<Batch>),
     /// From any worker: return the bodies of the batch with this digest, if this worker stores it.
     GetBodies(Digest),
-    /// From the same bank: return the bodies of the ordered batch, from other workers if necessary.
-    FetchBodies(BatchHeader),
+    /// From the same bank: return the bodies of ordered batches, from other workers if necessary.
+    FetchBodies(Vec<BatchHeader>),
     /// From the same bank: commit an operation other than a payment.
     SubmitOperation(Box<Operation>),
     /// From the same bank: return the last invalid batch that this bank signed and sent to this worker.
@@ -81,4 +81,6 @@ pub enum WorkerResponse {
     Suspended,
     /// The batch as its origin signed it.
     Batch(Box<Batch>),
+    /// Answers [`WorkerRequest::FetchBodies`], in order.
+    BodiesList(Vec<Vec<u8>>),
 }

@@ -83,18 +83,16 @@ impl WorkerPool {
         find_first_success(attempts, || (self.sleep)(hedge_delay)).await
     }
 
-    /// Returns the operations of a certified batch from the caller's own bank, whose worker checks their digest.
-    pub async fn fetch_operations(&self, header: &BatchHeader) -> anyhow::Result<Vec<Operation>> {
-        let digest = header.compute_digest();
-        let request = EncodedRequest::new(&WorkerRequest::FetchBodies(*header))?;
+    /// Returns the bodies of each batch of `headers` from the caller's own bank, whose worker checks their digests.
+    ///
+    /// `digest` selects the first worker. The bodies must fit in one message together.
+    pub async fn fetch_bodies(&self, digest: &Digest, headers: &[BatchHeader]) -> Option<Vec<Vec<u8>>> {
+        let request = EncodedRequest::new(&WorkerRequest::FetchBodies(headers.to_vec())).ok()?;
         let accept_response = |response| match response {
-            WorkerResponse::Bodies(bodies) => Some(bodies),
+            WorkerResponse::BodiesList(bodies) if bodies.len() == headers.len() => Some(bodies),
             _ => None,
         };
-        let Some(bodies) = self.call_any_worker(&digest, &request, FETCH_HEDGE_DELAY, accept_response).await else {
-            anyhow::bail!("no worker returned batch {digest}");
-        };
-        Ok(header.decode_operations(&bodies)?)
+        self.call_any_worker(digest, &request, FETCH_HEDGE_DELAY, accept_response).await
     }
 
     /// Has the caller's own bank verify and store a batch that the leader `source` has listed, and returns its

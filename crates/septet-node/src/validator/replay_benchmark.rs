@@ -157,7 +157,9 @@ async fn run_mock_workers(
         let bodies = input.clone();
         let handler = move |_, request| {
             std::future::ready(match request {
-                WorkerRequest::FetchBodies(header) => WorkerResponse::Bodies(bodies.create_bodies(&header)),
+                WorkerRequest::FetchBodies(headers) => {
+                    WorkerResponse::BodiesList(headers.iter().map(|header| bodies.create_bodies(header)).collect())
+                }
                 _ => WorkerResponse::Forbidden,
             })
         };

@@ -34,8 +34,12 @@ impl<E: Environment> Worker<E> {
         self.read_limits[bank.to_index()].run_read(&self.context, read).await.ok()
     }
 
+    pub(super) async fn fetch_bodies_list(&self, headers: &[BatchHeader]) -> Option<Vec<Vec<u8>>> {
+        futures::future::join_all(headers.iter().map(|header| self.fetch_bodies(header))).await.into_iter().collect()
+    }
+
     /// Returns the bodies that match `header`, from the own log or from any other worker.
-    pub(super) async fn fetch_bodies(&self, header: &BatchHeader) -> Option<Vec<u8>> {
+    async fn fetch_bodies(&self, header: &BatchHeader) -> Option<Vec<u8>> {
         let digest = header.compute_digest();
         if let Some(bodies) = self.log.read_bodies(&digest).await {
             return Some(bodies);

@@ -169,8 +169,8 @@ impl<E: Environment> Worker<E> {
             WorkerRequest::GetBodies(digest) if is_worker => {
                 self.serve_bodies(bank, &digest).await.map(WorkerResponse::Bodies)
             }
-            WorkerRequest::FetchBodies(header) if is_own_bank => {
-                self.fetch_bodies(&header).await.map(WorkerResponse::Bodies)
+            WorkerRequest::FetchBodies(headers) if is_own_bank => {
+                self.fetch_bodies_list(&headers).await.map(WorkerResponse::BodiesList)
             }
             WorkerRequest::GetBatch(digest) if is_worker => {
                 self.serve_batch(bank, &digest).await.map(WorkerResponse::Batch)

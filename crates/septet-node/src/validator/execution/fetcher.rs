@@ -3,15 +3,22 @@
 use std::{sync::Arc, time::Duration};
 
 use commonware_runtime::AbortOnDrop;
-use futures::{StreamExt as _, stream};
-use septet_ledger::{Operation, batch::BatchHeader};
-use septet_link::Environment;
-use septet_messages::worker::WorkerPool;
+use futures::future::join_all;
+use septet_crypto::Digest;
+use septet_ledger::{
+    Operation,
+    batch::{BatchError, BatchHeader},
+};
+use septet_link::{Environment, run_blocking};
+use septet_messages::worker::{WorkerPool, select_worker_index};
 use tokio::sync::oneshot;
 
 use crate::validator::{ValidatorConfig, ordering::HashedBlock};
 
-const MAX_CONCURRENT_FETCHES_PER_BLOCK: usize = 64;
+/// One call fetches several batches up to this size, or one larger batch.
+const MAX_GROUP_BYTES: usize = 512 << 10;
+/// Decoding less than this takes less time than waking another thread.
+const MIN_BYTES_PER_TASK: usize = 128 << 10;
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// The download of one block's operations. Dropping it cancels the download.
@@ -49,27 +56,102 @@ impl<E: Environment> Fetcher<E> {
         let workers = self.workers.clone();
         let block = block.clone();
         let task = self.context.child("fetch").spawn(|context| async move {
-            _ = sender.send(fetch_operations(&context, &workers, &block.batches).await);
+            _ = sender.send(fetch_operations(&context, &workers, &block).await);
         });
         OperationFetch { operations, _task: task.abort_on_drop() }
     }
 }
 
-/// Returns the operations of `batches` in order. It retries each batch until a worker supplies it.
-async fn fetch_operations(context: &impl Environment, workers: &WorkerPool, batches: &[BatchHeader]) -> Vec<Operation> {
-    let fetch_batch = |index: usize| async move {
-        loop {
-            match workers.fetch_operations(&batches[index]).await {
-                Ok(operations) => return operations,
-                Err(error) => tracing::debug!(%error, "cannot fetch a batch"),
+/// Batches that one worker holds, and one call fetches.
+struct BatchGroup {
+    /// The digest of the first batch, which selects the worker.
+    digest: Digest,
+    /// The index of each batch in its block.
+    batch_indexes: Vec<usize>,
+    headers: Vec<BatchHeader>,
+    bodies_size: usize,
+}
+
+fn group_batches<'a>(batches: impl Iterator<Item = (Digest, &'a BatchHeader)>, worker_count: usize) -> Vec<BatchGroup> {
+    let mut groups = Vec::<BatchGroup>::new();
+    for (batch_index, (digest, header)) in batches.enumerate() {
+        let bodies_size = header.bodies_size as usize;
+        let has_same_worker = |group: &&mut BatchGroup| {
+            select_worker_index(&group.digest, worker_count) == select_worker_index(&digest, worker_count)
+        };
+        match groups.iter_mut().rfind(has_same_worker) {
+            Some(group) if group.bodies_size + bodies_size <= MAX_GROUP_BYTES => {
+                group.batch_indexes.push(batch_index);
+                group.headers.push(*header);
+                group.bodies_size += bodies_size;
             }
-            context.sleep(FETCH_RETRY_DELAY).await;
+            _ => groups.push(BatchGroup {
+                digest,
+                batch_indexes: vec![batch_index],
+                headers: vec![*header],
+                bodies_size,
+            }),
         }
-    };
-    let mut operations = Vec::with_capacity(batches.iter().map(|batch| batch.operation_count as usize).sum());
-    let mut fetches = stream::iter(0..batches.len()).map(fetch_batch).buffered(MAX_CONCURRENT_FETCHES_PER_BLOCK);
-    while let Some(batch_operations) = fetches.next().await {
-        operations.extend(batch_operations);
     }
+    groups
+}
+
+/// Returns the operations of each batch of `group`. It retries until a worker supplies them.
+async fn fetch_group(context: &impl Environment, workers: &WorkerPool, group: &BatchGroup) -> Vec<Vec<Operation>> {
+    loop {
+        if let Some(bodies) = workers.fetch_bodies(&group.digest, &group.headers).await {
+            let headers = group.headers.clone();
+            let decode = move || -> Result<_, BatchError> {
+                headers.iter().zip(bodies).map(|(header, bodies)| header.decode_operations(&bodies)).collect()
+            };
+            let result =
+                if group.bodies_size < MIN_BYTES_PER_TASK { decode() } else { run_blocking(context, decode).await };
+            match result {
+                Ok(operations) => return operations,
+                Err(error) => tracing::error!(%error, "a worker of this bank returned a batch that cannot be decoded"),
+            }
+        }
+        context.sleep(FETCH_RETRY_DELAY).await;
+    }
+}
+
+/// Returns the operations of `block` in order.
+async fn fetch_operations(context: &impl Environment, workers: &WorkerPool, block: &HashedBlock) -> Vec<Operation> {
+    let groups = group_batches(block.list_batches(), workers.get_clients().len());
+    let fetched = join_all(groups.iter().map(|group| fetch_group(context, workers, group))).await;
+    let batch_indexes = groups.iter().flat_map(|group| &group.batch_indexes);
+    let mut batches: Vec<_> = batch_indexes.zip(fetched.into_iter().flatten()).collect();
+    batches.sort_unstable_by_key(|&(batch_index, _)| batch_index);
+    let mut operations = Vec::with_capacity(batches.iter().map(|(_, operations)| operations.len()).sum());
+    batches.iter_mut().for_each(|(_, batch_operations)| operations.append(batch_operations));
     operations
+}
+
+#[cfg(test)]
+mod tests {
+    use septet_crypto::BankId;
+    use septet_ledger::batch::BatchKind;
+
+    use super::*;
+
+    #[test]
+    fn groups_batches_by_worker_up_to_the_size_limit() {
+        let batches = [(0, 300), (1, 300), (2, 200), (0, 100), (1, 4_096), (0, 1)].map(|(first_byte, size_kib)| {
+            let mut digest = Digest::default();
+            digest.0[0] = first_byte;
+            let header = BatchHeader {
+                origin: BankId::ALL[0],
+                kind: BatchKind::Control,
+                created_at_ms: 0,
+                operation_count: 1,
+                bodies_size: size_kib << 10,
+                bodies_digest: digest,
+                proofs_digest: digest,
+            };
+            (digest, header)
+        });
+        let groups = group_batches(batches.iter().map(|(digest, header)| (*digest, header)), 2);
+        let indexes: Vec<_> = groups.iter().map(|group| group.batch_indexes.as_slice()).collect();
+        assert_eq!(indexes, [&[0, 2][..], &[1], &[3, 5], &[4]]);
+    }
 }
