@@ -12,6 +12,7 @@ mod preparer;
 mod queries;
 mod recovery;
 mod rule_versions;
+mod serial;
 mod snapshots;
 mod test_bank;
 mod transfer;
