@@ -1,5 +1,7 @@
 # State transfer by verified replay
 
+Replay now covers only the blocks after a [certified snapshot](certified-snapshots.md), and the backfill before it.
+
 ## Problem
 
 A bank with an empty or outdated disk must get the ledger from peers that may lie. The starting design committed to a

@@ -16,6 +16,9 @@ tests:
       - { series: 'septet_finalized_height', values: 5+600x90 }
       - { series: 'septet_executed_height', values: 0+600x90 }
       - { series: 'septet_disk_available_bytes', values: 1e12-1e6x90 }
+      - { series: 'septet_store_missing_blocks', values: 0x90 }
+      - { series: 'septet_store_index_repairs_total', values: 0x90 }
+      - { series: 'septet_snapshot_mismatches_total', values: 0x90 }
       - { series: 'septet_worker_api_errors_total{code="overloaded"}', values: 0+10x90 }
       - { series: 'septet_http_evicted_connections_total{cause="drained"}', values: 3x90 }
       - { series: 'septet_tls_certificate_expiry_time_seconds', values: 2e6x90 }
@@ -43,6 +46,9 @@ tests:
       - { series: 'septet_finalized_height', values: 0+600x90 }
       - { series: 'septet_executed_height', values: 0+500x90 }
       - { series: 'septet_disk_available_bytes', values: 9e9-1e6x90 }
+      - { series: 'septet_store_missing_blocks', values: 1x90 }
+      - { series: 'septet_store_index_repairs_total', values: 1x90 }
+      - { series: 'septet_snapshot_mismatches_total', values: 1x90 }
       - { series: 'septet_worker_api_errors_total{code="overloaded"}', values: 0+600x90 }
       - { series: 'septet_http_evicted_connections_total{cause="drained"}', values: 0+9x90 }
       - { series: 'septet_tls_certificate_expiry_time_seconds', values: 1e6x90 }
@@ -68,6 +74,9 @@ tests:
           - { labels: '{alertname="SeptetExecutionLags"}', value: 1 }
           - { labels: '{alertname="SeptetDiskFillsWithinTwoWeeks"}', value: 1 }
           - { labels: '{alertname="SeptetDiskAlmostFull"}', value: 1 }
+          - { labels: '{alertname="SeptetHistoryIncomplete"}', value: 1 }
+          - { labels: '{alertname="SeptetIndexRepaired"}', value: 1 }
+          - { labels: '{alertname="SeptetSnapshotMismatch"}', value: 1 }
           - { labels: '{alertname="SeptetPaymentsRefused"}', value: 1 }
           - { labels: '{alertname="SeptetConnectionsAtLimit"}', value: 1 }
           - { labels: '{alertname="SeptetCertificateExpires"}', value: 1 }

@@ -62,6 +62,24 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The {{ $labels.role }} has less than 10 GB. It stops when its disk is full."
+      - alert: SeptetHistoryIncomplete
+        expr: septet_store_missing_blocks > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The validator is still restoring {{ $value }} old blocks, and cannot serve their payments."
+      - alert: SeptetIndexRepaired
+        expr: septet_store_index_repairs_total > 0
+        for: 0s
+        labels: { severity: warning }
+        annotations:
+          summary: "The validator has repaired a damaged index file. Check its disk."
+      - alert: SeptetSnapshotMismatch
+        expr: septet_snapshot_mismatches_total > 0
+        for: 0s
+        labels: { severity: critical }
+        annotations:
+          summary: "The validator's state or key index differs from the one that five banks signed."
       - alert: SeptetPaymentsRefused
         expr: rate(septet_worker_api_errors_total{code="overloaded"}[5m]) > 1
         for: 5m

@@ -4,7 +4,6 @@ use crate::{
     ImportError, Preparer,
     error::{Result, StoreError},
     gap::Gap,
-    index::IndexEntry,
     manifest::Snapshot,
     store::BlockSource,
     streams::Streams,
@@ -23,9 +22,8 @@ use std::{
 
 /// The start of the gap is saved after this many bytes of log. A restart downloads at most this much again.
 const SAVE_INTERVAL_BYTES: u64 = 64 << 20;
-/// Number of notes in one run of the tag index. Sorting them takes 64 MiB.
+/// Number of notes in one run of the tag index. Sorting them takes 128 MiB.
 const NOTES_PER_TAG_RUN: u64 = 1 << 23;
-const NOTES_PER_READ: u64 = 1 << 16;
 
 /// Restores the history that an installed snapshot has skipped. Every call blocks.
 pub struct Backfill {
@@ -128,26 +126,8 @@ impl Backfill {
             if positions.is_empty() || positions.end > note_count {
                 return Ok(());
             }
-            let tags = self.read_sorted_tags(positions.clone())?.into_iter();
-            let to_entry = |(prefix, offset): (u32, u32)| IndexEntry {
-                key: prefix.into(),
-                value: positions.start + u64::from(offset),
-            };
-            let change = self.tables.tags.write_missing_values(tags.map(to_entry))?;
+            let change = self.tables.tags.write_missing_values(self.tables.read_tag_entries([positions])?)?;
             self.tables.commit_changes(None, vec![(&self.tables.tags, change)])?;
         }
-    }
-
-    /// Returns the tag prefix of each note at `positions`, with its offset from the first.
-    fn read_sorted_tags(&self, positions: Range<u64>) -> Result<Vec<(u32, u32)>> {
-        let [start, end] =
-            [positions.start, positions.end].map(|position| position - self.tables.base.get_note_count());
-        let mut tags = Vec::with_capacity((end - start) as usize);
-        for index in (start..end).step_by(NOTES_PER_READ as usize) {
-            let notes = self.tables.notes.read_records(index..end.min(index + NOTES_PER_READ))?;
-            tags.extend(notes.iter().map(|note| note.tag_prefix).zip((index - start) as u32..));
-        }
-        tags.sort_unstable();
-        Ok(tags)
     }
 }

@@ -18,6 +18,9 @@ pub enum StoreError {
     /// Data that was synced is missing or fails its checksum.
     #[error("{file} is corrupt: {cause}; remove the store directory to download the ledger from the other banks")]
     Corrupt { file: String, cause: String },
+    /// A page of an index fails its checksum. Its run is marked for repair.
+    #[error("{file} is corrupt: page {page} fails its checksum; start the process again, which repairs it")]
+    DamagedIndex { file: String, page: usize },
     /// The store was written for another genesis, base state or format version.
     #[error("{file} is incompatible: {cause}")]
     Incompatible { file: String, cause: String },

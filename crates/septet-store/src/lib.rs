@@ -34,6 +34,6 @@ pub use base::{BaseSource, build_base, link_base};
 pub use disk::{Disk, DiskFile, LocalDisk, MemoryDisk};
 pub use error::{ImportError, StoreError};
 pub use preparer::{PreparedBlock, Preparer};
-pub use reader::Reader;
+pub use reader::{IndexCheck, KeyRepair, Reader};
 pub use snapshot::{Install, InstallTask, SnapshotBuilder};
 pub use store::{ExecutedBlock, Store, StoreOptions, TransferProgress};

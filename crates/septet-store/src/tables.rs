@@ -115,6 +115,8 @@ impl Tables {
         let tags = open_index("tags", KeyKind::Repeated, &manifest.tag_runs)?;
         let mut streams = Streams::open(&directory, base.get_note_count())?;
         let gap = Gap::read_file(&directory)?;
+        let missing_count = gap.as_ref().map_or(0, |gap| gap.end.checkpoint.height - gap.start.get_checkpoint().height);
+        metrics::gauge!("septet_store_missing_blocks").set(missing_count as f64);
         if let Some(gap) = &gap {
             gap.apply_to(&mut streams)?;
             // Each note has one tag, and the backfill adds the missing ones in ascending order.
@@ -224,6 +226,25 @@ impl Tables {
         let notes = BucketKey::list_for_block(result).zip(result.checkpoint.note_count - result.notes.len() as u64..);
         let entries = notes.map(|((key, _), position)| IndexEntry { key: key.0.into(), value: position });
         self.tags.insert_entries(entries.collect());
+    }
+
+    /// Returns the sorted entries that the tag index has for the notes in `position_ranges`.
+    pub fn read_tag_entries(
+        &self,
+        position_ranges: impl IntoIterator<Item = Range<u64>>,
+    ) -> Result<impl Iterator<Item = IndexEntry>> {
+        const NOTES_PER_READ: u64 = 1 << 16;
+        let base_count = self.base.get_note_count();
+        let mut tags = Vec::new();
+        for positions in position_ranges {
+            for start in positions.clone().step_by(NOTES_PER_READ as usize) {
+                let end = positions.end.min(start + NOTES_PER_READ);
+                let notes = self.notes.read_records(start - base_count..end - base_count)?;
+                tags.extend(notes.iter().map(|note| note.tag_prefix).zip(start..));
+            }
+        }
+        tags.sort_unstable();
+        Ok(tags.into_iter().map(|(prefix, position)| IndexEntry { key: prefix.into(), value: position }))
     }
 
     fn find_origins(&self, keys: &[IndexKey]) -> Result<Vec<Option<KeyOrigin>>> {

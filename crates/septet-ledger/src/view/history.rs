@@ -155,7 +155,9 @@ pub enum GetSnapshotPart {
     Description { height: Height },
     /// The first entries of the key index from `first_key` to `last_key` whose value is within `values`.
     Keys { first_key: u128, last_key: u128, values: Range<u64> },
-    /// A chunk of the base state's notes.
+    /// The same entries with their whole keys, for a bank that repairs a page of its index.
+    KeyEntries { first_key: u128, last_key: u128, values: Range<u64> },
+    /// A chunk of the base state's files.
     BaseChunk { index: u32 },
 }
 

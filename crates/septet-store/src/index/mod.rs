@@ -8,6 +8,7 @@ mod filter;
 mod overlay;
 mod page;
 mod partition;
+mod repair;
 mod run;
 mod run_set;
 mod run_writer;
@@ -15,6 +16,7 @@ mod run_writer;
 mod tests;
 
 pub(crate) use partition::Partition;
+pub(crate) use repair::{DamagedRun, IndexScan};
 pub(crate) use run::RunDescriptor;
 pub(crate) use run_writer::RunWriter;
 
@@ -251,7 +253,7 @@ impl Index {
     }
 
     fn open_runs(&self, descriptors: Vec<RunDescriptor>) -> Result<Vec<Run>> {
-        let open_run = |descriptor| Run::open(&self.directory, descriptor, self.max_filtered_level);
+        let open_run = |descriptor| Run::open(&self.directory, descriptor, self.key_kind, self.max_filtered_level);
         descriptors.into_par_iter().map(open_run).collect()
     }
 }

@@ -1,13 +1,14 @@
 //! An immutable file of sorted entries: pages, a frame with the first key of each page, and a frame with the filter.
 
 use super::{
-    IndexEntry, Key, Partition,
+    IndexEntry, Key, KeyKind, Partition,
     filter::Filter,
     page::{PAGE_SIZE, Page},
+    repair::rewrite_metadata,
 };
 use crate::{
     disk::{Directory, File},
-    error::Result,
+    error::{Result, StoreError},
     frame::read_frame,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,7 +16,10 @@ use itertools::{Either, Itertools};
 use std::{
     cell::OnceCell,
     ops::{Range, RangeInclusive},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 /// Number of pages in one read of a sequential scan.
@@ -35,22 +39,59 @@ pub(crate) struct RunDescriptor {
 
 pub(super) struct Run {
     pub descriptor: RunDescriptor,
-    file: File,
-    first_keys: Vec<Key>,
+    pub file: File,
+    pub first_keys: Vec<Key>,
     filter: Option<Filter>,
+    directory: Directory,
+    is_damaged: AtomicBool,
 }
 
 impl Run {
     /// Opens the run, and loads its filter if its level is at most `max_filtered_level`.
-    pub fn open(directory: &Directory, descriptor: RunDescriptor, max_filtered_level: u8) -> Result<Self> {
+    pub fn open(
+        directory: &Directory,
+        descriptor: RunDescriptor,
+        key_kind: KeyKind,
+        max_filtered_level: u8,
+    ) -> Result<Self> {
         let file = directory.open_file(&descriptor.file_name)?;
-        let first_keys = read_frame(&file, descriptor.first_keys_range.clone())?;
-        let filter = if descriptor.partition.level <= max_filtered_level {
-            read_frame(&file, descriptor.first_keys_range.end..file.get_size()?)?
-        } else {
-            None
+        let read_metadata = || -> Result<_> {
+            let first_keys = read_frame(&file, descriptor.first_keys_range.clone())?;
+            if descriptor.partition.level > max_filtered_level {
+                return Ok((first_keys, None));
+            }
+            Ok((first_keys, read_frame(&file, descriptor.first_keys_range.end..file.get_size()?)?))
         };
-        Ok(Self { descriptor, file, first_keys, filter })
+        let (first_keys, filter) = match read_metadata() {
+            Err(StoreError::Corrupt { .. }) => {
+                rewrite_metadata(&file, &descriptor, key_kind).and_then(|()| read_metadata())
+            }
+            result => result,
+        }?;
+        let is_damaged = directory.open_file_if_exists(&format_mark_name(&descriptor))?.is_some().into();
+        Ok(Self { descriptor, file, first_keys, filter, directory: directory.clone(), is_damaged })
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Ordering::Acquire)
+    }
+
+    /// Requests a repair, also from the next process, since a failed read stops this one.
+    pub fn mark_damaged(&self) {
+        if !self.is_damaged.swap(true, Ordering::AcqRel)
+            && let Err(error) = self.directory.open_or_create_file(&format_mark_name(&self.descriptor))
+        {
+            tracing::warn!(%error, "cannot mark a damaged index file");
+        }
+    }
+
+    pub fn remove_mark(&self) -> Result<()> {
+        let name = format_mark_name(&self.descriptor);
+        if self.directory.open_file_if_exists(&name)?.is_some() {
+            self.directory.remove_file(&name)?;
+        }
+        self.is_damaged.store(false, Ordering::Release);
+        Ok(())
     }
 
     pub fn may_contain(&self, key: Key) -> bool {
@@ -72,15 +113,28 @@ impl Run {
     }
 
     fn read_entries(&self, pages: Range<usize>, keys: &RangeInclusive<Key>) -> Result<Vec<IndexEntry>> {
-        let bytes = self.file.read_bytes((pages.start * PAGE_SIZE) as u64, pages.len() * PAGE_SIZE)?;
-        let mut entries = Vec::new();
-        for (index, bytes) in pages.zip(bytes.chunks(PAGE_SIZE)) {
-            let page = Page::parse(bytes)
-                .ok_or_else(|| self.file.report_corruption(format!("page {index} fails its checksum")))?;
-            entries.extend(page.iterate_from(*keys.start()).take_while(|entry| entry.key <= *keys.end()));
-        }
-        Ok(entries)
+        read_page_entries(&self.file, pages, keys).inspect_err(|_| self.mark_damaged())
     }
+}
+
+/// Returns the name of the empty file that exists while a run is damaged.
+fn format_mark_name(descriptor: &RunDescriptor) -> String {
+    format!("damaged.{}", descriptor.file_name)
+}
+
+pub(super) fn read_page_entries(
+    file: &File,
+    pages: Range<usize>,
+    keys: &RangeInclusive<Key>,
+) -> Result<Vec<IndexEntry>> {
+    let bytes = file.read_bytes((pages.start * PAGE_SIZE) as u64, pages.len() * PAGE_SIZE)?;
+    let mut entries = Vec::new();
+    for (index, bytes) in pages.zip(bytes.chunks(PAGE_SIZE)) {
+        let to_error = || StoreError::DamagedIndex { file: file.get_path().to_owned(), page: index };
+        let page = Page::parse(bytes).ok_or_else(to_error)?;
+        entries.extend(page.iterate_from(*keys.start()).take_while(|entry| entry.key <= *keys.end()));
+    }
+    Ok(entries)
 }
 
 /// Passes the entries of `runs` within `keys` and the sorted `other_entries` to `consume`, in ascending order.

@@ -27,6 +27,8 @@ impl RunSet {
     /// Sets `values[i]` for each `keys[i]` that a run contains.
     pub fn find_values(&self, keys: &[Key], values: &mut [Option<u64>]) -> Result<()> {
         let candidates = self.probe_filters(keys);
+        metrics::counter!("septet_store_key_lookups_total").increment(keys.len() as u64);
+        metrics::counter!("septet_store_key_page_reads_total").increment(candidates.len() as u64);
         let minimum_task_size = if candidates.len() > SERIAL_READ_LIMIT { 16 } else { SERIAL_READ_LIMIT };
         let reads = candidates.par_iter().with_min_len(minimum_task_size);
         let found: Vec<_> = reads.map(|&(index, run)| run.find_value(keys[index])).collect::<Result<_>>()?;
@@ -39,7 +41,7 @@ impl RunSet {
     /// Returns the pairs of an index in `keys` and a run that may contain that key.
     ///
     /// All keys probe one filter before the next, in ascending order, so that their cache misses overlap.
-    fn probe_filters(&self, keys: &[Key]) -> Vec<(usize, &Run)> {
+    pub fn probe_filters(&self, keys: &[Key]) -> Vec<(usize, &Run)> {
         let mut sorted_keys: Vec<(Key, usize)> = keys.iter().copied().zip(0..).collect();
         sorted_keys.sort_unstable_by_key(|&(key, _)| key);
         let level_count = self.0.last_key_value().map_or(0, |(partition, _)| partition.level + 1);

@@ -35,21 +35,39 @@ fn finds_every_key_in_partitioned_levels() -> Result<()> {
     Ok(())
 }
 
+/// As after a year, the index has 47 times as many keys as its levels with filters can hold.
 #[test]
-fn keeps_one_run_without_a_filter_for_each_key() -> Result<()> {
+fn reads_about_one_page_per_lookup_beyond_the_filtered_levels() -> Result<()> {
+    const BATCH_SIZE: usize = 250;
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    // The last batches stay in the overlays, and each filtered level has three runs.
+    let entry_count = BATCH_SIZE * (47 * 64 + 63 + 2);
+    let entries: Vec<_> = (0..entry_count as u64).map(|value| IndexEntry { key: rng.random(), value }).collect();
+    let index = build_index(KeyKind::Unique, &entries, BATCH_SIZE, 2)?;
+    assert_eq!(index.list_runs().iter().filter(|run| run.partition.level <= 2).count(), 9);
+
+    let absent_keys: Vec<Key> = (0..100_000).map(|_| rng.random()).collect();
+    let read_count = index.contents.read().runs.probe_filters(&absent_keys).len();
+    println!("{read_count} page reads for 100,000 lookups in {} runs", index.list_runs().len());
+    assert!((100_000..110_000).contains(&read_count), "read_count is {read_count}");
+    let sample = entries.iter().step_by(7);
+    let values = index.find_values(&Vec::from_iter(sample.clone().map(|entry| entry.key)))?;
+    assert!(values.into_iter().eq(sample.map(|entry| Some(entry.value))));
+    Ok(())
+}
+
+#[test]
+fn merges_each_partition_with_the_runs_without_filters() -> Result<()> {
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let entries: Vec<_> = (0..30_000).map(|value| IndexEntry { key: rng.random(), value }).collect();
-    for max_filtered_level in [1, 4] {
-        let index = build_index(KeyKind::Unique, &entries, 8, max_filtered_level)?;
-        let mut runs = index.list_runs();
-        runs.retain(|run| run.partition.level > max_filtered_level);
-        assert!(runs.len() >= 64, "the unfiltered keys were not split");
-        for entry in &entries[..1_000] {
-            assert_eq!(runs.iter().filter(|run| run.partition.get_key_range().contains(&entry.key)).count(), 1);
-        }
-        let values = index.find_values(&Vec::from_iter(entries.iter().map(|entry| entry.key)))?;
-        assert!(values.into_iter().eq(entries.iter().map(|entry| Some(entry.value))));
+    let index = build_index(KeyKind::Unique, &entries, 8, 4)?;
+    let mut runs = index.list_runs();
+    runs.retain(|run| run.partition.level > 4);
+    for entry in &entries[..1_000] {
+        assert_eq!(runs.iter().filter(|run| run.partition.get_key_range().contains(&entry.key)).count(), 1);
     }
+    let values = index.find_values(&Vec::from_iter(entries.iter().map(|entry| entry.key)))?;
+    assert!(values.into_iter().eq(entries.iter().map(|entry| Some(entry.value))));
     Ok(())
 }
 

@@ -3,17 +3,13 @@
 use super::view::{
     Answer, CertifiedView, ReadResult, check_item_count, create_node_reader, require_certified, require_valid,
 };
-use crate::{
-    frame::has_valid_checksum,
-    snapshot::{Description, read_key_page},
-    tables::{EntryRecord, StoredEntry, Tables},
-};
+use crate::tables::{EntryRecord, StoredEntry, Tables};
 use septet_ledger::{
     Height, Sequence,
     merkle_log::Frontier,
     view::{
-        BlockChunk, GetBlocks, GetEntries, GetSnapshotPart, GetSnapshotStatus, ListCheckpoints, ListEntries,
-        MAX_QUERY_ITEMS, ProvenEntries, ProvenEntry, QueryError, RESULT_SIZE_TARGET, SnapshotStatus,
+        BlockChunk, GetBlocks, GetEntries, ListCheckpoints, ListEntries, MAX_QUERY_ITEMS, ProvenEntries, ProvenEntry,
+        QueryError, RESULT_SIZE_TARGET,
     },
 };
 use std::ops::Range;
@@ -78,32 +74,6 @@ pub(super) fn read_block_chunk(tables: &Tables, GetBlocks { first_height }: GetB
         records.last().map(|last| path_builder.build_path(last.checkpoint.height.0 - 1, get_node)).transpose()?;
     let blocks = records.into_iter().map(|record| Ok(tables.log.read_block(record.log_range)?.block));
     Ok(BlockChunk { certified_checkpoint, blocks: blocks.collect::<ReadResult<_>>()?, path: path.unwrap_or_default() })
-}
-
-impl Answer for GetSnapshotStatus {
-    fn compute_answer(self, view: &CertifiedView) -> ReadResult<SnapshotStatus> {
-        Ok(view.tables.snapshots.get_status())
-    }
-}
-
-impl Answer for GetSnapshotPart {
-    fn compute_answer(self, view: &CertifiedView) -> ReadResult<Vec<u8>> {
-        let tables = &view.tables;
-        let part = match self.clone() {
-            Self::Description { height } => {
-                // A damaged description must not make this bank look faulty.
-                let frame =
-                    Description::read_frame(&tables.directory, height)?.filter(|frame| has_valid_checksum(frame));
-                Some(frame.ok_or(QueryError::HistoryUnavailable)?)
-            }
-            Self::Keys { first_key, last_key, values } => {
-                require_certified(values.end <= tables.count_key_values(view.state.checkpoint.entry_count))?;
-                read_key_page(&tables.keys, first_key..=last_key, values)?
-            }
-            Self::BaseChunk { index } => tables.base.read_chunk(&tables.directory, index)?,
-        };
-        Ok(part.ok_or_else(|| QueryError::Invalid(format!("no snapshot has the part {self:?}")))?)
-    }
 }
 
 impl CertifiedView {

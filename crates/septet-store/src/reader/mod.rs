@@ -3,9 +3,12 @@
 mod actions;
 mod bank;
 mod history;
+mod index_repair;
 mod snapshots;
 mod view;
 mod wallet;
+
+pub use index_repair::{IndexCheck, KeyRepair};
 
 use crate::{
     error::{Result, StoreError},

@@ -1,15 +1,29 @@
-//! The work on snapshots and on skipped history that runs beside execution.
+//! The work on snapshots and on skipped history that runs beside execution, and the answers to banks that catch up.
 
-use crate::{Backfill, Reader, SnapshotBuilder, error::Result};
-use septet_crypto::Signature;
-use septet_ledger::{CertifiedSnapshot, SnapshotId};
-use std::sync::atomic::Ordering;
+use super::view::{Answer, CertifiedView, ReadResult, require_certified};
+use crate::{
+    Backfill, Reader, SnapshotBuilder,
+    error::{Result, StoreError},
+    frame::has_valid_checksum,
+    index::IndexEntry,
+    snapshot::{Description, encode_key_page, read_key_entries},
+};
+use septet_crypto::{Signature, encode};
+use septet_ledger::{
+    CertifiedSnapshot, SnapshotId,
+    view::{GetSnapshotPart, GetSnapshotStatus, QueryError, SnapshotStatus},
+};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::atomic::Ordering,
+};
 
 impl Reader {
     /// Returns whether [`Self::start_snapshot`] has a snapshot to hash. It does not block.
     pub fn is_snapshot_due(&self) -> bool {
         let height = self.get_tables().snapshots.get_candidate_height();
         height.zip(self.get_certified()).is_some_and(|(height, certified)| height <= certified.checkpoint.height)
+            && !self.get_tables().keys.has_damaged_run()
     }
 
     /// Returns the builder of the newest snapshot whose block is certified, once for each snapshot.
@@ -38,5 +52,44 @@ impl Reader {
     /// Returns the backfill of the blocks that an install has skipped, if any are missing. Only one may run at a time.
     pub fn start_backfill(&self) -> Result<Option<Backfill>> {
         Backfill::open(self.get_tables())
+    }
+}
+
+impl Answer for GetSnapshotStatus {
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<SnapshotStatus> {
+        Ok(view.tables.snapshots.get_status())
+    }
+}
+
+impl Answer for GetSnapshotPart {
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<Vec<u8>> {
+        let tables = &view.tables;
+        let part = match self.clone() {
+            Self::Description { height } => {
+                // A damaged description must not make this bank look faulty.
+                let frame =
+                    Description::read_frame(&tables.directory, height)?.filter(|frame| has_valid_checksum(frame));
+                Some(frame.ok_or(QueryError::HistoryUnavailable)?)
+            }
+            Self::Keys { first_key, last_key, values } => view
+                .read_key_entries(first_key..=last_key, values.clone())?
+                .map(|entries| encode_key_page(entries, &values)),
+            Self::KeyEntries { first_key, last_key, values } => view
+                .read_key_entries(first_key..=last_key, values)?
+                .map(|entries| encode(&Vec::from_iter(entries.iter().map(|entry| (entry.key, entry.value))))),
+            Self::BaseChunk { index } => tables.base.read_chunk(&tables.directory, index)?,
+        };
+        Ok(part.ok_or_else(|| QueryError::Invalid(format!("no snapshot has the part {self:?}")))?)
+    }
+}
+
+impl CertifiedView {
+    fn read_key_entries(&self, keys: RangeInclusive<u128>, values: Range<u64>) -> ReadResult<Option<Vec<IndexEntry>>> {
+        require_certified(values.end <= self.tables.count_key_values(self.state.checkpoint.entry_count))?;
+        match read_key_entries(&self.tables.keys, keys, values) {
+            // The run is now marked for repair, and another bank can answer meanwhile.
+            Err(StoreError::DamagedIndex { .. }) => Err(QueryError::HistoryUnavailable.into()),
+            result => Ok(result?),
+        }
     }
 }

@@ -21,23 +21,41 @@ fn get_value_size(values: &Range<u64>) -> usize {
     (u64::BITS - values.end.saturating_sub(values.start).saturating_sub(1).leading_zeros()).div_ceil(8) as usize
 }
 
-/// Returns the first page of the entries within `keys` and `values`, or `None` if the query exceeds a limit.
-pub(crate) fn read_key_page(index: &Index, keys: RangeInclusive<Key>, values: Range<u64>) -> Result<Option<Vec<u8>>> {
+/// Splits `keys` into ranges that one query may cover.
+pub(crate) fn split_key_range(keys: RangeInclusive<Key>) -> impl Iterator<Item = RangeInclusive<Key>> {
+    let (first_key, last_key) = keys.into_inner();
+    let get_range = move |start: Key| start..=last_key.min(start | Key::MAX >> MIN_QUERY_PREFIX_BITS);
+    std::iter::successors(Some(get_range(first_key)), move |range| {
+        (*range.end() < last_key).then(|| get_range(range.end() + 1))
+    })
+}
+
+/// Returns up to a page of the entries within `keys` and `values`, or `None` if the query exceeds a limit.
+pub(crate) fn read_key_entries(
+    index: &Index,
+    keys: RangeInclusive<Key>,
+    values: Range<u64>,
+) -> Result<Option<Vec<IndexEntry>>> {
     if keys.is_empty() || (keys.start() ^ keys.end()).leading_zeros() < MIN_QUERY_PREFIX_BITS {
         return Ok(None);
     }
-    let value_size = get_value_size(&values);
     index.read_sorted(keys, values.clone(), |entries| {
-        let mut page = vec![value_size as u8];
-        let mut entries = entries.take(MAX_READ_ENTRY_COUNT);
         let mut read_count = 0;
-        let matches = entries.by_ref().inspect(|_| read_count += 1).filter(|entry| values.contains(&entry.value));
-        for entry in matches.take(PAGE_ENTRY_COUNT) {
-            page.extend_from_slice(&entry.key.to_le_bytes()[..KEY_SUFFIX_SIZE]);
-            page.extend_from_slice(&(entry.value - values.start).to_le_bytes()[..value_size]);
-        }
-        (read_count < MAX_READ_ENTRY_COUNT).then_some(page)
+        let entries = entries.take(MAX_READ_ENTRY_COUNT).inspect(|_| read_count += 1);
+        let matches = entries.filter(|entry| values.contains(&entry.value)).take(PAGE_ENTRY_COUNT).collect();
+        (read_count < MAX_READ_ENTRY_COUNT).then_some(matches)
     })
+}
+
+pub(crate) fn encode_key_page(entries: Vec<IndexEntry>, values: &Range<u64>) -> Vec<u8> {
+    let value_size = get_value_size(values);
+    let mut page = Vec::with_capacity(1 + entries.len() * (KEY_SUFFIX_SIZE + value_size));
+    page.push(value_size as u8);
+    for entry in entries {
+        page.extend_from_slice(&entry.key.to_le_bytes()[..KEY_SUFFIX_SIZE]);
+        page.extend_from_slice(&(entry.value - values.start).to_le_bytes()[..value_size]);
+    }
+    page
 }
 
 /// Decodes a page that must have one entry in each of `buckets`, or returns `None`. It verifies no entry.

@@ -15,7 +15,7 @@ pub use builder::SnapshotBuilder;
 pub(crate) use catalog::Catalog;
 pub use install::Install;
 pub(crate) use key_digests::KeyDigests;
-pub(crate) use key_page::read_key_page;
+pub(crate) use key_page::{encode_key_page, read_key_entries, split_key_range};
 pub(crate) use record::{InstallRecord, format_installed_run_name, open_manifest};
 pub use task::InstallTask;
 

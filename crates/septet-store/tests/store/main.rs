@@ -4,6 +4,7 @@ mod bank_actions;
 mod base_state;
 mod consortium;
 mod freezes;
+mod index_repair;
 mod keys;
 mod model;
 mod orders;

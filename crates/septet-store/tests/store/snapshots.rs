@@ -75,7 +75,7 @@ pub fn fill_gap(bank: &TestBank, peer: &TestBank) -> Result<(), ImportError> {
 }
 
 /// Returns the bank of [`create_history`] after one more block, with its snapshot below that block.
-fn create_peer() -> (TestBank, CertifiedSnapshot) {
+pub fn create_peer() -> (TestBank, CertifiedSnapshot) {
     let (_, mut peer) = create_history();
     let certified = certify_snapshot(&peer);
     peer.commit_block(1, peer.create_payments(100..103));

@@ -12,17 +12,17 @@ use crate::validator::Services;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Fills each gap that an install leaves in the store of `reader`.
-pub(in crate::validator) async fn restore_history<E: Environment>(
-    context: E,
-    services: Services<E>,
-    reader: Reader,
+pub(super) async fn fill_gaps<E: Environment>(
+    context: &E,
+    services: &Services<E>,
+    reader: &Reader,
 ) -> Result<Infallible> {
     loop {
         // Catching up comes first, since the bank counts as faulty until it has.
         if reader.has_gap() && services.progress.read().is_ready {
             let reader = reader.clone();
-            if let Some(backfill) = run_blocking(&context, move || reader.start_backfill()).await? {
-                fill_gap(&context, &services, backfill).await?;
+            if let Some(backfill) = run_blocking(context, move || reader.start_backfill()).await? {
+                fill_gap(context, services, backfill).await?;
             }
         }
         context.sleep(POLL_INTERVAL).await;

@@ -8,7 +8,7 @@ use septet_ledger::{CertifiedSnapshot, Genesis, Height, view::GetSnapshotPart};
 use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_store::{Disk, ImportError, Install, InstallTask, Store};
 
-use super::{poll_snapshot_statuses, sources::Sources};
+use super::{index_repair::repair_indexes, poll_snapshot_statuses, sources::Sources};
 use crate::validator::Services;
 
 /// Three requests for each peer keep a connection busy while the answers are verified.
@@ -42,11 +42,14 @@ pub(in crate::validator) async fn install_base<E: Environment>(
 }
 
 /// Completes an install that a crash has interrupted. Executing a block first would discard its progress.
+///
+/// A damaged index page, which would stop both, is repaired before.
 pub(in crate::validator) async fn resume_install<E: Environment>(
     context: &E,
     services: &Services<E>,
     mut store: Store,
 ) -> Result<Store> {
+    repair_indexes(context, services, &store.get_reader()).await?;
     let (install, store) =
         run_blocking(context, move || store.resume_install().map(|install| (install, store))).await?;
     finish_install(context, &Sources::new(services), store, install).await

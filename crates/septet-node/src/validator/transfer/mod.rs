@@ -3,11 +3,12 @@
 //! The store verifies every answer of a peer against five banks' signatures.
 
 mod backfill;
+mod index_repair;
 mod install;
 mod snapshots;
 mod sources;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use commonware_runtime::AbortOnDrop;
 use futures::{Stream, StreamExt as _};
@@ -18,10 +19,9 @@ use septet_ledger::{
 };
 use septet_link::{Environment, run_blocking};
 use septet_messages::validator::{Request, Response};
-use septet_store::{ImportError, Store};
+use septet_store::{ImportError, Reader, Store};
 
 pub(super) use self::{
-    backfill::restore_history,
     install::{install_base, resume_install},
     snapshots::certify_snapshots,
 };
@@ -38,6 +38,19 @@ const PREFETCH_COUNT: usize = 5;
 
 /// Dropping it cancels the download.
 type ChunkDownload = AbortOnDrop<Option<(BankId, BlockChunk)>>;
+
+/// Restores what the store of `reader` lacks: the blocks that an install has skipped, and damaged index pages.
+pub(super) async fn restore_history<E: Environment>(
+    context: E,
+    services: Services<E>,
+    reader: Reader,
+) -> anyhow::Result<Infallible> {
+    tokio::select! {
+        biased;
+        result = backfill::fill_gaps(&context, &services, &reader) => result,
+        result = index_repair::check_indexes(&context, &services, &reader) => result,
+    }
+}
 
 /// Yields each peer's unverified snapshot status, again `interval` after each answer.
 fn poll_snapshot_statuses<'a, E: Environment>(

@@ -12,6 +12,7 @@ use super::poll_snapshot_statuses;
 use crate::validator::Services;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MISMATCH_METRIC: &str = "septet_snapshot_mismatches_total";
 
 /// Certifies the snapshots of the store of `reader`. One that is still uncertified when the next is due is dropped.
 pub(in crate::validator) async fn certify_snapshots<E: Environment>(
@@ -19,6 +20,7 @@ pub(in crate::validator) async fn certify_snapshots<E: Environment>(
     services: Services<E>,
     reader: Reader,
 ) -> Result<Infallible> {
+    metrics::counter!(MISMATCH_METRIC).increment(0);
     loop {
         wait_for_snapshot(&context, &reader).await;
         let own_reader = reader.clone();
@@ -75,7 +77,7 @@ async fn collect_signatures<E: Environment>(
             if certified.id == own.id {
                 return certified;
             }
-            metrics::counter!("septet_snapshot_mismatches_total").increment(1);
+            metrics::counter!(MISMATCH_METRIC).increment(1);
             tracing::error!(height = %own.id.checkpoint.height, "this bank's snapshot differs from the certified one");
             return std::future::pending().await;
         }

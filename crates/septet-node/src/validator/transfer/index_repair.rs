@@ -1,0 +1,87 @@
+//! Checks the store's indexes in the background, and repairs their damaged pages.
+
+use std::{convert::Infallible, time::Duration};
+
+use anyhow::Result;
+use futures::{StreamExt as _, stream::FuturesUnordered};
+use septet_crypto::{BANK_COUNT, BankId, QUORUM};
+use septet_ledger::view::{GetSnapshotPart, TypedQuery as _};
+use septet_link::{Environment, run_blocking};
+use septet_messages::validator::{Request, Response};
+use septet_store::Reader;
+
+use crate::validator::Services;
+
+/// Steps of 1 MiB at this interval read a year's indexes in six days.
+const STEP_INTERVAL: Duration = Duration::from_millis(100);
+const FIRST_PASS_DELAY: Duration = Duration::from_secs(60);
+const PASS_INTERVAL: Duration = Duration::from_secs(3_600);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// One of this many banks is honest.
+const MIN_EQUAL_ANSWER_COUNT: usize = BANK_COUNT - QUORUM + 1;
+
+pub(super) async fn check_indexes<E: Environment>(
+    context: &E,
+    services: &Services<E>,
+    reader: &Reader,
+) -> Result<Infallible> {
+    metrics::counter!("septet_store_index_repairs_total").increment(0);
+    context.sleep(FIRST_PASS_DELAY).await;
+    loop {
+        let mut check = reader.start_index_check();
+        let mut has_next_step = true;
+        while has_next_step {
+            (has_next_step, check) =
+                run_blocking(context, move || check.run_step().map(|output| (output, check))).await?;
+            // Until the bank is ready, the repair that precedes its execution may be running.
+            if reader.has_damaged_index() && services.progress.read().is_ready {
+                repair_indexes(context, services, reader).await?;
+            }
+            context.sleep(STEP_INTERVAL).await;
+        }
+        context.sleep(PASS_INTERVAL).await;
+    }
+}
+
+/// Repairs the marked runs. It returns only when the key index has none.
+pub(super) async fn repair_indexes<E: Environment>(context: &E, services: &Services<E>, reader: &Reader) -> Result<()> {
+    if !reader.has_damaged_index() {
+        return Ok(());
+    }
+    loop {
+        let reader = reader.clone();
+        let start_repair = move || reader.repair_tags().map(|()| reader.start_key_repair());
+        let Some(mut repair) = run_blocking(context, start_repair).await? else { return Ok(()) };
+        while let queries = repair.list_queries()
+            && !queries.is_empty()
+        {
+            let mut answers = Vec::new();
+            for query in queries {
+                answers.push(fetch_equal_answers(context, services, query).await);
+            }
+            repair = run_blocking(context, move || repair.import_answers(&answers).map(|()| repair)).await?;
+        }
+        run_blocking(context, move || repair.finish_repair()).await?;
+    }
+}
+
+/// Asks all peers until three give the same answer.
+async fn fetch_equal_answers<E: Environment>(context: &E, services: &Services<E>, query: GetSnapshotPart) -> Vec<u8> {
+    let request = Request::Query(Box::new(query.into()));
+    loop {
+        let call_peer = |bank| services.peers.call_peer(bank, request.clone(), QUERY_TIMEOUT);
+        let mut responses: FuturesUnordered<_> = BankId::ALL.into_iter().map(call_peer).collect();
+        let mut answers = Vec::new();
+        while let Some(response) = responses.next().await {
+            let Some(Response::Query(Ok(result))) = response else { continue };
+            let Ok(answer) = GetSnapshotPart::extract_output(result) else { continue };
+            if answers.iter().filter(|other| **other == answer).count() + 1 == MIN_EQUAL_ANSWER_COUNT {
+                return answer;
+            }
+            answers.push(answer);
+        }
+        tracing::warn!("cannot repair the key index yet: fewer than {MIN_EQUAL_ANSWER_COUNT} banks gave equal answers");
+        context.sleep(RETRY_DELAY).await;
+    }
+}

@@ -1,0 +1,98 @@
+//! The scan of the indexes, and the repair of their files.
+
+use crate::{
+    recovery::read_all_tables,
+    snapshots::{catch_up, create_peer, fill_gap},
+    test_bank::*,
+};
+use rayon::prelude::*;
+use septet_ledger::{Operation, Rejection};
+use septet_store::{Disk, MemoryDisk, StoreError};
+
+fn read_file(disk: &MemoryDisk, name: &str) -> Vec<u8> {
+    let file = disk.open_file(name).unwrap();
+    let mut bytes = vec![0; file.get_size().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    bytes
+}
+
+fn flip_bit(disk: &MemoryDisk, name: &str, offset: usize) {
+    let file = disk.open_file(name).unwrap();
+    file.write_at(offset as u64, &[read_file(disk, name)[offset] ^ 1]).unwrap();
+    file.sync_data().unwrap();
+}
+
+fn list_runs(disk: &MemoryDisk) -> Vec<String> {
+    let is_run = |name: &String| ["keys.", "installed-keys.", "tags."].iter().any(|prefix| name.starts_with(prefix));
+    disk.list_files().unwrap().into_iter().filter(is_run).collect()
+}
+
+fn repair_indexes(bank: &TestBank, peer: &TestBank) {
+    let reader = bank.store.get_reader();
+    reader.repair_tags().unwrap();
+    while let Some(mut repair) = reader.start_key_repair() {
+        while let queries = repair.list_queries()
+            && !queries.is_empty()
+        {
+            repair.import_answers(&Vec::from_iter(queries.into_iter().map(|query| peer.run_query(query)))).unwrap();
+        }
+        repair.finish_repair().unwrap();
+    }
+    assert!(!reader.has_damaged_index());
+}
+
+/// Returns a bank whose runs have several pages, and whose merged runs span a gap that it has filled, and its peer.
+fn create_banks() -> (TestBank, TestBank) {
+    let (mut peer, certified) = create_peer();
+    let mut bank = TestBank::with_escrow_key();
+    bank.commit_block(400, crate::recovery::create_history().0.remove(0).operations);
+    let mut bank = catch_up(bank, &peer, &certified).unwrap();
+    fill_gap(&bank, &peer).unwrap();
+    for index in 1..6 {
+        let payments = peer.create_payments(1_000 * index..1_000 * index + 400);
+        peer.commit_block(1, payments.clone());
+        bank.commit_block(1, payments);
+    }
+    (bank, peer)
+}
+
+#[test]
+fn finds_and_repairs_damage_in_every_part_of_every_run() {
+    let (reference, peer) = create_banks();
+    list_runs(&reference.disk).par_iter().for_each(|name| {
+        let expected = read_file(&reference.disk, name);
+        let page_bytes = expected.len() / 4_096 * 4_096;
+        for offsets in [vec![5], vec![page_bytes / 2 + 9, page_bytes - 1], vec![expected.len() - 1]] {
+            let bank = reference.restart_copy();
+            offsets.iter().for_each(|&offset| flip_bit(&bank.disk, name, offset));
+            let mut check = bank.store.get_reader().start_index_check();
+            while check.run_step().unwrap() {}
+            repair_indexes(&bank, &peer);
+            let repaired = read_file(&bank.disk.copy_after_power_loss(), name);
+            assert!(repaired[..page_bytes] == expected[..page_bytes], "{name} at offsets {offsets:?}");
+            assert_eq!(repaired.last(), expected.last(), "{name} at offsets {offsets:?}");
+        }
+    });
+}
+
+#[test]
+fn stops_at_a_damaged_page_and_repairs_it_after_the_restart() {
+    let (mut bank, peer) = create_banks();
+    let names = list_runs(&bank.disk);
+    names.iter().filter(|name| name.starts_with("keys")).for_each(|name| flip_bit(&bank.disk, name, 5));
+    // Damaged metadata is derived again when the store opens.
+    let name = names.iter().find(|name| name.starts_with("installed")).unwrap();
+    flip_bit(&bank.disk, name, 4_096 + 12);
+    let double_spends: Vec<Operation> =
+        (1..6).flat_map(|index| bank.create_payments(1_000 * index..1_000 * index + 400)).collect();
+    let error = bank.store.execute_blocks(vec![bank.create_block(1, double_spends)]).unwrap_err();
+    assert!(matches!(error, StoreError::DamagedIndex { .. }), "{error}");
+
+    let mut bank = bank.restart_copy();
+    assert!(bank.store.get_reader().has_damaged_index());
+    let mut check = bank.store.get_reader().start_index_check();
+    while check.run_step().unwrap() {}
+    repair_indexes(&bank, &peer);
+    assert!(read_all_tables(&bank) == read_all_tables(&peer));
+    bank.assert_rejected(&bank.create_payment(1_000), Rejection::SpentNullifier);
+}
