@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Result, ensure};
 use commonware_runtime::{Clock as _, Spawner as _, Supervisor as _};
 use futures::future::{try_join_all, try_join3};
+use metrics_exporter_prometheus::PrometheusBuilder;
 use nix::sys::{
     resource::{UsageWho, getrusage},
     time::TimeValLike as _,
@@ -221,6 +222,7 @@ async fn replay_signatures(service: &LinkService<TokioContext>, reader: &Reader,
 fn measure_replayed_input() -> Result<()> {
     let rate = read_setting("SEPTET_RATE", 300_000);
     let input = Arc::new(Input::new(rate, read_setting("SEPTET_DURATION_S", 10))?);
+    let recorder = PrometheusBuilder::new().set_quantiles(&[0.5])?.install_recorder()?;
     let directory = tempfile::tempdir()?;
     let unused_address = reserve_address()?;
     let worker_addresses: Vec<_> =
@@ -276,6 +278,11 @@ fn measure_replayed_input() -> Result<()> {
         latencies.sort_unstable();
         let [p50, p99] = [50, 99].map(|percent| latencies[latencies.len() * percent / 100]);
         println!("{goodput:.0} payments/s, {cpu_us:.1} us CPU each, latency p50 {p50:.1?} p99 {p99:.1?}");
+        recorder
+            .render()
+            .lines()
+            .filter(|line| line.starts_with("septet_validator_stage_seconds{"))
+            .for_each(|line| println!("{line}"));
         Ok(())
     };
     std::thread::scope(|scope| {
