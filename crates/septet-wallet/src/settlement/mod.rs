@@ -126,8 +126,8 @@ impl Schedule {
             if self.count_answers(|code| code == rejection.code) >= AGREEMENT_COUNT {
                 return Err(rejection);
             }
-            // The other banks' rejections usually arrive first.
-            return Ok(self.start_attempt(HOLD_STEP, Duration::ZERO));
+            // A backup checks the payment only after its hold, so further banks confirm a rejection sooner.
+            return Ok(self.start_attempt(Duration::ZERO, Duration::ZERO));
         }
         let needs_backoff = code.is_some_and(is_busy) && self.count_answers(is_busy) >= AGREEMENT_COUNT;
         // These answers describe the load on all banks, which a further attempt would raise.

@@ -71,10 +71,10 @@ async fn asks_a_fourth_bank_after_the_retry_timeout() {
 async fn returns_a_rejection_once_three_banks_agree() {
     let reject = |code| Behavior::Answers(code, Duration::ZERO);
     let trace = run_policy(&[reject(ErrorCode::StaleFreezeRoot)]).await;
-    assert_eq!((trace.result, trace.request_times.len()), (Some(Err(ErrorCode::StaleFreezeRoot)), 3));
+    assert_eq!((trace.result, trace.duration), (Some(Err(ErrorCode::StaleFreezeRoot)), Duration::ZERO));
     let trace =
         run_policy(&[Behavior::Silent, reject(ErrorCode::InvalidProof), reject(ErrorCode::SpentNullifier)]).await;
-    assert_eq!((trace.result, trace.duration), (Some(Err(ErrorCode::SpentNullifier)), HOLD_STEP));
+    assert_eq!((trace.result, trace.duration), (Some(Err(ErrorCode::SpentNullifier)), Duration::ZERO));
 }
 
 #[tokio::test(start_paused = true)]
