@@ -4,10 +4,20 @@ import time
 
 import pyotp
 import pytest
-from playwright.sync_api import Page
+from playwright.sync_api import Page, expect
 
 from network import Network
-from pages import Consoles, check_page, click_button, click_link, download_file, expect_text, fill_form, sign_in
+from pages import (
+    TIMEOUT_MS,
+    Consoles,
+    check_page,
+    click_button,
+    click_link,
+    download_file,
+    expect_text,
+    fill_form,
+    sign_in,
+)
 
 ROLES = ["maker", "checker", "auditor", "administrator"]
 UNKNOWN_ID = "00" * 32
@@ -25,6 +35,8 @@ PERMITTED_REQUESTS = {
     "maker checker": [
         *(f"GET {ORDER}/{path}" for path in ["result", "totals", "flows", "files/csv", "files/xlsx", "files/evidence"]),
         *(f"GET {path}" for path in ["/customers", f"/customers/{UNKNOWN_ID}", "/payouts", "/transfer-requests"]),
+        *(f"GET {path}" for path in ["/customers/unidentified", "/payouts/open", "/transfer-requests/1/reject"]),
+        "POST /payouts/open/P1-00000000",
         "POST /transfer-requests/1/reject",
         *(f"POST {path}" for path in ["/orders/selection", "/orders/approve", f"{ORDER}/reject", f"{ORDER}/withdraw"]),
     ],
@@ -32,7 +44,11 @@ PERMITTED_REQUESTS = {
     "checker": ["POST /transfer-requests/1/approve"],
     "auditor": ["GET /audit-log", "GET /audit-log/export", "POST /audit-log/verify"],
     "auditor administrator": ["GET /officers", "POST /officers/none/confirm"],
-    "administrator": ["POST /officers", "POST /officers/none/reset", "POST /officers/none/disable"],
+    "administrator": [
+        "POST /officers",
+        "GET /officers/none/invitation",
+        *(f"{method} /officers/none/{action}" for method in ["GET", "POST"] for action in ["reset", "disable"]),
+    ],
 }
 
 
@@ -73,23 +89,29 @@ def test_invitation_sign_in_and_revocation(consoles: Consoles) -> None:
     administrator.get_by_label("Enters and reviews orders").check()
     check_page(administrator, "officers", "checker-1")
     click_button(administrator, "Create invitation")
-    check_page(administrator, "invitation", "It is shown only now")
+    check_page(administrator, "invitation", "Only this page shows it")
     invitation_url = administrator.locator("#invitation").inner_text()
+    administrator.reload()
+    expect_text(administrator, invitation_url)
 
     page, password = consoles.open_anonymous_page(3), "a password of 27 characters"
     page.goto(invitation_url)
     check_page(page, "enrollment", "maker-2")
     totp = pyotp.TOTP(page.locator("#totp-secret").inner_text())
+    page.reload()
+    expect_text(page, totp.secret)
     used_code = totp.now()
     fill_form(page, {"New password": password, "Repeat the password": password, "Code": used_code})
     click_button(page, "Set up account")
     check_page(page, "enrollment-code", "Ask an auditor")
     enrollment_code = page.locator("#enrollment-code").inner_text()
+    page.reload()
+    expect_text(page, enrollment_code)
     click_link(page, "Continue to sign-in")
-    assert page.request.get(invitation_url).status == 401
+    assert administrator.request.get(invitation_url).status == 401
 
     sign_in(page, "maker-2", password, totp.at(int(time.time()) + 30))
-    expect_text(page, "is wrong")
+    check_page(page, "sign-in-unconfirmed", f"with your enrollment code {enrollment_code}")
     form: dict[str, str | float | bool] = {"csrf_token": get_csrf_token(administrator)}
     assert administrator.request.post("/officers/maker-2/confirm", form=form).status == 409
     auditor = consoles.open_page(3, "auditor", "/officers/maker-2")
@@ -117,8 +139,35 @@ def test_invitation_sign_in_and_revocation(consoles: Consoles) -> None:
     click_link(administrator, "Back to officers")
     click_link(administrator, "maker-2")
     check_page(administrator, "officer", "Reset credentials")
-    click_button(administrator, "Disable account")
+    click_link(administrator, "Disable account")
+    check_page(administrator, "officer-disable", "A reset brings the account back")
+    click_button(administrator, "Disable maker-2")
     expect_text(page, "Sign in")
+
+    click_link(administrator, "maker-2")
+    click_link(administrator, "Reset credentials")
+    click_button(administrator, "Reset maker-2")
+    expect(administrator.locator("#invitation")).to_contain_text("http")
+    invitation_url = administrator.locator("#invitation").inner_text()
+    administrator.reload()
+    expect_text(administrator, invitation_url)
+    assert page.request.get(invitation_url).status == 200
+    administrator.goto("/officers/auditor-1/reset")
+    check_page(administrator, "officer-reset-refused", "No other auditor or administrator could confirm")
+
+
+def test_form_survives_expired_session(consoles: Consoles, network: Network) -> None:
+    page, credentials = consoles.open_page(6, "administrator", "/"), network.read_credentials(6, "administrator")
+    fill_form(page, {"Username": "checker-2"})
+    page.get_by_label("Approves orders").check()
+    page.context.clear_cookies()
+    click_button(page, "Create invitation")
+    check_page(page, "session-expired", "sign in to send it again")
+    code = pyotp.TOTP(credentials["totp_secret"]).at(int(time.time()) + 30)
+    sign_in(page, credentials["username"], credentials["password"], code)
+    check_page(page, "form-kept", "checker-2")
+    click_button(page, "Send again")
+    expect_text(page, "Give this link to checker-2")
 
 
 def test_password_change(consoles: Consoles, network: Network) -> None:
@@ -128,6 +177,15 @@ def test_password_change(consoles: Consoles, network: Network) -> None:
     fill_form(page, {"New password": password, "Repeat the password": password})
     click_button(page, "Change password")
     check_page(page, "password-changed", "Your password is changed")
+
+
+def test_idle_console_anchors_its_log(network: Network) -> None:
+    command = ["officer", "--credentials", network.get_credentials_path(7, "auditor"), "check-log"]
+    deadline = time.monotonic() + 2 * TIMEOUT_MS / 1000
+    while (verification := network.run_command(*command))["anchor"] is None:
+        assert time.monotonic() < deadline, "the console has submitted no anchor"
+        time.sleep(1)
+    assert verification["gaps"] == []
 
 
 def test_audit_log_verifies_offline(consoles: Consoles, network: Network) -> None:

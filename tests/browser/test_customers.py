@@ -5,10 +5,20 @@ from contextlib import closing
 
 import pytest
 import sqlcipher3
-from playwright.sync_api import expect
+from playwright.sync_api import Page, expect
 
 from network import Network
-from pages import Consoles, check_page, click_button, click_link, expect_text, fill_form
+from pages import (
+    Consoles,
+    approve_at_banks,
+    check_page,
+    click_button,
+    click_link,
+    expect_text,
+    fill_case,
+    fill_form,
+    send_to_checker,
+)
 
 BANK = 5
 WALLET = 5
@@ -33,6 +43,8 @@ def check_two_person_transfers(consoles: Consoles, network: Network, account_id:
     assert network.run_wallet_command(WALLET, "sync")["balance"]["available"] == "1050.00"
     checker = consoles.open_page(BANK, "checker", "/transfer-requests")
     check_page(checker, "transfer-requests", "Café Customer 5")
+    page.goto(f"/customers/{account_id}")
+    expect(page.get_by_role("row", name="Transfer 882")).to_contain_text("Waits for a checker")
     click_button(checker, "Approve request 1")
     check_page(checker, "deposit-approved", "48,000.00")
     click_link(checker, "Back to the requests")
@@ -55,6 +67,63 @@ def check_two_person_transfers(consoles: Consoles, network: Network, account_id:
     check_page(page, "payouts", "Approved by checker-1")
 
 
+def register_customer(page: Page, wallet: dict[str, str], name: str, identity_number: str) -> None:
+    page.goto("/customers/new")
+    fill_form(page, {"Legal name": name, "Date of birth or incorporation": "1985-03-04"})
+    fill_form(page, {"Identity number": identity_number, "Postal address": "6 Sample Street"})
+    fill_form(page, {"Account key": wallet["account_key"], "Wallet address": wallet["address"]})
+    click_button(page, "Register")
+
+
+def test_freeze_of_one_person(consoles: Consoles, network: Network) -> None:
+    wallets = [network.run_wallet_command(number, "init", "--home-bank", 1) for number in range(61, 65)]
+    page = consoles.open_page(1, "maker", "/")
+    for wallet, name, identity_number in [
+        (wallets[0], "Anna Maria Weiss", "Passport 77"),
+        (wallets[1], "Anna Weiß", "T22 000129"),
+        (wallets[2], "Anna Weiss", "t22000129"),
+    ]:
+        register_customer(page, wallet, name, identity_number)
+        expect_text(page, wallet["account_id"])
+    check_page(page, "customer-namesakes", "other identity number")
+    expect_text(page, "Anna Maria Weiss")
+    click_link(page, "Enter a freeze of 2 accounts")
+    fill_case(page, "F-PERSON")
+    click_button(page, "Preview")
+    order_path = send_to_checker(page)
+    approve_at_banks(consoles, [1, 2, 3, 4, 5], order_path)
+    expect_text(consoles.open_page(1, "maker", order_path), "Cutoff")
+
+    register_customer(page, wallets[3], "Anna Weiss", "t22 000129")
+    check_page(page, "customer-frozen-owner", "2 of the accounts")
+    page.get_by_label("Open the account although").check()
+    click_button(page, "Register")
+    check_page(page, "customer-partly-frozen", "Freezes cover 2 of this customer's 3 accounts")
+    expect(page.get_by_text("Frozen", exact=True)).to_have_count(2)
+
+
+def test_rejected_request_on_narrow_screen(consoles: Consoles, network: Network) -> None:
+    wallet = network.run_wallet_command(65, "init", "--home-bank", 6)
+    page = consoles.open_page(6, "maker", "/")
+    register_customer(page, wallet, "Sample" * 40, "ID-65")
+    fill_form(page, {"Amount in EUR": "48000", "Reference": "Transfer" * 20})
+    click_button(page, "Deposit")
+    expect_text(page, "stored as request 1")
+
+    checker = consoles.open_page(6, "checker", "/transfer-requests")
+    for width in [375, 1280]:
+        checker.set_viewport_size({"width": width, "height": 720})
+        check_page(checker, f"transfer-requests-{width}", "48,000.00")
+        button = checker.get_by_role("listitem").get_by_role("button", name="Approve request 1").bounding_box()
+        assert button is not None and button["x"] + button["width"] <= width
+    click_link(checker, "Reject request 1")
+    check_page(checker, "transfer-rejection", "No money moves")
+    click_button(checker, "Reject request")
+    expect_text(checker, "Nothing waits")
+    page.goto(f"/customers/{wallet['account_id']}")
+    check_page(page, "customer-rejected-deposit", "Rejected by checker-1")
+
+
 def test_registration_deposit_and_payout(consoles: Consoles, network: Network) -> None:
     wallet = network.run_wallet_command(WALLET, "init", "--home-bank", BANK)
     page = consoles.open_page(BANK, "maker", "/customers")
@@ -68,13 +137,14 @@ def test_registration_deposit_and_payout(consoles: Consoles, network: Network) -
     fill_form(page, {"Account key": wallet["account_key"]})
     click_button(page, "Register")
 
-    for amount, expected_text in [
-        ("1.250", "ambiguous"),
-        ("1250", "Credited"),
-        ("7", "belongs to"),
-        ("1250", "Credited"),
+    for amount, reference, expected_text in [
+        ("1.250", "Transfer 881", "ambiguous"),
+        ("1250", "Transfer 881", "with the reference “Transfer 881”."),
+        ("7", "Transfer 881", "belongs to"),
+        ("1250", "transfer-881", 'spelled "Transfer 881"'),
+        ("1250", "Transfer 881", "Nothing was added"),
     ]:
-        fill_form(page, {"Amount in EUR": amount, "Reference": "Transfer 881"})
+        fill_form(page, {"Amount in EUR": amount, "Reference": reference})
         click_button(page, "Deposit")
         expect_text(page, expected_text)
     expect(page.get_by_role("alert")).to_have_count(0)
@@ -105,9 +175,14 @@ def test_registration_deposit_and_payout(consoles: Consoles, network: Network) -
     fill_form(page, {"Claim": withdrawal["withdrawal_claim"]})
     click_button(page, "Check claim")
     check_page(page, "payout-confirmation", "200.00")
-    click_button(page, "Record payout")
+    click_link(page, "Cancel")
+    click_link(page, "1 open payout")
+    check_page(page, "open-payouts", "Not paid yet")
+    click_link(page, withdrawal["reference"])
+    check_page(page, "open-payout", "Nobody has been told to pay")
+    click_button(page, "Complete payout")
     check_page(page, "payout-recorded", "Pay the beneficiary now")
-    click_link(page, "Back to withdrawals")
+    click_link(page, "Withdrawals")
     fill_form(page, {"Claim": withdrawal["withdrawal_claim"]})
     click_button(page, "Check claim")
     check_page(page, "payouts-error", "already paid out by maker-1")
@@ -115,7 +190,14 @@ def test_registration_deposit_and_payout(consoles: Consoles, network: Network) -
     check_two_person_transfers(consoles, network, wallet["account_id"])
 
     # Equivalent to restoring a backup from during the payout.
-    execute_script(network, "DELETE FROM payouts")
+    execute_script(network, "DELETE FROM payouts; INSERT INTO payout_search (payout_search) VALUES ('delete-all')")
     fill_form(page, {"Claim": withdrawal["withdrawal_claim"]})
     click_button(page, "Check claim")
-    expect_text(page, "The ledger shows a payout")
+    check_page(page, "payout-uncertain", "The ledger shows a payout")
+    checker = consoles.open_page(BANK, "checker", "/transfer-requests")
+    click_link(checker, "1 open payout")
+    click_link(checker, withdrawal["reference"])
+    checker.get_by_label("The money was sent").check()
+    check_page(checker, "open-payout-uncertain", "Current account 5")
+    click_button(checker, "Settle payout")
+    check_page(checker, "payout-settled", "Do not pay again")

@@ -1,9 +1,8 @@
-//! Roles, sign-in throttling and the expiry of tokens.
+//! Roles, sign-in throttling and the revocation of tokens. `tests/clock` has TLS and the time limits.
 
 use std::io::sink;
 
 use futures::{StreamExt as _, future::join_all, stream};
-use septet_config::TlsConfig;
 use septet_console::{
     ConsoleClient, Credentials, ErrorCode, generate_totp_code,
     model::{
@@ -13,14 +12,9 @@ use septet_console::{
     time::get_time_ms,
 };
 use septet_crypto::{AccountId, Digest, OrderId};
-use septet_devnet::PortReservation;
 use septet_ledger::WithdrawalClaim;
-use septet_process::{Cluster, Program};
 
-use crate::{
-    common::{create_devnet, retry_until_ok},
-    consoles::*,
-};
+use crate::consoles::*;
 
 /// Makes every restricted request, and returns the roles that may make each with its outcome.
 async fn make_all_requests(client: &ConsoleClient) -> Vec<(&'static [OfficerRole], Option<ErrorCode>)> {
@@ -105,7 +99,7 @@ async fn refuses_each_role_the_requests_of_other_roles() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn throttles_sign_in_and_expires_sessions() {
+async fn throttles_sign_in_and_revokes_tokens() {
     let consoles = Consoles::start().await;
     let attempt = |sign_in| attempt_sign_in(&consoles, 1, sign_in);
     let valid = create_sign_in(read_credentials(&consoles, 1, Checker));
@@ -142,9 +136,6 @@ async fn throttles_sign_in_and_expires_sessions() {
     assert_eq!(attempt_sign_in(&consoles, 5, create_sign_in(read_credentials(&consoles, 5, Maker))).await, None);
 
     check_password_change(&consoles, 7).await;
-    check_session_expiry(&consoles, 2, "UPDATE tokens SET last_used_ms = last_used_ms - 30 * 60000").await;
-    assert_eq!(get_error_code(consoles.get_maker(2).get_profile().await), None);
-    check_session_expiry(&consoles, 3, "UPDATE tokens SET expires_ms = expires_ms - 12 * 3600000").await;
     consoles.get_maker(3).revoke_token().await.unwrap();
     assert_eq!(get_error_code(consoles.get_maker(3).get_profile().await), Some(ErrorCode::Unauthenticated));
 }
@@ -205,62 +196,4 @@ async fn check_password_change(consoles: &Consoles, bank: u8) {
     let sign_in = create_unused_sign_in();
     assert_eq!(attempt_sign_in(consoles, bank, sign_in.clone()).await, Some(ErrorCode::Unauthenticated));
     assert_eq!(attempt_sign_in(consoles, bank, SignInRequest { password: change.new_password, ..sign_in }).await, None);
-}
-
-fn create_http_builder() -> reqwest::ClientBuilder {
-    reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none())
-}
-
-async fn submit_sign_in_form(http: &reqwest::Client, credentials: Credentials) -> reqwest::Response {
-    let request = http.post(format!("{}/sign-in", credentials.console_url));
-    let body = serde_urlencoded::to_string(create_sign_in(credentials)).unwrap();
-    request.header("content-type", "application/x-www-form-urlencoded").body(body).send().await.unwrap()
-}
-
-/// Asserts that a browser session works until `aging_statement` moves its stored times into the past.
-async fn check_session_expiry(consoles: &Consoles, bank: u8, aging_statement: &str) {
-    let (url, http) = (consoles.devnet.get_console_url(to_bank(bank)), create_http_builder().build().unwrap());
-    let response = submit_sign_in_form(&http, read_credentials(consoles, bank, Maker)).await;
-    let cookie = response.headers()["set-cookie"].to_str().unwrap().split(';').next().unwrap();
-    let get_status = async || http.get(format!("{url}/orders")).header("cookie", cookie).send().await.unwrap().status();
-    assert_eq!(get_status().await, 200);
-    execute_statement(consoles, bank, aging_statement);
-    assert_eq!(get_status().await, 303);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn serves_only_tls_with_configured_certificate() {
-    let (directory, ports) = (tempfile::tempdir().unwrap(), PortReservation::acquire().unwrap());
-    let devnet = create_devnet(directory.path(), &ports, |options| {
-        let tls = TlsConfig { certificate: "console.pem".into(), private_key: "console.key".into() };
-        options.layouts[0].config.console.tls = Some(tls);
-    });
-    let (path, identity) =
-        (&devnet.banks[0].path, rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap());
-    std::fs::write(path.join("console.pem"), identity.cert.pem()).unwrap();
-    septet_config::files::write_private_file(
-        &path.join("console.key"),
-        identity.signing_key.serialize_pem().as_bytes(),
-    )
-    .unwrap();
-    let mut cluster = Cluster::new(&devnet.banks, Program::from_septet(EXECUTABLE));
-    cluster.start_all().unwrap();
-
-    let plaintext = Credentials::read(&Credentials::get_test_officer_path(path, Maker)).unwrap();
-    let untrusted = Credentials { console_url: plaintext.console_url.replace("http:", "https:"), ..plaintext.clone() };
-    let trusted = Credentials { ca_certificate: Some(path.join("console.pem")), ..untrusted.clone() };
-    let get_profile = async |credentials| ConsoleClient::new(credentials).unwrap().get_profile().await;
-    assert_eq!(retry_until_ok(async || get_profile(&trusted).await).await.username, "maker-1");
-    for credentials in [&plaintext, &untrusted] {
-        assert_eq!(get_error_code(get_profile(credentials).await), Some(ErrorCode::Unavailable));
-    }
-
-    let certificate = reqwest::Certificate::from_der(identity.cert.der()).unwrap();
-    let http = create_http_builder().tls_certs_only([certificate]).build().unwrap();
-    let response = submit_sign_in_form(&http, trusted.clone()).await;
-    assert_eq!(response.headers()["strict-transport-security"], "max-age=31536000");
-    let (cookie, attributes) = response.headers()["set-cookie"].to_str().unwrap().split_once(';').unwrap();
-    assert!(cookie.starts_with("__Host-") && attributes.contains("Secure"), "{attributes}");
-    let request = http.get(format!("{}/orders", trusted.console_url)).header("cookie", cookie);
-    assert_eq!(request.send().await.unwrap().status(), 200);
 }
