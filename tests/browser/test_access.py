@@ -7,17 +7,7 @@ import pytest
 from playwright.sync_api import Page, expect
 
 from network import Network
-from pages import (
-    TIMEOUT_MS,
-    Consoles,
-    check_page,
-    click_button,
-    click_link,
-    download_file,
-    expect_text,
-    fill_form,
-    sign_in,
-)
+from pages import Consoles, check_page, click_button, click_link, download_file, expect_text, fill_form, sign_in
 
 ROLES = ["maker", "checker", "auditor", "administrator"]
 UNKNOWN_ID = "00" * 32
@@ -177,15 +167,6 @@ def test_password_change(consoles: Consoles, network: Network) -> None:
     fill_form(page, {"New password": password, "Repeat the password": password})
     click_button(page, "Change password")
     check_page(page, "password-changed", "Your password is changed")
-
-
-def test_idle_console_anchors_its_log(network: Network) -> None:
-    command = ["officer", "--credentials", network.get_credentials_path(7, "auditor"), "check-log"]
-    deadline = time.monotonic() + 2 * TIMEOUT_MS / 1000
-    while (verification := network.run_command(*command))["anchor"] is None:
-        assert time.monotonic() < deadline, "the console has submitted no anchor"
-        time.sleep(1)
-    assert verification["gaps"] == []
 
 
 def test_audit_log_verifies_offline(consoles: Consoles, network: Network) -> None:

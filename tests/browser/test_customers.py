@@ -92,7 +92,7 @@ def test_freeze_of_one_person(consoles: Consoles, network: Network) -> None:
     click_button(page, "Preview")
     order_path = send_to_checker(page)
     approve_at_banks(consoles, [1, 2, 3, 4, 5], order_path)
-    expect_text(consoles.open_page(1, "maker", order_path), "Cutoff")
+    expect_text(consoles.open_page(1, "maker", order_path), "In force since")
 
     register_customer(page, wallets[3], "Anna Weiss", "t22 000129")
     check_page(page, "customer-frozen-owner", "2 of the accounts")

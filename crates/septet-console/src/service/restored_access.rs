@@ -1,6 +1,6 @@
 //! Notices that the database is a copy, and ends the access that the lost part of its history may have revoked.
 
-use rusqlite::Connection;
+use rusqlite::{Connection, OptionalExtension as _};
 use zeroize::Zeroizing;
 
 use super::{audit_log::AuditWriter, officers::replace_credentials, totp};
@@ -10,6 +10,14 @@ use crate::{
     storage::{Storage, query_rows},
     time::{get_system_time_ms, get_time_ms},
 };
+
+/// Continues the request numbers at the Unix time in seconds, so that none that a checker has read gets a new meaning.
+fn skip_lost_request_numbers(connection: &Connection) -> Result<()> {
+    let sql = "DELETE FROM sqlite_sequence WHERE name = 'transfer_requests' RETURNING seq";
+    let last_number: Option<u64> = connection.query_one(sql, (), |row| row.get(0)).optional()?;
+    let number = last_number.unwrap_or(0).max(get_time_ms() / 1000);
+    Ok(connection.execute("INSERT INTO sqlite_sequence VALUES ('transfer_requests', ?)", [number]).map(drop)?)
+}
 
 /// Revokes the tokens that were issued before `cutoff_ms`, and makes used one-time codes invalid again.
 ///
@@ -24,6 +32,7 @@ pub(super) fn revoke_restored_access(connection: &Connection, log: &AuditWriter<
     for username in &usernames {
         replace_credentials(connection, username, OfficerStatus::Disabled, None)?;
     }
+    skip_lost_request_numbers(connection)?;
     let officer_count = usernames.len();
     tracing::warn!(token_count, officer_count, "the database was restored, so tokens and credentials are revoked");
     let detail = format!("revoked {token_count} tokens, disabled {officer_count} officers");

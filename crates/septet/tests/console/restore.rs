@@ -93,6 +93,8 @@ async fn check_restored_backup(consoles: &mut Consoles) {
     consoles.register_customer(1).await;
     assert_eq!(run_console_command(consoles, "backup --directory bank-1 --output backup"), "");
     let account_id = serve_later_customer(consoles, 1).await;
+    let needs_checker = Err(ErrorCode::CheckerApprovalRequired);
+    assert_eq!(make_deposit(consoles, 1, ("WIRE-1", account_id, MAKER_DAILY_LIMIT + 1)).await, needs_checker);
     disable_checker(consoles, 1).await;
     check_restore_refusals(consoles);
     assert_eq!(run_console_command(consoles, "restore --directory bank-1 backup"), "");
@@ -106,6 +108,8 @@ async fn check_restored_backup(consoles: &mut Consoles) {
     let other_name = RegistrationRequest { identity: create_registration(3).identity, ..create_registration(2) };
     assert_eq!(get_error_code(consoles.get_maker(1).register_customer(&other_name).await), Some(ErrorCode::Conflict));
     check_later_deposit(consoles, 1, account_id).await;
+    assert_eq!(make_deposit(consoles, 1, ("WIRE-2", account_id, MAKER_DAILY_LIMIT + 1)).await, needs_checker);
+    assert_eq!(get_error_code(consoles.get_checker(1).approve_transfer(1).await), Some(ErrorCode::NotFound));
     let verification = consoles.get_client(1, OfficerRole::Auditor).verify_audit_log().await.unwrap();
     assert_eq!(verification.gaps.len(), 1);
 }
