@@ -18,9 +18,10 @@ use url::{Host, Url};
 
 use crate::{
     ClientError, HealthyBanks, WalletQuery,
-    endpoint::{self, BINARY_MEDIA_TYPE, Purpose},
+    endpoint::{self, BINARY_MEDIA_TYPE},
     format_submission_path,
     proxy::{create_proxy, refuses_credentials},
+    reads::{ReadRequest, ReadResponse},
     response::{decode_error, decode_response},
 };
 
@@ -49,6 +50,8 @@ impl Default for ClientOptions {
 }
 
 /// A client of one worker's wallet API. It connects on demand, and clones share the connections.
+///
+/// A bank can link the requests of one client. Two clients share no connection, TLS session or proxy credentials.
 #[derive(Clone, Debug)]
 pub struct ApiClient(Arc<ClientState>);
 
@@ -56,8 +59,8 @@ pub struct ApiClient(Arc<ClientState>);
 struct ClientState {
     base_url: Url,
     options: ClientOptions,
-    /// The pool of each purpose, with proxy credentials and without.
-    connection_pools: [[OnceLock<Result<Client, ClientError>>; 2]; Purpose::Payment as usize + 1],
+    /// The pool with proxy credentials, and the one without.
+    connection_pools: [OnceLock<Result<Client, ClientError>>; 2],
     omits_credentials: AtomicBool,
     healthy_banks: Mutex<Option<HealthyBanks>>,
 }
@@ -97,20 +100,29 @@ impl ApiClient {
         let url = format!("{}{}", self.get_url(), format_submission_path(hold));
         let build_request =
             |pool: Client| pool.post(&url).header(CONTENT_TYPE, BINARY_MEDIA_TYPE).body(payment.to_bytes());
-        let response = self.send_request(endpoint::PAYMENTS.purpose, build_request).await?;
+        let response = self.send_request(build_request).await?;
         decode_response(200, &read_body(response, endpoint::PAYMENTS.max_response_bytes, |_, _| {}).await?)
     }
 
     /// Returns the bank's unverified answer to `query`.
     pub async fn send_query<Q: WalletQuery>(&self, query: &Q) -> Result<Q::Output, ClientError> {
         let url = format!("{}{}", self.get_url(), query.to_path());
-        let response = self.send_request(Q::ENDPOINT.purpose, |pool| pool.get(&url)).await?;
+        let response = self.send_request(|pool| pool.get(&url)).await?;
         decode_response(200, &read_body(response, Q::ENDPOINT.max_response_bytes, |_, _| {}).await?)
     }
 
     /// Returns the banks that the worker reported as healthy in its latest response with such a report.
     pub fn get_healthy_banks(&self) -> Option<HealthyBanks> {
         *self.0.healthy_banks.lock()
+    }
+
+    /// Returns the bank's unverified part of private reads.
+    pub async fn send_reads(&self, request: &ReadRequest) -> Result<ReadResponse, ClientError> {
+        let url = format!("{}{}", self.get_url(), endpoint::READS.path);
+        let build_request =
+            |pool: Client| pool.post(&url).header(CONTENT_TYPE, BINARY_MEDIA_TYPE).body(request.to_bytes());
+        let response = self.send_request(build_request).await?;
+        decode_response(200, &read_body(response, endpoint::READS.max_response_bytes, |_, _| {}).await?)
     }
 
     /// Downloads a proving key, which the caller checks against `hash`.
@@ -123,19 +135,15 @@ impl ApiClient {
     ) -> Result<Vec<u8>, ClientError> {
         let url = format!("{}{}{hash}", self.get_url(), endpoint::PROVING_KEY.get_prefix());
         let build_request = |pool: Client| pool.get(&url).timeout(PROVING_KEY_TIMEOUT);
-        let response = self.send_request(endpoint::PROVING_KEY.purpose, build_request).await?;
+        let response = self.send_request(build_request).await?;
         read_body(response, endpoint::PROVING_KEY.max_response_bytes, report_progress).await
     }
 
     /// Sends a request, without proxy credentials if the proxy supports no authentication. Tor always accepts them.
-    async fn send_request(
-        &self,
-        purpose: Purpose,
-        build_request: impl Fn(Client) -> RequestBuilder,
-    ) -> Result<Response, ClientError> {
+    async fn send_request(&self, build_request: impl Fn(Client) -> RequestBuilder) -> Result<Response, ClientError> {
         loop {
             let omits_credentials = self.0.omits_credentials.load(Ordering::Relaxed);
-            let request = build_request(self.get_connection_pool(purpose, omits_credentials)?);
+            let request = build_request(self.get_connection_pool(omits_credentials)?);
             match request.send().await.map_err(convert_error) {
                 Err(ClientError::Connection(_))
                     if !omits_credentials && self.has_proxy_without_authentication().await =>
@@ -158,15 +166,11 @@ impl ApiClient {
         matches!(tokio::time::timeout(*timeout, refuses_credentials(address)).await, Ok(Ok(true)))
     }
 
-    fn get_connection_pool(&self, purpose: Purpose, omits_credentials: bool) -> Result<Client, ClientError> {
-        if purpose == Purpose::Payment && self.0.options.proxy_address.is_some() {
-            return self.create_connection_pool(omits_credentials);
-        }
-        let pool = &self.0.connection_pools[purpose as usize][usize::from(omits_credentials)];
+    fn get_connection_pool(&self, omits_credentials: bool) -> Result<Client, ClientError> {
+        let pool = &self.0.connection_pools[usize::from(omits_credentials)];
         pool.get_or_init(|| self.create_connection_pool(omits_credentials)).clone()
     }
 
-    /// Pools share no connection, TLS session or proxy credentials.
     fn create_connection_pool(&self, omits_credentials: bool) -> Result<Client, ClientError> {
         let ClientState { base_url, options, .. } = &*self.0;
         // A redirect would let a bank choose another host for the client to contact.

@@ -16,21 +16,6 @@ const MAX_RESPONSE_BYTES: usize = 4 << 20;
 const MAX_EXCERPT_BYTES: usize = MAX_RESPONSE_BYTES + FREEZE_TREE_CAPACITY * size_of::<(AccountId, u32)>();
 const MAX_PROVING_KEY_BYTES: usize = 256 << 20;
 
-/// The kind of a request. A client never sends two kinds over one connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
-    /// Data that every wallet fetches.
-    Status,
-    /// Tiles of the note tree.
-    Tiles,
-    /// Buckets of notes.
-    Buckets,
-    /// Parts of the freeze list.
-    FreezeList,
-    /// Requests that name one payment. Through a proxy, each has its own connection.
-    Payment,
-}
-
 /// One path of the API.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Endpoint {
@@ -38,8 +23,6 @@ pub struct Endpoint {
     pub name: &'static str,
     /// The path, with parameters in braces.
     pub path: &'static str,
-    /// Selects the client's connection.
-    pub purpose: Purpose,
     /// The media type of a response with status 200.
     pub media_type: &'static str,
     /// The size of the largest response body that a client accepts.
@@ -68,48 +51,49 @@ impl Endpoint {
 }
 
 macro_rules! define_endpoints {
-    ($($constant:ident = $name:literal, $path:literal, $purpose:ident, $media_type:ident, $max_bytes:ident,
+    ($($constant:ident = $name:literal, $path:literal, $media_type:ident, $max_bytes:ident,
         $description:literal;)*) => {
         $(#[doc = $description]
         pub const $constant: Endpoint = Endpoint {
             name: $name,
             path: $path,
-            purpose: Purpose::$purpose,
             media_type: $media_type,
             max_response_bytes: $max_bytes,
             description: $description,
         };)*
 
-        /// Every endpoint. [`PAYMENTS`] takes POST, and the others take GET.
+        /// Every endpoint. [`PAYMENTS`] and [`READS`] take POST, and the others take GET.
         pub const ALL: &[Endpoint] = &[$($constant,)*];
     };
 }
 
 define_endpoints! {
-    PAYMENTS = "submit_payment", "/v1/payments", Payment, BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
+    PAYMENTS = "submit_payment", "/v1/payments", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
         "`CommitCertificate`: the proof that the submitted payment is committed, now or by an earlier submission.";
-    NULLIFIER = "find_payment", "/v1/nullifiers/{nullifier}", Payment, BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
+    READS = "read_privately", "/v1/reads", BINARY_MEDIA_TYPE, MAX_EXCERPT_BYTES,
+        "`ReadResponse`: one bank's part of reads that no two banks can tell apart.";
+    NULLIFIER = "find_payment", "/v1/nullifiers/{nullifier}", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
         "`NullifierStatus`: the payment that spent the nullifier, with its certificate, if there is one.";
-    OPERATION = "get_operation", "/v1/operations/{sequence}", Payment, BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
+    OPERATION = "get_operation", "/v1/operations/{sequence}", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
         "`Option<CommittedOperation>`: the payment, registration or deposit with this sequence number.";
-    STATUS = "get_status", "/v1/status", Status, BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
+    STATUS = "get_status", "/v1/status", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
         "`LedgerStatus`: the newest certified checkpoint and the public parameters.";
-    TILE = "get_tile", "/v1/tiles/{level}/{index}/{width}", Tiles, BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
+    TILE = "get_tile", "/v1/tiles/{level}/{index}/{width}", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
         "`Vec<FieldElement>`: the first `width` nodes of an immutable tile of the note tree.";
-    BUCKET = "get_bucket", "/v1/buckets/{prefix_bits}/{prefix}/{start}/{end}", Buckets, BINARY_MEDIA_TYPE,
+    BUCKET = "get_bucket", "/v1/buckets/{prefix_bits}/{prefix}/{start}/{end}", BINARY_MEDIA_TYPE,
         MAX_RESPONSE_BYTES,
         "`Bucket`: the notes from position `start` to before `end` whose bucket key starts with the prefix.";
-    FREEZE_CHANGES = "get_freeze_update", "/v1/freeze-list/changes/{since_version}", FreezeList, BINARY_MEDIA_TYPE,
+    FREEZE_CHANGES = "get_freeze_update", "/v1/freeze-list/changes/{since_version}", BINARY_MEDIA_TYPE,
         MAX_RESPONSE_BYTES,
         "`FreezeUpdate`: the freeze list's shard roots and its changes after `since_version`.";
-    FREEZE_SHARDS = "get_freeze_excerpt", "/v1/freeze-list/shards/{first_shard}/{shard_count}", FreezeList,
+    FREEZE_SHARDS = "get_freeze_excerpt", "/v1/freeze-list/shards/{first_shard}/{shard_count}",
         BINARY_MEDIA_TYPE, MAX_EXCERPT_BYTES, "`FreezeExcerpt`: the accounts of consecutive shards of the freeze list.";
-    PROVING_KEY = "get_proving_key", "/v1/proving-keys/{hash}", Status, BINARY_MEDIA_TYPE, MAX_PROVING_KEY_BYTES,
+    PROVING_KEY = "get_proving_key", "/v1/proving-keys/{hash}", BINARY_MEDIA_TYPE, MAX_PROVING_KEY_BYTES,
         "The proving key file with this hash.";
-    CHECKPOINT = "get_checkpoint", "/v1/checkpoint", Status, JSON_MEDIA_TYPE, MAX_RESPONSE_BYTES,
+    CHECKPOINT = "get_checkpoint", "/v1/checkpoint", JSON_MEDIA_TYPE, MAX_RESPONSE_BYTES,
         "The newest certified checkpoint in readable form.";
-    GENESIS = "get_genesis", "/v1/genesis", Status, JSON_MEDIA_TYPE, MAX_RESPONSE_BYTES,
+    GENESIS = "get_genesis", "/v1/genesis", JSON_MEDIA_TYPE, MAX_RESPONSE_BYTES,
         "The genesis file. Compare its ledger id with one from a trusted source.";
-    OPENAPI = "get_openapi_document", "/v1/openapi.json", Status, JSON_MEDIA_TYPE, MAX_RESPONSE_BYTES,
+    OPENAPI = "get_openapi_document", "/v1/openapi.json", JSON_MEDIA_TYPE, MAX_RESPONSE_BYTES,
         "The OpenAPI document of this API.";
 }

@@ -9,6 +9,7 @@ mod error;
 mod openapi;
 mod proxy;
 mod query;
+pub mod reads;
 mod response;
 mod submission;
 

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use crate::{
     ErrorCode,
     endpoint::{self, BINARY_MEDIA_TYPE, Endpoint, JSON_MEDIA_TYPE},
+    reads::MAX_REQUEST_BYTES,
     submission::{HEALTHY_BANKS_HEADER, HOLD_PARAMETER, MAX_HOLD_MS},
 };
 
@@ -38,10 +39,14 @@ fn describe_path(endpoint: &Endpoint) -> Value {
             "default": error_response,
         },
     });
-    if *endpoint == endpoint::STATUS {
+    if [endpoint::STATUS, endpoint::READS].contains(endpoint) {
         let description = "The numbers of the banks that should settle a payment promptly, between commas.";
         operation["responses"]["200"]["headers"] =
             json!({ HEALTHY_BANKS_HEADER: { "description": description, "schema": { "type": "string" } } });
+    }
+    if *endpoint == endpoint::READS {
+        operation["requestBody"] = describe_request_body(format!("`ReadRequest`: at most {MAX_REQUEST_BYTES} bytes."));
+        return json!({ "post": operation });
     }
     if *endpoint != endpoint::PAYMENTS {
         return json!({ "get": operation });
@@ -53,12 +58,12 @@ fn describe_path(endpoint: &Endpoint) -> Value {
         "schema": { "type": "integer", "minimum": 0, "maximum": MAX_HOLD_MS, "default": 0 },
     }]);
     operation["responses"]["202"] = error_response;
-    operation["requestBody"] = json!({
-        "description": format!("`Payment`: exactly {} bytes.", Payment::WIRE_SIZE),
-        "required": true,
-        "content": { BINARY_MEDIA_TYPE: {} },
-    });
+    operation["requestBody"] = describe_request_body(format!("`Payment`: exactly {} bytes.", Payment::WIRE_SIZE));
     json!({ "post": operation })
+}
+
+fn describe_request_body(description: String) -> Value {
+    json!({ "description": description, "required": true, "content": { BINARY_MEDIA_TYPE: {} } })
 }
 
 fn describe_parameter(name: &str) -> Value {

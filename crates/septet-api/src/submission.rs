@@ -7,7 +7,7 @@ use septet_crypto::{BANK_COUNT, BankId, Nullifier};
 
 use crate::{ApiError, ErrorCode, endpoint};
 
-/// The response header of `/v1/status` that holds [`HealthyBanks`].
+/// The response header of `/v1/status` and `/v1/reads` that holds [`HealthyBanks`].
 pub const HEALTHY_BANKS_HEADER: &str = "septet-healthy-banks";
 /// The query parameter with which a submission is a backup.
 pub const HOLD_PARAMETER: &str = "hold_ms";

@@ -52,7 +52,7 @@ async fn accept_socks_request(stream: &mut TcpStream) -> (Vec<u8>, Vec<u8>) {
 }
 
 #[tokio::test]
-async fn isolates_purposes_and_payments_through_proxy() {
+async fn isolates_clients_through_proxy() {
     let bank_address = start_bank(Router::new(), None);
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let options = ClientOptions { proxy_address: Some(proxy.local_addr().unwrap().to_string()), ..Default::default() };
@@ -68,8 +68,8 @@ async fn isolates_purposes_and_payments_through_proxy() {
         }
     });
 
-    let client = ApiClient::new(&format!("http://localhost:{}", bank_address.port()), &options).unwrap();
-    for expected_circuit_count in [3, 4] {
+    for expected_circuit_count in [1, 2] {
+        let client = ApiClient::new(&format!("http://localhost:{}", bank_address.port()), &options).unwrap();
         let errors = [
             client.send_query(&GetStatus).await.unwrap_err(),
             client.send_query(&GetTile(TileId { level: 0, index: 0, width: 1 })).await.unwrap_err(),

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use group::Group as _;
 use rand::Rng as _;
 use rand_chacha::ChaCha8Rng;
+use septet_api::reads::{ReadRequest, ReadResponse};
 use septet_crypto::{BankId, SealedBytes, SigningKey, decode, encode};
 use septet_escrow::{BadShareEvidence, Dealing};
 use septet_ledger::{
@@ -42,6 +43,8 @@ pub const DECODERS: &[Decoder] = &[
     describe_type::<SealedBytes>("wallet_envelope"),
     describe_type::<WalletContent>("wallet_content"),
     Decoder { generate_input: generate_batch_evidence, ..describe_type::<BatchEvidence>("batch_evidence") },
+    describe_type::<ReadRequest>("read_request"),
+    describe_type::<ReadResponse>("read_response"),
     describe_type::<Query>("query"),
     describe_type::<QueryResult>("query_result"),
     describe_type::<<WorkerProtocol as Protocol>::Request>("worker_request"),

@@ -1,17 +1,13 @@
 //! The wallet's gap in the freeze list, obtained without naming the account.
 
 use crate::banks::{Banks, reject_response};
-use crate::routing::Subject;
 use crate::{Result, WalletError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
     AccountId, FreezeRoot, FreezeShard, FreezeSummary, FreezeUpdate, GapWitness, MAX_EXCERPT_ACCOUNTS, ShardSlots,
     get_freeze_shard_index,
 };
-use septet_ledger::view::{GetFreezeExcerpt, GetFreezeUpdate};
-
-/// Requested versions are multiples of this, so that they do not show when the wallet last paid.
-const VERSION_GRANULARITY: u64 = 256;
+use septet_ledger::view::GetFreezeExcerpt;
 
 /// The account's shard of the freeze list at one version.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -19,22 +15,22 @@ pub(crate) struct FreezeView {
     pub root: FreezeRoot,
     /// The account's gap, or `None` if the account is frozen.
     pub gap: Option<GapWitness>,
-    version: u64,
+    pub version: u64,
     slots: ShardSlots,
 }
 
 impl FreezeView {
     /// Brings `previous` up to date: by the list's changes, which are the same for all wallets, or else by an excerpt.
-    pub async fn fetch(banks: &Banks, account: &AccountId, previous: Option<&Self>) -> Result<Self> {
+    pub async fn apply_update(
+        banks: &Banks,
+        account: &AccountId,
+        previous: Option<&Self>,
+        update: FreezeUpdate,
+    ) -> Result<Self> {
         let index = get_freeze_shard_index(account);
-        let (version, slots) = previous.map_or((0, [].as_slice()), |view| (view.version, &view.slots));
-        let update =
-            banks.request_agreed(&GetFreezeUpdate { since_version: version - version % VERSION_GRANULARITY }).await?;
-        let (summary, shard) = match replay_changes(index, slots, version, &update) {
+        let (summary, shard) = match replay_changes(index, previous.map_or(&[], |view| &view.slots), &update) {
             Some(shard) => (update.summary, shard),
-            None => {
-                fetch_shard(&banks.isolate_connections(Subject::Account)?, index, update.summary.account_count).await?
-            }
+            None => fetch_shard(&banks.isolate_connections()?, index, update.summary.account_count).await?,
         };
         let gap = shard.find_gap(account, &summary);
         let root = gap.as_ref().and_then(GapWitness::compute_root).unwrap_or_else(|| summary.compute_root());
@@ -42,13 +38,8 @@ impl FreezeView {
     }
 }
 
-fn replay_changes(
-    index: usize,
-    slots: &[(AccountId, u32)],
-    version: u64,
-    update: &FreezeUpdate,
-) -> Option<FreezeShard> {
-    let changes = update.changes.as_ref()?.get((version % VERSION_GRANULARITY) as usize..)?;
+fn replay_changes(index: usize, slots: &[(AccountId, u32)], update: &FreezeUpdate) -> Option<FreezeShard> {
+    let changes = update.changes.as_ref()?;
     let mut shard = FreezeShard::restore(index, slots).ok()?;
     shard.apply(changes);
     (shard.root() == update.summary.shard_roots[index]).then_some(shard)
@@ -62,7 +53,7 @@ async fn fetch_shard(banks: &Banks, index: usize, account_count: u64) -> Result<
     let mut first_shard = index - index % group_size;
     loop {
         let query = GetFreezeExcerpt { first_shard: first_shard as u8, shard_count: group_size.min(255) as u8 };
-        let excerpt = banks.request_agreed(&query).await?;
+        let excerpt = banks.fetch_freeze_excerpt(query).await?;
         if let Some(slots) = excerpt.shards.get(index - first_shard) {
             let shard = FreezeShard::restore(index, slots)
                 .map_err(|error| WalletError::Unavailable(reject_response(error).to_string()))?;

@@ -6,25 +6,25 @@
 mod account;
 mod backoff;
 mod banks;
-mod cohort;
 mod error;
 mod freeze;
 #[doc(hidden)]
 pub mod fuzzing;
 mod instruction;
 mod keys;
+mod migration;
 mod note_encryption;
 mod planner;
+pub mod reads;
 mod receipt;
 mod request;
-mod routing;
 pub mod settlement;
 mod state;
 mod storage;
 mod wallet;
 
 pub use account::{Account, Balance, Prover};
-pub use banks::{ConnectionSettings, DelayHandler};
+pub use banks::{Banks, ConnectionSettings, DelayHandler};
 pub use bip39::Mnemonic;
 pub use error::WalletError;
 pub use instruction::{Destination, Instruction, Memo, PaymentId, Transfer};

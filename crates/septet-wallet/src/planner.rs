@@ -36,6 +36,12 @@ pub(crate) struct Step {
     pub action: Action,
 }
 
+impl Step {
+    pub fn has_input(&self, position: u64) -> bool {
+        self.inputs.0 == position || self.inputs.1 == Some(position)
+    }
+}
+
 pub(crate) struct Round {
     pub steps: Vec<Step>,
     /// The number of payments from this round to the end, not counting later splits.
@@ -43,15 +49,7 @@ pub(crate) struct Round {
 }
 
 /// Plans a round toward paying all `amounts`, or returns `None` if the notes do not suffice.
-///
-/// A note from position `anchored_count` on must wait for the next anchor, so a single payment avoids it if it can.
-pub(crate) fn plan_earliest_round(notes: Vec<SpendableNote>, amounts: &[u64], anchored_count: u64) -> Option<Round> {
-    let anchored_notes = notes.iter().copied().filter(|note| note.position < anchored_count).collect();
-    let is_final = |round: &Round| amounts.len() == 1 && round.steps[0].action == Action::Pay(0);
-    plan_round(anchored_notes, amounts).filter(is_final).or_else(|| plan_round(notes, amounts))
-}
-
-fn plan_round(mut notes: Vec<SpendableNote>, amounts: &[u64]) -> Option<Round> {
+pub(crate) fn plan_round(mut notes: Vec<SpendableNote>, amounts: &[u64]) -> Option<Round> {
     notes.sort_by_key(|note| Reverse(note.amount));
     let oldest = *notes.iter().filter(|note| note.is_registered).min_by_key(|note| note.position)?;
     let flagged_index = notes.iter().position(|note| note.is_registered)?;
@@ -85,7 +83,7 @@ fn plan_single_payment(first: SpendableNote, notes: &[SpendableNote], amount: u6
 
 /// Makes nonempty `steps` spend the flagged note at `position`.
 fn include_input(mut steps: Vec<Step>, position: u64) -> Vec<Step> {
-    if steps.is_empty() || steps.iter().any(|step| step.inputs.0 == position || step.inputs.1 == Some(position)) {
+    if steps.is_empty() || steps.iter().any(|step| step.has_input(position)) {
         return steps;
     }
     steps.truncate(MAX_PARALLEL_PAYMENTS - 1);
@@ -189,15 +187,6 @@ mod tests {
     fn pays_from_two_notes_at_once() {
         assert_eq!(simulate_rounds(vec![(0, true), (5, false), (9, false)], vec![9]), Some((1, 1)));
         assert_eq!(simulate_rounds(vec![(9, false)], vec![9]), None);
-    }
-
-    #[test]
-    fn waits_for_an_anchor_only_if_older_notes_do_not_suffice() {
-        let notes = [0, 1].map(|position| SpendableNote { position, amount: 5, is_registered: position == 0 });
-        let plan_inputs = |amount, anchored_count| {
-            plan_earliest_round(notes.into(), &[amount], anchored_count).unwrap().steps[0].inputs
-        };
-        assert_eq!([plan_inputs(5, 1), plan_inputs(6, 1), plan_inputs(5, 2)], [(0, None), (0, Some(1)), (0, Some(1))]);
     }
 
     #[test]

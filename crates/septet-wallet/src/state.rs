@@ -1,17 +1,20 @@
 //! The content of the wallet file.
 
-use crate::cohort::Cohort;
 use crate::freeze::FreezeView;
 use crate::keys::Salt;
 use crate::{Instruction, Memo, PaymentId, Transfer};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BankId, LedgerId, Note, PartialNoteTree, TILE_WIDTH};
+use septet_ledger::view::PublicParameters;
 use septet_ledger::{Height, NoteTag, Payment, PaymentReference, Sequence};
 use std::collections::{BTreeMap, BTreeSet};
 use zeroize::ZeroizeOnDrop;
 
-/// Number of outputs in a page, which is the unit of trial decryption and coincides with a leaf tile.
+/// Number of outputs in a page, which is the unit in which a change record lists untagged notes.
 pub(crate) const PAGE_SIZE: u64 = TILE_WIDTH as u64;
+
+/// Every sync finds the payments to the bare address below this position. A later one needs its receipt.
+pub(crate) const SCANNED_PREFIX_LENGTH: u64 = 65_536;
 
 /// The part of a wallet that never changes.
 #[derive(BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
@@ -94,12 +97,20 @@ pub(crate) struct Requests {
     pub deadlines_ms: BTreeMap<u32, u64>,
 }
 
+/// The Merkle paths of the unspent notes. A note whose path is incomplete gets it in the next sync.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Paths {
+    pub tree: PartialNoteTree,
+    /// The size of the tree whose complete nodes the paths hold. The path of its last note has all that they gain later.
+    pub note_count: u64,
+}
+
 /// All that the wallet has learned from the ledger, and its payments in flight.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct State {
     /// The highest certified height seen. The wallet accepts no older state.
     pub height: Height,
-    /// The note count of the last completed sync.
+    /// The note count at `synced_time_ms`.
     pub synced_note_count: u64,
     /// The ledger time up to which deposits and paid requests have been looked up.
     pub synced_time_ms: Option<u64>,
@@ -107,8 +118,11 @@ pub(crate) struct State {
     pub is_restoring: bool,
     /// The unspent notes by position, including the inputs of pending payments.
     pub notes: BTreeMap<u64, Note>,
-    pub note_tree: PartialNoteTree,
-    pub cohort: Cohort,
+    pub paths: Paths,
+    /// The parameters of the newest checkpoint seen.
+    pub parameters: Option<PublicParameters>,
+    /// The ledger time until which a payment that another copy of the wallet had started can commit.
+    pub foreign_payment_deadline_ms: u64,
     pub freeze_view: Option<FreezeView>,
     pub pending: Vec<PendingPayment>,
     /// The outgoing payments that expired, until a sync reports them.

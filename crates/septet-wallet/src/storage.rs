@@ -3,7 +3,7 @@
 //! Every save replaces the file atomically, so a reader needs no lock and a crash leaves the old or the new content.
 //! A symbolic link to the file is followed and kept. A hard link keeps the old content, like any other copy.
 
-use crate::{Result, WalletError};
+use crate::{Result, WalletError, migration};
 use anyhow::{Context, anyhow};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use zeroize::Zeroizing;
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 const WALLET_FILE_NAME: &str = "wallet.bin";
 const ENCRYPTION_DOMAIN: &str = "septet/wallet-file/v1";
 /// The length of the version, the salt and the nonce, which is random in every save.
@@ -49,10 +49,14 @@ fn read_header(path: &Path) -> Result<Option<Vec<u8>>> {
 
 fn decrypt_file<T: BorshDeserialize>(path: &Path, passphrase: &str) -> Result<(PassphraseKey, T)> {
     let describe_damage = || format!("{} is damaged; restore the wallet from its seed phrase", path.display());
-    let sealed: SealedBytes =
-        encoding::decode_versioned(FORMAT_VERSION, &files::read_file(path)?).with_context(describe_damage)?;
+    let bytes = files::read_file(path)?;
+    let is_outdated = bytes.first() == Some(&migration::PREVIOUS_FORMAT_VERSION);
+    let version = if is_outdated { migration::PREVIOUS_FORMAT_VERSION } else { FORMAT_VERSION };
+    let sealed: SealedBytes = encoding::decode_versioned(version, &bytes).with_context(describe_damage)?;
     let opened = sealed.open(ENCRYPTION_DOMAIN, passphrase);
     let (key, plaintext) = opened.ok_or_else(|| WalletError::WrongPassphrase(path.to_owned()))?;
+    let plaintext =
+        if is_outdated { migration::upgrade_content(&plaintext).with_context(describe_damage)? } else { plaintext };
     Ok((key, decode(&plaintext).with_context(describe_damage)?))
 }
 

@@ -9,7 +9,7 @@ mod partial;
 mod tests;
 
 pub use frontier::{CompletedNodes, NoteFrontier};
-pub use partial::{PartialNoteTree, TileId};
+pub use partial::{NodeId, PartialNoteTree, TileId, list_path_nodes};
 
 use crate::merkle::compute_empty_roots;
 use crate::poseidon::{Domain, hash_many};

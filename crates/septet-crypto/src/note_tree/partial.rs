@@ -18,11 +18,11 @@ pub struct TileId {
 }
 
 /// A node's height and its index at that height.
-type NodeId = (u8, u64);
+pub type NodeId = (u8, u64);
 
 impl TileId {
     /// Returns the tile from which a complete node is computed, in a tree of `note_count` notes.
-    fn for_node((height, node_index): NodeId, note_count: u64) -> Self {
+    pub fn for_node((height, node_index): NodeId, note_count: u64) -> Self {
         let level = usize::from(height) / TILE_HEIGHT;
         let index = get_ancestor_index(node_index, TILE_HEIGHT - usize::from(height) % TILE_HEIGHT);
         let remaining_count = get_ancestor_index(note_count, level * TILE_HEIGHT) - index * TILE_WIDTH as u64;
@@ -71,6 +71,11 @@ impl PartialNoteTree {
         positions.iter().map(compute_path).collect()
     }
 
+    /// Returns whether the tree holds every complete node in the path of `position`, among `note_count` notes.
+    pub fn has_path(&self, position: u64, note_count: u64) -> bool {
+        position < note_count && list_path_nodes(position, note_count).all(|node| self.nodes.contains_key(&node))
+    }
+
     /// Returns the frontier of the first `note_count` notes, or `None` if a tile is missing.
     pub fn get_frontier(&self, note_count: u64) -> Option<NoteFrontier> {
         NoteFrontier::from_nodes(note_count, |height, index| self.nodes.get(&(height as u8, index)).copied())
@@ -88,13 +93,19 @@ impl PartialNoteTree {
     }
 }
 
+impl Extend<(NodeId, FieldElement)> for PartialNoteTree {
+    fn extend<T: IntoIterator<Item = (NodeId, FieldElement)>>(&mut self, nodes: T) {
+        self.nodes.extend(nodes);
+    }
+}
+
 /// Lists the complete nodes in the paths of `positions` and in the frontier.
 fn list_required_nodes(positions: &[u64], note_count: u64) -> impl Iterator<Item = NodeId> {
     positions.iter().copied().chain([note_count]).flat_map(move |position| list_path_nodes(position, note_count))
 }
 
 /// Lists the complete nodes in the path of `position`.
-fn list_path_nodes(position: u64, note_count: u64) -> impl Iterator<Item = NodeId> {
+pub fn list_path_nodes(position: u64, note_count: u64) -> impl Iterator<Item = NodeId> {
     (0..NOTE_TREE_DEPTH).flat_map(move |height| {
         let start = get_ancestor_index(position, height + 1) * TREE_ARITY as u64;
         let end = get_ancestor_index(note_count, height).min(start + TREE_ARITY as u64);

@@ -96,6 +96,8 @@ define_queries! {
     GetStatus -> LedgerStatus,
     GetTile -> Vec<FieldElement>,
     GetBucket -> Bucket,
+    GetBucketKeys -> BucketKeys,
+    GetNotePosition -> Option<u64>,
     GetFreezeUpdate -> FreezeUpdate,
     GetFreezeExcerpt -> FreezeExcerpt,
     FindPayment -> NullifierStatus,
@@ -136,6 +138,8 @@ impl Query {
             Self::GetStatus(_)
                 | Self::GetTile(_)
                 | Self::GetBucket(_)
+                | Self::GetBucketKeys(_)
+                | Self::GetNotePosition(_)
                 | Self::GetFreezeUpdate(_)
                 | Self::GetFreezeExcerpt(_)
                 | Self::FindPayment(_)

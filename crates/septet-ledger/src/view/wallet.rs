@@ -11,12 +11,14 @@ use std::ops::Range;
 
 /// Most entries in one [`Bucket`].
 pub const MAX_BUCKET_ENTRIES: usize = 256;
+/// Most keys in one [`BucketKeys`]. Its positions are few enough for uniform tags to give half as many.
+pub const MAX_BUCKET_KEYS: usize = 1 << 19;
 
 /// The 32 bits under which banks index a note.
 ///
 /// Keys whose first byte is zero are reserved for registrations and deposits. No payment can enlarge their buckets, so
 /// a wallet finds its deposits with a prefix that is too short to identify its account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct BucketKey(pub u32);
 
 impl BucketKey {
@@ -122,6 +124,23 @@ pub struct BucketEntry {
     /// The note, as [`list_outputs`](crate::execution::list_outputs) returns it.
     pub output: OutputNote,
 }
+
+/// Asks for the keys of a bucket's notes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GetBucketKeys(pub GetBucket);
+
+/// One page of the keys that a [`GetBucketKeys`] selects.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BucketKeys {
+    /// Each key with its note's offset from the first requested position, in order of position.
+    pub keys: Vec<(BucketKey, u32)>,
+    /// The end of the positions that the page covers.
+    pub end: u64,
+}
+
+/// Asks for the position of a payment's output 0. The result is `None` unless the entry is a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GetNotePosition(pub Sequence);
 
 /// Asks for the freeze list's changes after `since_version`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
 use axum::{
     Router,
-    body::{Body, Bytes},
+    body::{Body, Bytes, HttpBody as _},
     extract::FromRequestParts,
     http::{HeaderValue, StatusCode, Uri, header, request::Parts},
     response::Response,
@@ -16,6 +16,7 @@ use septet_api::{
     ApiError, ErrorCode, HEALTHY_BANKS_HEADER, WalletQuery, encode_response,
     endpoint::{self, BINARY_MEDIA_TYPE, JSON_MEDIA_TYPE},
     parse_hold,
+    reads::{MAX_REQUEST_BYTES, ReadRequest},
 };
 use septet_config::BankDirectory;
 use septet_crypto::Digest;
@@ -67,6 +68,10 @@ pub fn create_router<E: Environment>(worker: Arc<Worker<E>>, directory: &BankDir
     };
     let submit_payment =
         async |call: Call<E>, uri: Uri, body: Body| call.finish_response(call.submit_payment(uri, body).await);
+    let answer_reads = async |call: Call<E>, body: Body| {
+        let response = call.finish_response(call.answer_reads(body).await);
+        ([(HEALTHY_BANKS_HEADER, call.api.worker.list_healthy_banks().to_string())], response)
+    };
     let get_proving_key = async |call: Call<E>, uri: Uri| call.finish_response(call.get_proving_key(uri.path()).await);
     let get_status = async |call: Call<E>| {
         let response = call.finish_response(call.get_status(BINARY_MEDIA_TYPE, encode_response));
@@ -87,6 +92,7 @@ pub fn create_router<E: Environment>(worker: Arc<Worker<E>>, directory: &BankDir
         .into_iter()
         .fold(Router::new(), Router::merge)
         .route(endpoint::PAYMENTS.path, post(submit_payment))
+        .route(endpoint::READS.path, post(answer_reads))
         .route(endpoint::STATUS.path, get(get_status))
         .route(endpoint::CHECKPOINT.path, get(get_checkpoint))
         .route(endpoint::PROVING_KEY.path, get(get_proving_key))
@@ -154,6 +160,17 @@ impl<E: Environment> Call<E> {
         Ok(create_response(BINARY_MEDIA_TYPE, UNCACHEABLE, encode_response(&certificate)))
     }
 
+    async fn answer_reads(&self, body: Body) -> Result<Response<Bytes>, ApiError> {
+        let size_limit =
+            body.size_hint().upper().map_or(MAX_REQUEST_BYTES, |size| MAX_REQUEST_BYTES.min(size as usize));
+        let _reservation = self.connection.reserve_bytes(size_limit);
+        let bytes = read_body(body, size_limit, ErrorCode::InvalidQuery).await?;
+        let request = ReadRequest::from_bytes(&bytes).map_err(|error| ApiError::new(ErrorCode::InvalidQuery, error))?;
+        drop(bytes);
+        let response = self.api.worker.answer_reads(request).await?;
+        Ok(create_response(BINARY_MEDIA_TYPE, UNCACHEABLE, encode_response(&response)))
+    }
+
     /// The worker holds the status, so these requests never reach the validator.
     fn get_status(
         &self,
@@ -188,16 +205,23 @@ impl<E: Environment> Call<E> {
     }
 }
 
-/// Copies each frame, because a retained frame of one byte would keep a whole read buffer in memory.
 async fn read_payment(body: Body) -> Result<Payment, ApiError> {
-    let (mut frames, mut bytes) = (body.into_data_stream(), Vec::with_capacity(Payment::WIRE_SIZE));
+    let bytes = read_body(body, Payment::WIRE_SIZE, ErrorCode::MalformedPayment).await?;
+    Payment::from_bytes(&bytes).map_err(|error| ApiError::new(ErrorCode::MalformedPayment, error))
+}
+
+/// Copies each frame, because a retained frame of one byte would keep a whole read buffer in memory.
+async fn read_body(body: Body, size_limit: usize, incomplete_code: ErrorCode) -> Result<Vec<u8>, ApiError> {
+    let (mut frames, mut bytes) = (body.into_data_stream(), Vec::with_capacity(size_limit));
     while let Some(frame) = frames.next().await {
-        let frame = frame.map_err(|_| ApiError::new(ErrorCode::MalformedPayment, "the request body is incomplete"))?;
-        if bytes.len() + frame.len() > Payment::WIRE_SIZE {
-            let message = format!("the request body exceeds {} bytes, the size of a payment", Payment::WIRE_SIZE);
-            return Err(ApiError::new(ErrorCode::RequestTooLarge, message));
+        let frame = frame.map_err(|_| ApiError::new(incomplete_code, "the request body is incomplete"))?;
+        if bytes.len() + frame.len() > size_limit {
+            return Err(ApiError::new(
+                ErrorCode::RequestTooLarge,
+                format!("the request body exceeds {size_limit} bytes"),
+            ));
         }
         bytes.extend_from_slice(&frame);
     }
-    Payment::from_bytes(&bytes).map_err(|error| ApiError::new(ErrorCode::MalformedPayment, error))
+    Ok(bytes)
 }

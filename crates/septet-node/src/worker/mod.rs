@@ -23,6 +23,7 @@ mod proof_keys;
 mod proposed_batches;
 mod queries;
 mod readiness;
+mod reads;
 mod reception;
 mod results;
 mod submissions;
@@ -86,6 +87,7 @@ pub struct Worker<E: Environment> {
     metrics: metrics::WorkerMetrics,
     slowness: readiness::SlownessRecord,
     queries: queries::QueryQueue,
+    reads: reads::ReadService,
     read_limits: fetch::ReadLimits,
 }
 
@@ -117,6 +119,7 @@ impl<E: Environment> Worker<E> {
             metrics: metrics::WorkerMetrics::register(),
             slowness: Default::default(),
             queries: Default::default(),
+            reads: reads::ReadService::new(config.thread_count),
             read_limits: Default::default(),
             context,
             config,

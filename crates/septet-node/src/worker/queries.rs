@@ -2,8 +2,8 @@
 
 use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
 
-use septet_api::{ApiError, ErrorCode, WalletQuery};
-use septet_ledger::view::{Query, QueryError, QueryResult};
+use septet_api::{ApiError, ErrorCode};
+use septet_ledger::view::{Query, QueryError, QueryResult, TypedQuery};
 use septet_link::{Environment, Watched, run_with_timeout};
 use septet_messages::validator::MAX_REQUEST_ITEMS;
 use tokio::sync::{Semaphore, oneshot};
@@ -23,7 +23,7 @@ pub type QueryQueue = Watched<VecDeque<QueuedQuery>>;
 
 /// Returns whether the result is at most one payment.
 fn is_lookup((query, _): &QueuedQuery) -> bool {
-    matches!(query, Query::FindPayment(_) | Query::GetWalletOperation(_))
+    matches!(query, Query::FindPayment(_) | Query::GetWalletOperation(_) | Query::GetNotePosition(_))
 }
 
 /// Removes the leading lookups of a nonempty `queue`, or else one query, and returns those that a wallet still awaits.
@@ -34,7 +34,7 @@ fn take_group(queue: &mut VecDeque<QueuedQuery>) -> Vec<QueuedQuery> {
 
 impl<E: Environment> Worker<E> {
     /// Answers a public query as of the bank's newest certified checkpoint.
-    pub async fn answer_query<Q: WalletQuery>(&self, query: Q) -> Result<Q::Output, ApiError> {
+    pub async fn answer_query<Q: TypedQuery>(&self, query: Q) -> Result<Q::Output, ApiError> {
         let (sender, result) = oneshot::channel();
         self.queries
             .update(|queue| (queue.len() < MAX_WAITING_QUERIES).then(|| queue.push_back((query.into(), sender))))

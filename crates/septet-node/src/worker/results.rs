@@ -10,7 +10,7 @@ use septet_ledger::{
     merkle_range::RangePaths,
     view::{GetStatus, LedgerStatus},
 };
-use septet_link::{Environment, run_blocking};
+use septet_link::{Environment, Watched, run_blocking};
 use septet_messages::validator::{CertifiedResults, ExecutedBatch, ValidatorError};
 use tokio::sync::oneshot;
 
@@ -48,7 +48,7 @@ impl BatchResult {
 
 #[derive(Default)]
 pub struct LedgerFollower {
-    view: Mutex<Option<Arc<LedgerView>>>,
+    view: Watched<Option<Arc<LedgerView>>>,
     /// Whether the validator is reachable and has caught up.
     is_current: Mutex<bool>,
     /// The expiry time and the recipient of the result of each own batch.
@@ -64,6 +64,11 @@ impl LedgerFollower {
     /// Returns the view from which wallets may be answered.
     pub fn get_current_view(&self) -> Option<Arc<LedgerView>> {
         self.get_last_view().filter(|_| *self.is_current.lock())
+    }
+
+    /// Returns the first view that satisfies `condition`.
+    pub async fn wait_for_view(&self, condition: impl Fn(&LedgerView) -> bool) -> Arc<LedgerView> {
+        self.view.wait_until(|view| view.as_ref().filter(|view| condition(view)).cloned()).await
     }
 
     /// The channel closes without a result if the batch expires or the worker misses any block.
@@ -160,7 +165,7 @@ impl<E: Environment> Worker<E> {
             is_lagging,
             execution_delay_ms,
         };
-        *self.ledger.view.lock() = Some(Arc::new(view));
+        self.ledger.view.update(|current| *current = Some(Arc::new(view)));
         Ok(())
     }
 }

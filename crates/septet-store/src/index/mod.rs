@@ -128,16 +128,22 @@ impl Index {
     /// Returns the value of each of `keys` in an index of unique keys.
     pub fn find_values(&self, keys: &[Key]) -> Result<Vec<Option<u64>>> {
         let contents = self.contents.read();
-        let mut values: Vec<_> = keys.iter().map(|&key| contents.scan_overlays(key..=key).next()).collect();
+        let mut values: Vec<_> =
+            keys.iter().map(|&key| Some(contents.scan_overlays(key..=key).next()?.value)).collect();
         let runs = contents.runs.clone();
         drop(contents);
         runs.find_values(keys, &mut values)?;
         Ok(values)
     }
 
-    /// Returns the smallest `limit` values within `value_range` whose key is within `keys`, in ascending order.
-    pub fn scan_values(&self, keys: RangeInclusive<Key>, value_range: Range<u64>, limit: usize) -> Result<Vec<u64>> {
-        let is_in_range = |value: &u64| value_range.contains(value);
+    /// Returns the entries within `keys` that have the smallest `limit` values within `value_range`, in order of value.
+    pub fn scan_entries(
+        &self,
+        keys: RangeInclusive<Key>,
+        value_range: Range<u64>,
+        limit: usize,
+    ) -> Result<Vec<IndexEntry>> {
+        let is_in_range = |entry: &IndexEntry| value_range.contains(&entry.value);
         let overlaps = |range: &Range<u64>| overlaps(range, &value_range);
         let contents = self.contents.read();
         if overlaps(&contents.missing_values) {
@@ -150,16 +156,16 @@ impl Index {
         let mut runs: Vec<_> = runs.iter().filter(|run| overlaps(&run.descriptor.value_range)).collect();
         runs.sort_unstable_by_key(|run| run.descriptor.value_range.start);
         for run in runs {
-            if values.iter().filter(|&&value| value < run.descriptor.value_range.start).count() >= limit {
+            if values.iter().filter(|entry| entry.value < run.descriptor.value_range.start).count() >= limit {
                 break;
             }
             for batch in run.scan_entries(keys.clone()) {
-                values.extend(batch?.iter().map(|entry| entry.value).filter(is_in_range));
+                values.extend(batch?.iter().copied().filter(is_in_range));
                 retain_smallest(&mut values, limit);
             }
         }
         retain_smallest(&mut values, limit);
-        values.sort_unstable();
+        values.sort_unstable_by_key(|entry| entry.value);
         Ok(values)
     }
 
@@ -259,9 +265,9 @@ impl Index {
 }
 
 impl Contents {
-    fn scan_overlays(&self, keys: RangeInclusive<Key>) -> impl Iterator<Item = u64> {
+    fn scan_overlays(&self, keys: RangeInclusive<Key>) -> impl Iterator<Item = IndexEntry> {
         let overlays = [&self.overlay].into_iter().chain(self.sealed_overlay.as_deref());
-        overlays.flat_map(move |overlay| overlay.find_values(keys.clone()))
+        overlays.flat_map(move |overlay| overlay.find_entries(keys.clone()))
     }
 }
 
@@ -277,9 +283,9 @@ fn parse_run_number(index_name: &str, file_name: &str) -> Option<u64> {
     file_name.strip_prefix(index_name)?.strip_prefix('.')?.parse().ok()
 }
 
-fn retain_smallest(values: &mut Vec<u64>, limit: usize) {
+fn retain_smallest(values: &mut Vec<IndexEntry>, limit: usize) {
     if values.len() > limit {
-        values.select_nth_unstable(limit);
+        values.select_nth_unstable_by_key(limit, |entry| entry.value);
         values.truncate(limit);
     }
 }

@@ -44,16 +44,19 @@ impl Overlay {
         }
     }
 
-    /// Returns the values of `keys`. An overlay of unique keys looks up the first key only.
-    pub fn find_values(&self, keys: RangeInclusive<Key>) -> impl Iterator<Item = u64> {
+    /// Returns the entries of `keys`. An overlay of unique keys looks up the first key only.
+    pub fn find_entries(&self, keys: RangeInclusive<Key>) -> impl Iterator<Item = IndexEntry> {
         let (first_key, last_key) = keys.into_inner();
         match self {
-            Self::Unique(shards) => {
-                Either::Left(shards[get_shard_index(first_key)].get(&first_key).copied().into_iter())
-            }
+            Self::Unique(shards) => Either::Left(
+                shards[get_shard_index(first_key)]
+                    .get(&first_key)
+                    .map(|&value| IndexEntry { key: first_key, value })
+                    .into_iter(),
+            ),
             Self::Repeated(entries) => {
                 let range = IndexEntry { key: first_key, value: 0 }..=IndexEntry { key: last_key, value: u64::MAX };
-                Either::Right(entries.range(range).map(|entry| entry.value))
+                Either::Right(entries.range(range).copied())
             }
         }
     }

@@ -8,6 +8,10 @@ use rand::{RngExt, SeedableRng};
 use std::sync::atomic::AtomicBool;
 
 /// Inserts `entries` in batches of `batch_size`, and flushes and compacts before each batch.
+fn list_values(entries: Vec<IndexEntry>) -> Vec<u64> {
+    entries.into_iter().map(|entry| entry.value).collect()
+}
+
 fn build_index(key_kind: KeyKind, entries: &[IndexEntry], batch_size: usize, max_filtered_level: u8) -> Result<Index> {
     let directory = Directory::new(Arc::new(MemoryDisk::default()));
     let index = Index::open(&directory, "test", key_kind, Vec::new(), max_filtered_level)?;
@@ -78,8 +82,8 @@ fn reads_no_run_after_a_complete_page() -> Result<()> {
     let second_run = index.list_runs().into_iter().find(|run| run.value_range.start == 100).unwrap();
     // Every read of the truncated run fails.
     index.directory.open_file(&second_run.file_name)?.set_size(0)?;
-    assert_eq!(index.scan_values(7..=7, 0..400, 100)?, Vec::from_iter(0..100));
-    assert!(index.scan_values(7..=7, 0..400, 101).is_err());
+    assert_eq!(list_values(index.scan_entries(7..=7, 0..400, 100)?), Vec::from_iter(0..100));
+    assert!(index.scan_entries(7..=7, 0..400, 101).is_err());
     Ok(())
 }
 
@@ -117,6 +121,6 @@ proptest! {
         let index = build_index(KeyKind::Repeated, &entries, batch_size, 0)?;
         let values = entries.iter().filter(|entry| (first_key..=last_key).contains(&entry.key)).map(|entry| entry.value);
         let expected: Vec<_> = values.filter(|value| (first_value..end_value).contains(value)).take(limit).collect();
-        prop_assert_eq!(index.scan_values(first_key..=last_key, first_value..end_value, limit)?, expected);
+        prop_assert_eq!(list_values(index.scan_entries(first_key..=last_key, first_value..end_value, limit)?), expected);
     }
 }

@@ -38,6 +38,8 @@ impl CertifiedView {
             Query::GetStatus(query) => self.wrap_answer(query),
             Query::GetTile(query) => self.wrap_answer(query),
             Query::GetBucket(query) => self.wrap_answer(query),
+            Query::GetBucketKeys(query) => self.wrap_answer(query),
+            Query::GetNotePosition(query) => self.wrap_answer(query),
             Query::GetFreezeUpdate(query) => self.wrap_answer(query),
             Query::GetFreezeExcerpt(query) => self.wrap_answer(query),
             Query::FindPayment(query) => self.wrap_answer(query),

@@ -4,11 +4,12 @@ use super::view::{Answer, CertifiedView, ReadResult, require_certified, require_
 use crate::tiles::count_tile_nodes;
 use septet_crypto::{FieldElement, FreezeExcerpt, FreezeUpdate, TILE_LEVEL_COUNT, TILE_WIDTH, TileId};
 use septet_ledger::{
-    BankAction, Operation, SignedAction,
+    BankAction, Operation, Sequence, SignedAction,
     execution::{IndexKey, KeyOrigin, list_outputs},
     view::{
-        Bucket, BucketEntry, BucketKey, CommittedOperation, FindPayment, GetBucket, GetFreezeExcerpt, GetFreezeUpdate,
-        GetStatus, GetTile, GetWalletOperation, LedgerStatus, MAX_BUCKET_ENTRIES, NullifierStatus,
+        Bucket, BucketEntry, BucketKey, BucketKeys, CommittedOperation, FindPayment, GetBucket, GetBucketKeys,
+        GetFreezeExcerpt, GetFreezeUpdate, GetNotePosition, GetStatus, GetTile, GetWalletOperation, LedgerStatus,
+        MAX_BUCKET_ENTRIES, MAX_BUCKET_KEYS, NullifierStatus,
     },
 };
 use std::ops::{Range, RangeInclusive};
@@ -45,28 +46,36 @@ impl Answer for GetTile {
 
 impl Answer for GetBucket {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<Bucket> {
-        let Self { prefix, prefix_bits, positions: Range { start, end } } = self;
-        require_valid(prefix_bits <= 32, || format!("prefix_bits is {prefix_bits}, expected 0 to 32"))?;
-        require_valid(u64::from(prefix) >> prefix_bits == 0, || format!("prefix {prefix} exceeds {prefix_bits} bits"))?;
-        require_valid(start <= end, || format!("positions {start}..{end} end before they start"))?;
-        require_certified(end <= view.state.checkpoint.note_count)?;
+        let (keys, end) = view.find_bucket_page(&self, MAX_BUCKET_ENTRIES, MAX_BUCKET_ENTRIES)?;
+        let entries = keys.into_iter().map(|(_, position)| view.read_bucket_entry(position));
+        Ok(Bucket {
+            entries: entries.collect::<ReadResult<_>>()?,
+            next_position: (end < self.positions.end).then_some(end),
+        })
+    }
+}
 
-        // Base notes have no tags. A page covers no more positions than uniform tags need to fill it.
-        let start = start.max(view.tables.base.get_note_count());
-        let first_prefix = u128::from(prefix) << (32 - prefix_bits);
-        let is_public = prefix_bits >= BucketKey::PUBLIC_PREFIX_BITS && BucketKey(first_prefix as u32).is_public();
-        let is_sparse = |positions| {
-            Ok(is_public
-                && (prefix_bits >= MIN_SPARSE_PREFIX_BITS
-                    || view.bound_public_notes(positions)? >> (prefix_bits - BucketKey::PUBLIC_PREFIX_BITS)
-                        <= MAX_SCANNED_POSITIONS))
+impl Answer for GetBucketKeys {
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<BucketKeys> {
+        let Self(mut bucket) = self;
+        let start = bucket.positions.start;
+        bucket.positions.end = bucket.positions.end.min(start.saturating_add(MAX_PAGE_POSITIONS));
+        let (keys, end) = view.find_bucket_page(&bucket, MAX_BUCKET_KEYS / 2, MAX_BUCKET_KEYS)?;
+        Ok(BucketKeys { keys: keys.into_iter().map(|(key, position)| (key, (position - start) as u32)).collect(), end })
+    }
+}
+
+impl Answer for GetNotePosition {
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<Option<u64>> {
+        require_certified(view.is_certified(self.0))?;
+        let read_position = |sequence: Sequence| -> ReadResult<u64> {
+            if !view.is_certified(sequence) {
+                return Ok(view.state.checkpoint.note_count);
+            }
+            Ok(view.tables.entries.read_record(sequence.0)?.first_note_position)
         };
-        let page_end = find_page_end(start..end, (MAX_BUCKET_ENTRIES as u64) << prefix_bits, is_sparse)?;
-        let prefixes = first_prefix..=first_prefix + (1 << (32 - prefix_bits)) - 1;
-        let positions = view.find_note_positions(prefixes, start..page_end, MAX_BUCKET_ENTRIES + 1)?;
-        let next_position = positions.get(MAX_BUCKET_ENTRIES).copied().or((page_end < end).then_some(page_end));
-        let entries = positions.into_iter().take(MAX_BUCKET_ENTRIES).map(|position| view.read_bucket_entry(position));
-        Ok(Bucket { entries: entries.collect::<ReadResult<_>>()?, next_position })
+        let position = read_position(self.0)?;
+        Ok((read_position(Sequence(self.0.0 + 1))? == position + 2).then_some(position))
     }
 }
 
@@ -96,19 +105,56 @@ impl CertifiedView {
         Ok(2 * entry_count - (positions.end - positions.start))
     }
 
-    fn find_note_positions(
+    /// Returns the keys and positions of the first page of `bucket`, and the end of the positions that it covers.
+    ///
+    /// A page has at most `max_count` notes, and covers no more positions than uniform tags need for `expected_count`.
+    fn find_bucket_page(
+        &self,
+        bucket: &GetBucket,
+        expected_count: usize,
+        max_count: usize,
+    ) -> ReadResult<(Vec<(BucketKey, u64)>, u64)> {
+        let GetBucket { prefix, prefix_bits, positions: Range { start, end } } = *bucket;
+        require_valid(prefix_bits <= 32, || format!("prefix_bits is {prefix_bits}, expected 0 to 32"))?;
+        require_valid(u64::from(prefix) >> prefix_bits == 0, || format!("prefix {prefix} exceeds {prefix_bits} bits"))?;
+        require_valid(start <= end, || format!("positions {start}..{end} end before they start"))?;
+        require_certified(end <= self.state.checkpoint.note_count)?;
+
+        // Base notes have no tags.
+        let start = start.max(self.tables.base.get_note_count());
+        if start >= end {
+            return Ok((Vec::new(), end));
+        }
+        let first_prefix = u128::from(prefix) << (32 - prefix_bits);
+        let is_public = prefix_bits >= BucketKey::PUBLIC_PREFIX_BITS && BucketKey(first_prefix as u32).is_public();
+        let is_sparse = |positions| {
+            Ok(is_public
+                && (prefix_bits >= MIN_SPARSE_PREFIX_BITS
+                    || self.bound_public_notes(positions)? >> (prefix_bits - BucketKey::PUBLIC_PREFIX_BITS)
+                        <= MAX_SCANNED_POSITIONS))
+        };
+        let page_end = find_page_end(start..end, (expected_count as u64) << prefix_bits, is_sparse)?;
+        let prefixes = first_prefix..=first_prefix + (1 << (32 - prefix_bits)) - 1;
+        let mut keys = if prefix_bits == 0 || page_end - start <= MAX_SCANNED_POSITIONS {
+            self.scan_note_keys(prefixes, start..page_end)?
+        } else {
+            let entries = self.tables.tags.scan_entries(prefixes, start..page_end, max_count + 1)?;
+            entries.into_iter().map(|entry| (BucketKey(entry.key as u32), entry.value)).collect()
+        };
+        let end = keys.get(max_count).map_or(page_end, |&(_, position)| position);
+        keys.truncate(max_count);
+        Ok((keys, end))
+    }
+
+    fn scan_note_keys(
         &self,
         prefixes: RangeInclusive<u128>,
         positions: Range<u64>,
-        limit: usize,
-    ) -> ReadResult<Vec<u64>> {
-        if positions.end - positions.start > MAX_SCANNED_POSITIONS {
-            return Ok(self.tables.tags.scan_values(prefixes, positions, limit)?);
-        }
+    ) -> ReadResult<Vec<(BucketKey, u64)>> {
         let base_count = self.tables.base.get_note_count();
         let notes = self.tables.notes.read_records(positions.start - base_count..positions.end - base_count)?;
-        let matches = positions.zip(notes).filter(|(_, note)| prefixes.contains(&note.tag_prefix.into()));
-        Ok(matches.map(|(position, _)| position).take(limit).collect())
+        let keys = notes.into_iter().map(|note| BucketKey(note.tag_prefix)).zip(positions);
+        Ok(keys.filter(|(key, _)| prefixes.contains(&key.0.into())).collect())
     }
 
     fn read_bucket_entry(&self, position: u64) -> ReadResult<BucketEntry> {

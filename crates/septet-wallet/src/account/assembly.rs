@@ -98,11 +98,10 @@ impl Account {
     ) -> Result<Witness> {
         let owner = self.keys.address.account_id;
         let positions: Vec<_> = [inputs.0].into_iter().chain(inputs.1).collect();
-        let paths = self
-            .state
-            .note_tree
-            .compute_paths(&positions, context.anchor.note_count)
-            .expect("the paths are up to date");
+        let is_unspent = positions.iter().all(|position| self.state.notes.contains_key(position));
+        let paths = self.state.paths.tree.compute_paths(&positions, context.anchor.note_count).filter(|_| is_unspent);
+        let paths =
+            paths.ok_or_else(|| WalletError::Proof("a sync has changed the inputs; repeat the command".to_owned()))?;
         let mut notes = paths.into_iter().map(|path| SpentNote { note: self.state.notes[&path.position], path });
         let create_dummy =
             || SpentNote::create_dummy(owner, self.keys.derive_dummy_blinding(&self.derive_nullifier(inputs.0)));

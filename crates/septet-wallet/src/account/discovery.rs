@@ -4,7 +4,7 @@ use super::Account;
 use crate::keys::Salt;
 use crate::note_encryption::{ChangeRecord, decrypt_note, read_public_note};
 use crate::request::get_ledger_prefix;
-use crate::state::{PAGE_SIZE, PendingPayment, SentPayment, Watch};
+use crate::state::{PAGE_SIZE, PendingPayment, SCANNED_PREFIX_LENGTH, SentPayment, Watch};
 use crate::{Destination, Event, HistoryEntry, MAX_REQUEST_LIFETIME, Memo, PaymentRequest, Transfer};
 use rayon::prelude::*;
 use septet_crypto::{EscrowKeystream, EscrowPoint, Note, derive_account_tag};
@@ -30,6 +30,15 @@ impl Account {
         }
     }
 
+    /// Makes the next sync fetch the public notes that lack a path, without showing their positions.
+    pub(crate) fn rewind_public_watches(&mut self) {
+        let positions: Vec<_> =
+            self.list_notes_without_path().filter(|&position| self.is_public_note(position)).collect();
+        for watch in positions.into_iter().flat_map(|position| [Watch::Account, Watch::Change(position)]) {
+            self.state.watches.entry(watch).and_modify(|start| *start = 0);
+        }
+    }
+
     /// Returns whether a restored wallet would find a payment of the next request.
     pub(crate) fn can_issue_request(&self) -> bool {
         self.state.requests.issued_count < self.state.requests.recorded_count + REQUEST_GAP_LIMIT
@@ -43,7 +52,7 @@ impl Account {
         lifetime: Duration,
     ) -> PaymentRequest {
         let index = self.state.requests.issued_count;
-        self.watch_requests(index + 1, self.state.synced_note_count, compute_watch_deadline(time_ms, lifetime));
+        self.watch_requests(index + 1, self.state.paths.note_count, compute_watch_deadline(time_ms, lifetime));
         PaymentRequest {
             address: self.keys.address,
             ledger_prefix: get_ledger_prefix(&self.identity.ledger_id),
@@ -117,20 +126,17 @@ impl Account {
     /// Trial-decrypts `entries`, to which nothing on the ledger leads.
     pub(crate) fn apply_scanned_entries(&mut self, entries: &[BucketEntry]) {
         let positions = self.credit_decrypted_entries(entries);
-        self.state.unrecorded_positions.extend(positions);
+        self.state
+            .unrecorded_positions
+            .extend(positions.into_iter().filter(|&position| position >= SCANNED_PREFIX_LENGTH));
     }
 
-    /// Returns a page to which a change record leads, and that remains to be trial-decrypted.
-    pub(crate) fn find_expected_page(&self) -> Option<u64> {
-        let position = self.state.expected_positions.first();
-        position.map(|position| position / PAGE_SIZE).or(self.state.expected_pages.first().copied())
-    }
-
-    /// Trial-decrypts the `entries` of the expected `page`.
-    pub(crate) fn apply_expected_page(&mut self, page: u64, entries: &[BucketEntry]) {
+    /// Trial-decrypts `entries`, to which change records lead.
+    pub(crate) fn apply_expected_entries(&mut self, entries: &[BucketEntry]) {
         self.credit_decrypted_entries(entries);
-        self.state.expected_positions.retain(|position| position / PAGE_SIZE != page);
-        self.state.expected_pages.remove(&page);
+        for entry in entries {
+            self.state.expected_positions.remove(&entry.position);
+        }
     }
 
     /// Credits the `entries` that pay the wallet, whatever their tags. Returns the positions of the new unspent notes.
@@ -163,7 +169,9 @@ impl Account {
         }
         self.state.notes.insert(position, note);
         if note.is_registered {
-            self.state.watches.insert(Watch::Change(position), position);
+            // A range that starts at the registration would point to the account.
+            let start = if self.is_public_note(position) { 0 } else { position };
+            self.state.watches.insert(Watch::Change(position), start);
         }
     }
 
@@ -224,7 +232,10 @@ impl Account {
     /// Releases the payments that had expired by then without producing change. They have not committed and never will.
     pub(crate) fn finish_sync(&mut self, note_count: u64, time_ms: u64) {
         let state = &mut self.state;
-        (state.synced_note_count, state.is_restoring) = (note_count, false);
+        let lifetime_ms = self.network.genesis.anchor_lifetime_ms;
+        if std::mem::take(&mut state.is_restoring) {
+            state.foreign_payment_deadline_ms = time_ms + lifetime_ms;
+        }
         state.restored_note_count = state.restored_note_count.min(note_count);
         let deadlines_ms = &mut state.requests.deadlines_ms;
         for deadline_ms in deadlines_ms.values_mut().filter(|deadline_ms| **deadline_ms == u64::MAX) {
@@ -235,7 +246,6 @@ impl Account {
             *deadline_ms >= time_ms || !is_current(&state.watches, Watch::Request(index))
         });
         state.watches.retain(|watch, _| !matches!(watch, Watch::Request(index) if !deadlines_ms.contains_key(index)));
-        let lifetime_ms = self.network.genesis.anchor_lifetime_ms;
         let expired = state.pending.extract_if(.., |pending| {
             pending.is_expired(time_ms, lifetime_ms) && is_current(&state.watches, Watch::Change(pending.inputs.0))
         });

@@ -11,8 +11,7 @@ pub(crate) use discovery::{REQUEST_GAP_LIMIT, compute_watch_deadline};
 use crate::banks::is_outdated;
 use crate::keys::Keys;
 use crate::planner::SpendableNote;
-use crate::routing::BankOrder;
-use crate::state::{Identity, State};
+use crate::state::{Identity, Paths, State};
 use crate::{Destination, Event, HistoryEntry, PaymentId, Result, Transfer, WalletError, storage};
 use septet_crypto::{AccountKey, Address, BankId, FieldElement, Nullifier};
 use septet_ledger::{Genesis, NetworkFile, WithdrawalClaim};
@@ -173,10 +172,6 @@ impl Account {
         self.state.synced_time_ms.max(history_time_ms).unwrap_or_default()
     }
 
-    pub(crate) fn derive_bank_order(&self) -> BankOrder {
-        BankOrder::derive(&self.identity.seed, Some(self.identity.home_bank))
-    }
-
     fn derive_nullifier(&self, position: u64) -> Nullifier {
         self.keys.spending_key.derive_nullifier(&self.state.notes[&position].commit(), position)
     }
@@ -186,10 +181,16 @@ impl Account {
         self.state.notes[&position].blinding == FieldElement::ZERO
     }
 
-    /// Returns the positions below `note_count` of the unspent public notes, and those of the other unspent notes.
-    pub(crate) fn partition_notes(&self, note_count: u64) -> (Vec<u64>, Vec<u64>) {
-        let positions = self.state.notes.range(..note_count).map(|(&position, _)| position);
-        positions.partition(|&position| self.is_public_note(position))
+    /// Returns the positions of the unspent notes whose paths are incomplete.
+    pub(crate) fn list_notes_without_path(&self) -> impl Iterator<Item = u64> {
+        let Paths { tree, note_count } = &self.state.paths;
+        self.state.notes.keys().copied().filter(|&position| !tree.has_path(position, *note_count))
+    }
+
+    /// Discards the nodes that no unspent note needs.
+    pub(crate) fn prune_paths(&mut self) {
+        let positions: Vec<_> = self.state.notes.keys().copied().collect();
+        self.state.paths.tree = self.state.paths.tree.extract_paths(&positions, self.state.paths.note_count);
     }
 
     /// Returns the position of a note that can be input 0 of a new payment.

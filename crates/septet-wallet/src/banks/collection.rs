@@ -1,7 +1,6 @@
 //! The event loop of one request.
 
 use super::Banks;
-use super::failover::Failover;
 use super::failures::Failures;
 use super::schedule::{RequestKind, Schedule};
 use crate::{Result, WalletError};
@@ -17,11 +16,11 @@ const RECONNECT_PERIOD: Duration = Duration::from_millis(500);
 pub(super) const DELAY_REPORT_TIME: Duration = Duration::from_secs(2);
 
 impl Banks {
-    /// Sends `request` to the banks of the route, and passes their answers to `decide` until it has a result.
+    /// Sends `request` to the banks, and passes their answers to `decide` until it has a result.
     pub(super) async fn collect_answers<T, R, F>(
         &self,
         kind: RequestKind,
-        request: impl Fn(ApiClient) -> F,
+        request: impl Fn(BankId, ApiClient) -> F,
         mut decide: impl FnMut(BankId, T) -> Option<R>,
     ) -> Result<R>
     where
@@ -29,9 +28,7 @@ impl Banks {
     {
         let start = Instant::now();
         let (deadline, mut report_time) = (start + self.get_timeout(), Some(start + DELAY_REPORT_TIME));
-        let mut failover = Failover::new(&self.routes[self.subject as usize], self.get_failover_delay(), start);
-        let mut banks = self.preference.lock().clone();
-        banks.retain(|bank| failover.get_eligible_banks().contains(bank));
+        let banks = self.preference.lock().clone();
         let (mut schedule, mut failures) = (Schedule::new(kind, banks, start), Failures::default());
         let mut calls = FuturesUnordered::new();
         while let now = Instant::now()
@@ -40,15 +37,11 @@ impl Banks {
             if report_time.take_if(|time| *time <= now).is_some() {
                 self.report_delay(&failures);
             }
-            let reachable_count = self.count_reachable_banks(failover.get_eligible_banks(), &failures);
-            if let Some(bank) = failover.add_bank(now, reachable_count < kind.get_initial_count()) {
-                schedule.add_bank(bank, now);
-            }
             for attempt in schedule.start_attempts(now) {
                 failures.record_attempt(attempt);
                 calls.push(self.call_bank(attempt, &request));
             }
-            let timers = [Some(schedule.due_time), failover.get_due_time(), report_time];
+            let timers = [Some(schedule.due_time), report_time];
             let (attempt, answer) = tokio::select! {
                 biased;
                 Some(response) = calls.next() => response,
@@ -84,17 +77,17 @@ impl Banks {
         WalletError::Unavailable(format!("no result within {timeout_seconds} s; {}", failures.describe_delay()))
     }
 
-    /// Counts the `banks` that may be reachable. A bank is unreachable once each of its workers has refused a
+    /// Counts the banks that may be reachable. A bank is unreachable once each of its workers has refused a
     /// connection and one has refused another.
-    fn count_reachable_banks(&self, banks: &[BankId], failures: &Failures) -> usize {
+    fn count_reachable_banks(&self, failures: &Failures) -> usize {
         let is_reachable =
             |&index: &usize| failures.connection_failure_counts[index].max(1) <= self.workers[index].lock().len();
-        banks.iter().map(|bank| bank.to_index()).filter(is_reachable).count()
+        (0..BANK_COUNT).filter(is_reachable).count()
     }
 
     /// Fails unless `required_count` banks may be reachable.
     pub(super) fn require_reachable_banks(&self, required_count: usize, failures: &Failures) -> Result<()> {
-        let reachable_count = self.count_reachable_banks(&BankId::ALL, failures);
+        let reachable_count = self.count_reachable_banks(failures);
         let Some(cause) = failures.last_failure.as_ref().filter(|_| reachable_count < required_count) else {
             return Ok(());
         };

@@ -1,20 +1,19 @@
 //! Requests to seven banks, of which two may lie, stall or be down.
 
 mod collection;
-mod failover;
 mod failures;
 mod schedule;
+mod shared_read;
 mod submission;
 
-use crate::routing::{AGREEMENT_COUNT, BankOrder, Route, Subject};
 use crate::{Result, WalletError};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use schedule::{Attempt, HEDGE_DELAY, RequestKind};
-use septet_api::{ApiClient, ClientError, ClientOptions, WalletQuery};
-use septet_crypto::{BANK_COUNT, BankId, QUORUM};
-use septet_ledger::NetworkFile;
+use schedule::{Attempt, RequestKind};
+use septet_api::{ApiClient, ClientError, ClientOptions};
+use septet_crypto::{BANK_COUNT, BankId, MAX_FAULTY_BANKS, QUORUM};
+use septet_ledger::{Genesis, NetworkFile};
 use septet_ledger::{
     Height,
     view::{GetStatus, LedgerStatus},
@@ -25,6 +24,8 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+/// Number of banks among which one is honest.
+pub(crate) const AGREEMENT_COUNT: usize = MAX_FAULTY_BANKS + 1;
 /// Time without a completed download after which one more bank is asked.
 const DOWNLOAD_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// An idle ledger certifies a checkpoint every second. The remainder allows for an inexact local clock.
@@ -63,32 +64,30 @@ pub(crate) fn is_outdated(time_ms: u64) -> bool {
     UNIX_EPOCH.elapsed().unwrap_or_default().abs_diff(Duration::from_millis(time_ms)) > MAX_CHECKPOINT_AGE
 }
 
-/// Connections to every bank.
+/// One session: connections to the banks, each of which can link the requests that it receives through them.
 #[derive(Clone)]
-pub(crate) struct Banks {
+pub struct Banks {
     network: Arc<NetworkFile>,
     settings: ConnectionSettings,
     /// Each bank's workers, the preferred one first.
     workers: Arc<[Mutex<VecDeque<ApiClient>>]>,
-    /// A random order of the banks, with those that failed or stalled last.
+    /// A random order of the banks, with those that answered the last read first, and those that failed or stalled last.
     preference: Arc<Mutex<Vec<BankId>>>,
-    /// The route of each [`Subject`].
-    routes: Arc<[Route; 3]>,
-    subject: Subject,
-    pub delay_handler: DelayHandler,
+    /// Groups of banks whose results did not combine.
+    failed_groups: Arc<Mutex<VecDeque<[BankId; AGREEMENT_COUNT]>>>,
+    pub(crate) delay_handler: DelayHandler,
 }
 
 impl Banks {
-    pub fn new(network: Arc<NetworkFile>, settings: ConnectionSettings, order: BankOrder) -> Result<Self> {
+    /// Creates a session, which connects on demand.
+    pub fn new(network: Arc<NetworkFile>, settings: ConnectionSettings) -> Result<Self> {
         let has_url = |bank: &BankId| !network.wallet_urls[bank.to_index()].is_empty();
         let mut preference: Vec<_> = BankId::ALL.into_iter().filter(has_url).collect();
         preference.shuffle(&mut rand::rng());
-        let subjects = [Subject::Ledger, Subject::Account, Subject::Payments];
         Ok(Self {
             workers: Self::create_workers(&network, &settings)?,
             preference: Arc::new(Mutex::new(preference)),
-            routes: Arc::new(subjects.map(|subject| order.create_route(subject, has_url))),
-            subject: Subject::Ledger,
+            failed_groups: Arc::default(),
             delay_handler: Arc::new(|_| {}),
             network,
             settings,
@@ -113,32 +112,30 @@ impl Banks {
         (0..BANK_COUNT).map(create_clients).collect::<Result<_, _>>().map_err(WalletError::from_invalid_input)
     }
 
-    /// Returns clients for queries about `subject` that share no connection or proxy circuit with these.
-    pub fn isolate_connections(&self, subject: Subject) -> Result<Self> {
-        Ok(Self { workers: Self::create_workers(&self.network, &self.settings)?, subject, ..self.clone() })
+    /// Returns a session that shares no connection, proxy circuit or choice of banks with this one.
+    pub fn isolate_connections(&self) -> Result<Self> {
+        Ok(Self {
+            delay_handler: self.delay_handler.clone(),
+            ..Self::new(self.network.clone(), self.settings.clone())?
+        })
     }
 
-    pub fn has_proxy(&self) -> bool {
-        self.settings.proxy_address.is_some()
+    pub(crate) fn get_genesis(&self) -> &Genesis {
+        &self.network.genesis
     }
 
-    pub fn get_timeout(&self) -> Duration {
+    pub(crate) fn get_timeout(&self) -> Duration {
         Duration::from_secs(self.settings.timeout_seconds.into())
-    }
-
-    /// Returns the time without a result after which one more bank of a route becomes eligible. It must exceed the time
-    /// that Tor usually takes to build a circuit.
-    pub fn get_failover_delay(&self) -> Duration {
-        if self.has_proxy() { self.get_timeout() / 4 } else { HEDGE_DELAY }
     }
 
     /// Returns the first result of `download`, which must itself verify the proving key that it receives.
     ///
     /// A download may outlast the timeout, so at most three banks share the bandwidth. One of them is honest.
-    pub async fn download_verified<T, F>(&self, download: impl Fn(ApiClient) -> F) -> Result<T>
+    pub(crate) async fn download_verified<T, F>(&self, download: impl Fn(ApiClient) -> F) -> Result<T>
     where
         F: Future<Output = Result<T, ClientError>>,
     {
+        let download = |_, client| download(client);
         let count_workers = |bank: BankId| (bank, self.workers[bank.to_index()].lock().len());
         let mut waiting: VecDeque<_> = self.preference.lock().clone().into();
         let mut attempt_counts: BTreeMap<_, _> = waiting.iter().copied().map(count_workers).collect();
@@ -163,23 +160,11 @@ impl Banks {
     }
 
     /// Returns the first result of `request`, which must itself verify the response.
-    pub async fn request_verified<T, F>(&self, request: impl Fn(ApiClient) -> F) -> Result<T>
+    pub(crate) async fn request_verified<T, F>(&self, request: impl Fn(ApiClient) -> F) -> Result<T>
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        self.collect_answers(RequestKind::VerifiedQuery, request, |_, answer| Some(answer)).await
-    }
-
-    /// Returns an answer that three banks gave, and so an honest one.
-    pub async fn request_agreed<Q: WalletQuery<Output: PartialEq>>(&self, query: &Q) -> Result<Q::Output> {
-        let mut answers = BTreeMap::new();
-        let decide = |bank, answer| {
-            answers.insert(bank, answer);
-            let agreement_count = answers.values().filter(|&other| *other == answers[&bank]).count();
-            if agreement_count < AGREEMENT_COUNT { None } else { answers.remove(&bank) }
-        };
-        self.collect_answers(RequestKind::AgreedQuery, |client| async move { client.send_query(query).await }, decide)
-            .await
+        self.collect_answers(RequestKind::VerifiedQuery, |_, client| request(client), |_, answer| Some(answer)).await
     }
 
     /// Returns the newest of three banks' certified states, since one bank could mark the wallet with an old anchor.
@@ -205,11 +190,12 @@ impl Banks {
             let needs_more_answers = requires_quorum && is_outdated(newest.certified_checkpoint.checkpoint.time_ms);
             (answers.len() >= if needs_more_answers { QUORUM } else { AGREEMENT_COUNT }).then(|| newest.clone())
         };
-        let mut newest = self.collect_answers(RequestKind::AgreedQuery, request, decide).await?;
-        let call_bank = |&bank| self.call_bank(Attempt::from(bank), &request);
+        let mut newest =
+            self.collect_answers(RequestKind::AgreedQuery(Duration::ZERO), |_, client| request(client), decide).await?;
+        let (banks, request) = (self.preference.lock().clone(), |_, client| request(client));
         // No request is sent unless it is polled.
         let mut requests: FuturesUnordered<_> =
-            self.routes[Subject::Ledger as usize].banks.iter().map(call_bank).collect();
+            banks.into_iter().map(|bank| self.call_bank(Attempt::from(bank), &request)).collect();
         let deadline = Instant::now() + STATUS_POLL_TIMEOUT;
         while is_outdated(newest.certified_checkpoint.checkpoint.time_ms)
             && let Ok(Some((Attempt { bank, .. }, answer))) = timeout_at(deadline, requests.next()).await
@@ -223,7 +209,7 @@ impl Banks {
     }
 
     /// Calls the preferred worker of the bank of `attempt`. After a failure, the next call goes to another worker.
-    async fn call_bank<T, F>(&self, attempt: Attempt, request: &impl Fn(ApiClient) -> F) -> (Attempt, F::Output)
+    async fn call_bank<T, F>(&self, attempt: Attempt, request: &impl Fn(BankId, ApiClient) -> F) -> (Attempt, F::Output)
     where
         F: Future<Output = Result<T, ClientError>>,
     {
@@ -232,7 +218,7 @@ impl Banks {
             sleep(delay).await;
         }
         let client = self.workers[bank.to_index()].lock()[0].clone();
-        let answer = request(client.clone()).await;
+        let answer = request(bank, client.clone()).await;
         if answer.is_err() {
             self.workers[bank.to_index()]
                 .lock()

@@ -1,7 +1,7 @@
 //! When a request goes to one more bank, and to which.
 
+use super::AGREEMENT_COUNT;
 use crate::backoff::{Backoff, increase_repeat_delay, is_busy};
-use crate::routing::AGREEMENT_COUNT;
 use septet_api::ClientError;
 use septet_crypto::BankId;
 use std::collections::{BTreeSet, VecDeque};
@@ -9,21 +9,25 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// Time without an answer after which one more bank is asked.
-pub(super) const HEDGE_DELAY: Duration = Duration::from_millis(750);
+const HEDGE_DELAY: Duration = Duration::from_millis(750);
+/// Three banks are asked, so at least one answers. The others may then take this long, and a quarter of its time.
+const STRAGGLER_DELAY: Duration = Duration::from_millis(40);
+/// Time without any of three answers after which one more bank is asked. It exceeds a bank's wait for a checkpoint.
+const SILENCE_DELAY: Duration = Duration::from_secs(2);
 
 /// How a request uses the banks.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum RequestKind {
     /// One bank's answer suffices, because the wallet verifies it.
     VerifiedQuery,
-    /// Three banks must answer.
-    AgreedQuery,
+    /// Three banks must answer. One may take this much longer than another, for its transfers or its disk.
+    AgreedQuery(Duration),
 }
 
 impl RequestKind {
     /// Returns the number of banks that are asked at the start.
     pub fn get_initial_count(self) -> usize {
-        if self == Self::AgreedQuery { AGREEMENT_COUNT } else { 1 }
+        if matches!(self, Self::AgreedQuery(_)) { AGREEMENT_COUNT } else { 1 }
     }
 }
 
@@ -43,6 +47,7 @@ impl From<BankId> for Attempt {
 
 /// The attempts of one request. One more starts whenever an attempt fails or stalls, or all have ended.
 pub(super) struct Schedule {
+    kind: RequestKind,
     queue: VecDeque<Attempt>,
     /// The banks with an attempt in flight.
     pub active_banks: Vec<BankId>,
@@ -51,25 +56,31 @@ pub(super) struct Schedule {
     /// The time at which the next `due_count` attempts start.
     pub due_time: Instant,
     due_count: usize,
+    start: Instant,
+    /// The time between attempts while none ends.
+    hedge_delay: Duration,
+    has_answer: bool,
     retry_backoff: Backoff,
 }
 
 impl Schedule {
     pub fn new(kind: RequestKind, banks: impl IntoIterator<Item = BankId>, now: Instant) -> Self {
         Self {
+            kind,
             queue: banks.into_iter().map(Attempt::from).collect(),
             active_banks: Vec::new(),
             busy_banks: BTreeSet::new(),
             due_time: now,
             due_count: kind.get_initial_count(),
+            start: now,
+            hedge_delay: if let RequestKind::AgreedQuery(allowance) = kind {
+                SILENCE_DELAY + allowance
+            } else {
+                HEDGE_DELAY
+            },
+            has_answer: false,
             retry_backoff: Backoff::default(),
         }
-    }
-
-    /// Makes an attempt at `bank` due at `now`, even during a backoff.
-    pub fn add_bank(&mut self, bank: BankId, now: Instant) {
-        self.queue.push_front(bank.into());
-        self.due_time = now;
     }
 
     /// Returns the attempts that start at `now`.
@@ -79,7 +90,7 @@ impl Schedule {
         }
         let attempts: Vec<_> = self.queue.drain(..self.due_count.min(self.queue.len())).collect();
         self.active_banks.extend(attempts.iter().map(|attempt| attempt.bank));
-        (self.due_time, self.due_count) = (now + HEDGE_DELAY, 1);
+        (self.due_time, self.due_count) = (now + self.hedge_delay, 1);
         attempts
     }
 
@@ -97,6 +108,18 @@ impl Schedule {
         let is_busy = error.and_then(ClientError::get_code).is_some_and(is_busy);
         self.busy_banks.remove(&bank);
         self.busy_banks.extend(is_busy.then_some(bank));
+        if let RequestKind::AgreedQuery(allowance) = self.kind
+            && error.is_none()
+            && !self.active_banks.is_empty()
+        {
+            if !std::mem::replace(&mut self.has_answer, true) {
+                // Two more banks suffice: they replace two faulty ones, or one of them replaces the only faulty one.
+                let straggler_delay = STRAGGLER_DELAY + (now - self.start) / 4 + allowance;
+                (self.due_time, self.due_count) = (now + straggler_delay, 2);
+                self.hedge_delay = now - self.start + straggler_delay;
+            }
+            return;
+        }
         let needs_backoff = is_busy && self.has_busy_honest_bank();
         self.due_time = match self.active_banks.is_empty() {
             true if needs_backoff => now + self.retry_backoff.draw_delay(),
@@ -158,6 +181,16 @@ mod tests {
     fn asks_one_more_bank_after_each_hedge_delay() {
         let times = simulate_attempts(RequestKind::VerifiedQuery, |_| (TIMEOUT, ErrorCode::Unavailable));
         assert_eq!(times, [0, 1, 2, 3, 4, 5, 6].map(|index| HEDGE_DELAY * index));
+    }
+
+    #[test]
+    fn replaces_two_silent_banks_soon_after_the_first_answer() {
+        let (start, latency) = (Instant::now(), Duration::from_millis(100));
+        let mut schedule = Schedule::new(RequestKind::AgreedQuery(Duration::ZERO), BankId::ALL, start);
+        let attempts = schedule.start_attempts(start);
+        schedule.finish_attempt(attempts[0], None, start + latency);
+        assert_eq!(schedule.due_time - start, latency + Duration::from_millis(65));
+        assert_eq!((attempts.len(), schedule.start_attempts(schedule.due_time).len()), (3, 2));
     }
 
     #[test]

@@ -20,7 +20,7 @@ impl Banks {
     pub async fn submit_payment(&self, payment: &Payment) -> Result<Result<CommitCertificate, ApiError>> {
         let failures = Mutex::new(Failures::default());
         let submit = async |bank: BankId, hold| {
-            let request = |client: ApiClient| async move {
+            let request = |_, client: ApiClient| async move {
                 let certificate = client.submit_with_hold(payment, hold).await?;
                 certificate.verify(&self.network.genesis, &payment.body.compute_hash()).map_err(reject_response)?;
                 Ok(certificate)

@@ -1,63 +1,95 @@
 //! What the ledger shows of the pending payments.
 
-use super::Wallet;
 use super::lookup::Scope;
-use crate::{Result, WalletError};
+use super::{SettledPayment, Wallet};
+use crate::state::Watch;
+use crate::{PaymentId, Result};
 use septet_api::ErrorCode;
 use septet_ledger::Checkpoint;
-use septet_ledger::view::LedgerStatus;
-use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use septet_ledger::view::BucketEntry;
+use std::{collections::BTreeMap, time::Duration};
+use tokio::time::{sleep, timeout};
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a completed payment waits for the position of its change. Any later operation can also find it.
+pub(super) const CHANGE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Wallet {
+    /// Like [`Self::submit_pending_payments`], and then asks the banks that settled a single payment for its change.
+    pub(super) async fn complete_pending_payments(&mut self) -> Result<BTreeMap<PaymentId, SettledPayment>> {
+        let settled = self.submit_pending_payments().await?;
+        if let [pending] = self.state.pending.as_slice()
+            && let Some(payment) = settled.get(&pending.instruction.transfer.id)
+        {
+            timeout(CHANGE_LOOKUP_TIMEOUT, self.fetch_change(pending.inputs.0, payment)).await.ok();
+        }
+        Ok(settled)
+    }
+
+    /// Applies the outputs of `payment`, whose input 0 is at `input_position`, if the paths are still at its anchor.
+    async fn fetch_change(&mut self, input_position: u64, payment: &SettledPayment) -> Result<()> {
+        let anchor = self
+            .last_anchor
+            .filter(|anchor| anchor.root == payment.body.anchor && anchor.note_count == self.state.paths.note_count);
+        let (Some(anchor), Some(escrow_key)) = (anchor, self.get_escrow_key()) else { return Ok(()) };
+        let (position, nodes) = self.banks.fetch_change(payment.reference.sequence, &anchor).await?;
+        self.account.state.paths.tree.merge_nodes(nodes);
+        self.account.state.paths.note_count = position + 2;
+        let [change, output] = [0, 1].map(|index| BucketEntry {
+            position: position + index as u64,
+            reference: payment.reference,
+            time_ms: payment.certificate.entry.time_ms,
+            output: payment.body.outputs[index],
+        });
+        self.account.apply_tagged_entry(Watch::Change(input_position), &change, &escrow_key);
+        if self.state.expected_positions.contains(&output.position) {
+            self.account.apply_expected_entries(&[output]);
+        }
+        self.account.prune_paths();
+        self.save_state()
+    }
+
+    /// Makes every known note spendable: finds the change of committed payments, and finishes a restore or a sync.
+    pub(super) async fn locate_change(&mut self) -> Result<()> {
+        self.recover_missing_paths().await?;
+        if self.state.pending.is_empty() && !self.state.is_restoring {
+            return Ok(());
+        }
+        // Change follows its payment's anchor, and a shorter range shows a shorter prefix.
+        let state = &mut self.account.state;
+        for pending in state.pending.iter().filter(|pending| pending.is_committed) {
+            if let Some(anchor) = self.last_anchor.filter(|anchor| anchor.root == pending.payment.body.anchor) {
+                state.watches.insert(Watch::Change(pending.inputs.0), anchor.note_count);
+            }
+        }
+        self.run_lookups(Scope::PendingChange).await
+    }
+
     /// Drops the payments that the ledger shows as committed, superseded or expired, and proves the stale ones again.
     pub(super) async fn recover_from_rejection(&mut self, code: ErrorCode) -> Result<()> {
-        let status = self.fetch_status().await?;
-        let Checkpoint { freeze_root, time_ms, .. } = status.certified_checkpoint.checkpoint;
-        let lifetime_ms = self.get_genesis().anchor_lifetime_ms;
-        let stale = self.state.pending.iter().filter(|pending| {
-            !pending.is_committed
-                && pending.payment.body.freeze_root != freeze_root
-                && !pending.is_expired(time_ms, lifetime_ms)
-        });
-        // No more than can be proved at once, or the next freeze could overtake all of them again.
-        let stale = stale.take(rayon::current_num_threads());
-        let stale: Vec<_> = stale.map(|pending| (pending.instruction.clone(), pending.inputs)).collect();
-        if !stale.is_empty() {
-            return self.prove_payments(stale).await;
-        }
-        self.find_outputs_and_paths(&status, Scope::PendingChange).await?;
-        if code == ErrorCode::SpentNullifier && self.state.pending.iter().any(|pending| !pending.is_committed) {
-            let status = self.refresh_status().await?;
-            self.find_outputs_and_paths(&status, Scope::AllChange).await?;
-        }
-        self.save_state()?;
-        sleep(POLL_INTERVAL).await;
-        Ok(())
-    }
-
-    /// Finds the change of the payments that have committed.
-    pub(super) async fn locate_change(&mut self) -> Result<LedgerStatus> {
-        let status = self.fetch_status().await?;
-        if !self.state.pending.is_empty() || self.state.is_restoring {
-            self.find_outputs_and_paths(&status, Scope::PendingChange).await?;
-            self.save_state()?;
-        }
-        Ok(status)
-    }
-
-    /// Returns a status whose anchor covers `note_count` notes. A note is spendable about a second after it commits.
-    pub(super) async fn wait_for_anchor(&mut self, mut status: LedgerStatus, note_count: u64) -> Result<LedgerStatus> {
-        let deadline = Instant::now() + self.banks.get_timeout();
-        while status.certified_checkpoint.checkpoint.anchor.note_count < note_count {
-            if Instant::now() > deadline {
-                return Err(WalletError::Unavailable("the ledger does not advance".to_owned()));
+        if code == ErrorCode::StaleFreezeRoot {
+            let Checkpoint { freeze_root, time_ms, .. } = self.start_round().await?.certified_checkpoint.checkpoint;
+            let lifetime_ms = self.get_genesis().anchor_lifetime_ms;
+            let stale = self.state.pending.iter().filter(|pending| {
+                !pending.is_committed
+                    && pending.payment.body.freeze_root != freeze_root
+                    && !pending.is_expired(time_ms, lifetime_ms)
+            });
+            // No more than can be proved at once, or the next freeze could overtake all of them again.
+            let stale = stale.take(rayon::current_num_threads());
+            let stale: Vec<_> = stale.map(|pending| (pending.instruction.clone(), pending.inputs)).collect();
+            if !stale.is_empty() {
+                return self.prove_payments(stale).await;
             }
-            sleep(POLL_INTERVAL).await;
-            status = self.fetch_status().await?;
         }
-        Ok(status)
+        self.run_lookups(Scope::PendingChange).await?;
+        let has_uncommitted = |wallet: &Self| wallet.state.pending.iter().any(|pending| !pending.is_committed);
+        if code == ErrorCode::SpentNullifier && has_uncommitted(self) {
+            self.run_lookups(Scope::AllChange).await?;
+        }
+        if has_uncommitted(self) {
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 }

@@ -1,12 +1,12 @@
 //! An account with its file and its connections to the banks.
 
 mod change;
+mod context;
 mod lookup;
-mod paths;
 mod payment;
 mod proving;
 mod receiving;
-mod restore;
+mod recording;
 mod shop;
 mod submission;
 mod sync;
@@ -19,19 +19,16 @@ use crate::account::NETWORK_FILE_NAME;
 use crate::banks::Banks;
 use crate::state::{Identity, State, Watch};
 use crate::storage::Storage;
-use crate::{Account, ConnectionSettings, DelayHandler, Mnemonic, Prover, Result};
+use crate::{Account, ConnectionSettings, DelayHandler, Mnemonic, PaymentId, Prover, Result};
 use septet_config::files;
 use septet_crypto::BankId;
-use septet_ledger::NetworkFile;
 use septet_ledger::view::LedgerStatus;
+use septet_ledger::{Anchor, NetworkFile};
 use septet_proof::ProvingKey;
-use std::time::{Duration, Instant};
+use std::{collections::BTreeMap, time::Instant};
 use std::{ops::Deref, path::Path, sync::Arc};
 
 const SETTINGS_FILE_NAME: &str = "connection.json";
-/// Longest time for which a status supplies a request's note count or a payment's anchor. One that no other wallet
-/// still uses would link them to the earlier requests.
-const STATUS_LIFETIME: Duration = Duration::from_secs(1);
 
 /// The state of a long operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,9 +49,16 @@ pub type ProgressHandler = Box<dyn Fn(Progress) + Send + Sync>;
 pub struct Wallet {
     account: Account,
     storage: Storage,
+    /// The session of the latest round of payments.
     banks: Banks,
-    /// The result of the last [`Self::fetch_status`], and the time of its arrival.
-    last_status: Option<(LedgerStatus, Instant)>,
+    /// The session of the syncs since that round. It shows the cohort, so it must carry no payment.
+    sync_banks: Banks,
+    /// The status with which the round began, and the time of its arrival, until its payments are assembled.
+    round_status: Option<(LedgerStatus, Instant)>,
+    /// The anchor of the latest attempts.
+    last_anchor: Option<Anchor>,
+    /// The payments of the latest call of [`Self::pay`] or [`Self::pay_batch`], whose receipts then need no request.
+    recent_payments: BTreeMap<PaymentId, SettledPayment>,
     proving_key: Option<Arc<ProvingKey>>,
     prover: Prover,
     delivers_receipts: bool,
@@ -104,8 +108,8 @@ impl Wallet {
         let (storage, content) = Storage::open(directory, passphrase)?;
         let account = Account::new(files::read_json(&directory.join(NETWORK_FILE_NAME))?, content)?;
         let settings = files::read_json(&directory.join(SETTINGS_FILE_NAME))?;
-        let banks = Banks::new(account.network.clone(), settings, account.derive_bank_order())?;
-        Ok(Self::from_parts(account, storage, banks))
+        let banks = Banks::new(account.network.clone(), settings)?;
+        Self::from_parts(account, storage, banks)
     }
 
     /// Deletes the wallet file, so that the directory can take another wallet. Only the seed phrase restores this one.
@@ -120,7 +124,8 @@ impl Wallet {
 
     /// Sets the function that is told about slow requests.
     pub fn set_delay_handler(&mut self, handler: DelayHandler) {
-        self.banks.delay_handler = handler;
+        self.banks.delay_handler = handler.clone();
+        self.sync_banks.delay_handler = handler;
     }
 
     /// Declares that the caller sends each payee its receipt, which allows paying a bare address on a ledger of any size.
@@ -133,18 +138,21 @@ impl Wallet {
         self.prover = prover;
     }
 
-    fn from_parts(account: Account, storage: Storage, banks: Banks) -> Self {
+    fn from_parts(account: Account, storage: Storage, banks: Banks) -> Result<Self> {
         let prover: Prover = |key, inputs, witness| septet_proof::prove(key, inputs, witness, &mut rand::rng());
-        Self {
+        Ok(Self {
             account,
             storage,
+            sync_banks: banks.isolate_connections()?,
             banks,
-            last_status: None,
+            round_status: None,
+            last_anchor: None,
+            recent_payments: BTreeMap::new(),
             proving_key: None,
             prover,
             delivers_receipts: false,
             progress_handler: Box::new(drop),
-        }
+        })
     }
 
     fn create_files(
@@ -153,8 +161,8 @@ impl Wallet {
         settings: &ConnectionSettings,
         account: Account,
     ) -> Result<Self> {
-        let banks = Banks::new(account.network.clone(), settings.clone(), account.derive_bank_order())?;
-        let wallet = Self::from_parts(account, Storage::create(directory, passphrase)?, banks);
+        let banks = Banks::new(account.network.clone(), settings.clone())?;
+        let wallet = Self::from_parts(account, Storage::create(directory, passphrase)?, banks)?;
         files::write_json(&directory.join(NETWORK_FILE_NAME), &*wallet.network)?;
         files::write_json(&directory.join(SETTINGS_FILE_NAME), settings)?;
         wallet.save_state()?;
@@ -167,22 +175,6 @@ impl Wallet {
 
     fn report_progress(&self, activity: &'static str, completed: u64, total: u64) {
         (self.progress_handler)(Progress { activity, completed, total });
-    }
-
-    async fn fetch_status(&mut self) -> Result<LedgerStatus> {
-        // A restore that ended at an outdated checkpoint would count the notes that were spent since as unspent.
-        let status = self.banks.fetch_status(self.state.height, self.state.is_restoring).await?;
-        self.account.state.height = status.certified_checkpoint.checkpoint.height;
-        self.last_status = Some((status.clone(), Instant::now()));
-        Ok(status)
-    }
-
-    /// Returns the last status, or fetches one if that is older than [`STATUS_LIFETIME`].
-    async fn refresh_status(&mut self) -> Result<LedgerStatus> {
-        match &self.last_status {
-            Some((status, time)) if time.elapsed() < STATUS_LIFETIME => Ok(status.clone()),
-            _ => self.fetch_status().await,
-        }
     }
 }
 

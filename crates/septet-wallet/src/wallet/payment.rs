@@ -1,23 +1,19 @@
 //! Pays instructions exactly once, in as many rounds as their notes require.
 
-use super::lookup::Scope;
+use super::change::CHANGE_LOOKUP_TIMEOUT;
 use super::proving::FundedInstruction;
-use super::sync::SCANNED_PREFIX_LENGTH;
 use super::{Progress, SyncOptions, Wallet};
 use crate::banks::reject_response;
-use crate::planner::{Action, Round, Step, plan_earliest_round};
+use crate::planner::{Action, Round, Step, plan_round};
 use crate::request::get_ledger_prefix;
-use crate::routing::Subject;
+use crate::state::SCANNED_PREFIX_LENGTH;
 use crate::{Destination, Instruction, PaymentId, Result, Transfer, WalletError};
 use septet_api::ApiClient;
-use septet_ledger::view::{CommittedOperation, GetWalletOperation, LedgerStatus};
+use septet_ledger::view::{CommittedOperation, GetWalletOperation};
 use septet_ledger::{Checkpoint, CommitCertificate, Operation, Payment, PaymentBody, PaymentReference};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// How long a completed payment waits for the lookup of its change, beyond two failovers. Any later operation can also
-/// make that lookup.
-const CHANGE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 /// The ledger time after its commit for which an equal instruction counts as a repetition of an unacknowledged payment.
 const REPETITION_PERIOD: Duration = Duration::from_hours(24);
 
@@ -43,10 +39,10 @@ impl Wallet {
     /// It first completes the pending payments, and merges notes if two do not cover the amount.
     pub async fn pay(&mut self, instruction: &Instruction) -> Result<SettledPayment> {
         let instructions = std::slice::from_ref(instruction);
-        let mut settled = self.settle_instructions(instructions).await?;
+        self.settle_instructions(instructions).await?;
         let id = &self.resolve_ids(instructions)[0].transfer.id;
-        match settled.remove(id) {
-            Some(settled) => Ok(settled),
+        match self.recent_payments.get(id) {
+            Some(settled) => Ok(settled.clone()),
             None => self.fetch_payment(self.find_payment(id).expect("the instruction is paid").reference).await,
         }
     }
@@ -57,24 +53,20 @@ impl Wallet {
     ///
     /// Returns the number of instructions that had not been paid before.
     pub async fn pay_batch(&mut self, instructions: &[Instruction]) -> Result<usize> {
-        // An old copy of the wallet file learns here which ids were paid since.
-        let status = self.fetch_status().await?;
-        self.find_outputs_and_paths(&status, Scope::AllChange).await?;
-        self.save_state()?;
-        let unpaid_count = self.list_unpaid_indexes(instructions)?.len();
-        self.settle_instructions(instructions).await.map(|_| unpaid_count)
+        self.settle_instructions(instructions).await?;
+        let is_new = |instruction: &&Instruction| self.recent_payments.contains_key(&instruction.transfer.id);
+        Ok(self.resolve_ids(instructions).iter().filter(is_new).count())
     }
 
     /// Proves `instruction` and saves it as pending, without submitting it. [`Self::pay`] submits the latest attempt.
     /// A second call returns another attempt with the same inputs, of which at most one can commit.
     pub async fn prepare_payment(&mut self, instruction: &Instruction) -> Result<Payment> {
         let instructions = std::slice::from_ref(instruction);
-        let status = self.fetch_status().await?;
         let previous =
             self.state.pending.iter().find(|pending| !pending.is_committed && pending.instruction == *instruction);
         let funded = match previous {
             Some(pending) => vec![(instruction.clone(), pending.inputs)],
-            None => self.plan_payments(&status, instructions).await?.0,
+            None => self.plan_payments(instructions, true).await?.0,
         };
         if funded.first().is_none_or(|(first, _)| first != instruction) {
             return Err(WalletError::from_invalid_input("the payment is already made, or needs more than two notes"));
@@ -110,32 +102,32 @@ impl Wallet {
         if removed_count > 0 { self.save_state() } else { Ok(()) }
     }
 
-    /// Runs rounds until all `instructions` are paid, and returns the certificates of the last round.
-    async fn settle_instructions(
-        &mut self,
-        instructions: &[Instruction],
-    ) -> Result<BTreeMap<PaymentId, SettledPayment>> {
+    /// Runs rounds until all `instructions` are paid, and keeps the new certificates in `recent_payments`.
+    async fn settle_instructions(&mut self, instructions: &[Instruction]) -> Result<()> {
         self.list_unpaid_indexes(instructions)?;
-        let mut completed = 0;
+        self.recent_payments.clear();
+        let (mut completed, mut is_newest_copy) = (0, false);
         loop {
-            let settled = self.submit_pending_payments().await?;
-            if self.list_unpaid_indexes(instructions)?.is_empty() {
-                // Left to the next payment, this lookup would link the two.
-                if !self.state.pending.is_empty() {
-                    let timeout = CHANGE_LOOKUP_TIMEOUT + 2 * self.banks.get_failover_delay();
-                    tokio::time::timeout(timeout, self.locate_change()).await.ok();
-                }
-                return Ok(settled);
-            }
-            let status = self.fetch_status().await?;
-            let (funded, remaining_count) = self.plan_payments(&status, instructions).await?;
+            let settled = self.complete_pending_payments().await?;
             completed += settled.len() as u64;
+            self.recent_payments.extend(settled.into_iter().filter(|(id, _)| self.account.find_payment(id).is_some()));
+            if self.list_unpaid_indexes(instructions)?.is_empty() {
+                // Left to the next payment, this lookup would delay it.
+                tokio::time::timeout(CHANGE_LOOKUP_TIMEOUT, self.locate_change()).await.ok();
+                return Ok(());
+            }
+            let (funded, remaining_count) = self.plan_payments(instructions, is_newest_copy).await?;
+            is_newest_copy |= funded.iter().any(|(_, inputs)| self.spends_oldest_note(*inputs));
             let progress = Progress { activity: "Paying", completed, total: completed + remaining_count as u64 };
             (self.progress_handler)(progress);
             if !funded.is_empty() {
                 self.prove_with_progress(funded, Some(progress)).await?;
             }
         }
+    }
+
+    fn spends_oldest_note(&self, inputs: (u64, Option<u64>)) -> bool {
+        self.find_flagged_note().is_ok_and(|position| inputs.0 == position || inputs.1 == Some(position))
     }
 
     /// Validates `instructions`, and returns the indexes of those that have not committed.
@@ -162,44 +154,48 @@ impl Wallet {
             .collect())
     }
 
-    /// Returns the next round, and the estimated number of payments that remain.
+    /// Starts the next round, and returns its payments and the estimated number that remain.
     ///
-    /// A bank could link lookups to the payment that follows them, so this makes none unless the known notes do not
-    /// suffice, change remains to be located, or a restore is incomplete.
+    /// It syncs only if the known notes do not suffice. Unless `is_newest_copy`, a round that pays is reduced to the
+    /// payment of the oldest flagged note, which another copy of the wallet would have spent.
     async fn plan_payments(
         &mut self,
-        status: &LedgerStatus,
         instructions: &[Instruction],
+        is_newest_copy: bool,
     ) -> Result<(Vec<FundedInstruction>, usize)> {
-        let checkpoint = &status.certified_checkpoint.checkpoint;
-        if self.state.pending.is_empty()
-            && !self.state.is_restoring
-            && let Ok(plan) = self.plan_with_known_notes(instructions, checkpoint)
-        {
-            return Ok(plan);
+        self.locate_change().await?;
+        if self.plan_with_known_notes(instructions).is_err() {
+            self.update_notes(SyncOptions::default()).await?;
         }
-        self.find_outputs_and_paths(status, Scope::PendingChange).await?;
-        let plan = self.plan_with_known_notes(instructions, checkpoint);
-        if !matches!(plan, Err(WalletError::InsufficientFunds { .. } | WalletError::NotRegistered(_))) {
-            return plan;
+        let Some(Round { mut steps, remaining_count }) = self.plan_with_known_notes(instructions)? else {
+            return Ok((Vec::new(), 0));
+        };
+        if !is_newest_copy && steps.iter().any(|step| matches!(step.action, Action::Pay(_))) {
+            steps.retain(|step| self.spends_oldest_note(step.inputs));
         }
-        let status = self.refresh_status().await?;
-        let checkpoint = &status.certified_checkpoint.checkpoint;
-        self.find_outputs_and_paths(&status, Scope::Sync).await?;
-        self.scan_outputs(checkpoint.note_count, SyncOptions::default()).await?;
-        self.save_state()?;
-        self.plan_with_known_notes(instructions, checkpoint)
+        let indexes = self.list_unpaid_indexes(instructions)?;
+        let checkpoint = self.start_round().await?.certified_checkpoint.checkpoint;
+        self.check_payees(instructions, &indexes, &checkpoint)?;
+        let to_instruction = |Step { inputs, action }| match action {
+            Action::Pay(index) => (instructions[indexes[index]].clone(), inputs),
+            Action::Split(amount) => (Instruction::for_self(Destination::Split, amount), inputs),
+            Action::Merge => (Instruction::for_self(Destination::Merge, 0), inputs),
+        };
+        Ok((steps.into_iter().map(to_instruction).collect(), remaining_count))
     }
 
-    fn plan_with_known_notes(
-        &self,
-        instructions: &[Instruction],
-        checkpoint: &Checkpoint,
-    ) -> Result<(Vec<FundedInstruction>, usize)> {
+    /// Returns `None` if all `instructions` are paid.
+    fn plan_with_known_notes(&self, instructions: &[Instruction]) -> Result<Option<Round>> {
         let indexes = self.list_unpaid_indexes(instructions)?;
-        if indexes.is_empty() {
-            return Ok((Vec::new(), 0));
+        let amounts: Vec<_> = indexes.iter().map(|&index| instructions[index].transfer.amount).collect();
+        if amounts.is_empty() {
+            return Ok(None);
         }
+        plan_round(self.list_spendable_notes(), &amounts).map(Some).ok_or_else(|| self.explain_shortfall(&amounts))
+    }
+
+    /// Fails unless the payees of the instructions at `indexes` would find payments that follow `checkpoint`.
+    fn check_payees(&self, instructions: &[Instruction], indexes: &[usize], checkpoint: &Checkpoint) -> Result<()> {
         let is_expired = |&index: &usize| {
             instructions[index]
                 .request
@@ -221,16 +217,7 @@ impl Wallet {
         {
             return Err(WalletError::RequestRequired { index });
         }
-        let amounts: Vec<_> = indexes.iter().map(|&index| instructions[index].transfer.amount).collect();
-        let Round { steps, remaining_count } =
-            plan_earliest_round(self.list_spendable_notes(), &amounts, checkpoint.anchor.note_count)
-                .ok_or_else(|| self.explain_shortfall(&amounts))?;
-        let to_instruction = |Step { inputs, action }| match action {
-            Action::Pay(index) => (instructions[indexes[index]].clone(), inputs),
-            Action::Split(amount) => (Instruction::for_self(Destination::Split, amount), inputs),
-            Action::Merge => (Instruction::for_self(Destination::Merge, 0), inputs),
-        };
-        Ok((steps.into_iter().map(to_instruction).collect(), remaining_count))
+        Ok(())
     }
 
     fn explain_shortfall(&self, amounts: &[u64]) -> WalletError {
@@ -257,6 +244,6 @@ impl Wallet {
                 _ => Err(reject_response("the entry is not the requested payment")),
             }
         };
-        self.banks.isolate_connections(Subject::Payments)?.request_verified(request).await
+        self.banks.isolate_connections()?.request_verified(request).await
     }
 }

@@ -3,7 +3,6 @@
 use super::change::POLL_INTERVAL;
 use super::{SyncOptions, Wallet};
 use crate::note_encryption::decrypt_note;
-use crate::routing::Subject;
 use crate::{
     Destination, Event, HistoryEntry, Instruction, MAX_REQUEST_LIFETIME, Memo, PaymentRequest, Receipt, Result,
     Transfer, WalletError,
@@ -34,9 +33,8 @@ impl Wallet {
             self.sync_deposits().await?;
         }
         // A download just before the first payment would mark that payment as a new wallet's.
-        let status = self.fetch_status().await?;
-        if !status.parameters.circuits.is_empty() {
-            self.load_proving_key(&status, self.start_reading_proving_key(&status)).await?;
+        if self.get_proving_key_hash().is_some() {
+            self.load_proving_key().await?;
         }
         Ok(())
     }
@@ -69,7 +67,9 @@ impl Wallet {
         let clock_time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let time_ms = match check_issue_time(clock_time_ms, self.get_ledger_time_ms(), lifetime) {
             Some(time_ms) => time_ms,
-            None => self.fetch_status().await?.certified_checkpoint.checkpoint.time_ms,
+            None => {
+                self.sync_banks.fetch_status(self.state.height, false).await?.certified_checkpoint.checkpoint.time_ms
+            }
         };
         let request = self.account.issue_request(amount, memo, time_ms, lifetime);
         self.save_state()?;
@@ -86,9 +86,16 @@ impl Wallet {
                 "{reference} is not a payment from this wallet to an account"
             )));
         };
-        let status = self.locate_change().await?;
-        let (sent, payment) = (&self.state.sent[&id], self.fetch_payment(reference).await?);
-        let (Some(change_position), Some(escrow_key)) = (sent.change_position, status.parameters.escrow_key) else {
+        self.locate_change().await?;
+        let payment = match self.recent_payments.get(&id) {
+            Some(payment) => payment.clone(),
+            None => self.fetch_payment(reference).await?,
+        };
+        if self.state.parameters.is_none() {
+            self.start_sync().await?;
+        }
+        let (sent, escrow_key) = (&self.state.sent[&id], self.get_escrow_key());
+        let (Some(change_position), Some(escrow_key)) = (sent.change_position, escrow_key) else {
             return Err(WalletError::Unavailable(format!("the banks do not list the outputs of {reference}")));
         };
         let shared_point = self.keys.derive_escrow_randomness(&sent.salt).derive_shared_point(&escrow_key);
@@ -108,8 +115,12 @@ impl Wallet {
         }
         let (checkpoint, reference) =
             (&receipt.certificate.certified_checkpoint.checkpoint, receipt.certificate.entry.to_reference());
-        let position = receipt.position.min(checkpoint.note_count);
-        let entries = self.fetch_pages(Subject::Payments, position..position + 1, checkpoint.note_count).await?;
+        self.account.state.height = self.state.height.max(checkpoint.height);
+        let (anchor, position) = (self.start_sync().await?.anchor, receipt.position);
+        if position < checkpoint.note_count && position >= anchor.note_count {
+            return Err(WalletError::Unavailable("the ledger does not advance".to_owned()));
+        }
+        let entries = self.fetch_notes(&anchor, (position < anchor.note_count).then_some(position)).await?;
         let entry = entries.iter().find(|entry| {
             (entry.position, entry.reference, entry.output) == (position, reference, receipt.body.outputs[1])
         });
@@ -120,7 +131,6 @@ impl Wallet {
             Some(_) => self.account.apply_scanned_entries(&[*entry]),
             None => self.account.credit_payment(entry, note, Memo::default()),
         }
-        self.account.state.height = self.state.height.max(checkpoint.height);
         self.save_state()?;
         Ok(self.state.history[&(reference.sequence, true)].clone())
     }
@@ -128,7 +138,7 @@ impl Wallet {
     /// Pays the wallet itself, and merges the note at `position` into the change. The change records that note and the
     /// number of issued requests, both of which the seed alone then restores. A spent note needs no merge.
     pub async fn merge_note(&mut self, position: Option<u64>) -> Result<()> {
-        self.submit_pending_payments().await?;
+        self.complete_pending_payments().await?;
         self.locate_change().await?;
         let notes = self.list_spendable_notes();
         if position.is_some_and(|position| !notes.iter().any(|note| note.position == position && !note.is_registered)) {
@@ -136,8 +146,8 @@ impl Wallet {
         }
         let funded = (Instruction::for_self(Destination::Merge, 0), (self.find_flagged_note()?, position));
         self.prove_payments(vec![funded]).await?;
-        self.submit_pending_payments().await?;
-        self.locate_change().await.map(drop)
+        self.complete_pending_payments().await?;
+        self.locate_change().await
     }
 }
 

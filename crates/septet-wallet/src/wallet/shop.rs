@@ -2,7 +2,6 @@
 
 use super::{SyncOptions, Wallet};
 use crate::account::REQUEST_GAP_LIMIT;
-use crate::banks::Banks;
 use crate::planner::SpendableNote;
 use crate::state::{Identity, State, Watch};
 use crate::storage::Storage;
@@ -116,7 +115,7 @@ impl Wallet {
     /// Makes one round of parallel payments to the wallet itself, which has at least one payment. Repeated rounds
     /// leave one note.
     pub async fn merge_notes(&mut self) -> Result<()> {
-        self.submit_pending_payments().await?;
+        self.complete_pending_payments().await?;
         self.locate_change().await?;
         let max_count = (2 * rayon::current_num_threads()).min(MAX_PARALLEL_MERGES);
         let to_instruction = |Merge { inputs, is_split }| {
@@ -127,8 +126,8 @@ impl Wallet {
             return Err(WalletError::NotRegistered(self.get_home_bank()));
         }
         self.prove_payments(merges.into_iter().map(to_instruction).collect()).await?;
-        self.submit_pending_payments().await?;
-        self.locate_change().await.map(drop)
+        self.complete_pending_payments().await?;
+        self.locate_change().await
     }
 
     /// Creates a monitor that has its own connections, and watches no request yet.
@@ -138,9 +137,7 @@ impl Wallet {
         let state = State { height: self.state.height, ..State::default() };
         let account = Account::new((*self.network).clone(), (identity, state))?;
         let directory = &self.storage.directory;
-        let settings = septet_config::files::read_json(&directory.join(super::SETTINGS_FILE_NAME))?;
-        let banks = Banks::new(account.network.clone(), settings, account.derive_bank_order())?;
-        let wallet = Self::from_parts(account, Storage::create_volatile(directory), banks);
+        let wallet = Self::from_parts(account, Storage::create_volatile(directory), self.banks.isolate_connections()?)?;
         Ok(RequestMonitor { wallet, start_position: self.state.synced_note_count })
     }
 }

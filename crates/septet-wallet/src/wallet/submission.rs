@@ -1,7 +1,7 @@
 //! Takes each pending payment to a certificate, or to the certainty that it will never have one.
 
 use super::{SettledPayment, Wallet};
-use crate::{PaymentId, Result, WalletError};
+use crate::{Banks, PaymentId, Result, WalletError};
 use futures::future::join_all;
 use septet_api::{ApiError, ErrorCode};
 use septet_ledger::CommitCertificate;
@@ -47,8 +47,15 @@ impl Wallet {
         if indexes.is_empty() {
             return Ok(None);
         }
-        let submissions: Vec<_> =
-            indexes.iter().map(|&index| self.banks.submit_payment(&self.state.pending[index].payment)).collect();
+        // A bank can link the payments of one session.
+        let get_session =
+            |_| if indexes.len() == 1 { Ok(self.banks.clone()) } else { self.banks.isolate_connections() };
+        let sessions = indexes.iter().map(get_session).collect::<Result<Vec<_>>>()?;
+        let submit = |(banks, &index): (Banks, &usize)| {
+            let payment = &self.state.pending[index].payment;
+            async move { banks.submit_payment(payment).await }
+        };
+        let submissions: Vec<_> = sessions.into_iter().zip(&indexes).map(submit).collect();
         let mut outcome = Ok(None);
         for (result, index) in join_all(submissions).await.into_iter().zip(indexes) {
             match result {

@@ -1,33 +1,29 @@
-//! Finds the wallet's outputs by their tags, at a cost that does not depend on other people's payments.
+//! Finds the wallet's outputs by their tags, with transfers that barely depend on other people's payments.
 
 use super::Wallet;
-use super::lookup::{CONNECTION_SUBJECTS, Lookup, Scope, fetch_bucket};
-use crate::banks::{Banks, is_outdated};
-use crate::routing::Subject;
-use crate::state::{PAGE_SIZE, Watch};
+use super::context::Horizon;
+use super::lookup::{Lookup, Scope};
+use crate::banks::is_outdated;
+use crate::reads::{round_start, select_cohort_bucket};
+use crate::state::{PAGE_SIZE, SCANNED_PREFIX_LENGTH, Watch};
 use crate::{HistoryEntry, Result, Transfer};
-use futures::future::try_join_all;
-use septet_crypto::{EscrowPoint, PartialNoteTree};
-use septet_ledger::Sequence;
-use septet_ledger::view::{Bucket, BucketEntry, GetBucket, LedgerStatus};
+use septet_api::reads::{MAX_PUBLIC_ROWS, WINDOW_SIZE, get_window};
+use septet_crypto::EscrowPoint;
+use septet_ledger::view::{BucketEntry, BucketKey};
+use septet_ledger::{Anchor, Sequence};
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
-/// Largest number of buckets or pages that are requested at once.
-const MAX_CONCURRENT_QUERIES: usize = 32;
 /// Longest time whose progress an interrupted sync loses.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 const DEFAULT_MAX_SCAN_COUNT: u64 = 1024;
-/// Every sync finds the payments to the bare address below this position. A later one needs its receipt.
-pub(super) const SCANNED_PREFIX_LENGTH: u64 = 65_536;
 
 /// The extent of a sync.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SyncOptions {
     /// Payments to the bare address have no tag of the wallet. A sync downloads and trial-decrypts all outputs that it
-    /// has not scanned yet, about 830 bytes each, if there are at most this many. The default is 1,024, and
-    /// also all of the ledger's first 65,536 outputs.
+    /// has not scanned yet, 252 bytes each, if there are at most this many. The default is 1,024, and also all of the
+    /// ledger's first 65,536 outputs.
     pub max_scan_count: Option<u64>,
 }
 
@@ -48,34 +44,21 @@ impl Wallet {
     /// It submits nothing. Follow it with [`Self::submit_pending_payments`] and [`Self::record_untagged_notes`].
     pub async fn sync(&mut self, options: SyncOptions) -> Result<SyncReport> {
         let known_entries = self.state.history.keys().copied().collect();
-        let mut status = self.fetch_status().await?;
-        let cohort_tiles = self.restore_from_all_outputs(&status, options).await?;
-        self.find_outputs(&mut status, Scope::Sync).await?;
-        let checkpoint = &status.certified_checkpoint.checkpoint;
-        self.scan_outputs(checkpoint.note_count, options).await?;
-        self.save_state()?;
-        let (_, positions) = self.partition_notes(checkpoint.anchor.note_count);
-        self.update_witnesses(checkpoint, &positions).await?;
-        self.account.state.note_tree = self.state.note_tree.extract_paths(&positions, checkpoint.anchor.note_count);
-        self.sync_cohort_paths(&status, cohort_tiles).await?;
+        self.update_notes(options).await?;
         let mut expired_payments = std::mem::take(&mut self.account.state.expired_payments);
+        if !expired_payments.is_empty() {
+            self.save_state()?;
+        }
         // A repeated command may have paid the same id since.
         expired_payments.retain(|transfer| self.find_transfer(&transfer.id) != Some(transfer));
-        self.save_state()?;
-        Ok(SyncReport { expired_payments, ..self.create_report(&known_entries, checkpoint.note_count) })
+        Ok(SyncReport { expired_payments, ..self.create_report(&known_entries) })
     }
 
-    /// Finds the registration and the deposits only, and fetches their paths.
+    /// Finds the registration and the deposits only.
     pub async fn sync_deposits(&mut self) -> Result<SyncReport> {
         let known_entries = self.state.history.keys().copied().collect();
-        let mut status = self.fetch_status().await?;
-        self.find_outputs(&mut status, Scope::Deposits).await?;
-        self.save_state()?;
-        let checkpoint = &status.certified_checkpoint.checkpoint;
-        self.update_witnesses(checkpoint, &[]).await?;
-        self.sync_cohort_paths(&status, PartialNoteTree::default()).await?;
-        self.save_state()?;
-        Ok(self.create_report(&known_entries, checkpoint.note_count))
+        self.run_lookups(Scope::Deposits).await?;
+        Ok(self.create_report(&known_entries))
     }
 
     /// Makes the next sync look up every tag, as a restore does. An old copy of the wallet's file needs this.
@@ -83,151 +66,191 @@ impl Wallet {
         self.account.watch_unknown_requests();
     }
 
-    fn create_report(&self, known_entries: &BTreeSet<(Sequence, bool)>, note_count: u64) -> SyncReport {
+    fn create_report(&self, known_entries: &BTreeSet<(Sequence, bool)>) -> SyncReport {
         let new_entries = self.state.history.iter().filter(|(key, _)| !known_entries.contains(key));
         SyncReport {
             new_entries: new_entries.map(|(_, entry)| entry.clone()).collect(),
             expired_payments: Vec::new(),
-            unscanned_count: note_count - self.state.scanned_note_count,
+            unscanned_count: self.count_unscanned_outputs(),
         }
     }
 
-    /// Looks up the tags of `scope`. After a lookup of the account tag it also fetches the cohort's paths, which a later
-    /// payment would otherwise fetch right before its submission.
-    pub(super) async fn find_outputs_and_paths(&mut self, status: &LedgerStatus, scope: Scope) -> Result<()> {
-        let mut status = status.clone();
-        if self.find_outputs(&mut status, scope).await? {
-            self.sync_cohort_paths(&status, PartialNoteTree::default()).await?;
+    /// Looks up all tags, and scans as far as `options` allows.
+    pub(super) async fn update_notes(&mut self, options: SyncOptions) -> Result<()> {
+        let anchor = self.find_outputs(Scope::Sync).await?;
+        self.scan_outputs(anchor.note_count, options).await?;
+        self.complete_paths(&anchor).await
+    }
+
+    /// Syncs if an interrupted sync or an older file format has left a note without its path.
+    pub(super) async fn recover_missing_paths(&mut self) -> Result<()> {
+        let has_all_paths = self.list_notes_without_path().next().is_none();
+        if has_all_paths { Ok(()) } else { self.update_notes(SyncOptions::default()).await }
+    }
+
+    /// Looks up the tags of `scope`.
+    pub(super) async fn run_lookups(&mut self, scope: Scope) -> Result<()> {
+        let anchor = self.find_outputs(scope).await?;
+        self.complete_paths(&anchor).await
+    }
+
+    /// Looks up the tags of `scope`, including those that the results lead to. Returns the anchor that it reached.
+    async fn find_outputs(&mut self, scope: Scope) -> Result<Anchor> {
+        let (mut horizon, mut was_restoring) = (self.start_sync().await?, self.state.is_restoring);
+        // No registration or payment precedes the escrow key.
+        let Some(escrow_key) = self.get_escrow_key() else { return Ok(horizon.anchor) };
+        self.account.rewind_public_watches();
+        let (mut completed, mut last_save) = (0, Instant::now());
+        loop {
+            if self.is_in_scope(scope, Watch::Account) {
+                self.find_public_notes(&horizon, &escrow_key, &mut last_save).await?;
+            }
+            let lookups = self.plan_lookups(scope, horizon.anchor.note_count);
+            if lookups.is_empty() {
+                break;
+            }
+            self.apply_lookups(&lookups, &horizon.anchor, &escrow_key).await?;
+            self.save_periodically(&mut last_save)?;
+            completed += lookups.len() as u64;
+            if scope == Scope::Sync {
+                self.report_progress("Syncing", completed, completed + 1);
+            }
+            // A result can start a restore, which accepts an outdated checkpoint only after five answers.
+            if self.state.is_restoring && !was_restoring && is_outdated(horizon.time_ms) {
+                horizon = self.start_sync().await?;
+            }
+            was_restoring = self.state.is_restoring;
+        }
+        self.find_expected_notes(&horizon.anchor).await?;
+        let state = &mut self.account.state;
+        if scope == Scope::Sync
+            || state.is_restoring
+            || (scope == Scope::Deposits && state.requests.deadlines_ms.is_empty())
+        {
+            state.synced_time_ms = Some(horizon.time_ms);
+            state.synced_note_count = horizon.anchor.note_count;
+        }
+        self.account.finish_sync(horizon.anchor.note_count, horizon.time_ms);
+        Ok(horizon.anchor)
+    }
+
+    /// Finds the registration and the deposits, with the same requests as every other account of the cohort.
+    async fn find_public_notes(
+        &mut self,
+        horizon: &Horizon,
+        escrow_key: &EscrowPoint,
+        last_save: &mut Instant,
+    ) -> Result<()> {
+        let anchor = &horizon.anchor;
+        let Some(&start) = self.state.watches.get(&Watch::Account).filter(|&&start| start < anchor.note_count) else {
+            return Ok(());
+        };
+        let tag = self.derive_tag(Watch::Account);
+        let bucket = select_cohort_bucket(&tag, start..anchor.note_count, &horizon.checkpoint);
+        let directory = self.sync_banks.look_up_keys(vec![(bucket.clone(), None)]).await?.remove(0);
+        for page in directory.chunks(MAX_PUBLIC_ROWS) {
+            let key = BucketKey::for_account(&tag);
+            let notes = self.sync_banks.fetch_public_notes(anchor, &self.state.paths.tree, &bucket, page, key).await?;
+            self.account.state.paths.tree.merge_nodes(notes.nodes);
+            for entry in notes.entries.iter().filter(|entry| entry.output.tag == tag) {
+                self.account.apply_tagged_entry(Watch::Account, entry, escrow_key);
+            }
+            self.account.state.watches.insert(Watch::Account, start.max(page[page.len() - 1].1 + 1));
+            self.save_periodically(last_save)?;
+        }
+        self.account.state.watches.insert(Watch::Account, anchor.note_count);
+        Ok(())
+    }
+
+    async fn apply_lookups(&mut self, lookups: &[Lookup], anchor: &Anchor, escrow_key: &EscrowPoint) -> Result<()> {
+        let list_keys = |lookup: &Lookup| {
+            (lookup.bucket.clone(), Some(lookup.watches.keys().map(BucketKey::for_payment).collect()))
+        };
+        let directories = self.sync_banks.look_up_keys(lookups.iter().map(list_keys).collect()).await?;
+        let mut positions = BTreeSet::new();
+        for (lookup, directory) in lookups.iter().zip(directories) {
+            let starts =
+                lookup.watches.iter().map(|(tag, watch)| (BucketKey::for_payment(tag), self.state.watches[watch]));
+            let starts: BTreeSet<_> = starts.collect();
+            let is_new =
+                |&(key, position): &(BucketKey, u64)| starts.range((key, 0)..=(key, position)).next().is_some();
+            positions.extend(directory.into_iter().filter(is_new).map(|(_, position)| position));
+        }
+        for entry in self.fetch_notes(anchor, positions).await? {
+            let watch = lookups.iter().find_map(|lookup| lookup.watches.get(&entry.output.tag));
+            if let Some(&watch) = watch.filter(|watch| self.state.watches.contains_key(watch)) {
+                self.account.apply_tagged_entry(watch, &entry, escrow_key);
+            }
+        }
+        for Lookup { bucket, watches } in lookups {
+            for watch in watches.values() {
+                self.account.state.watches.entry(*watch).and_modify(|start| *start = bucket.positions.end);
+            }
         }
         Ok(())
     }
 
-    /// Looks up the tags of `scope`, including those that the results lead to.
-    ///
-    /// Returns whether the account tag was among them. That can happen in any scope, since a result can start a restore.
-    /// Such a restore replaces an outdated `status` once, because it was fetched without requiring five answers.
-    async fn find_outputs(&mut self, status: &mut LedgerStatus, scope: Scope) -> Result<bool> {
-        let (mut checkpoint, mut was_restoring) = (&status.certified_checkpoint.checkpoint, self.state.is_restoring);
-        // No registration or payment precedes the escrow key.
-        let Some(escrow_key) = status.parameters.escrow_key else { return Ok(false) };
-        let connections = CONNECTION_SUBJECTS
-            .iter()
-            .map(|&subject| self.banks.isolate_connections(subject))
-            .collect::<Result<Vec<_>>>()?;
-        let (mut completed, mut last_save) = (0, Instant::now());
-        while let lookups = self.plan_lookups(scope, checkpoint.note_count)
-            && !lookups.is_empty()
-        {
-            let total = completed + lookups.len() as u64;
-            for lookups in lookups.chunks(MAX_CONCURRENT_QUERIES) {
-                let request_end = self.refresh_status().await?.certified_checkpoint.checkpoint.note_count;
-                let fetch = |lookup| self.fetch_lookup(lookup, &connections, request_end);
-                let requests: Vec<_> = lookups.iter().map(fetch).collect();
-                let buckets = try_join_all(requests).await?;
-                for (bucket, lookup) in buckets.iter().zip(lookups) {
-                    self.apply_bucket(lookup, &bucket.entries, bucket.next_position, &escrow_key);
-                }
-                self.save_periodically(&mut last_save)?;
-                completed += lookups.len() as u64;
-                if scope == Scope::Sync {
-                    self.report_progress("Syncing", completed, total);
-                }
-            }
-            if self.state.is_restoring && !was_restoring && is_outdated(checkpoint.time_ms) {
-                *status = self.fetch_status().await?;
-                checkpoint = &status.certified_checkpoint.checkpoint;
-            }
-            was_restoring = self.state.is_restoring;
+    /// Trial-decrypts the positions and the pages to which change records lead.
+    async fn find_expected_notes(&mut self, anchor: &Anchor) -> Result<()> {
+        let positions: Vec<_> = self.state.expected_positions.range(..anchor.note_count).copied().collect();
+        let entries = self.fetch_notes(anchor, positions).await?;
+        self.account.apply_expected_entries(&entries);
+        while let Some(page) = self.state.expected_pages.first() {
+            // A request for the page alone would show more than any other read does.
+            let window = get_window(page * PAGE_SIZE / WINDOW_SIZE);
+            let mut entries = self.sync_banks.fetch_outputs(window.start..window.end.min(anchor.note_count)).await?;
+            entries.retain(|entry| self.state.expected_pages.contains(&(entry.position / PAGE_SIZE)));
+            self.account.apply_expected_entries(&entries);
+            self.account.state.expected_pages.retain(|page| !window.contains(&(page * PAGE_SIZE)));
         }
-        while let Some(page) = self.find_expected_page() {
-            let positions = page * PAGE_SIZE..(page + 1) * PAGE_SIZE;
-            let entries = self.fetch_pages(Subject::Payments, positions, checkpoint.note_count).await?;
-            self.account.apply_expected_page(page, &entries);
-            self.save_periodically(&mut last_save)?;
-        }
-        if scope == Scope::Sync || (scope == Scope::Deposits && self.state.requests.deadlines_ms.is_empty()) {
-            self.account.state.synced_time_ms = Some(checkpoint.time_ms);
-        }
-        let includes_account = self.get_prefix_limit(scope, Watch::Account).is_some();
-        self.account.finish_sync(checkpoint.note_count, checkpoint.time_ms);
-        Ok(includes_account)
+        Ok(())
     }
 
-    /// A restore looks up the wallet's whole history, so each of its buckets of payments gets its own proxy circuits.
-    async fn fetch_lookup(&self, lookup: &Lookup, connections: &[Banks], request_end: u64) -> Result<Bucket> {
-        let subject = CONNECTION_SUBJECTS[lookup.connection_index];
-        if subject == Subject::Payments && self.state.is_restoring && self.banks.has_proxy() {
-            lookup.fetch_entries(&self.banks.isolate_connections(subject)?, request_end).await
-        } else {
-            lookup.fetch_entries(&connections[lookup.connection_index], request_end).await
-        }
-    }
-
-    /// Applies the `entries` of `lookup`, which cover its range up to `next_position`, or all of it.
-    pub(super) fn apply_bucket(
+    /// Returns the entries at the ascending `positions`, and keeps their paths.
+    pub(super) async fn fetch_notes(
         &mut self,
-        lookup: &Lookup,
-        entries: &[BucketEntry],
-        next_position: Option<u64>,
-        escrow_key: &EscrowPoint,
-    ) {
-        if let Some(tag) = lookup.find_account_tag() {
-            self.account.state.cohort.record_lookup(&tag, lookup.query.positions.start, entries);
-            self.account.state.cohort.next_page_position = next_position;
-        }
-        for entry in entries {
-            if let Some(watch) = lookup.watches.get(&entry.output.tag)
-                && self.state.watches.get(watch).is_some_and(|&start| start <= entry.position)
-            {
-                self.account.apply_tagged_entry(*watch, entry, escrow_key);
-            }
-        }
-        let end = next_position.unwrap_or(lookup.query.positions.end);
-        for watch in lookup.watches.values() {
-            self.account.state.watches.entry(*watch).and_modify(|start| *start = end);
-        }
+        anchor: &Anchor,
+        positions: impl IntoIterator<Item = u64>,
+    ) -> Result<Vec<BucketEntry>> {
+        let positions = Vec::from_iter(positions);
+        let notes = self.sync_banks.fetch_notes(anchor, &self.state.paths.tree, &positions).await?;
+        self.account.state.paths.tree.merge_nodes(notes.nodes);
+        Ok(notes.entries)
+    }
+
+    /// Fetches the paths of the notes that came without one, and saves the result of the sync.
+    async fn complete_paths(&mut self, anchor: &Anchor) -> Result<()> {
+        // The window of a registration or a deposit would point to the account, so only the cohort supplies its path.
+        let positions = self
+            .list_notes_without_path()
+            .filter(|&position| position < anchor.note_count && !self.is_public_note(position));
+        self.fetch_notes(anchor, positions.collect::<Vec<_>>()).await?;
+        self.account.prune_paths();
+        self.save_state()
     }
 
     /// Trial-decrypts the unscanned outputs, unless they are more than `options` allows.
-    pub(super) async fn scan_outputs(&mut self, note_count: u64, options: SyncOptions) -> Result<()> {
-        let unscanned_count = note_count - self.state.scanned_note_count;
+    async fn scan_outputs(&mut self, note_count: u64, options: SyncOptions) -> Result<()> {
+        let unscanned_count = note_count.saturating_sub(self.state.scanned_note_count);
         let note_count = match options.max_scan_count {
             Some(max_count) if unscanned_count > max_count => return Ok(()),
             None if unscanned_count > DEFAULT_MAX_SCAN_COUNT => note_count.min(SCANNED_PREFIX_LENGTH),
             _ => note_count,
         };
         let mut last_save = Instant::now();
-        while self.state.scanned_note_count < note_count {
-            let (entries, end) = self.fetch_next_pages(self.state.scanned_note_count, note_count).await?;
-            self.account.apply_scanned_entries(&entries);
+        while let scanned_count = self.state.scanned_note_count
+            && scanned_count < note_count
+        {
+            let start = round_start(scanned_count..note_count).start;
+            let end = note_count.min(start + WINDOW_SIZE);
+            let entries = self.sync_banks.fetch_outputs(start..end).await?;
+            self.account
+                .apply_scanned_entries(&entries[entries.partition_point(|entry| entry.position < scanned_count)..]);
             self.account.state.scanned_note_count = end;
+            self.report_progress("Scanning", end, note_count);
             self.save_periodically(&mut last_save)?;
         }
         Ok(())
-    }
-
-    /// Returns one step of a scan from position `start`, and the position at which the next step starts.
-    pub(super) async fn fetch_next_pages(&self, start: u64, note_count: u64) -> Result<(Vec<BucketEntry>, u64)> {
-        let end = note_count.min((start / PAGE_SIZE + MAX_CONCURRENT_QUERIES as u64) * PAGE_SIZE);
-        let entries = self.fetch_pages(Subject::Ledger, start..end, note_count).await?;
-        self.report_progress("Scanning", end, note_count);
-        Ok((entries, end))
-    }
-
-    /// Returns the whole pages that cover `positions`. A page coincides with a leaf tile, so it shows no more than one.
-    pub(super) async fn fetch_pages(
-        &self,
-        subject: Subject,
-        positions: Range<u64>,
-        note_count: u64,
-    ) -> Result<Vec<BucketEntry>> {
-        let banks = self.banks.isolate_connections(subject)?;
-        let fetch_page = |page: u64| {
-            let positions = page * PAGE_SIZE..note_count.min((page + 1) * PAGE_SIZE);
-            fetch_bucket(&banks, GetBucket { prefix: 0, prefix_bits: 0, positions })
-        };
-        let pages = positions.start / PAGE_SIZE..positions.end.div_ceil(PAGE_SIZE);
-        Ok(try_join_all(pages.map(fetch_page)).await?.into_iter().flatten().collect())
     }
 
     fn save_periodically(&self, last_save: &mut Instant) -> Result<()> {

@@ -55,8 +55,17 @@ pub fn create_devnet<'a>(
 
 /// Creates a devnet, starts all of its processes, and waits until they are ready.
 pub async fn start_devnet<'a>(edit_options: impl FnOnce(&mut DevnetOptions<'a>)) -> (Cluster, Devnet, Resources) {
+    start_prepared_devnet(edit_options, |_| {}).await
+}
+
+/// Like [`start_devnet`], and calls `prepare_files` before the processes start.
+pub async fn start_prepared_devnet<'a>(
+    edit_options: impl FnOnce(&mut DevnetOptions<'a>),
+    prepare_files: impl FnOnce(&Devnet),
+) -> (Cluster, Devnet, Resources) {
     let (directory, ports) = (tempfile::tempdir().unwrap(), PortReservation::acquire().unwrap());
     let devnet = create_devnet(directory.path(), &ports, edit_options);
+    prepare_files(&devnet);
     let mut cluster = Cluster::new(&devnet.banks, Program::from_septet(EXECUTABLE));
     cluster.start_all().unwrap();
     cluster.wait_until_ready(TIMEOUT).await.unwrap();

@@ -3,7 +3,7 @@
 use crate::network::{HOME_BANK, Network};
 use crate::traffic::create_output;
 use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text, select_after};
-use septet_api::endpoint::{BUCKET, PAYMENTS};
+use septet_api::endpoint::{PAYMENTS, READS};
 use septet_console::model::OfficerRole;
 use septet_crypto::Address;
 use septet_ledger::{NoteTag, OutputNote};
@@ -72,8 +72,6 @@ async fn pays_withdraws_and_proves_a_payment() {
 async fn restores_wallet_from_seed() {
     let network = Network::start().await;
     let (user, other) = tokio::join!(User::create(&network, 10_000), User::create(&network, 10_000));
-    // With this many outputs only a restore scans.
-    network.commit_outputs(&[None; 600]).await;
     let request = other.create_request("10", "sent").await;
     let output = user.run_example(&request).await;
     let reference = get_text(&user.run_command(&["history"]).await[2]["reference"]);
@@ -112,8 +110,7 @@ async fn restores_wallet_from_seed() {
     user.run_command(&["sync", "--full"]).await;
     check_recovery().await;
     user.delete_wallet().await;
-    let (wallet_path, mut is_late) =
-        (user.get_path("septet-wallet/wallet.bin"), select_after(100, BUCKET.get_prefix()));
+    let (wallet_path, mut is_late) = (user.get_path("septet-wallet/wallet.bin"), select_after(20, READS.path));
     // Without a scan, as on a large ledger, only tags and change records can lead to the notes.
     assert!(
         user.interrupt_command(&RESTORE_WITHOUT_SCAN, move |exchange| wallet_path.exists() && is_late(exchange)).await
@@ -133,8 +130,9 @@ async fn restores_wallet_from_seed() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restores_or_reports_payments_to_the_bare_address() {
-    let network = Network::start().await;
+    let network = Network::start_with_notes(70_000).await;
     let user = User::create(&network, 0).await;
+    user.run_command(&["sync", "--scan"]).await;
     let untagged_request = PaymentRequest { tag: NoteTag([1; 16]), ..user.create_requests(1).await.remove(0) };
     let pay_address = async |amount| {
         network.commit_outputs(&[Some(create_output(&untagged_request, amount, amount))]).await;
@@ -155,7 +153,7 @@ async fn restores_or_reports_payments_to_the_bare_address() {
     };
     for expected in ["3.00", "7.00"] {
         user.delete_wallet().await;
-        user.run_command(&RESTORE_WITHOUT_SCAN).await;
+        user.run_command(&["restore", "--seed-file", "seed.txt"]).await;
         check_balance(expected, false).await;
         user.run_command(&["sync", "--scan"]).await;
         check_balance("7.00", true).await;
@@ -248,12 +246,13 @@ async fn pays_from_an_old_copy_of_the_wallet_file() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn finds_or_refuses_a_payment_to_the_bare_address() {
-    let network = Network::start().await;
+    let network = Network::start_with_notes(49_000).await;
     let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
     let address = payee.get_address().to_string();
     let arguments = ["pay", &address, "--amount", "25"];
+    payee.sync_balance().await;
     payer.run_command(&arguments).await;
-    network.commit_outputs(&vec![None; 33_000]).await;
+    network.commit_outputs(&vec![None; 8_300]).await;
 
     let error = payer.try_command(&arguments).await.unwrap_err();
     assert!(error["code"] == "request_required" && get_text(&error["message"]).contains("--receipts"), "{error}");

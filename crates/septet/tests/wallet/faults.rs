@@ -1,15 +1,16 @@
 //! Crashes, lost messages, lying banks and freezes.
 
-use crate::common::{TIMEOUT, wait_until};
+use crate::common::{TIMEOUT, retry_until_ok, wait_until};
 use crate::gateway::{Behavior, Exchange};
-use crate::network::Network;
+use crate::network::{HOME_BANK, Network};
 use crate::user::{User, select_after};
-use septet_api::endpoint::{BUCKET, FREEZE_SHARDS, PAYMENTS, PROVING_KEY, STATUS};
+use septet_api::endpoint::{PAYMENTS, PROVING_KEY, STATUS};
+use septet_api::reads::{ContextAnswer, ContextRead, ReadRequest, Share, Table};
 use septet_api::{ErrorCode, encode_response};
 use septet_crypto::{AccountId, BankId, SpendingKey};
-use septet_ledger::view::Bucket;
+use septet_ledger::view::LedgerStatus;
 use septet_wallet::{Instruction, Memo, PaymentId};
-use std::process::Stdio;
+use std::{collections::HashMap, mem::discriminant, process::Stdio};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 fn generate_account() -> AccountId {
@@ -38,7 +39,7 @@ async fn releases_notes_after_expiry() {
     };
     payer
         .gateways
-        .set_policy(|exchange| if exchange.path == PAYMENTS.path { Behavior::DropResponse } else { Behavior::Forward });
+        .set_policy(|exchange| if exchange.is_submission() { Behavior::DropResponse } else { Behavior::Forward });
     tokio::select! {
         result = payer.try_command(&arguments) => panic!("the command ended without a response: {result:?}"),
         () = wait_until("the payment commits", async || network.get_checkpoint().await.entry_count > entry_count) => {}
@@ -53,8 +54,7 @@ async fn releases_notes_after_expiry() {
     payer.gateways.take_exchanges();
     assert!(payer.interrupt_command(&arguments, select_after(0, PAYMENTS.path)).await);
     assert_eq!(payer.run_command(&["balance"]).await["pending"], "1.00");
-    let submission =
-        payer.gateways.take_exchanges().into_iter().rfind(|exchange| exchange.path == PAYMENTS.path).unwrap();
+    let submission = payer.gateways.take_exchanges().into_iter().rfind(|exchange| exchange.is_submission()).unwrap();
     let payment = septet_ledger::Payment::from_bytes(&submission.body).unwrap();
     wait_until("the anchor expires", async || {
         network.get_checkpoint().await.time_ms >= payment.body.anchor_time_ms + 10_000
@@ -81,36 +81,59 @@ async fn releases_notes_after_expiry() {
     assert_eq!(remainder["balance"]["available"], "0.00");
 }
 
-/// Returns the false answer of kind `index`. `old_status` is a certified but outdated response.
-fn choose_false_answer(index: usize, exchange: &Exchange, old_status: &[u8]) -> Behavior {
+const FALSE_ANSWER_COUNT: usize = 7;
+
+/// Returns a bank's current answer to a context read for the first window, with a share of `bits`.
+async fn fetch_context(network: &Network, bits: u8) -> ContextAnswer {
+    let read =
+        ContextRead { window_index: 0, share: Share::Bits(vec![bits]), min_note_count: 0, parameters_hash: None };
+    let request = ReadRequest { context: Some(read), tables: Vec::new() };
+    retry_until_ok(async || network.clients[HOME_BANK.to_index()].send_reads(&request).await).await.context.unwrap()
+}
+
+fn replace_context(context: &ContextAnswer) -> Behavior {
+    let context = context.clone();
+    Behavior::EditReads(Box::new(|response| response.context = response.context.take().and(Some(context))))
+}
+
+/// Changes one bit of a result, which the XOR passes on to the wallet's row.
+fn alter_result(result: &mut Vec<u8>) {
+    result.resize(result.len().max(1), 0);
+    let index = rand::random_range(0..result.len());
+    result[index] ^= 1;
+}
+
+/// Returns the false answer of kind `index`. `old_context` is certified but outdated.
+fn choose_false_answer(index: usize, exchange: &Exchange, old_context: &ContextAnswer) -> Behavior {
     match index {
         0 => Behavior::CorruptResponse,
         1 if exchange.path.starts_with(PROVING_KEY.get_prefix()) => Behavior::RespondSlowly,
         1 => Behavior::DropRequest,
         2 => Behavior::DropResponse,
         3 => Behavior::Reject(ErrorCode::SpentNullifier),
-        _ if exchange.path == STATUS.path => Behavior::Respond(old_status.to_vec()),
-        _ if exchange.path.starts_with(BUCKET.get_prefix()) => {
-            Behavior::Respond(encode_response(&Bucket { entries: Vec::new(), next_position: None }))
-        }
-        _ => Behavior::Reject(ErrorCode::InvalidProof),
+        _ if exchange.to_reads().is_none() => Behavior::Reject(ErrorCode::InvalidProof),
+        4 => replace_context(old_context),
+        5 => Behavior::EditReads(Box::new(|response| {
+            response.tables.iter_mut().flat_map(|table| &mut table.rows).for_each(alter_result);
+        })),
+        _ => Behavior::EditReads(Box::new(|response| {
+            response.context.iter_mut().for_each(|context| alter_result(&mut context.path));
+            response.tables.iter_mut().flat_map(|table| &mut table.paths).for_each(alter_result);
+        })),
     }
 }
 
 /// Makes the first two banks that receive each kind of request give false answers to it.
-fn falsify_first_answers(user: &User, index: usize, old_status: &[u8]) {
-    let (old_status, mut banks_by_endpoint) =
-        (old_status.to_vec(), std::collections::BTreeMap::<(String, bool), Vec<BankId>>::new());
+fn falsify_first_answers(user: &User, index: usize, old_context: &ContextAnswer) {
+    let (old_context, mut banks_by_kind) = (old_context.clone(), HashMap::<_, Vec<BankId>>::new());
     user.gateways.set_policy(move |exchange| {
-        // The account's bucket goes to other banks than the remaining buckets.
-        let is_account_bucket = exchange.path.starts_with(&format!("{}8/0/", BUCKET.get_prefix()));
-        let endpoint = exchange.path.split('/').take(3).collect();
-        let banks = banks_by_endpoint.entry((endpoint, is_account_bucket)).or_default();
+        let endpoint: String = exchange.path.split(['/', '?']).take(3).collect();
+        let banks = banks_by_kind.entry((endpoint, exchange.list_tables().first().map(discriminant))).or_default();
         if banks.len() < 2 && !banks.contains(&exchange.bank) {
             banks.push(exchange.bank);
         }
         if banks.contains(&exchange.bank) {
-            choose_false_answer(index, exchange, &old_status)
+            choose_false_answer(index, exchange, &old_context)
         } else {
             Behavior::Forward
         }
@@ -120,17 +143,17 @@ fn falsify_first_answers(user: &User, index: usize, old_status: &[u8]) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pays_and_receives_with_two_faulty_banks() {
     let mut network = Network::start().await;
-    let (payer, payee) = tokio::join!(User::create(&network, 1_000), User::create(&network, 0));
-    for index in 0..5 {
+    let (payer, payee) = tokio::join!(User::create(&network, 1_200), User::create(&network, 0));
+    for index in 0..FALSE_ANSWER_COUNT {
         // The first two downloads of the proving key are corrupt, or never end.
         if index < 2 {
             std::fs::remove_file(payer.get_path("septet-wallet/proving-key.bin")).unwrap();
         }
-        let old_status = encode_response(&network.get_status().await);
-        falsify_first_answers(&payer, index, &old_status);
-        falsify_first_answers(&payee, index, &old_status);
+        let old_context = fetch_context(&network, 0).await;
+        falsify_first_answers(&payer, index, &old_context);
+        falsify_first_answers(&payee, index, &old_context);
         let payment = payer.run_command(&["pay", &payee.create_request("1", "").await]).await;
-        assert_eq!(payment["balance"]["available"], format!("{}.00", 9 - index));
+        assert_eq!(payment["balance"]["available"], format!("{}.00", 11 - index));
         network.wait_for_all_banks().await;
         assert_eq!(payee.sync_balance().await, format!("{}.00", index + 1));
     }
@@ -160,8 +183,13 @@ async fn handles_silent_overloaded_and_outdated_banks() {
     let user = User::create(&network, 1_000).await;
     let old_file = std::fs::read(user.get_path("septet-wallet/wallet.bin")).unwrap();
     user.open_wallet().merge_note(None).await.unwrap();
-    network.wait_for_all_banks().await;
-    let old_status = network.get_status().await;
+    network.wait_for_anchor().await;
+    // The ledger has four notes, so a share selects their one group or nothing.
+    let old_context = fetch_context(&network, 1).await;
+    let old_status = LedgerStatus {
+        certified_checkpoint: old_context.certified_checkpoint.clone(),
+        parameters: old_context.parameters.clone().unwrap(),
+    };
     let old_time_ms = old_status.certified_checkpoint.checkpoint.time_ms;
     network.make_deposit(user.get_address().account_id, 500).await;
 
@@ -181,11 +209,19 @@ async fn handles_silent_overloaded_and_outdated_banks() {
     user.set_connection(None, TIMEOUT.as_secs() as u32);
 
     wait_until("the status is outdated", async || network.get_checkpoint().await.time_ms > old_time_ms + 30_000).await;
+    let give_old_answer = move |exchange: &Exchange| match exchange.to_reads().and_then(|request| request.context) {
+        Some(read) if read.share.list_rows(1).is_empty() => {
+            replace_context(&ContextAnswer { path: Vec::new(), ..old_context.clone() })
+        }
+        Some(_) => replace_context(&old_context),
+        None => Behavior::Respond(encode_response(&old_status)),
+    };
+    let asks_for_checkpoint = |exchange: &Exchange| exchange.is_context() || exchange.path == STATUS.path;
     let sync_with_old_answers = async |old_answer_count| {
-        let (response, mut is_late) = (encode_response(&old_status), select_after(old_answer_count, STATUS.path));
+        let (give_old_answer, mut old_indexes) = (give_old_answer.clone(), 0..old_answer_count);
         user.gateways.set_policy(move |exchange| {
-            let is_old = exchange.path == STATUS.path && !is_late(exchange);
-            if is_old { Behavior::Respond(response.clone()) } else { Behavior::Forward }
+            let is_old = asks_for_checkpoint(exchange) && old_indexes.next().is_some();
+            if is_old { give_old_answer(exchange) } else { Behavior::Forward }
         });
         user.run_command(&["sync"]).await["balance"].take()
     };
@@ -193,18 +229,20 @@ async fn handles_silent_overloaded_and_outdated_banks() {
     assert_eq!((&balance["available"], &balance["is_current"]), (&"10.00".into(), &false.into()));
     let text = String::from_utf8(user.create_command(&["balance"]).output().await.unwrap().stdout).unwrap();
     assert!(text.contains("outdated") && text.contains(&septet_evidence::format_time(old_time_ms)), "{text}");
-    let balance = sync_with_old_answers(3).await;
+    let balance = sync_with_old_answers(6).await;
     assert_eq!((&balance["available"], &balance["is_current"]), (&"15.00".into(), &true.into()));
 
     // No later sync repeats a restore, so it must not end at the old status if the next request to each bank fails.
     let serve_old_status = |fetch_count: u32| {
-        let (response, mut request_indexes) = (encode_response(&old_status), 0..10 * fetch_count);
+        let (give_old_answer, mut request_indexes) = (give_old_answer.clone(), 0..10 * fetch_count);
         user.gateways.set_policy(move |exchange| {
-            if exchange.path != STATUS.path {
+            if exchange.is_context() && !request_indexes.is_empty() {
+                return give_old_answer(exchange);
+            } else if exchange.path != STATUS.path {
                 return Behavior::Forward;
             }
             match request_indexes.next() {
-                Some(index) if index % 10 < 3 => Behavior::Respond(response.clone()),
+                Some(index) if index % 10 < 3 => give_old_answer(exchange),
                 Some(_) => Behavior::Reject(ErrorCode::NotCertified),
                 None => Behavior::Forward,
             }
@@ -238,7 +276,7 @@ async fn proves_again_after_a_freeze_unless_frozen() {
         assert_eq!(payment.body.nullifiers, stale_payment.body.nullifiers);
         let exchanges = payer.gateways.take_exchanges();
         assert_eq!(
-            exchanges.iter().any(|exchange| exchange.path.starts_with(FREEZE_SHARDS.get_prefix())),
+            exchanges.iter().flat_map(Exchange::list_tables).any(|table| matches!(table, Table::FreezeExcerpt(_))),
             expects_excerpt
         );
     }

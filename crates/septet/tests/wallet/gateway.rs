@@ -5,7 +5,9 @@ use axum::extract::ConnectInfo;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use septet_api::{ApiError, ErrorCode};
+use septet_api::endpoint::{PAYMENTS, READS};
+use septet_api::reads::{ReadRequest, ReadResponse, Table};
+use septet_api::{ApiError, ErrorCode, decode_response, encode_response};
 use septet_crypto::BankId;
 use septet_ledger::NetworkFile;
 use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
@@ -21,6 +23,25 @@ pub struct Exchange {
     pub response_size: usize,
 }
 
+impl Exchange {
+    pub fn is_submission(&self) -> bool {
+        self.path.starts_with(PAYMENTS.path)
+    }
+
+    /// Returns the request, if it is for private reads.
+    pub fn to_reads(&self) -> Option<ReadRequest> {
+        (self.path == READS.path).then(|| ReadRequest::from_bytes(&self.body).unwrap())
+    }
+
+    pub fn is_context(&self) -> bool {
+        self.to_reads().is_some_and(|request| request.context.is_some())
+    }
+
+    pub fn list_tables(&self) -> Vec<Table> {
+        self.to_reads().unwrap_or_default().tables.into_iter().map(|read| read.table).collect()
+    }
+}
+
 pub enum Behavior {
     Forward,
     /// Answers without forwarding.
@@ -31,6 +52,8 @@ pub enum Behavior {
     RespondSlowly,
     /// Forwards, and changes one bit in the last element of the response.
     CorruptResponse,
+    /// Forwards private reads, and changes the response.
+    EditReads(Box<dyn FnOnce(&mut ReadResponse) + Send>),
     /// Forwards, and never answers.
     DropResponse,
     /// Neither forwards nor answers.
@@ -94,6 +117,11 @@ impl Gateways {
         match behavior {
             Behavior::DropRequest | Behavior::DropResponse => std::future::pending().await,
             Behavior::CorruptResponse => body.iter_mut().rev().skip(19).take(1).for_each(|byte| *byte ^= 1),
+            Behavior::EditReads(edit) if status.is_success() => {
+                let mut response = decode_response(200, &body).unwrap();
+                edit(&mut response);
+                body = encode_response(&response);
+            }
             Behavior::RespondSlowly => {
                 let delays = stream::repeat(Duration::from_secs(1)).then(tokio::time::sleep);
                 return (status, Body::from_stream(delays.map(|()| Ok::<_, Infallible>(vec![0]))));

@@ -5,13 +5,44 @@ use septet_api::{ApiClient, ClientOptions};
 use septet_bench::simulator::PROVING_KEY;
 use septet_console::ConsoleClient;
 use septet_console::model::{DepositRequest, OfficerRole, OrderRequest, RegistrationRequest};
-use septet_crypto::{AccountId, AccountKey, BankId};
+use septet_crypto::{AccountId, AccountKey, BankId, NoteCommitment, Nullifier};
 use septet_devnet::Devnet;
 use septet_ledger::view::{GetStatus, LedgerStatus};
-use septet_ledger::{Checkpoint, OrderKind};
+use septet_ledger::{Checkpoint, GenesisContent, OrderKind};
+use septet_node::validator::get_store_directory;
 use septet_process::Cluster;
+use septet_store::BaseSource;
 
 pub const HOME_BANK: BankId = BankId::ALL[2];
+
+/// A base state with only notes.
+struct BaseNotes(u64);
+
+impl BaseSource for BaseNotes {
+    fn account_count(&self) -> u64 {
+        0
+    }
+
+    fn get_account(&self, _: u64) -> AccountId {
+        unreachable!("there are no accounts")
+    }
+
+    fn note_count(&self) -> u64 {
+        self.0
+    }
+
+    fn get_note(&self, position: u64) -> NoteCommitment {
+        NoteCommitment((position + 1).into())
+    }
+
+    fn nullifier_count(&self) -> u64 {
+        0
+    }
+
+    fn get_nullifier(&self, _: u64) -> Nullifier {
+        unreachable!("there are no nullifiers")
+    }
+}
 
 pub struct Network {
     pub cluster: Cluster,
@@ -27,10 +58,33 @@ impl Network {
     }
 
     pub async fn start_with_anchor_lifetime(anchor_lifetime_ms: u64) -> Self {
-        let (cluster, devnet, resources) = common::start_devnet(|options| {
-            options.proving_key = Some(&PROVING_KEY);
-            options.edit_genesis = Box::new(move |genesis| genesis.anchor_lifetime_ms = anchor_lifetime_ms);
-        })
+        Self::start_with_genesis(|genesis| genesis.anchor_lifetime_ms = anchor_lifetime_ms, |_| {}).await
+    }
+
+    /// Starts a ledger that already has `note_count` notes without tags.
+    pub async fn start_with_notes(note_count: u64) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let digest = septet_store::build_base(directory.path(), &BaseNotes(note_count), drop).unwrap();
+        let link_files = |devnet: &Devnet| {
+            for bank in &devnet.banks {
+                septet_store::link_base(directory.path(), &get_store_directory(bank)).unwrap();
+            }
+        };
+        Self::start_with_genesis(|genesis| genesis.test_network.as_mut().unwrap().base_state = Some(digest), link_files)
+            .await
+    }
+
+    async fn start_with_genesis(
+        edit_genesis: impl FnOnce(&mut GenesisContent),
+        prepare_files: impl FnOnce(&Devnet),
+    ) -> Self {
+        let (cluster, devnet, resources) = common::start_prepared_devnet(
+            |options| {
+                options.proving_key = Some(&PROVING_KEY);
+                options.edit_genesis = Box::new(edit_genesis);
+            },
+            prepare_files,
+        )
         .await;
         let create_client = |urls: &Vec<String>| ApiClient::new(&urls[0], &ClientOptions::default()).unwrap();
         let clients = devnet.network.wallet_urls.iter().map(create_client).collect();

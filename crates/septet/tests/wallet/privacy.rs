@@ -1,19 +1,18 @@
 //! What banks can record.
 
-use crate::common::{TIMEOUT, wait_until};
-use crate::gateway::{Behavior, Exchange};
+use crate::common::TIMEOUT;
+use crate::gateway::Exchange;
 use crate::network::{HOME_BANK, Network};
-use crate::traffic::create_output;
-use crate::user::{RESTORE_WITHOUT_SCAN, SYNC_WITHOUT_SCAN, User, select_after};
+use crate::user::User;
 use fast_socks5::{server::Socks5ServerProtocol, util::target_addr::TargetAddr};
 use parking_lot::Mutex;
-use septet_api::ErrorCode;
-use septet_api::endpoint::{BUCKET, PAYMENTS, TILE};
-use septet_crypto::{AccountId, BankId, derive_account_tag, encode};
-use septet_ledger::{OutputNote, Payment, view::BucketKey};
-use septet_wallet::{Instruction, Memo, PaymentId, WalletError, generate_mnemonic_for_bank};
+use septet_api::endpoint::PROVING_KEY;
+use septet_api::reads::{Share, Table};
+use septet_crypto::{AccountId, BankId, encode};
+use septet_ledger::Payment;
+use septet_wallet::{Instruction, Memo, PaymentId, generate_mnemonic_for_bank};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{cell::Cell, fs, net::SocketAddr, path::Path, sync::Arc, time::Duration};
+use std::{cell::Cell, fs, net::SocketAddr, path::Path, sync::Arc};
 use tokio::net::{TcpListener, TcpStream};
 
 fn read_all_files(path: &Path) -> Vec<Vec<u8>> {
@@ -69,7 +68,7 @@ async fn hides_payments_from_two_banks() {
     }
 
     let submissions: BTreeSet<_> =
-        exchanges.iter().filter(|exchange| exchange.path == PAYMENTS.path).map(|exchange| &exchange.body).collect();
+        exchanges.iter().filter(|exchange| exchange.is_submission()).map(|exchange| &exchange.body).collect();
     assert_eq!(submissions.iter().map(|body| body.len()).collect::<Vec<_>>(), [Payment::WIRE_SIZE; 4]);
     let (mut windows, mut ciphertexts) = (BTreeSet::new(), Vec::new());
     for Payment { body, proof } in submissions.into_iter().map(|bytes| Payment::from_bytes(bytes).unwrap()) {
@@ -85,261 +84,149 @@ async fn hides_payments_from_two_banks() {
     assert_eq!(header_names, ["accept", "content-length", "content-type", "host"].into());
 }
 
-/// Three wallets fetch the same page, which holds a valid note of one, a malformed note of another, and none of the third.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn hides_recipient_in_requests() {
-    let network = Network::start().await;
-    let users: [User; 3] =
-        tokio::join!(User::create(&network, 0), User::create(&network, 0), User::create(&network, 0)).into();
-    network.commit_outputs(&[None; 150]).await;
-    network.wait_for_anchor().await;
-    let mut requests = Vec::new();
-    for user in &users {
-        user.sync_balance().await;
-        requests.extend(user.create_requests(1).await);
-        user.gateways.take_exchanges();
-    }
-    let outputs = [create_output(&requests[0], 100, 100), create_output(&requests[1], 100, 101)];
-    network.commit_outputs(&outputs.map(Some)).await;
-    network.commit_outputs(&[None; 200]).await;
-    network.wait_for_anchor().await;
-
-    // The bucket of all registrations and deposits must be the same for the three wallets.
-    let (mut paths, public_bucket) = (Vec::new(), format!("{}8/0/", BUCKET.get_prefix()));
-    for (user, expected) in users.iter().zip(["1.00", "0.00", "0.00"]) {
-        assert_eq!(user.sync_balance().await, expected);
-        let (buckets, others): (Vec<_>, Vec<_>) = user.gateways.take_exchanges().into_iter().partition(|exchange| {
-            exchange.path.starts_with(BUCKET.get_prefix()) && !exchange.path.starts_with(&public_bucket)
-        });
-        assert!(
-            buckets.iter().all(|exchange| exchange.response_size > 4 * size_of::<OutputNote>()),
-            "a bucket is too small"
-        );
-        let bucket_count = buckets.iter().map(|exchange| &exchange.path).collect::<BTreeSet<_>>().len();
-        assert!(bucket_count <= 2 + 2, "{bucket_count} buckets for two tags and two pages");
-        paths.push(others.into_iter().map(|exchange| exchange.path).collect::<BTreeSet<_>>());
-    }
-    assert_eq!(paths[1], paths[2]);
-    // The documented leak: the owner fetches the tile of 256 notes that holds its own.
-    paths[2].insert(format!("{}0/1/256", TILE.get_prefix()));
-    assert_eq!(paths[0], paths[2]);
-}
-
-fn parse_bucket_prefix(exchange: &Exchange) -> Option<(u32, u32)> {
-    let mut numbers = exchange.path.strip_prefix(BUCKET.get_prefix())?.split('/').map(|text| text.parse().unwrap());
-    numbers.next().zip(numbers.next())
-}
-
-/// Returns the distinct (prefix length, prefix) of the buckets that `user` has requested since the last call.
-fn take_bucket_prefixes(user: &User) -> BTreeSet<(u32, u32)> {
-    user.gateways.take_exchanges().iter().filter_map(parse_bucket_prefix).collect()
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn separates_the_account_from_its_payments_in_lookups() {
-    let network = Network::start().await;
-    let user = User::create(&network, 0).await;
-    let address = user.get_address();
-    network.commit_outputs(&vec![None; 4_200]).await;
-    network.make_deposit(address.account_id, 1_000).await;
-    network.wait_for_all_banks().await;
-    let get_prefix = |BucketKey(key), bit_count: u32| (bit_count, key >> (32 - bit_count));
-
-    // Among so few accounts a sync shows no bit of the account tag, and nothing of the next change tag.
-    user.gateways.take_exchanges();
-    assert_eq!(user.run_command(&SYNC_WITHOUT_SCAN).await["balance"]["available"], "10.00");
-    assert_eq!(take_bucket_prefixes(&user), [(8, 0)].into());
-
-    // A payment looks up its own change after it commits, and nothing else.
-    let mut wallet = user.open_wallet();
-    let instruction = Instruction::for_withdrawal(BankId::ALL[0], 1, Memo::default(), PaymentId::generate());
-    let change_tag = wallet.prepare_payment(&instruction).await.unwrap().body.outputs[0].tag;
-    assert_eq!(take_bucket_prefixes(&user), [].into());
-    wallet.pay(&instruction).await.unwrap();
-    assert!(take_bucket_prefixes(&user).is_subset(&[get_prefix(BucketKey::for_payment(&change_tag), 9)].into()));
-    drop(wallet);
-
-    // A restore of a ledger of this size requests no prefix, and no leaf tile.
-    network.wait_for_anchor().await;
-    user.delete_wallet().await;
-    for arguments in [&["restore", "--seed-file", "seed.txt"][..], &["sync", "--full"]] {
-        user.gateways.take_exchanges();
-        assert_eq!(user.run_command(arguments).await["balance"]["available"], "9.99");
-        let common_paths = ["/v1/status", "/v1/buckets/0/0/", "/v1/tiles/1/0/", "/v1/freeze-list/"];
-        for Exchange { path, .. } in user.gateways.take_exchanges() {
-            assert!(common_paths.iter().any(|prefix| path.starts_with(prefix)), "{arguments:?} requested {path}");
+/// Returns the distinct requests of `user` since the last call, without the bits of their shares.
+fn take_visible_requests(user: &User) -> BTreeSet<String> {
+    let describe_request = |exchange: Exchange| match exchange.to_reads() {
+        Some(mut request) => {
+            let shares = request.tables.iter_mut().flat_map(|read| &mut read.shares);
+            shares
+                .chain(request.context.as_mut().map(|read| &mut read.share))
+                .for_each(|share| *share = Share::Seed([0; 32]));
+            format!("{request:?}").replace(&format!("{:?}", Share::Seed([0; 32])), "Share")
         }
-    }
-}
-
-/// Returns the tiles and the buckets of public notes that `user` has requested, and the ranges of its other buckets.
-fn take_account_requests(user: &User) -> BTreeSet<String> {
-    let describe_request = |exchange: Exchange| match parse_bucket_prefix(&exchange) {
-        Some((bit_count @ 8.., prefix)) if BucketKey(prefix << (32 - bit_count)).is_public() => Some(exchange.path),
-        Some(_) => exchange.path.splitn(6, '/').last().map(|range| format!("positions {range}")),
-        None => exchange.path.starts_with(TILE.get_prefix()).then_some(exchange.path),
+        None => exchange.path,
     };
-    user.gateways.take_exchanges().into_iter().filter_map(describe_request).collect()
+    user.gateways.take_exchanges().into_iter().map(describe_request).collect()
 }
 
-/// Each registration and each deposit is alone in its tile, and the third account has no deposit.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn sends_the_same_account_requests_for_a_whole_cohort() {
-    let (network, mut users) = (Network::start().await, Vec::new());
-    for payment_count in [800, 300, 130] {
-        network.commit_outputs(&vec![None; payment_count]).await;
-        users.push(User::create(&network, 0).await);
-    }
-    // The requests also depend on the approximate time of the previous sync.
-    for user in &users {
-        user.sync_balance().await;
-    }
-    for user in &users[..2] {
-        network.commit_outputs(&[None; 130]).await;
-        network.make_deposit(user.get_address().account_id, 1_000).await;
-    }
-    network.commit_outputs(&[None; 130]).await;
-    network.wait_for_anchor().await;
-
-    let (mut sync_requests, mut restore_requests) = (BTreeSet::new(), BTreeSet::new());
-    for (user, expected) in users.iter().zip(["10.00", "10.00", "0.00"]) {
+/// Runs `command` for each of `users`, and returns the requests, which must be the same for all.
+async fn assert_equal_requests(users: &[User], command: impl AsyncFn(usize, &User)) -> BTreeSet<String> {
+    let mut requests = BTreeSet::new();
+    for (index, user) in users.iter().enumerate() {
         user.gateways.take_exchanges();
-        assert_eq!(user.sync_balance().await, expected);
-        sync_requests.insert(take_account_requests(user));
-        user.delete_wallet().await;
-        assert_eq!(user.run_command(&RESTORE_WITHOUT_SCAN).await["balance"]["available"], expected);
-        restore_requests.insert(take_account_requests(user));
+        command(index, user).await;
+        requests.insert(take_visible_requests(user));
     }
-    assert_eq!((sync_requests.len(), restore_requests.len()), (1, 1), "{sync_requests:#?} {restore_requests:#?}");
-
-    // Spending the registration and the deposit takes neither their tiles nor their bucket.
-    let mut wallet = users[0].open_wallet();
-    let instruction = create_withdrawal(1_000);
-    wallet.prepare_payment(&instruction).await.unwrap();
-    assert_eq!(take_account_requests(&users[0]), [].into());
-    wallet.pay(&instruction).await.unwrap();
-
-    // The sync inside a payment fetches the paths too, although that payment spends nothing.
-    network.make_deposit(users[2].get_address().account_id, 1_000).await;
-    network.wait_for_anchor().await;
-    let mut wallet = users[2].open_wallet();
-    let excessive = create_withdrawal(1_001);
-    assert!(matches!(wallet.pay(&excessive).await, Err(WalletError::InsufficientFunds { .. })));
-    users[2].gateways.take_exchanges();
-    wallet.prepare_payment(&instruction).await.unwrap();
-    assert_eq!(take_account_requests(&users[2]), [].into());
-}
-
-/// The registration's leaf tile is incomplete when `register` ends, and complete at the first payment.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn sends_no_tile_of_a_public_note_to_a_payment_bank() {
-    let network = Network::start().await;
-    let user = User::create(&network, 1_000).await;
-    let is_account_bucket = |exchange: &Exchange| parse_bucket_prefix(exchange) == Some((8, 0));
-    let account_banks: BTreeSet<_> =
-        user.gateways.take_exchanges().into_iter().filter(is_account_bucket).map(|exchange| exchange.bank).collect();
-    network.commit_outputs(&[None; 300]).await;
-    network.wait_for_anchor().await;
-    user.open_wallet().pay(&create_withdrawal(1_000)).await.unwrap();
-    let mut exchanges = user.gateways.take_exchanges();
-    exchanges.retain(|exchange| exchange.path == format!("{}0/0/256", TILE.get_prefix()));
-    assert!(!exchanges.is_empty() && exchanges.iter().all(|exchange| account_banks.contains(&exchange.bank)));
+    assert_eq!(requests.len(), 1, "{requests:#?}");
+    requests.pop_first().unwrap()
 }
 
 fn create_withdrawal(amount: u64) -> Instruction {
     Instruction::for_withdrawal(HOME_BANK, amount, Memo::default(), PaymentId::generate())
 }
 
-/// An account bank that delays the cohort's tiles must not recognize the payment by its old anchor.
+/// Each registration and each deposit is alone in its tile, and the accounts have two, one and no deposits.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn selects_the_anchor_after_fetching_cohort_paths() {
-    let network = Network::start().await;
-    let check_anchor = async |has_interrupted_sync: bool| {
-        let user = User::create(&network, 0).await;
-        network.make_deposit(user.get_address().account_id, 1_000).await;
-        network.wait_for_anchor().await;
-        if has_interrupted_sync {
-            assert!(user.interrupt_command(&["sync"], select_after(0, TILE.get_prefix())).await);
-        }
-        let mut wallet = user.open_wallet();
-        let is_tile = |exchange: &Exchange| exchange.path.starts_with(TILE.get_prefix());
-        user.gateways.take_exchanges();
-        user.gateways.set_policy(move |exchange| {
-            if is_tile(exchange) { Behavior::Reject(ErrorCode::NotCertified) } else { Behavior::Forward }
-        });
-        let delay_tiles = async {
-            wait_until("a tile is requested", async || user.gateways.take_exchanges().iter().any(is_tile)).await;
-            let time_ms = jiff::Timestamp::now().as_millisecond() as u64 + 1_000;
-            wait_until("the anchor advances", async || network.get_checkpoint().await.anchor.time_ms >= time_ms).await;
-            network.wait_for_all_banks().await;
-            user.gateways.set_policy(|_| Behavior::Forward);
-            time_ms
-        };
-        let instruction = create_withdrawal(1_000);
-        let (payment, min_time_ms) = tokio::join!(wallet.prepare_payment(&instruction), delay_tiles);
-        payment.unwrap().body.anchor_time_ms >= min_time_ms
-    };
-    assert_eq!(tokio::join!(check_anchor(false), check_anchor(true)), (true, true));
-}
-
-/// An old copy of the wallet starts a restore in a batch's lookup, or after `spent_nullifier`.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn fetches_cohort_paths_when_a_payment_starts_a_restore() {
-    let network = Network::start().await;
-    let user = User::create(&network, 100).await;
-    let (old_file, instruction) = (fs::read(user.get_path("septet-wallet/wallet.bin")).unwrap(), create_withdrawal(1));
-    user.open_wallet().pay(&instruction).await.unwrap();
-    network.make_deposit(user.get_address().account_id, 1_000).await;
-    network.commit_outputs(&[None; 130]).await;
-    network.wait_for_anchor().await;
-
-    let (deposit_tile, mut has_late_requests) = (format!("{}0/0/256", TILE.get_prefix()), Vec::new());
-    for is_batch in [true, false] {
-        user.write_file("septet-wallet/wallet.bin", &old_file);
-        let mut wallet = user.open_wallet();
-        if is_batch {
-            assert_eq!(wallet.pay_batch(std::slice::from_ref(&instruction)).await.unwrap(), 0);
-        }
-        // The first merge moves the flagged note out of the deposit's tile, and the second gets `spent_nullifier`.
-        wallet.merge_note(None).await.unwrap();
-        user.gateways.take_exchanges();
-        wallet.prepare_payment(&create_withdrawal(1_000)).await.unwrap();
-        has_late_requests.push(take_account_requests(&user).contains(&deposit_tile));
+async fn sends_the_same_requests_for_every_account() {
+    let (network, mut users) = (Network::start_with_notes(100_000).await, Vec::new());
+    for payment_count in [800, 300, 130] {
+        network.commit_outputs(&vec![None; payment_count]).await;
+        users.push(User::create(&network, 0).await);
     }
-    assert_eq!(has_late_requests, [false, false]);
+    // The requests of a sync also depend on the approximate time of the previous one.
+    for user in &users {
+        user.sync_balance().await;
+    }
+    for index in [0, 1, 0] {
+        network.commit_outputs(&[None; 130]).await;
+        network.make_deposit(users[index].get_address().account_id, 1_000).await;
+    }
+    network.wait_for_anchor().await;
+    let balances = ["20.00", "10.00", "0.00"];
+    assert_equal_requests(&users, async |index, user| assert_eq!(user.sync_balance().await, balances[index])).await;
+
+    // The tile of the first account's last deposit was incomplete at its sync, and has grown since.
+    network.commit_outputs(&[None; 300]).await;
+    network.wait_for_anchor().await;
+    let requests = assert_equal_requests(&users[..2], async |_, user| {
+        user.open_wallet().prepare_payment(&create_withdrawal(1_000)).await.unwrap();
+    })
+    .await;
+    assert_eq!(requests.len(), 1, "{requests:#?}");
+
+    // A restore also looks up the wallet's secret tags, whose prefixes point to no account.
+    let requests = assert_equal_requests(&users, async |index, user| {
+        user.delete_wallet().await;
+        let report = user.run_command(&["restore", "--seed-file", "seed.txt"]).await;
+        assert_eq!(report["balance"]["available"], balances[index]);
+    })
+    .await;
+    assert!(requests.iter().all(|request| request.starts_with("ReadRequest")), "{requests:#?}");
+}
+
+/// The wallets' payments and notes are in different tiles of one window.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn hides_which_outputs_a_wallet_receives_and_spends() {
+    let network = Network::start_with_notes(100_000).await;
+    let users: [User; 2] = tokio::join!(User::create(&network, 1_000), User::create(&network, 1_000)).into();
+    for user in &users {
+        user.sync_balance().await;
+    }
+    for user in &users {
+        network.pay_new_requests(user, 1, 100).await;
+        network.commit_outputs(&[None; 300]).await;
+    }
+    network.wait_for_anchor().await;
+    assert_equal_requests(&users, async |_, user| assert_eq!(user.sync_balance().await, "11.00")).await;
+
+    for user in &users {
+        user.open_wallet().pay(&create_withdrawal(1)).await.unwrap();
+        network.commit_outputs(&[None; 300]).await;
+    }
+    network.wait_for_anchor().await;
+    assert_equal_requests(&users, async |_, user| {
+        user.open_wallet().prepare_payment(&create_withdrawal(1_099)).await.unwrap();
+    })
+    .await;
+}
+
+/// A bank that delays a sync or the proving key must not recognize the payment that follows by its connection or anchor.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn separates_a_first_payment_from_its_sync_and_download() {
+    let network = Network::start().await;
+    let user = User::create(&network, 0).await;
+    network.make_deposit(user.get_address().account_id, 1_000).await;
+    network.wait_for_anchor().await;
+    fs::remove_file(user.get_path("septet-wallet/proving-key.bin")).unwrap();
+    user.gateways.take_exchanges();
+    user.open_wallet().pay(&create_withdrawal(1_000)).await.unwrap();
+
+    let exchanges = user.gateways.take_exchanges();
+    let get_connection = |exchange: &Exchange| (exchange.bank, exchange.peer);
+    let download_index =
+        exchanges.iter().position(|exchange| exchange.path.starts_with(PROVING_KEY.get_prefix())).unwrap();
+    let (earlier, later) = exchanges.split_at(download_index + 1);
+    let earlier_connections: BTreeSet<_> = earlier.iter().map(get_connection).collect();
+    let mut submissions = later.iter().filter(|exchange| exchange.is_submission());
+    assert!(submissions.all(|exchange| !earlier_connections.contains(&get_connection(exchange))));
+    let first_submission = later.iter().position(Exchange::is_submission).unwrap();
+    assert!(later[..first_submission].iter().any(Exchange::is_context), "the anchor precedes the download");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn restores_public_notes_after_the_cohort_splits() {
+async fn restores_public_notes_from_several_pages() {
     let network = Network::start().await;
     let user = User::create(&network, 1_000).await;
-    let account_id = user.get_address().account_id;
-    network.register_other_accounts(2_400).await;
-    network.make_deposit(account_id, 500).await;
+    network.register_other_accounts(1_100).await;
+    network.make_deposit(user.get_address().account_id, 500).await;
     network.wait_for_anchor().await;
 
+    // The first page outlasts the wallet's save interval, and the restore is interrupted at the second.
     user.delete_wallet().await;
-    user.gateways.take_exchanges();
-    assert_eq!(user.run_command(&RESTORE_WITHOUT_SCAN).await["balance"]["available"], "15.00");
-    let first_bit = u32::from(derive_account_tag(&account_id)[0] >> 7);
-    assert_eq!(take_bucket_prefixes(&user).split_off(&(8, 0)), [(8, 0), (9, first_bit)].into());
-    let instruction = create_withdrawal(1_000);
-    user.open_wallet().prepare_payment(&instruction).await.unwrap();
-    assert_eq!(take_account_requests(&user), [].into());
-
-    // The first page outlasts the wallet's save interval, and the prefix grows after the eighth.
-    user.delete_wallet().await;
-    let mut first_page_delay = Some(Duration::from_secs(1));
-    let is_split = move |exchange: &Exchange| {
-        let prefix = parse_bucket_prefix(exchange);
-        std::thread::sleep(first_page_delay.take_if(|_| prefix == Some((8, 0))).unwrap_or_default());
-        prefix == Some((9, first_bit))
+    let get_page_start = |exchange: &Exchange| match exchange.list_tables().pop()? {
+        Table::Notes { bucket, .. } if bucket.prefix_bits > 0 => Some(bucket.positions.start),
+        _ => None,
     };
-    assert!(user.interrupt_command(&RESTORE_WITHOUT_SCAN, is_split).await);
+    let mut first_page_delay = Some(std::time::Duration::from_secs(1));
+    let is_second_page = move |exchange: &Exchange| {
+        std::thread::sleep(first_page_delay.take_if(|_| get_page_start(exchange).is_some()).unwrap_or_default());
+        get_page_start(exchange).is_some_and(|start| start > 0)
+    };
+    assert!(user.interrupt_command(&["restore", "--seed-file", "seed.txt"], is_second_page).await);
     user.gateways.take_exchanges();
-    assert_eq!(user.run_command(&["sync", "--max-scan-count", "0"]).await["balance"]["available"], "15.00");
-    let (requests, first_page) = (take_account_requests(&user), format!("{}8/0/0/", BUCKET.get_prefix()));
-    assert!(!requests.iter().any(|path| path.starts_with(&first_page)), "{requests:#?}");
+    assert_eq!(user.sync_balance().await, "15.00");
+    assert!(!user.gateways.take_exchanges().iter().any(|exchange| get_page_start(exchange) == Some(0)));
+    user.open_wallet().pay(&create_withdrawal(1_500)).await.unwrap();
 
     user.write_file("seed.txt", generate_mnemonic_for_bank(BankId::ALL[4]).to_string());
     let error = user.try_command(&["restore", "--seed-file", "seed.txt", "--wallet", "other"]).await.unwrap_err();
@@ -391,53 +278,25 @@ async fn isolates_requests_through_socks5_proxy() {
         user.gateways.take_exchanges().into_iter().map(attach_username).collect::<Vec<_>>()
     };
     user.set_connection(proxy_address.clone(), TIMEOUT.as_secs() as u32);
-    user.write_file("batch.csv", format!("payee,amount\n{address},1\n{address},2\n"));
+    user.write_file("batch.csv", format!("payee,amount\n{}", format!("{address},1\n").repeat(8)));
+    let exchanges = run_through_proxy(&["pay", "--batch", "batch.csv", "--id", "1", "--receipts", "."]).await;
     let mut uses_by_username = BTreeMap::<_, BTreeSet<_>>::new();
-    let mut exchanges = run_through_proxy(&["pay", "--batch", "batch.csv", "--id", "1", "--receipts", "."]).await;
-    for (username, Exchange { path, body, .. }) in exchanges.clone() {
-        uses_by_username.entry(username).or_default().insert((path.split('/').nth(2).unwrap().to_owned(), body));
+    for (username, exchange) in &exchanges {
+        let is_lookup = exchange.list_tables().iter().any(|table| matches!(table, Table::Keys { .. }));
+        let purpose = if exchange.is_submission() { Some(exchange.body.to_vec()) } else { is_lookup.then(Vec::new) };
+        uses_by_username.entry(username).or_default().extend(purpose);
+        assert!(exchange.is_submission() || exchange.to_reads().is_some(), "{} names a payment", exchange.path);
     }
-    assert!(uses_by_username.values().all(|uses| uses.len() == 1), "two endpoints or payments share credentials");
-    assert!(uses_by_username.into_values().collect::<BTreeSet<_>>().len() >= 5);
-
-    // A restore that looks up tags uses other credentials for each bucket.
-    network.commit_outputs(&[None; 64]).await;
-    user.delete_wallet().await;
-    let arguments = [&RESTORE_WITHOUT_SCAN[..], &["--proxy", proxy_address.as_ref().unwrap()]].concat();
-    let mut paths_by_username = BTreeMap::<_, BTreeSet<_>>::new();
-    // Each bank first answers as if it lagged by one block, which must not move a lookup to another bank.
-    let mut known_requests = BTreeSet::new();
-    user.gateways.set_policy(move |Exchange { bank, path, .. }| {
-        let is_first = path.starts_with(BUCKET.get_prefix()) && known_requests.insert((*bank, path.clone()));
-        if is_first { Behavior::Reject(ErrorCode::NotCertified) } else { Behavior::Forward }
-    });
-    let restore_exchanges = run_through_proxy(&arguments).await;
-    for (username, Exchange { path, .. }) in restore_exchanges.clone() {
-        if path.starts_with(BUCKET.get_prefix()) {
-            paths_by_username.entry(username).or_default().insert(path);
-        }
-    }
-    assert!(paths_by_username.values().all(|paths| paths.len() == 1), "two buckets share credentials");
-    assert!(paths_by_username.into_values().collect::<BTreeSet<_>>().len() >= 5);
-
-    // Before and after the restore, no bank receives both a lookup of the account and a lookup of a payment.
-    exchanges.extend(restore_exchanges);
-    let (mut account_banks, mut payment_banks) = (BTreeSet::new(), BTreeSet::new());
-    for (_, exchange) in &exchanges {
-        match parse_bucket_prefix(exchange) {
-            Some((8, 0)) => account_banks.insert(exchange.bank),
-            None if !exchange.path.starts_with("/v1/operations/") => continue,
-            _ => payment_banks.insert(exchange.bank),
-        };
-    }
-    assert_eq!((account_banks.len(), payment_banks.len()), (3, 3));
-    assert!(account_banks.is_disjoint(&payment_banks) && !payment_banks.contains(&HOME_BANK));
+    assert!(
+        uses_by_username.values().all(|uses| uses.len() <= 1),
+        "two payments, or one and a lookup, share credentials"
+    );
+    assert!(uses_by_username.into_values().flatten().collect::<BTreeSet<_>>().len() > 8);
 
     // A proxy that supports no authentication works too.
-    user.gateways.set_policy(|_| Behavior::Forward);
     accepts_credentials.set(false);
     let exchanges = run_through_proxy(&["pay", &address, "--amount", "1"]).await;
-    assert!(exchanges.iter().any(|(username, exchange)| username.is_empty() && exchange.path == PAYMENTS.path));
+    assert!(exchanges.iter().any(|(username, exchange)| username.is_empty() && exchange.is_submission()));
 
     // The proxy no longer answers, and the wallet does not fall back to a direct connection.
     user.set_connection(proxy_address, 1);

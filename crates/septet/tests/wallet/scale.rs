@@ -1,38 +1,101 @@
 //! Large ledgers and large wallets.
 
+use crate::common::wait_until;
+use crate::gateway::Exchange;
 use crate::network::Network;
 use crate::traffic::{create_output, simulate_proof};
-use crate::user::{SYNC_WITHOUT_SCAN, User, select_after};
-use septet_api::endpoint::{BUCKET, PAYMENTS, TILE};
+use crate::user::{User, select_after};
+use septet_api::{endpoint::PAYMENTS, reads::Table};
 use septet_proof::circuit::synthesize_assignment;
+use std::{collections::BTreeSet, fs};
 
-const SYNC_BUDGET_BYTES: usize = 1_000_000;
+const SYNC_BUDGET_BYTES: usize = 200_000;
+/// A payment and a sync that finds it, without HTTP headers.
+const PAYMENT_BUDGET_BYTES: usize = 40_000;
 
-/// The wallet's hashing and decryption are proportional to what it downloads, so the budget bounds its CPU time too.
+fn count_bytes(exchanges: &[Exchange]) -> usize {
+    exchanges.iter().map(|exchange| exchange.body.len() + exchange.response_size).sum()
+}
+
+/// Returns the exchanges of `run_command`, from the first run in which no bank is slow enough to be replaced.
+async fn record_unhedged_run(user: &User, mut run_command: impl AsyncFnMut()) -> Vec<Exchange> {
+    let mut exchanges = Vec::new();
+    wait_until("three connections suffice", async || {
+        run_command().await;
+        exchanges = user.gateways.take_exchanges();
+        // The gateways speak HTTP/1.1, in which cancelling a backup submission closes its connection.
+        let is_change = |exchange: &&Exchange| matches!(exchange.list_tables()[..], [Table::Change { .. }]);
+        let connections =
+            exchanges.iter().filter(|exchange| !is_change(exchange)).map(|exchange| (exchange.bank, exchange.peer));
+        let banks = exchanges.iter().map(|exchange| exchange.bank);
+        connections.collect::<BTreeSet<_>>().len() <= 3 && banks.collect::<BTreeSet<_>>().len() <= 3
+    })
+    .await;
+    exchanges
+}
+
+/// The wallet's hashing and decryption are proportional to what it downloads, so the budgets bound its CPU time too.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn bounds_wallet_sync_cost() {
-    let network = Network::start().await;
-    let user = User::create(&network, 0).await;
+async fn bounds_requests_and_bytes_on_a_large_ledger() {
+    let network = Network::start_with_notes(1_000_000).await;
+    let (payer, payee) = tokio::join!(User::create(&network, 1_000_000), User::create(&network, 0));
     for (unrelated_count, expected) in [(100, "10.00"), (10_000, "20.00")] {
         let mut outputs = Vec::new();
-        for request in user.create_requests(10).await {
+        for request in payee.create_requests(10).await {
             outputs.push(Some(create_output(&request, 100, 100)));
             outputs.extend(vec![None; unrelated_count / 10]);
         }
         network.commit_outputs(&outputs).await;
-        user.gateways.take_exchanges();
-        assert!(user.interrupt_command(&SYNC_WITHOUT_SCAN, select_after(0, TILE.get_prefix())).await);
-        let first_exchanges = user.gateways.take_exchanges();
-        assert_eq!(user.run_command(&SYNC_WITHOUT_SCAN).await["balance"]["available"], expected);
-        let second_exchanges = user.gateways.take_exchanges();
-        assert!(
-            !second_exchanges.iter().any(|exchange| exchange.path.starts_with(BUCKET.get_prefix())),
-            "the sync restarted"
-        );
-        let byte_count: usize =
-            first_exchanges.iter().chain(&second_exchanges).map(|exchange| exchange.response_size).sum();
+        let wallet_file = fs::read(payee.get_path("septet-wallet/wallet.bin")).unwrap();
+        let exchanges = record_unhedged_run(&payee, async || {
+            payee.write_file("septet-wallet/wallet.bin", &wallet_file);
+            assert_eq!(payee.sync_balance().await, expected);
+        })
+        .await;
+        let byte_count = count_bytes(&exchanges);
         assert!(byte_count < SYNC_BUDGET_BYTES, "{byte_count} bytes after {unrelated_count} payments");
     }
+
+    let other_payee = User::create(&network, 0).await;
+    other_payee.sync_balance().await;
+    let payment = record_unhedged_run(&payer, async || {
+        let request = other_payee.create_request("1", "").await;
+        network.wait_for_anchor().await;
+        payer.run_command(&["pay", &request]).await;
+    })
+    .await;
+    let first_submission = payment.iter().position(Exchange::is_submission).unwrap();
+    assert!(first_submission == 3 && payment[..3].iter().all(Exchange::is_context), "{payment:#?}");
+    other_payee.sync_balance().await;
+    let sync = record_unhedged_run(&other_payee, async || {
+        payer.run_command(&["pay", &other_payee.create_request("1", "").await]).await;
+        network.wait_for_anchor().await;
+        assert_eq!(other_payee.run_command(&["sync"]).await["new_entries"].as_array().unwrap().len(), 1);
+    })
+    .await;
+    let byte_counts = [count_bytes(&payment), count_bytes(&sync)];
+    println!(
+        "{} requests and {} bytes to pay, {} and {} to sync",
+        payment.len(),
+        byte_counts[0],
+        sync.len(),
+        byte_counts[1]
+    );
+    assert!(byte_counts[0] + byte_counts[1] < PAYMENT_BUDGET_BYTES, "{byte_counts:?}");
+
+    // Tags that are looked up from position 0 need prefixes.
+    for user in [&payer, &payee] {
+        let history = user.run_command(&["history"]).await;
+        user.delete_wallet().await;
+        user.run_command(&["restore", "--seed-file", "seed.txt"]).await;
+        assert_eq!(user.run_command(&["history"]).await, history);
+    }
+    // The old wallet pays after the restore has ended.
+    let restored_file = fs::read(payee.get_path("septet-wallet/wallet.bin")).unwrap();
+    payee.run_command(&["withdraw", "--amount", "1", "--beneficiary", "IBAN 1"]).await;
+    payee.write_file("septet-wallet/wallet.bin", restored_file);
+    network.wait_for_all_banks().await;
+    assert_eq!(payee.sync_balance().await, "19.00");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -42,7 +105,7 @@ async fn spends_fragmented_balance() {
     network.pay_new_requests(&merchant, 1_000, 5).await;
     assert_eq!(merchant.sync_balance().await, "50.00");
     let request = supplier.create_request("50", "").await;
-    assert!(merchant.interrupt_command(&["pay", &request], select_after(110, PAYMENTS.path)).await);
+    assert!(merchant.interrupt_command(&["pay", &request], select_after(3 * 110, PAYMENTS.path)).await);
 
     let (mut wallet, (sender, receiver)) = (merchant.open_wallet(), std::sync::mpsc::channel());
     wallet.set_progress_handler(Box::new(move |progress| sender.send(progress).unwrap()));

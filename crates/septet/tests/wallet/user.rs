@@ -11,10 +11,8 @@ use tempfile::TempDir;
 use tokio::{process::Command, sync::Notify};
 
 const PASSPHRASE: &str = "test passphrase";
-/// Restores as on a ledger that is too large to download.
+/// Restores from tags and change records alone, as beyond the first outputs of a ledger.
 pub const RESTORE_WITHOUT_SCAN: [&str; 5] = ["restore", "--seed-file", "seed.txt", "--max-scan-count", "0"];
-/// Syncs as on a ledger whose first outputs are scanned.
-pub const SYNC_WITHOUT_SCAN: [&str; 3] = ["sync", "--max-scan-count", "0"];
 
 pub fn get_text(value: &Value) -> String {
     value.as_str().unwrap_or_else(|| panic!("expected a string, found {value}")).to_owned()

@@ -83,8 +83,9 @@ impl fmt::Display for BalanceReport {
         if self.unscanned_count > 0 {
             writeln!(
                 formatter,
-                "This balance may be incomplete: a payment to the bare address counts only after `septet wallet \
-                 receive` imports its receipt."
+                "This balance may be incomplete: {} outputs are unscanned. `septet wallet receive` imports a payment \
+                 to the bare address among them from its receipt.",
+                self.unscanned_count
             )?;
         }
         if let Some(amount) = &self.unrecorded {

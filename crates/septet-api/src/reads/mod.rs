@@ -1,0 +1,230 @@
+//! Private reads: how a wallet gets rows of public tables without showing any two banks which rows.
+//!
+//! A wallet names a table, and splits its selection of one row into three [`Share`]s for three banks. Each bank returns
+//! the XOR of the rows that its share selects, and the XOR of the three results is the row (Chor, Goldreich, Kushilevitz
+//! and Sudan, 1995). Every row comes with a Merkle path to a root on which the three banks must agree. One of them is
+//! honest, so an accepted row is true, and so is the absence of a note from it.
+//!
+//! This module has the messages and the computations of both sides, and does no I/O.
+
+mod directory;
+mod paths;
+mod rows;
+mod share;
+
+pub use directory::{DirectoryRow, MAX_SLOT_BITS, build_directory, get_slot_index, select_slot_bits};
+pub use paths::{HashedTile, TileSet, decode_path, list_common_nodes, list_frontier_nodes, list_tiles};
+pub use rows::{RowChunk, RowTable, verify_row};
+pub use share::{SHARE_COUNT, Share, combine_results, split_selection};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_crypto::{DecodeError, Digest, FieldElement, FreezeRoot, encoding};
+use septet_ledger::view::{BucketKey, GetBucket, GetFreezeExcerpt, PublicParameters};
+use septet_ledger::{CertifiedCheckpoint, Sequence};
+use std::ops::Range;
+
+const FORMAT_VERSION: u8 = 1;
+
+/// Number of consecutive notes among which a read hides a position.
+pub const WINDOW_SIZE: u64 = 1 << 14;
+/// Most rows of a table of registrations and deposits.
+pub const MAX_PUBLIC_ROWS: usize = 1_024;
+/// Most tables in one request.
+pub const MAX_TABLES: usize = 8;
+/// Most shares of one table in one request.
+pub const MAX_SHARES: usize = 32;
+/// Largest encoded request.
+pub const MAX_REQUEST_BYTES: usize = 96 << 10;
+
+/// Returns the positions of the window with `window_index`.
+pub fn get_window(window_index: u64) -> Range<u64> {
+    window_index * WINDOW_SIZE..(window_index + 1) * WINDOW_SIZE
+}
+
+/// The body of a request to [`endpoint::READS`](crate::endpoint::READS).
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReadRequest {
+    /// Asks for the newest checkpoint.
+    pub context: Option<ContextRead>,
+    /// At most [`MAX_TABLES`] tables.
+    pub tables: Vec<TableRead>,
+}
+
+/// Asks for the newest checkpoint, and for the nodes that bring old Merkle paths up to its anchor.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ContextRead {
+    /// The window of the last note that existed when the wallet's paths were complete.
+    pub window_index: u32,
+    /// Selects one of the window's groups of four notes.
+    pub share: Share,
+    /// The bank waits briefly for an anchor with this many notes.
+    pub min_note_count: u64,
+    /// The hash of the parameters that the wallet has.
+    pub parameters_hash: Option<Digest>,
+}
+
+/// Asks for one result for each share.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TableRead {
+    /// The table.
+    pub table: Table,
+    /// From 1 to [`MAX_SHARES`] shares. A table of one row takes one.
+    pub shares: Vec<Share>,
+}
+
+/// A list of rows that all honest banks compute alike.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Table {
+    /// `2^slot_bits` rows of [`DirectoryRow`], with the keys and positions of the bucket's notes.
+    Keys { bucket: GetBucket, slot_bits: u8 },
+    /// One `BucketEntry` for each of the bucket's notes, each with its path in the tree of `note_count` notes.
+    ///
+    /// The bucket is a whole window without a prefix, or at most [`MAX_PUBLIC_ROWS`] registrations and deposits.
+    Notes { bucket: GetBucket, note_count: u64 },
+    /// One row: the `Vec<BucketEntry>` of at most [`WINDOW_SIZE`] positions.
+    Outputs { positions: Range<u64> },
+    /// One row: the [`ChangeRow`] of a payment.
+    Change { sequence: Sequence, since_note_count: u64 },
+    /// One row: an `Option<FreezeUpdate>`, which is `None` if `known_root` is still the freeze root.
+    FreezeUpdate { since_version: u64, known_root: Option<FreezeRoot> },
+    /// One row: a `FreezeExcerpt`. It must be the request's only table.
+    FreezeExcerpt(GetFreezeExcerpt),
+}
+
+/// Where a payment's outputs are, and what their paths need.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChangeRow {
+    /// The position of output 0.
+    pub position: u64,
+    /// The nodes of [`Self::list_nodes`].
+    pub nodes: Vec<FieldElement>,
+}
+
+/// The body of the response to a [`ReadRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReadResponse {
+    /// The answer to [`ReadRequest::context`].
+    pub context: Option<ContextAnswer>,
+    /// The answers to [`ReadRequest::tables`].
+    pub tables: Vec<TableAnswer>,
+}
+
+/// One bank's newest state. The nodes are those of its anchor's tree.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ContextAnswer {
+    /// The bank's newest certified checkpoint.
+    pub certified_checkpoint: CertifiedCheckpoint,
+    /// The checkpoint's parameters, unless the wallet has them.
+    pub parameters: Option<PublicParameters>,
+    /// The nodes of [`list_frontier_nodes`].
+    pub frontier_nodes: Vec<FieldElement>,
+    /// The nodes of [`list_common_nodes`] for the window.
+    pub common_nodes: Vec<FieldElement>,
+    /// The XOR of the selected paths within the window.
+    pub path: Vec<u8>,
+}
+
+/// One bank's results for one table.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TableAnswer {
+    /// The root of the hash tree over the rows.
+    pub root: Digest,
+    /// For each share, the XOR of the selected rows with their paths to `root`.
+    pub rows: Vec<Vec<u8>>,
+    /// For [`Table::Notes`], the nodes of [`list_common_nodes`].
+    pub common_nodes: Vec<FieldElement>,
+    /// For [`Table::Notes`] and each share, the XOR of the selected notes' paths below those nodes.
+    pub paths: Vec<Vec<u8>>,
+}
+
+fn require_valid(is_valid: bool, describe_cause: impl FnOnce() -> String) -> Result<(), DecodeError> {
+    if is_valid { Ok(()) } else { Err(DecodeError::new(describe_cause())) }
+}
+
+impl ReadRequest {
+    /// Returns the versioned encoding.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encoding::encode_versioned(FORMAT_VERSION, self)
+    }
+
+    /// Decodes the output of [`Self::to_bytes`], and checks the limits.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let request: Self = encoding::decode_versioned(FORMAT_VERSION, bytes)?;
+        let table_count = request.tables.len();
+        require_valid(table_count <= MAX_TABLES, || format!("{table_count} tables, expected at most {MAX_TABLES}"))?;
+        for TableRead { table, shares } in &request.tables {
+            let has_many_rows = matches!(table, Table::Keys { slot_bits: 1.., .. } | Table::Notes { .. });
+            let max_count = if has_many_rows { MAX_SHARES } else { 1 };
+            let count = shares.len();
+            require_valid((1..=max_count).contains(&count), || format!("{count} shares, expected 1 to {max_count}"))?;
+            let is_excerpt = matches!(table, Table::FreezeExcerpt(_));
+            require_valid(!is_excerpt || table_count == 1, || "a freeze excerpt is not the only table".to_owned())?;
+            table.validate_parameters()?;
+        }
+        Ok(request)
+    }
+}
+
+impl Table {
+    fn validate_parameters(&self) -> Result<(), DecodeError> {
+        match self {
+            Self::Keys { slot_bits, .. } => require_valid(*slot_bits <= MAX_SLOT_BITS, || {
+                format!("slot_bits is {slot_bits}, expected at most {MAX_SLOT_BITS}")
+            }),
+            Self::Notes { bucket: GetBucket { prefix, prefix_bits, positions }, note_count } => {
+                let Range { start, end } = *positions;
+                let is_window = *prefix_bits == 0
+                    && start.is_multiple_of(WINDOW_SIZE)
+                    && end == start.saturating_add(WINDOW_SIZE).min(*note_count);
+                let is_public = (BucketKey::PUBLIC_PREFIX_BITS..=32).contains(prefix_bits)
+                    && BucketKey(prefix << (32 - prefix_bits)).is_public();
+                require_valid(start < end && end <= *note_count && (is_window || is_public), || {
+                    format!("the bucket at {start}..{end} is neither a window nor public notes among {note_count}")
+                })
+            }
+            Self::Outputs { positions: Range { start, end } } => {
+                require_valid(start < end && end - start <= WINDOW_SIZE, || {
+                    format!("positions are {start}..{end}, expected 1 to {WINDOW_SIZE}")
+                })
+            }
+            Self::Change { since_note_count, .. } => {
+                require_valid(*since_note_count > 0, || "since_note_count is 0, expected at least 1".to_owned())
+            }
+            Self::FreezeUpdate { .. } | Self::FreezeExcerpt(_) => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rejects_requests_beyond_the_limits() {
+        let create_notes = |prefix, prefix_bits, positions| Table::Notes {
+            bucket: GetBucket { prefix, prefix_bits, positions },
+            note_count: 20_000,
+        };
+        let decode = |table: Table, share_count, table_count| {
+            let read = TableRead { table, shares: vec![Share::Seed([0; 32]); share_count] };
+            ReadRequest::from_bytes(&ReadRequest { context: None, tables: vec![read; table_count] }.to_bytes())
+        };
+        assert!(decode(create_notes(0, 0, 16_384..20_000), MAX_SHARES, MAX_TABLES).is_ok());
+        assert!(decode(create_notes(1, 9, 5..9), 1, 1).is_ok());
+        let excerpt = Table::FreezeExcerpt(GetFreezeExcerpt { first_shard: 0, shard_count: 1 });
+        let cases = [
+            (create_notes(0, 0, 0..16_384), 33, 1, "33 shares"),
+            (create_notes(0, 0, 0..16_384), 1, 9, "9 tables"),
+            (create_notes(0, 0, 0..20_000), 1, 1, "neither a window"),
+            (create_notes(2, 9, 5..9), 1, 1, "neither a window"),
+            (create_notes(0, 33, 5..9), 1, 1, "neither a window"),
+            (Table::Outputs { positions: 0..16_385 }, 1, 1, "expected 1 to 16384"),
+            (Table::Outputs { positions: 0..1 }, 2, 1, "2 shares"),
+            (excerpt, 1, 2, "not the only table"),
+        ];
+        for (table, share_count, table_count, expected) in cases {
+            let message = decode(table, share_count, table_count).unwrap_err().to_string();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Answers wallets' private reads from cached tiles and pages, so that their cost falls on workers, not on the validator.
+
+mod cache;
+mod tables;
+
+use std::{num::NonZeroUsize, sync::Arc, time::Duration};
+
+use futures::future::{OptionFuture, try_join_all};
+use septet_api::{
+    ApiError, ErrorCode,
+    reads::{
+        ContextAnswer, ContextRead, HashedTile, ReadRequest, ReadResponse, RowChunk, TileSet, get_window,
+        list_common_nodes, list_frontier_nodes, list_tiles,
+    },
+};
+use septet_crypto::{TILE_WIDTH, TREE_ARITY};
+use septet_ledger::{Checkpoint, view::GetTile};
+use septet_link::{Environment, run_blocking, run_with_timeout};
+use tokio::sync::Semaphore;
+
+use self::cache::TileCache;
+use super::{Worker, ledger_view::LedgerView};
+
+/// How long a read waits for the checkpoint that it needs. An idle ledger has one every second.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// About 180 MB, and the paths of 4 million notes.
+const MAX_CACHED_TILES: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
+/// About 170 MB, and half a million outputs.
+const MAX_CACHED_PAGES: NonZeroUsize = NonZeroUsize::new(2_048).unwrap();
+const MAX_OPEN_REQUESTS: usize = 8_192;
+/// Bounds the memory of uncached data. Each load holds at most one window or one bucket.
+const MAX_CONCURRENT_LOADS: usize = 32;
+
+pub struct ReadService {
+    tiles: TileCache<HashedTile>,
+    /// The encoded entries of each leaf tile.
+    pages: TileCache<RowChunk>,
+    request_permits: Semaphore,
+    /// Contexts and changes have their own permits, so that no sync delays a payment.
+    payment_permits: Semaphore,
+    sync_permits: Semaphore,
+    thread_permits: Arc<Semaphore>,
+}
+
+impl ReadService {
+    /// Reads use at most half of `thread_count` threads, which leaves the others to proof verification.
+    pub fn new(thread_count: usize) -> Self {
+        Self {
+            tiles: TileCache::new("tiles", MAX_CACHED_TILES),
+            pages: TileCache::new("pages", MAX_CACHED_PAGES),
+            request_permits: Semaphore::new(MAX_OPEN_REQUESTS),
+            payment_permits: Semaphore::new(MAX_CONCURRENT_LOADS),
+            sync_permits: Semaphore::new(MAX_CONCURRENT_LOADS),
+            thread_permits: Arc::new(Semaphore::new((thread_count / 2).max(1))),
+        }
+    }
+}
+
+impl<E: Environment> Worker<E> {
+    /// Answers `request` from certified state.
+    pub async fn answer_reads(&self, request: ReadRequest) -> Result<ReadResponse, ApiError> {
+        let _permit = self.reads.request_permits.try_acquire().map_err(|_| ErrorCode::Overloaded)?;
+        let context = OptionFuture::from(request.context.map(|read| self.answer_context(read))).await.transpose()?;
+        let tables = try_join_all(request.tables.into_iter().map(|read| self.answer_table(read))).await?;
+        Ok(ReadResponse { context, tables })
+    }
+
+    async fn answer_context(&self, read: ContextRead) -> Result<ContextAnswer, ApiError> {
+        let view = self.wait_for_checkpoint(|checkpoint| checkpoint.anchor.note_count >= read.min_note_count).await?;
+        let Checkpoint { anchor, parameters_hash, .. } = *view.get_checkpoint();
+        let window = get_window(read.window_index.into());
+        let positions = window.start..window.end.min(anchor.note_count);
+        let _permit = self.reads.payment_permits.acquire().await;
+        let tiles =
+            self.load_tiles(positions.clone().step_by(TILE_WIDTH).chain([window.start]), anchor.note_count).await?;
+        let compute_answer = move || {
+            let group_count = positions.end.saturating_sub(positions.start).div_ceil(TREE_ARITY as u64);
+            let groups = read.share.list_rows(group_count as usize).into_iter();
+            let selected = groups.map(|index| positions.start + TREE_ARITY as u64 * index).collect();
+            ContextAnswer {
+                certified_checkpoint: view.status.certified_checkpoint.clone(),
+                parameters: (read.parameters_hash != Some(parameters_hash)).then(|| view.status.parameters.clone()),
+                frontier_nodes: tiles.get_nodes(&list_frontier_nodes(anchor.note_count)),
+                common_nodes: tiles.get_nodes(&list_common_nodes(&window, anchor.note_count)),
+                path: tiles.compute_result(&window, selected),
+            }
+        };
+        Ok(self.run_computation(compute_answer).await)
+    }
+
+    /// Returns the first view whose checkpoint satisfies `condition`, or the newest after [`CHECKPOINT_TIMEOUT`].
+    async fn wait_for_checkpoint(&self, condition: impl Fn(&Checkpoint) -> bool) -> Result<Arc<LedgerView>, ApiError> {
+        self.ledger.get_current_view().ok_or(ErrorCode::Unavailable)?;
+        let view = self.ledger.wait_for_view(|view| condition(view.get_checkpoint()));
+        let view = run_with_timeout(&self.context, CHECKPOINT_TIMEOUT, view).await;
+        Ok(view.or_else(|| self.ledger.get_current_view()).ok_or(ErrorCode::Unavailable)?)
+    }
+
+    /// Loads the frontier and the paths of `positions`, in the tree of `note_count` notes.
+    async fn load_tiles(&self, positions: impl IntoIterator<Item = u64>, note_count: u64) -> Result<TileSet, ApiError> {
+        let load_tile = |tile| async move {
+            let load = async {
+                let nodes = self.answer_query(GetTile(tile)).await?;
+                Ok(self.run_computation(|| HashedTile::new(nodes)).await)
+            };
+            Ok::<_, ApiError>((tile, self.reads.tiles.get_or_load(tile, load).await?))
+        };
+        Ok(try_join_all(list_tiles(positions, note_count).into_iter().map(load_tile)).await?.into_iter().collect())
+    }
+
+    async fn run_computation<T: Send + 'static>(&self, compute: impl FnOnce() -> T + Send + 'static) -> T {
+        // The thread holds the permit, because it continues when its request is cancelled.
+        let permit = self.reads.thread_permits.clone().acquire_owned().await;
+        run_blocking(&self.context, move || (compute(), permit).0).await
+    }
+}

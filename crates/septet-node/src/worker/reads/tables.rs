@@ -1,0 +1,154 @@
+//! Builds each kind of table, and computes the results of its shares.
+
+use std::{ops::Range, sync::Arc};
+
+use futures::future::try_join_all;
+use septet_api::{
+    ApiError, ErrorCode,
+    reads::{
+        ChangeRow, MAX_PUBLIC_ROWS, RowChunk, RowTable, Share, Table, TableAnswer, TableRead, build_directory,
+        list_common_nodes,
+    },
+};
+use septet_crypto::{TILE_WIDTH, TileId, encode};
+use septet_ledger::{
+    Checkpoint, Sequence,
+    view::{BucketEntry, GetBucket, GetBucketKeys, GetFreezeUpdate, GetNotePosition},
+};
+use septet_link::Environment;
+
+use crate::worker::Worker;
+
+const PAGE_SIZE: u64 = TILE_WIDTH as u64;
+
+fn compute_answer(table: &RowTable, shares: &[Share]) -> TableAnswer {
+    let rows = shares.iter().map(|share| table.compute_result(share)).collect();
+    TableAnswer { root: table.get_root(), rows, common_nodes: Vec::new(), paths: Vec::new() }
+}
+
+/// Returns whether the ledger at `checkpoint` holds all of `table`.
+fn is_certified(table: &Table, checkpoint: &Checkpoint) -> bool {
+    match table {
+        Table::Keys { bucket: GetBucket { positions, .. }, .. } | Table::Outputs { positions } => {
+            positions.end <= checkpoint.note_count
+        }
+        Table::Notes { note_count, .. } => *note_count <= checkpoint.note_count,
+        Table::Change { sequence, .. } => sequence.0 < checkpoint.entry_count,
+        Table::FreezeUpdate { .. } | Table::FreezeExcerpt(_) => true,
+    }
+}
+
+impl<E: Environment> Worker<E> {
+    pub(super) async fn answer_table(&self, TableRead { table, shares }: TableRead) -> Result<TableAnswer, ApiError> {
+        let checkpoint =
+            *self.wait_for_checkpoint(|checkpoint| is_certified(&table, checkpoint)).await?.get_checkpoint();
+        if !is_certified(&table, &checkpoint) {
+            return Err(ErrorCode::NotCertified.into());
+        }
+        let is_for_payment = matches!(table, Table::Change { .. } | Table::FreezeUpdate { .. });
+        let _permit =
+            if is_for_payment { &self.reads.payment_permits } else { &self.reads.sync_permits }.acquire().await;
+        let row = match table {
+            Table::Keys { bucket, slot_bits } => {
+                let (start, keys) = (bucket.positions.start, self.answer_query(GetBucketKeys(bucket)).await?);
+                let compute = move || compute_answer(&build_directory(keys, start, slot_bits, shares.len()), &shares);
+                return Ok(self.run_computation(compute).await);
+            }
+            Table::Notes { bucket, note_count } => return self.answer_notes(bucket, note_count, shares).await,
+            Table::Outputs { positions } => self.load_outputs(positions).await?,
+            Table::Change { sequence, since_note_count } => {
+                encode(&self.load_change(sequence, since_note_count).await?)
+            }
+            Table::FreezeUpdate { known_root, .. } if known_root == Some(checkpoint.freeze_root) => encode(&None::<()>),
+            Table::FreezeUpdate { since_version, .. } => {
+                encode(&Some(self.answer_query(GetFreezeUpdate { since_version }).await?))
+            }
+            Table::FreezeExcerpt(query) => encode(&self.answer_query(query).await?),
+        };
+        Ok(self.run_computation(move || compute_answer(&RowTable::from_rows([row]), &shares)).await)
+    }
+
+    async fn answer_notes(
+        &self,
+        bucket: GetBucket,
+        note_count: u64,
+        shares: Vec<Share>,
+    ) -> Result<TableAnswer, ApiError> {
+        let range = bucket.positions.clone();
+        let (table, positions, tiles) = if bucket.prefix_bits == 0 {
+            let tiles = self.load_tiles(range.clone().step_by(TILE_WIDTH), note_count).await?;
+            (RowTable::from_chunks(self.load_pages(range.clone()).await?), range.clone().collect(), tiles)
+        } else {
+            let entries = self.load_public_entries(bucket).await?;
+            let positions: Vec<_> = entries.iter().map(|entry| entry.position).collect();
+            let tiles = self.load_tiles([&positions[..], &[range.start]].concat(), note_count).await?;
+            (self.run_computation(move || RowTable::from_rows(entries.iter().map(encode))).await, positions, tiles)
+        };
+        let compute = move || {
+            let compute_path = |share: &Share| {
+                let selected = share.list_rows(positions.len()).into_iter().map(|index| positions[index as usize]);
+                tiles.compute_result(&range, selected.collect())
+            };
+            TableAnswer {
+                common_nodes: tiles.get_nodes(&list_common_nodes(&range, note_count)),
+                paths: shares.iter().map(compute_path).collect(),
+                ..compute_answer(&table, &shares)
+            }
+        };
+        Ok(self.run_computation(compute).await)
+    }
+
+    /// Loads one row for each position from the start of the page of `positions.start` to `positions.end`.
+    ///
+    /// The notes of a test network's base state have no entries, so their rows are empty.
+    async fn load_pages(&self, positions: Range<u64>) -> Result<Vec<Arc<RowChunk>>, ApiError> {
+        let load_page = |index: u64| {
+            let page = index * PAGE_SIZE..positions.end.min((index + 1) * PAGE_SIZE);
+            let width = page.end - page.start;
+            let load = async move {
+                let entries =
+                    self.answer_query(GetBucket { prefix: 0, prefix_bits: 0, positions: page }).await?.entries;
+                let mut rows = vec![Vec::new(); width as usize - entries.len()];
+                rows.extend(entries.iter().map(encode));
+                Ok(self.run_computation(|| RowChunk::new(rows)).await)
+            };
+            self.reads.pages.get_or_load(TileId { level: 0, index, width: width as u16 }, load)
+        };
+        try_join_all((positions.start / PAGE_SIZE..positions.end.div_ceil(PAGE_SIZE)).map(load_page)).await
+    }
+
+    /// Returns the encoding of the entries at `positions`.
+    async fn load_outputs(&self, positions: Range<u64>) -> Result<Vec<u8>, ApiError> {
+        let pages = self.load_pages(positions.clone()).await?;
+        let rows = pages.iter().flat_map(|page| page.list_rows()).skip((positions.start % PAGE_SIZE) as usize);
+        let rows: Vec<_> = rows.filter(|row| !row.is_empty()).collect();
+        Ok([encode(&(rows.len() as u32)), rows.concat()].concat())
+    }
+
+    async fn load_public_entries(&self, mut bucket: GetBucket) -> Result<Vec<BucketEntry>, ApiError> {
+        let mut entries = Vec::new();
+        while !bucket.positions.is_empty() && entries.len() <= MAX_PUBLIC_ROWS {
+            let page = self.answer_query(bucket.clone()).await?;
+            bucket.positions.start = page.next_position.unwrap_or(bucket.positions.end);
+            entries.extend(page.entries);
+        }
+        if !(1..=MAX_PUBLIC_ROWS).contains(&entries.len()) {
+            let message = format!("the bucket must have 1 to {MAX_PUBLIC_ROWS} notes");
+            return Err(ApiError::new(ErrorCode::InvalidQuery, message));
+        }
+        Ok(entries)
+    }
+
+    async fn load_change(&self, sequence: Sequence, since_note_count: u64) -> Result<ChangeRow, ApiError> {
+        let position =
+            self.answer_query(GetNotePosition(sequence)).await?.filter(|&position| position >= since_note_count);
+        let position = position.ok_or_else(|| {
+            ApiError::new(
+                ErrorCode::InvalidQuery,
+                format!("entry {sequence} is no payment after note {since_note_count}"),
+            )
+        })?;
+        let tiles = self.load_tiles([since_note_count - 1, position, position + 1], position + 2).await?;
+        Ok(ChangeRow { position, nodes: tiles.get_nodes(&ChangeRow::list_nodes(position, since_note_count)) })
+    }
+}

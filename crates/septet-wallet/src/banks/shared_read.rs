@@ -1,0 +1,181 @@
+//! Sends the three shares of a private read to three banks, and never two shares to one.
+
+use super::schedule::RequestKind;
+use super::{AGREEMENT_COUNT, Banks};
+use crate::{Result, WalletError};
+use parking_lot::Mutex;
+use septet_api::reads::{ReadRequest, ReadResponse, SHARE_COUNT};
+use septet_api::{ApiClient, ClientError};
+use septet_crypto::BankId;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// Time after which a read starts again with new shares, if the banks that could replace a silent one hold other shares.
+const RESTART_DELAY: Duration = Duration::from_secs(2);
+/// Two lying banks cause fewer failures than this, so further ones are followed by [`RETRY_DELAY`].
+const IMMEDIATE_RETRY_COUNT: u32 = 8;
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+type Group = [BankId; SHARE_COUNT];
+
+/// The progress of one set of shares.
+#[derive(Default)]
+struct Assignment {
+    share_indexes: BTreeMap<BankId, usize>,
+    /// The first response to each share, in order of arrival.
+    responses: Vec<(usize, BankId, ReadResponse)>,
+}
+
+impl Assignment {
+    fn list_missing_shares(&self) -> impl Iterator<Item = usize> {
+        (0..SHARE_COUNT).filter(|index| !self.responses.iter().any(|response| response.0 == *index))
+    }
+
+    fn count_holders(&self, share_index: usize) -> usize {
+        self.share_indexes.values().filter(|&&index| index == share_index).count()
+    }
+
+    /// Returns the share of `bank`, unless it is answered. A new bank gets the missing share with the fewest holders.
+    fn assign_share(&mut self, bank: BankId) -> Option<usize> {
+        let scarcest = self.list_missing_shares().min_by_key(|&index| self.count_holders(index))?;
+        let share_index = *self.share_indexes.entry(bank).or_insert(scarcest);
+        self.list_missing_shares().find(|&index| index == share_index)
+    }
+
+    /// Returns whether only faulty banks may hold a missing share.
+    fn may_be_stuck(&self) -> bool {
+        self.list_missing_shares().any(|index| self.count_holders(index) < AGREEMENT_COUNT)
+    }
+}
+
+/// Returns the first group of `banks` that avoids the most pairs of banks which could have caused all `failed_groups`.
+fn select_group(banks: &[BankId], failed_groups: &mut VecDeque<Group>) -> Option<Group> {
+    let list_from = |start: usize| banks.iter().copied().enumerate().skip(start);
+    let pairs: Vec<_> =
+        list_from(0).flat_map(|(index, first)| list_from(index + 1).map(move |second| (first, second))).collect();
+    let has_member = |group: &Group, (first, (_, second)): (BankId, (usize, BankId))| {
+        group.contains(&first) || group.contains(&second)
+    };
+    loop {
+        let suspects: Vec<_> =
+            pairs.iter().filter(|&&pair| failed_groups.iter().all(|group| has_member(group, pair))).collect();
+        // Honest banks can disagree too, for example during a change of the freeze list.
+        if suspects.is_empty() && failed_groups.pop_front().is_some() {
+            continue;
+        }
+        let groups = pairs
+            .iter()
+            .flat_map(|&(first, (index, second))| list_from(index + 1).map(move |(_, third)| [first, second, third]));
+        return groups.min_by_key(|group| suspects.iter().filter(|&&&pair| has_member(group, pair)).count());
+    }
+}
+
+impl Banks {
+    /// Sends the requests of `split_request` to three banks, until `combine` accepts their responses.
+    ///
+    /// `combine` must fail or succeed whatever rows are selected. `allowance` is the time that a bank may need to load
+    /// and send its response.
+    pub(crate) async fn request_shared<T>(
+        &self,
+        allowance: Duration,
+        split_request: impl Fn() -> [ReadRequest; SHARE_COUNT],
+        combine: impl Fn([ReadResponse; SHARE_COUNT]) -> Result<T, ClientError>,
+    ) -> Result<T> {
+        let (deadline, mut last_failure) = (Instant::now() + self.get_timeout(), "too few banks answer".to_owned());
+        for failure_count in 1.. {
+            if let Some(mut responses) = self.collect_responses(allowance, split_request()).await? {
+                let group: Group = std::array::from_fn(|index| responses[index].1);
+                responses.sort_by_key(|response| response.0);
+                let mut responses = responses.into_iter().map(|response| response.2);
+                match combine(std::array::from_fn(|_| responses.next().expect("each share has a response"))) {
+                    Ok(result) => {
+                        self.promote_banks(group);
+                        return Ok(result);
+                    }
+                    Err(error) => last_failure = format!("banks {}, {} and {}: {error}", group[0], group[1], group[2]),
+                }
+                self.avoid_group(group);
+            }
+            if Instant::now() >= deadline {
+                break;
+            }
+            if failure_count >= IMMEDIATE_RETRY_COUNT {
+                sleep(RETRY_DELAY).await;
+            }
+        }
+        Err(WalletError::Unavailable(format!("no result within {} s; {last_failure}", self.settings.timeout_seconds)))
+    }
+
+    /// Returns a response to each of `requests`, or `None` if the read must start again.
+    async fn collect_responses(
+        &self,
+        allowance: Duration,
+        requests: [ReadRequest; SHARE_COUNT],
+    ) -> Result<Option<Vec<(usize, BankId, ReadResponse)>>> {
+        let (assignment, requests) = (&Mutex::new(Assignment::default()), &requests);
+        let restart_time = Instant::now() + RESTART_DELAY + 2 * allowance;
+        let request = |bank, client: ApiClient| async move {
+            let share_index = assignment.lock().assign_share(bank);
+            if let Some(index) = share_index {
+                return Ok(Some((index, client.send_reads(&requests[index]).await?)));
+            }
+            sleep_until(restart_time).await;
+            if !assignment.lock().may_be_stuck() {
+                std::future::pending::<()>().await;
+            }
+            Ok(None)
+        };
+        let decide = |bank, answer: Option<(usize, ReadResponse)>| {
+            let Some((share_index, response)) = answer else { return Some(None) };
+            let mut assignment = assignment.lock();
+            if assignment.list_missing_shares().any(|index| index == share_index) {
+                assignment.responses.push((share_index, bank, response));
+            }
+            (assignment.responses.len() == SHARE_COUNT).then(|| Some(std::mem::take(&mut assignment.responses)))
+        };
+        self.collect_answers(RequestKind::AgreedQuery(allowance), request, decide).await
+    }
+
+    fn promote_banks(&self, group: Group) {
+        let get_rank = |bank: &BankId| group.iter().position(|other| other == bank).unwrap_or(SHARE_COUNT);
+        self.preference.lock().sort_by_key(get_rank);
+    }
+
+    fn avoid_group(&self, group: Group) {
+        let mut failed_groups = self.failed_groups.lock();
+        if !failed_groups.contains(&group) {
+            failed_groups.push_back(group);
+        }
+        let banks = self.preference.lock().clone();
+        select_group(&banks, &mut failed_groups).into_iter().for_each(|group| self.promote_banks(group));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_three_honest_banks_in_few_attempts() {
+        for liars in BankId::ALL.iter().flat_map(|first| BankId::ALL.map(|second| [*first, second])) {
+            let mut failed_groups = VecDeque::new();
+            while let group = select_group(&BankId::ALL, &mut failed_groups).unwrap()
+                && group.iter().any(|bank| liars.contains(bank))
+            {
+                failed_groups.push_back(group);
+                assert!(failed_groups.len() < IMMEDIATE_RETRY_COUNT as usize, "{liars:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn never_gives_one_bank_two_shares() {
+        let mut assignment = Assignment::default();
+        let [first, second, third, fourth, fifth, ..] = BankId::ALL;
+        assert_eq!([first, second, third].map(|bank| assignment.assign_share(bank)), [0, 1, 2].map(Some));
+        assignment.responses.push((0, first, ReadResponse { context: None, tables: Vec::new() }));
+        assert_eq!([fourth, fifth, second].map(|bank| assignment.assign_share(bank)), [1, 2, 1].map(Some));
+        assert_eq!(assignment.assign_share(first), None);
+    }
+}

@@ -1,0 +1,143 @@
+//! Fetches notes with their paths. Banks see the window of a payment's output, or the cohort of a public note.
+
+use super::{Rows, Selection, decode_row};
+use crate::banks::reject_response;
+use crate::{Banks, Result, WalletError};
+use rayon::prelude::*;
+use septet_api::ClientError;
+use septet_api::reads::{ChangeRow, Table, WINDOW_SIZE, decode_path, get_window, list_common_nodes};
+use septet_crypto::{FieldElement, NodeId, PartialNoteTree, TREE_ARITY, poseidon::Domain};
+use septet_ledger::view::{BucketEntry, BucketKey, GetBucket};
+use septet_ledger::{Anchor, Sequence};
+use std::collections::BTreeMap;
+use std::{ops::Range, time::Duration};
+
+/// The time that a bank may need to load one note of a window.
+const WINDOW_ROW_ALLOWANCE: Duration = Duration::from_micros(10);
+/// The time that a bank may need to load one note of a cohort, with its own tiles.
+const PUBLIC_ROW_ALLOWANCE: Duration = Duration::from_micros(500);
+/// The time that one output takes at 1 MB/s.
+const OUTPUT_ALLOWANCE: Duration = Duration::from_micros(250);
+
+/// Verified notes.
+#[derive(Debug, Default)]
+pub struct Notes {
+    /// The entries, in order of position. The notes of a test network's base state have none.
+    pub entries: Vec<BucketEntry>,
+    /// Their paths under the anchor.
+    pub nodes: PartialNoteTree,
+}
+
+pub(super) fn create_tree(ids: Vec<NodeId>, values: &[FieldElement]) -> Result<PartialNoteTree, ClientError> {
+    if ids.len() != values.len() {
+        return Err(reject_response(format!("the response has {} nodes, expected {}", values.len(), ids.len())));
+    }
+    let mut tree = PartialNoteTree::default();
+    tree.extend(ids.into_iter().zip(values.iter().copied()));
+    Ok(tree)
+}
+
+/// Adds the lower path in `result` to the frontier and the common nodes in `tree`, and checks it against `anchor`.
+pub(super) fn verify_path(
+    mut tree: PartialNoteTree,
+    result: Vec<u8>,
+    positions: &Range<u64>,
+    position: u64,
+    anchor: &Anchor,
+) -> Result<PartialNoteTree, ClientError> {
+    let verify = || {
+        // The lower nodes can overlap the frontier, and replace it so that the check covers them.
+        tree.extend(decode_path(result, positions, position, anchor.note_count)?);
+        let path = tree.compute_paths(&[position], anchor.note_count)?.pop()?;
+        let leaf = path.levels[0][position as usize % TREE_ARITY];
+        (path.compute_root(Domain::NoteNode, leaf)? == anchor.root.0).then_some(tree)
+    };
+    verify().ok_or_else(|| reject_response("a path does not lead to the certified anchor"))
+}
+
+impl Banks {
+    /// Returns the notes at the ascending `positions` under `anchor`, whose frontier `tree` holds.
+    pub async fn fetch_notes(&self, anchor: &Anchor, tree: &PartialNoteTree, positions: &[u64]) -> Result<Notes> {
+        let select_rows = |positions: &[u64]| {
+            let window = get_window(positions[0] / WINDOW_SIZE);
+            let bucket =
+                GetBucket { prefix: 0, prefix_bits: 0, positions: window.start..window.end.min(anchor.note_count) };
+            let row_count = (bucket.positions.end - window.start) as usize;
+            let row_indexes: Vec<_> = positions.iter().map(|position| (position - window.start) as usize).collect();
+            let table = Table::Notes { bucket, note_count: anchor.note_count };
+            Selection::for_rows(table, row_count, &row_indexes, WINDOW_ROW_ALLOWANCE * row_count as u32)
+        };
+        let windows = positions.chunk_by(|position, next| position / WINDOW_SIZE == next / WINDOW_SIZE);
+        let selections: Vec<_> = windows.flat_map(select_rows).collect();
+        self.read_notes(anchor, tree, &selections, |range, row_index| range.start + row_index as u64).await
+    }
+
+    /// Returns the notes with `key` among `page`, which is a nonempty part of the directory of the cohort's `bucket`.
+    ///
+    /// Every member reads as many rows as the member with the most notes, so the result has other accounts' notes too.
+    pub async fn fetch_public_notes(
+        &self,
+        anchor: &Anchor,
+        tree: &PartialNoteTree,
+        bucket: &GetBucket,
+        page: &[(BucketKey, u64)],
+        key: BucketKey,
+    ) -> Result<Notes> {
+        let mut counts = BTreeMap::new();
+        page.iter().for_each(|(key, _)| *counts.entry(key).or_default() += 1);
+        let mut row_indexes: Vec<_> = (0..page.len()).filter(|&index| page[index].0 == key).collect();
+        row_indexes.resize(counts.into_values().max().unwrap_or_default(), 0);
+        let bucket = GetBucket { positions: page[0].1..page[page.len() - 1].1 + 1, ..*bucket };
+        let table = Table::Notes { bucket, note_count: anchor.note_count };
+        let selections = Selection::for_rows(table, page.len(), &row_indexes, PUBLIC_ROW_ALLOWANCE * page.len() as u32);
+        self.read_notes(anchor, tree, &selections, |_, row_index| page[row_index].1).await
+    }
+
+    async fn read_notes(
+        &self,
+        anchor: &Anchor,
+        tree: &PartialNoteTree,
+        selections: &[Selection],
+        get_position: impl Fn(&Range<u64>, usize) -> u64 + Sync,
+    ) -> Result<Notes> {
+        let frontier = tree.extract_paths(&[], anchor.note_count);
+        let decode = |index: usize, Rows { rows, common_nodes, paths }| {
+            let Selection { table: Table::Notes { bucket, .. }, row_indexes, .. } = &selections[index] else {
+                unreachable!("the selections are of notes")
+            };
+            let mut tree = create_tree(list_common_nodes(&bucket.positions, anchor.note_count), &common_nodes)?;
+            tree.merge_nodes(frontier.clone());
+            let decode_note = |((row, path), &row_index): ((Vec<u8>, Vec<u8>), &usize)| {
+                let position = get_position(&bucket.positions, row_index);
+                let nodes = verify_path(tree.clone(), path, &bucket.positions, position, anchor)?;
+                Ok(((!row.is_empty()).then(|| decode_row::<BucketEntry>(&row)).transpose()?, nodes))
+            };
+            rows.into_par_iter().zip(paths).zip(row_indexes).map(decode_note).collect::<Result<Vec<_>, _>>()
+        };
+        let mut notes = Notes::default();
+        for (entry, nodes) in self.read_tables(selections, decode).await?.into_iter().flatten() {
+            notes.entries.extend(entry);
+            notes.nodes.merge_nodes(nodes);
+        }
+        notes.entries.sort_by_key(|entry| entry.position);
+        notes.entries.dedup();
+        Ok(notes)
+    }
+
+    /// Returns the entries at `positions`, which are at most [`WINDOW_SIZE`].
+    pub async fn fetch_outputs(&self, positions: Range<u64>) -> Result<Vec<BucketEntry>> {
+        let allowance = OUTPUT_ALLOWANCE * (positions.end - positions.start) as u32;
+        self.read_single_row(Table::Outputs { positions }, allowance).await
+    }
+
+    /// Returns the position of the change of the payment with `sequence`, and the nodes that complete all paths from
+    /// its `anchor` up to its outputs.
+    ///
+    /// The request names the payment, so it belongs in the session that submitted it.
+    pub async fn fetch_change(&self, sequence: Sequence, anchor: &Anchor) -> Result<(u64, PartialNoteTree)> {
+        let table = Table::Change { sequence, since_note_count: anchor.note_count };
+        let ChangeRow { position, nodes } = self.read_single_row(table, Duration::ZERO).await?;
+        let nodes = create_tree(ChangeRow::list_nodes(position, anchor.note_count), &nodes);
+        Ok((position, nodes.map_err(|error| WalletError::Unavailable(error.to_string()))?))
+    }
+}

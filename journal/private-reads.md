@@ -1,0 +1,63 @@
+# Private reads
+
+**Problem.** A payment and its receipt took 24 requests and 21 connections, and those reads were where privacy leaked:
+a leaf tile could name an account, a bucket hid a tag among 16 outputs, and a cohort had 1,500 accounts. Each leak had its own
+special case, and two colluding banks defeated the division of banks that most of them relied on. Calculated figures assume
+25 million accounts, 3,000 payments/s, three syncs a day and one deposit per account and month.
+
+## What a wallet needs
+
+| Need | Secret that a plain request shows |
+|---|---|
+| The nodes that its old paths have gained | Where its notes are, and so its previous payment |
+| The positions of its tags | The tags |
+| The notes at those positions, with paths | The payments that it received |
+| Its registration and deposits | The account |
+
+## Options
+
+| Option | Outcome (calculated unless noted) |
+|---|---|
+| Only data common to all wallets, in tiers | A path that is complete to height 6 still needs 4 MB of common nodes a day later. Completing more means waiting for minutes after each payment. |
+| Wait after a payment until its leaf tile is full, then fetch the rest in the clear | 43 ms at 3,000/s, but never on a quiet ledger, so a second mechanism is needed. A bank that answers early marks the wallet's next payment. |
+| The home bank delivers registrations and deposits | The cheapest: one row. But the request names the account, and the same sync asks for received payments. Not built, because no cost can outweigh that. |
+| Deposits by window, like payments | A window has 27 deposits, and only one account has notes in two given windows. A first sync would name it. |
+| Shamir shares, so that any three answers suffice | Needs field arithmetic in the scan. Giving a silent bank's XOR share to a spare bank is as fast. |
+| **XOR shares for three banks, over tables that a request names** | One mechanism for all four needs. |
+
+Three ideas keep it small:
+
+- All of a wallet's paths are complete at one note count. Whatever they gain later lies on the path of the last note of that
+  count, so a payment reads one path, whatever it spends.
+- The XOR of many Merkle paths needs each group of siblings at most once, so a bank scans a window once, not once per path.
+- After a payment, the banks that settled it return the position of its change. They know the payment already.
+
+## Integrity
+
+A bank can add any error to the XOR. The first idea was a checksum in each row. A bank that guesses the row can replace both, which
+succeeds half of the time in a table of two rows, and hides a payment. Each table now has a hash tree whose root three banks
+must agree on, and the row's path travels inside the XOR. A failure does not say which of three banks lied, so the wallet next asks the
+three that avoid the most pairs which could explain all failures so far. Two liars cost at most 6 attempts.
+
+## What a range costs
+
+A lookup scans at most 262,144 keys, so a range of `R` outputs shows `log2(R / 262,144)` bits of the tag. The read that
+follows shows a window of 16,384. Together they leave `2^32 / R` candidates: all 16,384 for up to 44 s of traffic, 200 for an hour, and
+25 for eight hours. The product of the two scans is what buys candidates, so 10,000 after eight hours would take 50 MB per scan. The
+release left 1 (a bucket and a tile). Batching many wallets' shares into one pass over all keys would remove the prefix: 340 MB per pass.
+
+A wrong guess: with private lookups, every sync could check the unspent change tags and so detect an old copy of the wallet. But a 10-bit
+prefix of the next payment's tag ties that payment to the sync's cohort, and two such ties shrink the candidates for the
+previous payment from 8,000 to 25. A sync checks them only without a prefix, or for an hour after a restore.
+
+## Paying once from an old copy
+
+Looking up every change tag before a payment with an id costs round trips and the prefix above. Instead every round that pays spends the
+oldest flagged note. If another copy has paid anything since, that note is spent, and the ledger itself refuses the repetition. A batch
+first runs that one payment alone.
+
+## Payments to a bare address
+
+No lookup can find them privately, and scanning takes 1.5 MB for each second of traffic. A scan limit per sync fails for a payee that
+is offline while the ledger gets busy. The rule is therefore a position: every wallet scans the first 65,536 outputs once, and
+`pay` refuses a bare address near or beyond that, unless it writes a receipt.
