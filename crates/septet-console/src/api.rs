@@ -198,7 +198,7 @@ async fn reject_transfer(caller: Caller, Path(request_number): Path<u64>) -> Res
 
 async fn preview_order(caller: Caller, request: Request) -> Result<Json<OrderPreview>> {
     let request = caller.read_order_request(request).await?;
-    Ok(Json(caller.console.prepare_order(&caller.officer, &request).await?.preview))
+    Ok(Json(caller.console.preview_order(&caller.officer, &request).await?.preview))
 }
 
 async fn propose_order(caller: Caller, request: Request) -> Result<Json<OrderRecord>> {

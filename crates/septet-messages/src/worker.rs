@@ -83,4 +83,6 @@ pub enum WorkerResponse {
     Batch(Box<Batch>),
     /// Answers [`WorkerRequest::FetchBodies`], in order.
     BodiesList(Vec<Vec<u8>>),
+    /// The order waits for the end of the freeze interval, and can no longer fail. Submit it again for its certificate.
+    Queued,
 }

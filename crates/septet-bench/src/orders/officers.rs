@@ -7,25 +7,23 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use septet_console::{
-    ConsoleClient,
-    model::{OfficerRole, OrderDetail, OrderRequest, ResultRow},
+    ConsoleClient, ErrorCode,
+    model::{self, OfficerRole, OrderDetail, OrderRequest, ResultRow},
 };
 use septet_crypto::{BANK_COUNT, BankId, EscrowPlaintext, OrderId, QUORUM};
 use septet_devnet::Devnet;
 use septet_ledger::{OrderKind, Sequence};
-use std::time::Duration;
 use tokio::{sync::Semaphore, time::Instant};
 
-/// Together these limit thousands of waiting orders to 1,000 requests per second and bank.
-const MAX_CONCURRENT_POLLS: usize = 4;
-const MIN_POLL_DURATION: Duration = Duration::from_millis(4);
+/// Orders arrive, and freezes commit, in about the order of their approval, so only the oldest waiting ones are polled.
+const MAX_POLLED_ORDERS: usize = 2;
 
 /// A maker and a checker at each bank.
 pub struct Officers {
     makers: Vec<ConsoleClient>,
     checkers: Vec<ConsoleClient>,
     clock: Clock,
-
+    arrival_permits: [Semaphore; BANK_COUNT],
     poll_permits: [Semaphore; BANK_COUNT],
 }
 
@@ -39,8 +37,8 @@ impl Officers {
             makers: create_clients(OfficerRole::Maker)?,
             checkers: create_clients(OfficerRole::Checker)?,
             clock,
-
-            poll_permits: BankId::ALL.map(|_| Semaphore::new(MAX_CONCURRENT_POLLS)),
+            arrival_permits: BankId::ALL.map(|_| Semaphore::new(MAX_POLLED_ORDERS)),
+            poll_permits: BankId::ALL.map(|_| Semaphore::new(MAX_POLLED_ORDERS)),
         })
     }
 
@@ -77,13 +75,24 @@ impl Officers {
         let is_maker = role == OfficerRole::Maker;
         let officer = &if is_maker { &self.makers } else { &self.checkers }[bank.to_index()];
         let approve = async || {
-            let order = officer.get_order(order_id).await?.order;
+            let order = match officer.get_order(order_id).await {
+                Err(error) if error.code == ErrorCode::NotFound => {
+                    self.wait_for_arrival(bank, order_id, deadline).await?
+                }
+                result => result?.order,
+            };
             if order.is_open() && if is_maker { order.maker } else { order.checker }.is_none() {
                 officer.approve_order(order_id).await?;
             }
             Ok(())
         };
         retry_until(deadline, approve).await.with_context(|| format!("bank {bank} cannot approve"))
+    }
+
+    /// Waits until `bank` has the order. Polling for every order at once would slow the console that has to receive them.
+    async fn wait_for_arrival(&self, bank: BankId, order_id: OrderId, deadline: Instant) -> Result<model::OrderRecord> {
+        let _permit = self.arrival_permits[bank.to_index()].acquire().await?;
+        retry_until(deadline, async || Ok(self.get_maker(bank).get_order(order_id).await?.order)).await
     }
 
     /// Waits until `bank` shows the order's cutoff, or the last plaintext of a reveal.
@@ -127,12 +136,12 @@ impl Officers {
         condition: impl Fn(&OrderDetail) -> bool,
     ) -> Result<OrderDetail> {
         let order_id = record.order_id.context("the order was not proposed")?;
+        let _permit = match record.kind {
+            OrderKind::Freeze | OrderKind::Unfreeze => Some(self.poll_permits[bank.to_index()].acquire().await?),
+            OrderKind::Reveal | OrderKind::Identify => None,
+        };
         let poll = async || {
-            let _permit = self.poll_permits[bank.to_index()].acquire().await?;
-
-            let (detail, ()) =
-                tokio::join!(self.get_maker(bank).get_order(order_id), tokio::time::sleep(MIN_POLL_DURATION));
-            let detail = detail?;
+            let detail = self.get_maker(bank).get_order(order_id).await?;
             record.sequences.extend(detail.order.sequence.map(|sequence| (bank, Sequence(sequence))));
             record
                 .blamed_banks

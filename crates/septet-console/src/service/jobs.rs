@@ -62,8 +62,7 @@ impl Default for JobTable {
             started_jobs: Mutex::default(),
             download_permits: std::array::from_fn(|_| Semaphore::new(4)),
             indexing_permits: Semaphore::new(2),
-            // A queued freeze holds its permit until the end of the freeze interval.
-            order_permits: Semaphore::new(2048),
+            order_permits: Semaphore::new(256),
             revocation_permits: Semaphore::new(64),
             collection_permits: Semaphore::new(64),
             operation_permits: Semaphore::new(256),

@@ -24,8 +24,6 @@ use super::{
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The minimum time between two control batches. The first operation after a pause is sealed at once.
 const SEAL_INTERVAL: Duration = Duration::from_millis(10);
-/// The interval at which the status of a queued freeze is checked.
-const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 struct QueuedOperation {
     operation: Operation,
@@ -89,12 +87,10 @@ impl<E: Environment> Worker<E> {
         } else {
             drop(_permit);
         }
-        loop {
-            match self.find_operation(id).await? {
-                OperationStatus::Committed(certificate) => return Some(WorkerResponse::Committed(certificate)),
-                OperationStatus::Queued => self.context.sleep(STATUS_POLL_INTERVAL).await,
-                OperationStatus::Absent => return None,
-            }
+        match self.find_operation(id).await? {
+            OperationStatus::Committed(certificate) => Some(WorkerResponse::Committed(certificate)),
+            OperationStatus::Queued => Some(WorkerResponse::Queued),
+            OperationStatus::Absent => None,
         }
     }
 

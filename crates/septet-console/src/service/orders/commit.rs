@@ -1,33 +1,23 @@
-//! Submits approved orders, and follows the orders and blames that the ledger commits.
+//! Follows the orders and blames that the ledger commits.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use rusqlite::Connection;
-use septet_crypto::{OrderId, Signature};
-use septet_ledger::{
-    ApprovedOrder, Operation, Rejection,
-    view::{
-        CommittedOrder, FindOperations, GetOrder, GetStatus, ListBlames, ListOrders, MAX_QUERY_ITEMS, OperationStatus,
-    },
-};
-use septet_messages::{
-    console::{Statement, StatementKind},
-    worker::SubmitError,
-};
+use septet_crypto::OrderId;
+use septet_ledger::view::{CommittedOrder, GetOrder, GetStatus, ListBlames, ListOrders, MAX_QUERY_ITEMS};
+use septet_messages::console::{Statement, StatementKind};
 
 use super::{
     decisions::insert_statement,
     download::{needs_download, request_download},
-    load_order,
     records::find_order,
 };
 use crate::{
-    ErrorCode, Result,
+    Result,
     error::require,
     model::OrderStatus,
-    service::{Console, failures::FailureTracker, jobs::Job, operations::SUBMIT_TIMEOUT, to_ledger_error},
-    storage::{RowExt as _, query_rows},
+    service::{Console, failures::FailureTracker, jobs::Job, to_ledger_error},
     time::get_system_time_ms,
 };
 
@@ -49,69 +39,6 @@ struct LedgerCursor {
 }
 
 impl Console {
-    pub(in crate::service) async fn submit_order(&self, order_id: OrderId) -> Result<()> {
-        self.refresh_ledger_status().await?;
-        let Some(order) = self.assemble_order(order_id)? else {
-            return Ok(());
-        };
-        // Another bank may have submitted the order already.
-        if !matches!(self.query_ledger(FindOperations(vec![order_id.0])).await?[..], [OperationStatus::Committed(_)]) {
-            let proposer = order.content.proposer;
-            match self.workers.submit_operation(Operation::Order(order), SUBMIT_TIMEOUT).await {
-                Ok(_) => {}
-                Err(SubmitError::Rejected(Rejection::RevokedOrder)) => {
-                    let kind = StatementKind::Withdrawal("the ledger has its revocation".into());
-                    self.storage.records.write(|connection| {
-                        insert_statement(connection, proposer, &Statement { order_id, kind })?;
-                        self.tally_statements(connection, order_id)
-                    })?;
-                }
-                Err(SubmitError::Rejected(rejection))
-                    if !matches!(rejection, Rejection::InsufficientApprovals | Rejection::KeyNotReady) =>
-                {
-                    let sql = "UPDATE orders SET ledger_rejection = ? WHERE order_id = ? AND sequence IS NULL";
-                    let values = (rejection.to_string(), order_id.to_string());
-                    self.storage.records.write(|connection| Ok(connection.execute(sql, values)?))?;
-                }
-                Err(error) => return Err(ErrorCode::Unavailable.with_message(error)),
-            }
-        }
-        self.order_committed.notify_one();
-        Ok(())
-    }
-
-    /// Returns the order with its approvals, if it still waits for submission.
-    ///
-    /// Approvals under a replaced key are removed first, so that their banks can approve again.
-    fn assemble_order(&self, order_id: OrderId) -> Result<Option<ApprovedOrder>> {
-        let sql = "SELECT bank, approval FROM statements WHERE order_id = ? AND approval IS NOT NULL";
-        let (status, approvals) = self.storage.records.read(|connection| {
-            let approvals = query_rows(connection, sql, [order_id.to_string()], |row| {
-                Ok((row.get_bank("bank")?, Signature(row.get("approval")?)))
-            })?;
-            Ok((load_order(connection, order_id)?.status, approvals))
-        })?;
-        if status != OrderStatus::Approved {
-            return Ok(None);
-        }
-        if let Some((bank, _)) =
-            approvals.iter().find(|(bank, signature)| !self.is_valid_approval(*bank, order_id, signature))
-        {
-            self.storage.records.write(|connection| {
-                connection.execute(
-                    "UPDATE statements SET approval = NULL WHERE order_id = ? AND bank = ?",
-                    (order_id.to_string(), bank.get()),
-                )?;
-                self.tally_statements(connection, order_id)
-            })?;
-            return self.assemble_order(order_id);
-        }
-        Ok(Some(ApprovedOrder {
-            content: self.load_proposal(order_id)?.proposal.order,
-            approvals: approvals.into_iter().collect(),
-        }))
-    }
-
     /// Records the commits of `order_ids` in one transaction.
     async fn fetch_commits(self: &Arc<Self>, order_ids: &[OrderId]) -> Result<()> {
         let queries = stream::iter(order_ids.to_vec()).map(|order_id| self.query_ledger(GetOrder(order_id)));
@@ -133,9 +60,9 @@ impl Console {
         let (order, entry) = (&commit.order, &commit.certificate.entry);
         self.insert_order(connection, order_id, &order.content, entry.time_ms)?;
         let sql = "UPDATE orders SET sequence = ?, committed_ms = ?, ledger_rejection = NULL WHERE order_id = ?";
-        connection.execute(sql, (entry.sequence.0, entry.time_ms, order_id.to_string()))?;
+        connection.prepare_cached(sql)?.execute((entry.sequence.0, entry.time_ms, order_id.to_string()))?;
         let sql = "UPDATE orders SET lifted_by = ?1 WHERE order_id = (SELECT lifts FROM orders WHERE order_id = ?1)";
-        connection.execute(sql, [order_id.to_string()])?;
+        connection.prepare_cached(sql)?.execute([order_id.to_string()])?;
         for (&bank, &signature) in &order.approvals.0 {
             insert_statement(connection, bank, &Statement { order_id, kind: StatementKind::Approval(signature) })?;
         }
@@ -217,9 +144,9 @@ impl Console {
         }
         for blame in self.query_ledger(ListBlames).await?.iter().skip(cursor.blame_count) {
             let values = (blame.order_id.to_string(), blame.bank.get(), blame.sequence.0);
-            self.storage
-                .records
-                .write(|connection| Ok(connection.execute("INSERT OR IGNORE INTO blames VALUES (?, ?, ?)", values)?))?;
+            self.storage.records.write(|connection| {
+                Ok(connection.prepare_cached("INSERT OR IGNORE INTO blames VALUES (?, ?, ?)")?.execute(values)?)
+            })?;
             cursor.blame_count += 1;
         }
         Ok(())

@@ -124,10 +124,9 @@ impl Console {
             return Err(ErrorCode::InvalidTargets.with_message(target_error));
         }
         let Some(approval_key) = approval_key else {
-            connection.execute(
-                "UPDATE orders SET maker = coalesce(maker, ?) WHERE order_id = ?",
-                (username, order_id.to_string()),
-            )?;
+            connection
+                .prepare_cached("UPDATE orders SET maker = coalesce(maker, ?) WHERE order_id = ?")?
+                .execute((username, order_id.to_string()))?;
             self.log_action(connection, username, "review_order", order_id, "")?;
             return Ok(order.status);
         };
@@ -136,7 +135,9 @@ impl Console {
             MakerReviewRequired,
             "a maker at this bank must review the order before a checker approves it"
         );
-        connection.execute("UPDATE orders SET checker = ? WHERE order_id = ?", (username, order_id.to_string()))?;
+        connection
+            .prepare_cached("UPDATE orders SET checker = ? WHERE order_id = ?")?
+            .execute((username, order_id.to_string()))?;
         let signature = approval_key.sign(&Order::derive_approval_digest(&order_id));
         self.publish_statement(connection, &Statement { order_id, kind: StatementKind::Approval(signature) })?;
         self.log_action(connection, username, "approve_order", order_id, "")?;
@@ -156,7 +157,9 @@ impl Console {
                 Conflict,
                 "this bank has approved the order, and an approval is final"
             );
-            connection.execute("UPDATE orders SET maker = NULL WHERE order_id = ?", [order_id.to_string()])?;
+            connection
+                .prepare_cached("UPDATE orders SET maker = NULL WHERE order_id = ?")?
+                .execute([order_id.to_string()])?;
             self.log_action(connection, &officer.username, "reject_order", order_id, &reason)?;
             self.publish_statement(connection, &Statement { order_id, kind: StatementKind::Rejection(reason) })
         })?;
@@ -194,7 +197,7 @@ impl Console {
             self.get_bank_name(order.proposer)
         );
         let sql = "SELECT NOT is_draft FROM orders WHERE order_id = ?";
-        let is_published: bool = connection.query_one(sql, [order_id.to_string()], |row| row.get(0))?;
+        let is_published: bool = connection.prepare_cached(sql)?.query_one([order_id.to_string()], |row| row.get(0))?;
         require!(
             !is_published || officer.role == OfficerRole::Checker,
             Forbidden,

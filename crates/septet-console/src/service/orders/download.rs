@@ -34,8 +34,11 @@ const BYTES_CHARGED_PER_ORDER: usize = 64 << 10;
 
 pub(super) fn check_quota(connection: &Connection, bank: BankId) -> Result<()> {
     let sql = "SELECT byte_count FROM peer_usage WHERE bank = ? AND day = ?";
-    let byte_count: usize =
-        connection.query_one(sql, (bank.get(), get_time_ms() / DAY_MS), |row| row.get(0)).optional()?.unwrap_or(0);
+    let byte_count: usize = connection
+        .prepare_cached(sql)?
+        .query_one((bank.get(), get_time_ms() / DAY_MS), |row| row.get(0))
+        .optional()?
+        .unwrap_or(0);
     metrics::gauge!("septet_console_peer_quota_used_ratio", "bank" => bank.to_string())
         .set(byte_count as f64 / DAILY_QUOTA_BYTES as f64);
     require!(
@@ -49,7 +52,7 @@ pub(super) fn check_quota(connection: &Connection, bank: BankId) -> Result<()> {
 pub(super) fn charge_quota(connection: &Connection, bank: BankId, byte_count: usize) -> Result<()> {
     let sql = "INSERT INTO peer_usage VALUES (?1, ?2, ?3)
                ON CONFLICT DO UPDATE SET day = ?2, byte_count = iif(day = ?2, byte_count, 0) + ?3";
-    Ok(connection.execute(sql, (bank.get(), get_time_ms() / DAY_MS, byte_count)).map(drop)?)
+    Ok(connection.prepare_cached(sql)?.execute((bank.get(), get_time_ms() / DAY_MS, byte_count)).map(drop)?)
 }
 
 /// A wrong target list is downloaded again from each further approver, one of which may have the right one.
@@ -59,13 +62,16 @@ pub(super) fn needs_download(order: Option<&OrderRecord>) -> bool {
 
 /// Records a pending download, and returns the job to start after the commit.
 pub(super) fn request_download(connection: &Connection, order_id: OrderId, bank: BankId) -> Result<Job> {
-    connection.execute("INSERT OR IGNORE INTO pending_downloads VALUES (?, ?)", (order_id.to_string(), bank.get()))?;
+    connection
+        .prepare_cached("INSERT OR IGNORE INTO pending_downloads VALUES (?, ?)")?
+        .execute((order_id.to_string(), bank.get()))?;
     Ok(Job::DownloadOrder(order_id, bank))
 }
 
 fn finish_download(connection: &Connection, order_id: OrderId, bank: BankId) -> Result<()> {
     Ok(connection
-        .execute("DELETE FROM pending_downloads WHERE order_id = ? AND bank = ?", (order_id.to_string(), bank.get()))
+        .prepare_cached("DELETE FROM pending_downloads WHERE order_id = ? AND bank = ?")?
+        .execute((order_id.to_string(), bank.get()))
         .map(drop)?)
 }
 
@@ -108,7 +114,7 @@ impl Console {
         }
         self.store_content(&content, target_error.is_none())?;
         self.start_job(Job::IndexTargets(order_id));
-        let order = self.storage.records.write(|connection| {
+        let backup_delay = self.storage.records.write(|connection| {
             if is_charged {
                 charge_quota(connection, bank, BYTES_CHARGED_PER_ORDER + byte_count)?;
             }
@@ -116,10 +122,12 @@ impl Console {
                 self.insert_proposal(connection, &content, target_error.as_deref())?;
             }
             finish_download(connection, order_id, bank)?;
-            self.tally_statements(connection, order_id)
+            let order = self.tally_statements(connection, order_id)?;
+            let approved_order = order.filter(|order| order.status == OrderStatus::Approved);
+            approved_order.map(|_| self.compute_backup_delay(connection, order_id)).transpose()
         })?;
-        if order.is_some_and(|order| order.status == OrderStatus::Approved) {
-            self.start_job(Job::SubmitOrder(order_id));
+        if let Some(delay) = backup_delay {
+            self.schedule_submission(order_id, delay);
         }
         Ok(())
     }

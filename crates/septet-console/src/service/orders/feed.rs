@@ -29,8 +29,6 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The feed of a bank is not read while this many downloads of uncommitted orders that it approved are pending.
 const MAX_PENDING_DOWNLOADS: usize = 2 * MAX_FEED_PAGE_SIZE;
 const BYTES_CHARGED_PER_STATEMENT: usize = 1 << 10;
-/// The bank that gives the fifth approval submits at once. The others wait, which usually saves six submissions.
-const BACKUP_SUBMISSION_DELAY: Duration = Duration::from_millis(100);
 
 /// The statements of `author` as the console of `server` has them.
 #[derive(Clone, Copy, Debug)]
@@ -155,12 +153,18 @@ impl Console {
         let statement_count = page.statements.len();
         self.remove_invalid_statements(author, &mut page.statements).await?;
         let mut jobs = Vec::new();
+        let mut submissions = Vec::new();
         self.storage.records.write(|connection| {
             let mut new_count = 0;
             for signed_statement in &page.statements {
                 if self.store_statement(connection, source, signed_statement)? {
                     new_count += 1;
-                    jobs.extend(self.apply_statement(connection, author, &signed_statement.statement)?);
+                    match self.apply_statement(connection, author, &signed_statement.statement)? {
+                        Some(Job::SubmitOrder(order_id)) => {
+                            submissions.push((order_id, self.compute_backup_delay(connection, order_id)?))
+                        }
+                        job => jobs.extend(job),
+                    }
                 }
             }
             // A relay could repeat statements to exhaust their author's quota.
@@ -169,14 +173,8 @@ impl Console {
             source.write_cursor(connection, page.cursor)
         })?;
         self.notify_readers(author);
-        let (submissions, other_jobs): (Vec<_>, _) =
-            jobs.into_iter().partition(|job| matches!(job, Job::SubmitOrder(_)));
-        other_jobs.into_iter().for_each(|job| self.start_job(job));
-        let console = self.clone();
-        tokio::spawn(async move {
-            tokio::time::sleep(BACKUP_SUBMISSION_DELAY).await;
-            submissions.into_iter().for_each(|job| console.start_job(job));
-        });
+        jobs.into_iter().for_each(|job| self.start_job(job));
+        submissions.into_iter().for_each(|(order_id, delay)| self.schedule_submission(order_id, delay));
         Ok(statement_count)
     }
 

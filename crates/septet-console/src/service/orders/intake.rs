@@ -22,7 +22,8 @@ use crate::{
     ErrorCode, Result,
     error::require,
     model::{
-        MAX_DOCUMENT_BYTES, OrderPreview, OrderRecord, OrderRequest, OrderStatus, RowReport, TargetRow, has_result,
+        MAX_DOCUMENT_BYTES, OrderPreview, OrderRecord, OrderRequest, OrderStatus, Page, RowReport, TargetRow,
+        has_result,
     },
     service::{Console, Officer, Permission, jobs::Job, normalize_text},
     storage::query_rows,
@@ -162,7 +163,15 @@ fn check_request(request: &OrderRequest) -> Result<()> {
 }
 
 impl Console {
-    /// Checks `request` against the ledger and the earlier orders. Invalid rows are part of the preview, not an error.
+    /// Like [`Self::prepare_order`], and also compares `request` with the earlier orders.
+    pub async fn preview_order(&self, officer: &Officer, request: &OrderRequest) -> Result<PreparedOrder> {
+        let mut prepared = self.prepare_order(officer, request).await?;
+        let document_hash = prepared.get_proposal().order.document_hash;
+        prepared.preview.overlaps = self.find_overlaps(&prepared.content.targets, document_hash, None)?;
+        Ok(prepared)
+    }
+
+    /// Checks `request` against the ledger. Invalid rows are part of the preview, not an error.
     pub async fn prepare_order(&self, officer: &Officer, request: &OrderRequest) -> Result<PreparedOrder> {
         officer.check_permission(Permission::EnterOrders)?;
         check_request(request)?;
@@ -181,7 +190,7 @@ impl Console {
             target_count: proposal.order.count_targets(),
             targets_hash: hash_value("septet/console/target-list/v1", &targets.labels),
             unregistered_count: targets.unregistered_count,
-            overlaps: self.find_overlaps(&targets.labels, proposal.order.document_hash)?,
+            overlaps: Page { items: Vec::new(), total_count: 0 },
             first_targets: sort_by_location(&targets.locations, &targets.labels).take(MAX_PREVIEWED_TARGETS).collect(),
             invalid_rows: convert_reports(targets.invalid_rows),
             duplicate_rows: convert_reports(targets.duplicate_rows),

@@ -14,6 +14,7 @@ mod records;
 mod review;
 mod revocation;
 mod search;
+mod submission;
 mod targets;
 
 pub(crate) use intake::PreparedOrder;

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use septet_crypto::{Digest, OrderId};
 use septet_ledger::TargetLabel;
 
-use super::records::find_order;
+use super::records::read_order;
 use crate::{
     Result,
-    model::{Overlap, Page, PageQuery},
+    model::{OrderRecord, Overlap, Page, PageQuery},
     service::Console,
     storage::{RowExt as _, StorageKey, query_rows},
 };
@@ -81,32 +81,41 @@ impl Console {
         })
     }
 
-    pub(super) fn find_overlaps(&self, labels: &[TargetLabel], document_hash: Digest) -> Result<Page<Overlap>> {
-        Ok(PageQuery::default().select_page(&self.list_overlaps(labels, document_hash)?))
-    }
-
-    /// Returns the orders that name any of `labels` or have the document, the latest served first.
-    pub(super) fn list_overlaps(&self, labels: &[TargetLabel], document_hash: Digest) -> Result<Vec<Overlap>> {
-        let mut counts = self.count_shared_targets(labels)?;
+    /// Returns the newest orders that name any of `labels` or have the document.
+    ///
+    /// With `stored_order`, the lifts of the same freeze count too, and the order itself and that freeze do not.
+    pub(super) fn find_overlaps(
+        &self,
+        labels: &[TargetLabel],
+        document_hash: Digest,
+        stored_order: Option<&OrderRecord>,
+    ) -> Result<Page<Overlap>> {
+        let counts = self.count_shared_targets(labels)?;
+        let freeze_id = stored_order.and_then(|order| order.lifts);
+        let parameters = (
+            serde_json::json!(Vec::from_iter(counts.keys())).to_string(),
+            document_hash.to_string(),
+            freeze_id.map(|id| id.to_string()),
+            stored_order.map(|order| order.order_id.to_string()),
+        );
+        // Thousands of orders can share a document, so only indexes are read beyond the first page.
+        let sql = "SELECT order_number FROM orders WHERE document_hash = ?2
+                   UNION SELECT order_number FROM orders WHERE order_id IN (SELECT value FROM json_each(?1))
+                   UNION SELECT order_number FROM orders WHERE lifts = ?3
+                   EXCEPT SELECT order_number FROM orders WHERE order_id IN (?3, ?4)
+                   ORDER BY 1 DESC";
         self.storage.records.read(|connection| {
-            let sql = "SELECT order_id FROM orders WHERE document_hash = ?";
-            for order_id in
-                query_rows(connection, sql, [document_hash.to_string()], |row| row.parse_column("order_id"))?
-            {
-                counts.entry(order_id).or_default();
-            }
-            let mut overlaps = Vec::new();
-            for (order_id, shared_target_count) in counts {
-                if let Some(order) = find_order(connection, order_id)? {
-                    overlaps.push(Overlap {
-                        shared_target_count,
-                        has_same_document: order.document_hash == document_hash,
-                        order,
-                    });
-                }
-            }
-            overlaps.sort_by_key(|overlap| std::cmp::Reverse(overlap.order.served_ms));
-            Ok(overlaps)
+            let numbers: Vec<i64> = query_rows(connection, sql, parameters, |row| row.get(0))?;
+            let Page { items: numbers, total_count } = PageQuery::default().select_page(&numbers);
+            let mut select_order = connection.prepare_cached("SELECT * FROM order_states WHERE order_number = ?")?;
+            let read_overlap = |number| {
+                let order = select_order.query_one([number], read_order)?;
+                let is_equal_lift = freeze_id.is_some() && order.lifts == freeze_id;
+                let target_count = counts.get(&order.order_id).copied().unwrap_or(0);
+                let shared_target_count = if is_equal_lift { labels.len() } else { target_count };
+                Ok(Overlap { shared_target_count, has_same_document: order.document_hash == document_hash, order })
+            };
+            Ok(Page { items: numbers.into_iter().map(read_overlap).collect::<Result<_>>()?, total_count })
         })
     }
 }

@@ -74,7 +74,8 @@ impl Console {
         let detail = self.storage.records.read(|connection| {
             let order = load_order(connection, order_id)?;
             let sql = "SELECT final_progress FROM orders WHERE order_id = ?";
-            let final_progress: Option<String> = connection.query_one(sql, [order_id.to_string()], |row| row.get(0))?;
+            let final_progress: Option<String> =
+                connection.prepare_cached(sql)?.query_one([order_id.to_string()], |row| row.get(0))?;
             let final_progress =
                 final_progress.as_deref().map(serde_json::from_str).transpose().map_err(anyhow::Error::from)?;
             let progress = final_progress.or(live_progress);

@@ -144,11 +144,12 @@ impl Console {
             block_in_place(|| [encode(&content.document), encode(&content.signed_proposal), encode(&content.targets)]);
         self.storage.content.write(|connection| {
             connection
-                .execute("INSERT OR IGNORE INTO documents VALUES (?, ?)", (document_hash.to_string(), document))?;
+                .prepare_cached("INSERT OR IGNORE INTO documents VALUES (?, ?)")?
+                .execute((document_hash.to_string(), document))?;
             let sql = "INSERT INTO proposals VALUES (NULL, ?1, ?2, ?3)
                        ON CONFLICT DO UPDATE SET proposal = ?2, targets = ?3 WHERE ?4";
-            connection.execute(sql, (&order_id, proposal, targets, must_replace))?;
-            connection.execute("INSERT OR IGNORE INTO unindexed_proposals VALUES (?)", [&order_id])?;
+            connection.prepare_cached(sql)?.execute((&order_id, proposal, targets, must_replace))?;
+            connection.prepare_cached("INSERT OR IGNORE INTO unindexed_proposals VALUES (?)")?.execute([&order_id])?;
             Ok(())
         })
     }

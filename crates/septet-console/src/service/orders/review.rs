@@ -1,16 +1,13 @@
 //! What this bank's ledger and other orders add to an order that an officer reviews.
 
-use std::collections::BTreeSet;
-
 use septet_crypto::OrderId;
 use septet_ledger::{OrderKind, TargetLabel, view::AccountStatus};
 
-use super::{commit::INTERACTIVE_QUERY_TIMEOUT, load_order, records::read_order};
+use super::{commit::INTERACTIVE_QUERY_TIMEOUT, load_order};
 use crate::{
     ErrorCode, Result,
-    model::{OrderRecord, OrderReview, OrderStatus, Overlap, Page, PageQuery},
+    model::{OrderRecord, OrderReview, OrderStatus},
     service::{Console, Officer, Permission, to_ledger_error},
-    storage::query_rows,
 };
 
 async fn limit_query_time<T>(query: impl Future<Output = Result<T>>) -> Result<T> {
@@ -27,7 +24,7 @@ impl Console {
         // A lift is compared by the accounts of its freeze.
         let labels = self.find_targets(order.lifts.unwrap_or(order_id))?;
         let mut review = OrderReview {
-            overlaps: self.list_other_orders(&order, &labels)?,
+            overlaps: self.find_overlaps(&labels, order.document_hash, Some(&order))?,
             unregistered_count: 0,
             still_frozen_count: 0,
             is_court_key_registered: false,
@@ -77,26 +74,5 @@ impl Console {
         };
         let account_ids: Vec<_> = labels.iter().filter_map(get_account).collect();
         limit_query_time(self.query_accounts(&account_ids)).await
-    }
-
-    /// Returns the orders other than `order` that share `labels` or its document, or lift the same freeze.
-    fn list_other_orders(&self, order: &OrderRecord, labels: &[TargetLabel]) -> Result<Page<Overlap>> {
-        let mut overlaps = self.list_overlaps(labels, order.document_hash)?;
-        let sql = "SELECT * FROM order_states WHERE lifts = ?";
-        let lifts = self.storage.records.read(|connection| {
-            order
-                .lifts
-                .map_or(Ok(Vec::new()), |freeze_id| query_rows(connection, sql, [freeze_id.to_string()], read_order))
-        })?;
-        let lift_ids: BTreeSet<_> = lifts.iter().map(|lift| lift.order_id).collect();
-        overlaps.retain(|overlap| !lift_ids.contains(&overlap.order.order_id));
-        let to_overlap = |lift: OrderRecord| Overlap {
-            shared_target_count: labels.len(),
-            has_same_document: lift.document_hash == order.document_hash,
-            order: lift,
-        };
-        overlaps.splice(..0, lifts.into_iter().map(to_overlap));
-        overlaps.retain(|overlap| ![Some(order.order_id), order.lifts].contains(&Some(overlap.order.order_id)));
-        Ok(PageQuery::default().select_page(&overlaps))
     }
 }

@@ -139,7 +139,7 @@ async fn check_intake(Extension(store): Store, session: Result<Session>, request
     match session {
         Ok(session) if session.officer.username == username => {
             let request = upload::build_request(&intake);
-            match async { session.console.prepare_order(&session.officer, &request?).await }.await {
+            match async { session.console.preview_order(&session.officer, &request?).await }.await {
                 Ok(prepared) => intake.prepared = Some(prepared),
                 Err(error) => intake.error = Some(error),
             }

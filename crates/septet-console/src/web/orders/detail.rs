@@ -45,6 +45,11 @@ fn describe_status(session: &Session, order: &OrderRecord) -> String {
         (OrderStatus::Pending, _) => {
             format!("The order needs the approval of {missing_approvals}. Until then it has no effect.")
         }
+        (OrderStatus::Approved, OrderKind::Freeze) => {
+            "Five banks have approved. The freeze is being entered in the ledger, which takes up to 24 seconds during \
+             a run of other freezes."
+                .into()
+        }
         (OrderStatus::Approved, _) => "Five banks have approved. The order is being entered in the ledger.".into(),
         (OrderStatus::Collecting, _) => {
             "The order is in the ledger. Decryption needs valid shares from five banks.".into()
