@@ -10,7 +10,7 @@ pub(super) const RECORDS_STEPS: &[&str] = &[
     // Release 0.1.0.
     include_str!("schema/records_1.sql"),
     // The next release.
-    include_str!("schema/records_relay.sql"),
+    include_str!("schema/records_orders.sql"),
     include_str!("schema/records_customers.sql"),
 ];
 

@@ -17,3 +17,15 @@ CREATE TABLE relay_cursors (
 ) STRICT, WITHOUT ROWID;
 
 CREATE INDEX orders_by_lifted_freeze ON orders (lifts) WHERE lifts IS NOT NULL;
+
+-- Orders expire by the same clock as the console's other time limits.
+DROP VIEW order_states;
+CREATE VIEW order_states AS
+SELECT
+    *,
+    iif(
+        unexpired_status IN ('draft', 'pending', 'rejected') AND approval_deadline_ms < get_time_ms(),
+        'expired',
+        unexpired_status
+    ) AS status
+FROM orders;
