@@ -115,7 +115,8 @@ def test_rejected_request_on_narrow_screen(consoles: Consoles, network: Network)
         checker.set_viewport_size({"width": width, "height": 720})
         check_page(checker, f"transfer-requests-{width}", "48,000.00")
         button = checker.get_by_role("listitem").get_by_role("button", name="Approve request 1").bounding_box()
-        assert button is not None and button["x"] + button["width"] <= width
+        assert button is not None
+        assert button["x"] + button["width"] <= width
     click_link(checker, "Reject request 1")
     check_page(checker, "transfer-rejection", "No money moves")
     click_button(checker, "Reject request")
