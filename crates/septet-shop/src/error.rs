@@ -1,12 +1,17 @@
 //! The API's errors.
 
+use std::collections::BTreeMap;
+
 use axum::{
     Json,
     http::{StatusCode, header},
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
-use utoipa::ToSchema;
+use utoipa::{
+    ToSchema,
+    openapi::{self, RefOr},
+};
 
 pub type Result<T, E = ApiError> = std::result::Result<T, E>;
 
@@ -61,5 +66,13 @@ impl IntoResponse for ApiError {
             ErrorCode::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, Some([(header::RETRY_AFTER, "1")])),
         };
         (status, header, Json(self)).into_response()
+    }
+}
+
+impl utoipa::IntoResponses for ApiError {
+    fn responses() -> BTreeMap<String, RefOr<openapi::Response>> {
+        let content = openapi::Content::new(Some(openapi::Ref::from_schema_name(Self::name())));
+        let response = openapi::ResponseBuilder::new().description("Failure").content("application/json", content);
+        [("default".to_owned(), response.into())].into()
     }
 }

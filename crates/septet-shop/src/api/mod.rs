@@ -47,6 +47,7 @@ type ShopState = State<Arc<Shop>>;
         transfers::put_withdrawal,
         transfers::get_withdrawal
     ),
+    components(schemas(ApiError)),
     security(("token" = []))
 )]
 struct Document;
@@ -83,7 +84,7 @@ async fn check_token(State(token): State<Arc<Token>>, request: Request, next: Ne
 }
 
 /// Returns the balance, the backlog of unmerged notes and the wallet's health.
-#[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status), (status = "default", body = ApiError)))]
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "Success", body = Status), ApiError))]
 async fn get_status(State(shop): ShopState) -> Json<Status> {
     Json(shop.get_status())
 }

@@ -25,7 +25,7 @@ const MAX_PAGE_SIZE: u32 = 1000;
 /// Issues a payment request. Repeating the call returns the same request.
 #[utoipa::path(
     put, path = "/v1/requests/{id}", params(Id), request_body = NewRequest,
-    responses((status = 200, body = Request), (status = "default", body = ApiError))
+    responses((status = 200, description = "Success", body = Request), ApiError)
 )]
 pub async fn put_request(
     State(shop): ShopState,
@@ -59,7 +59,7 @@ pub async fn put_request(
 /// Returns a request, and optionally waits until it is paid.
 #[utoipa::path(
     get, path = "/v1/requests/{id}", params(Id, Wait),
-    responses((status = 200, body = Request), (status = "default", body = ApiError))
+    responses((status = 200, description = "Success", body = Request), ApiError)
 )]
 pub async fn get_request(State(shop): ShopState, Id { id }: Id, Query(wait): Query<Wait>) -> Result<Json<Request>> {
     let load_request = || {
@@ -88,7 +88,7 @@ pub struct PaymentQuery {
 /// Returns the next 1,000 payments, and optionally waits for one.
 #[utoipa::path(
     get, path = "/v1/payments", params(PaymentQuery),
-    responses((status = 200, body = PaymentPage), (status = "default", body = ApiError))
+    responses((status = 200, description = "Success", body = PaymentPage), ApiError)
 )]
 pub async fn list_payments(State(shop): ShopState, Query(query): Query<PaymentQuery>) -> Result<Json<PaymentPage>> {
     let load_page = || {

@@ -39,7 +39,7 @@ async fn start_transfer(shop: &Shop, transfer: Transfer) -> Result<Json<Transfer
 /// Starts a refund, which is paid once however often the call is repeated. Only a failed refund can get new terms.
 #[utoipa::path(
     put, path = "/v1/refunds/{id}", params(Id), request_body = NewRefund,
-    responses((status = 200, body = Transfer), (status = "default", body = ApiError))
+    responses((status = 200, description = "Success", body = Transfer), ApiError)
 )]
 pub async fn put_refund(State(shop): ShopState, Id { id }: Id, Body(terms): Body<NewRefund>) -> Result<Json<Transfer>> {
     let payee: PaymentRequest = terms.payee.parse().map_err(create_input_error)?;
@@ -50,7 +50,7 @@ pub async fn put_refund(State(shop): ShopState, Id { id }: Id, Body(terms): Body
 /// Returns a refund, and optionally waits until it is paid or has failed.
 #[utoipa::path(
     get, path = "/v1/refunds/{id}", params(Id, Wait),
-    responses((status = 200, body = Transfer), (status = "default", body = ApiError))
+    responses((status = 200, description = "Success", body = Transfer), ApiError)
 )]
 pub async fn get_refund(State(shop): ShopState, Id { id }: Id, Query(wait): Query<Wait>) -> Result<Json<Transfer>> {
     wait_for_transfer(&shop, TransferKind::Refund, &id, wait).await
@@ -59,7 +59,7 @@ pub async fn get_refund(State(shop): ShopState, Id { id }: Id, Query(wait): Quer
 /// Starts a withdrawal through the home bank to the server's `--beneficiary`, which is paid once like a refund.
 #[utoipa::path(
     put, path = "/v1/withdrawals/{id}", params(Id), request_body = NewWithdrawal,
-    responses((status = 200, body = Transfer), (status = "default", body = ApiError))
+    responses((status = 200, description = "Success", body = Transfer), ApiError)
 )]
 pub async fn put_withdrawal(
     State(shop): ShopState,
@@ -74,7 +74,7 @@ pub async fn put_withdrawal(
 /// Returns a withdrawal, and optionally waits until it is paid or has failed.
 #[utoipa::path(
     get, path = "/v1/withdrawals/{id}", params(Id, Wait),
-    responses((status = 200, body = Transfer), (status = "default", body = ApiError))
+    responses((status = 200, description = "Success", body = Transfer), ApiError)
 )]
 pub async fn get_withdrawal(State(shop): ShopState, Id { id }: Id, Query(wait): Query<Wait>) -> Result<Json<Transfer>> {
     wait_for_transfer(&shop, TransferKind::Withdrawal, &id, wait).await
