@@ -2,7 +2,10 @@
 
 use std::{
     collections::HashSet,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -44,6 +47,8 @@ pub struct Shop {
     pub spender_signal: Notify,
     /// The fields that come from the wallet.
     wallet_status: Mutex<Status>,
+    /// The number of payments that the monitor has stored since the wallet's last sync.
+    pub unsynced_payment_count: AtomicUsize,
     /// The latest ledger time in milliseconds that the monitor has reached, and when it did.
     synced_time: Mutex<Option<(u64, Instant)>>,
     changes: broadcast::Sender<Arc<HashSet<Topic>>>,
@@ -57,6 +62,7 @@ impl Shop {
             beneficiary,
             spender_signal: Notify::new(),
             wallet_status: Mutex::default(),
+            unsynced_payment_count: AtomicUsize::new(0),
             synced_time: Mutex::default(),
             changes: broadcast::Sender::new(MAX_QUEUED_CHANGES),
         };
@@ -81,11 +87,14 @@ impl Shop {
     pub fn get_status(&self) -> Status {
         let reserved_request_count = self.pool.lock().count_requests();
         let synced_time = *self.synced_time.lock();
+        let wallet_status = self.wallet_status.lock().clone();
         Status {
+            unmerged_note_count: wallet_status.unmerged_note_count
+                + self.unsynced_payment_count.load(Ordering::Relaxed),
             is_ready: reserved_request_count > 0 && synced_time.is_some_and(|(_, time)| time.elapsed() < MAX_SYNC_AGE),
             reserved_request_count,
             synced_time_ms: synced_time.map(|(time_ms, _)| time_ms),
-            ..self.wallet_status.lock().clone()
+            ..wallet_status
         }
     }
 

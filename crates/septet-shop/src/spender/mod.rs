@@ -2,7 +2,13 @@
 
 mod transfers;
 
-use std::{collections::HashSet, convert::Infallible, mem::take, sync::Arc, time::Duration};
+use std::{
+    collections::HashSet,
+    convert::Infallible,
+    mem::take,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use septet_ledger::Sequence;
 use septet_wallet::{Event, HistoryEntry, ReservedRequest, SyncOptions, Wallet, WalletError};
@@ -17,6 +23,8 @@ use crate::{
 
 /// Merging starts at this backlog, so that a merge does not follow each sale on a quiet ledger.
 const MERGE_THRESHOLD: usize = 16;
+/// A frozen account cannot record its reservations, so a restart must not discard the few that a restore finds anyway.
+const FROZEN_POOL_SIZE: usize = 8;
 const MIN_CYCLE_DURATION: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -94,7 +102,10 @@ impl Spender {
             }
             self.is_caught_up = true;
         }
+        let unsynced_count = self.shop.unsynced_payment_count.load(Ordering::Relaxed);
         self.wallet.sync(SyncOptions::default()).await?;
+        self.shop.update_status(&self.wallet, self.shop.get_status().error);
+        self.shop.unsynced_payment_count.fetch_sub(unsynced_count, Ordering::Relaxed);
         if !self.wallet.is_registered() {
             return Err(WalletError::NotRegistered(self.wallet.get_home_bank()));
         }
@@ -127,7 +138,11 @@ impl Spender {
     fn reserve_requests(&mut self) -> Result<()> {
         let mut pool = self.shop.pool.lock();
         let expiries = take(&mut pool.wallet_expiries);
-        let missing_count = pool.count_missing_requests(self.wallet.get_synced_time_ms().unwrap_or_default() / 1000);
+        let mut missing_count =
+            pool.count_missing_requests(self.wallet.get_synced_time_ms().unwrap_or_default() / 1000);
+        if self.wallet.is_frozen() {
+            missing_count = FROZEN_POOL_SIZE.saturating_sub(pool.count_requests());
+        }
         drop(pool);
         for (index, expiry_seconds) in expiries {
             self.wallet.set_request_expiry(index, expiry_seconds);

@@ -74,9 +74,12 @@ impl ProposeOptions {
         let mut request = self.read_request()?;
         let progress = output.start_progress("Checking the targets", None);
         let preview = client.preview_order(&request).await?;
+        let bank = client.get_profile().await?.bank;
         // A repeated command keeps the default time of its first run.
         let is_repetition = |overlap: &&Overlap| {
             overlap.has_same_document
+                && overlap.order.proposer == bank
+                && overlap.order.case_number == request.case_number.trim()
                 && overlap.order.kind == request.kind
                 && overlap.order.deadline_ms == request.deadline_ms
                 && overlap.order.target_count == preview.target_count

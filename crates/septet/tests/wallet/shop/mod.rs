@@ -169,6 +169,14 @@ async fn loses_no_sale_and_refunds_once_across_crashes() {
     }
     shop.kill_process().await;
 
+    // A frozen account cannot pay itself, and still issues requests after a restart.
+    network.freeze_accounts([merchant.get_address().account_id]).await;
+    for id in [400, 401] {
+        let shop = Shop::start(&merchant).await;
+        assert!(shop.create_sale(id).await.is_some());
+        shop.kill_process().await;
+    }
+
     network.commit_outputs(&outputs[299..]).await;
     assert_eq!(customer.sync_balance().await, "7.00");
     merchant.delete_wallet().await;
