@@ -4,7 +4,7 @@ use septet_wallet::{Instruction, PaymentId, WalletError};
 
 use super::{Result, Spender};
 use crate::{
-    model::Transfer,
+    model::{Failure, Transfer},
     records::transfers::{TransferKind, finish_transfer, list_pending_transfers},
     state::Topic,
 };
@@ -13,15 +13,18 @@ const MAX_TRANSFERS_PER_CYCLE: usize = 32;
 /// A transfer that needs more merges waits for the background rounds, so that it does not hold up the other work.
 const MAX_REQUIRED_MERGES: usize = 8;
 
-/// Returns whether `error` says that an instruction was not started, and that repeating it would not help.
-fn is_final(error: &WalletError) -> bool {
-    matches!(
-        error,
-        WalletError::InvalidInput(_)
+/// Returns the error of `result` as a value if the payment was not started, and repeating it would not help.
+fn extract_refusal<T>(result: Result<T>) -> Result<Option<Failure>> {
+    match result {
+        Ok(_) => Ok(None),
+        Err(
+            error @ (WalletError::InvalidInput(_)
             | WalletError::IdConflict { .. }
             | WalletError::ExpiredRequest { .. }
-            | WalletError::InsufficientFunds { .. }
-    )
+            | WalletError::InsufficientFunds { .. }),
+        ) => Ok(Some((&error).into())),
+        Err(error) => Err(error),
+    }
 }
 
 impl Spender {
@@ -64,31 +67,25 @@ impl Spender {
             }
         }
         let has_remainder = batch.len() < pending_count;
-        if batch.len() > 1 {
-            let instructions: Vec<_> = batch.iter().map(|(instruction, _)| instruction.clone()).collect();
-            // After a refusal, the single payments below show which transfer it concerns.
-            self.wallet
-                .pay_batch(&instructions)
-                .await
-                .map(drop)
-                .or_else(|error| if is_final(&error) { Ok(()) } else { Err(error) })?;
-        }
-        for (instruction, transfer) in batch {
-            self.pay_transfer(&instruction, transfer).await?;
+        let instructions: Vec<_> = batch.iter().map(|(instruction, _)| instruction.clone()).collect();
+        let is_batch_paid = batch.len() > 1 && extract_refusal(self.wallet.pay_batch(&instructions).await)?.is_none();
+        for (instruction, mut transfer) in batch {
+            // After a refusal of the batch, single payments show which transfer it concerns.
+            if !is_batch_paid {
+                transfer.error = extract_refusal(self.wallet.pay(&instruction).await)?;
+            }
+            self.record_result(instruction, transfer).await?;
         }
         Ok(has_remainder)
     }
 
-    async fn pay_transfer(&mut self, instruction: &Instruction, mut transfer: Transfer) -> Result<()> {
-        match self.wallet.pay(instruction).await {
-            Ok(payment) => {
-                let entry = self.wallet.find_payment(&instruction.transfer().id);
-                transfer.claim =
-                    entry.and_then(|entry| self.wallet.get_withdrawal_claim(entry)).map(|claim| claim.to_string());
-                transfer.reference = Some(payment.reference.to_string());
-            }
-            Err(error) if is_final(&error) => transfer.error = Some((&error).into()),
-            Err(error) => return Err(error),
+    /// Stores the error of `transfer`, or else the payment of `instruction`.
+    async fn record_result(&self, instruction: Instruction, mut transfer: Transfer) -> Result<()> {
+        if transfer.error.is_none() {
+            let id = self.wallet.resolve_ids(&[instruction])[0].transfer().id;
+            let entry = self.wallet.find_payment(&id).expect("the instruction is paid");
+            transfer.reference = Some(entry.reference.to_string());
+            transfer.claim = self.wallet.get_withdrawal_claim(entry).map(|claim| claim.to_string());
         }
         let topic = Topic::Transfer(transfer.id.clone());
         self.shop.database.run_operation(move |connection| finish_transfer(connection, &transfer)).await?;

@@ -10,6 +10,7 @@ use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text};
 use reqwest::{Client, Method, RequestBuilder};
 use septet_api::endpoint::PAYMENTS;
 use septet_ledger::OutputNote;
+use septet_wallet::PaymentRequest;
 use serde_json::{Value, json};
 use std::{fs, process::Stdio, sync::Arc};
 use tokio::io::{AsyncBufReadExt as _, BufReader};
@@ -101,6 +102,20 @@ async fn sell_to_customer(shop: &Shop, customer: &User) -> Value {
     json!({ "request_id": "order 1/A", "payee": customer.create_request("2", "").await, "minor_units": 200 })
 }
 
+/// Refunds 2.00 in three calls in quick succession. The request of the second has expired.
+async fn check_concurrent_refunds(shop: &Shop, customer: &User) {
+    let mut request: PaymentRequest = customer.create_request("1", "").await.parse().unwrap();
+    request.expiry_seconds = 1;
+    let payees = [customer.create_request("1", "").await, request.to_string(), customer.create_request("1", "").await];
+    for (id, payee) in (197..).zip(payees) {
+        let terms = json!({ "request_id": id.to_string(), "payee": payee, "minor_units": 100 });
+        shop.put_object(&format!("refunds/{id}"), &terms).await;
+    }
+    assert_eq!(shop.wait_for_status("refunds/197").await["status"], "paid");
+    assert_eq!(shop.wait_for_status("refunds/198").await["error"]["code"], "expired_request");
+    assert_eq!(shop.wait_for_status("refunds/199").await["status"], "paid");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn loses_no_sale_and_refunds_once_across_crashes() {
     let network = Network::start().await;
@@ -163,6 +178,7 @@ async fn loses_no_sale_and_refunds_once_across_crashes() {
         assert_eq!(withdrawal["status"], expected);
         assert_eq!(withdrawal["claim"].is_string(), expected == "paid");
     }
+    check_concurrent_refunds(&shop, &customer).await;
     shop.wait_for_pool().await;
     for id in 300..400 {
         outputs.push(shop.create_sale(id).await);
@@ -178,7 +194,7 @@ async fn loses_no_sale_and_refunds_once_across_crashes() {
     }
 
     network.commit_outputs(&outputs[299..]).await;
-    assert_eq!(customer.sync_balance().await, "7.00");
+    assert_eq!(customer.sync_balance().await, "9.00");
     merchant.delete_wallet().await;
-    assert_eq!(merchant.run_command(&RESTORE_WITHOUT_SCAN).await["balance"]["available"], "21.00");
+    assert_eq!(merchant.run_command(&RESTORE_WITHOUT_SCAN).await["balance"]["available"], "19.00");
 }
