@@ -1,38 +1,96 @@
-//! Prints the payment latency in simulated time, in which computation is free, for several round trips and syncs.
+//! Prints the payment latency in simulated time, in which computation is free, with and without faults.
 //!
-//! The differences between rows give the number of one-way delays and of log syncs on the critical path.
+//! The differences between the first rows give the number of one-way delays and of log syncs on the critical path.
+//! Arguments select the rows whose names contain one of them.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use commonware_runtime::Clock as _;
-use futures::future::try_join_all;
+use anyhow::Result;
+use septet_bench::faulty::{FaultyLeader, LeaderFault};
 use septet_crypto::BankId;
-use septet_simulation::{InitialState, run_simulation};
+use septet_simulation::{Cluster, CrashKind, InitialState, measure_latency, run_simulation};
 
-const PAYMENT_COUNT: u32 = 200;
 const PAYMENT_INTERVAL: Duration = Duration::from_millis(7);
+/// Every bank leads at least once in this time.
+const DURATION: Duration = Duration::from_secs(30);
+/// They lead one after the other.
+const FAULTY_BANKS: [BankId; 2] = [BankId::ALL[1], BankId::ALL[2]];
 
-fn main() -> anyhow::Result<()> {
-    println!("round trip ms | sync ms | p50 ms | p99 ms | blocks/s");
-    for (round_trip_ms, sync_ms) in [(0, 1), (30, 1), (60, 1), (30, 6)] {
-        run_simulation(0, InitialState::KeyGenerated, async |cluster, clients| {
-            cluster.set_round_trip(Duration::from_millis(round_trip_ms));
-            cluster.set_sync_duration(&BankId::ALL, Duration::from_millis(sync_ms));
-            cluster.wait_until_ready(&BankId::ALL).await?;
-            cluster.context.sleep(Duration::from_secs(10)).await;
-            let (start_time, first_view_count) = (cluster.context.current(), cluster.count_voted_views(BankId::ALL[0]));
-            let settle_payment = |index: u32| async move {
-                cluster.context.sleep(index * PAYMENT_INTERVAL).await;
-                clients.settle_payment().await
-            };
-            let mut latencies = try_join_all((0..PAYMENT_COUNT).map(settle_payment)).await?;
-            latencies.sort_unstable();
-            let [p50, p99] = [50, 99].map(|percent| latencies[latencies.len() * percent / 100].as_millis());
-            let view_count = cluster.count_voted_views(BankId::ALL[0]) - first_view_count;
-            let block_rate = view_count as f64 / cluster.context.current().duration_since(start_time)?.as_secs_f64();
-            println!("{round_trip_ms} | {sync_ms} | {p50} | {p99} | {block_rate:.0}");
-            Ok(())
-        })?;
+/// What differs from 30 ms round trips, 1 ms syncs and seven honest banks.
+#[derive(Clone, Copy, Debug)]
+enum Condition {
+    RoundTripMs(u64),
+    SyncMs(u64),
+    OneDistantBank,
+    TwoSlowDisks,
+    TwoWrongClocks,
+    TwoPowerLosses,
+    TwoLeaders(LeaderFault),
+}
+
+const CONDITIONS: [Condition; 13] = [
+    Condition::RoundTripMs(0),
+    Condition::RoundTripMs(30),
+    Condition::RoundTripMs(60),
+    Condition::SyncMs(6),
+    Condition::OneDistantBank,
+    Condition::TwoSlowDisks,
+    Condition::TwoWrongClocks,
+    Condition::TwoPowerLosses,
+    Condition::TwoLeaders(LeaderFault::Silence),
+    Condition::TwoLeaders(LeaderFault::Censorship),
+    Condition::TwoLeaders(LeaderFault::FutureTime),
+    Condition::TwoLeaders(LeaderFault::DelayedBatches(130)),
+    Condition::TwoLeaders(LeaderFault::DelayedBatches(160)),
+];
+
+async fn apply_condition(cluster: &Arc<Cluster>, condition: Condition) -> Result<()> {
+    match condition {
+        Condition::RoundTripMs(round_trip_ms) => cluster.set_round_trip(Duration::from_millis(round_trip_ms)),
+        Condition::SyncMs(sync_ms) => cluster.set_sync_duration(&BankId::ALL, Duration::from_millis(sync_ms)),
+        Condition::OneDistantBank => cluster.set_added_round_trip(FAULTY_BANKS[0], Duration::from_millis(60)),
+        Condition::TwoSlowDisks => cluster.set_sync_duration(&FAULTY_BANKS, Duration::from_millis(100)),
+        Condition::TwoWrongClocks => {
+            cluster.set_clock_offset(FAULTY_BANKS[0], 60_000);
+            cluster.set_clock_offset(FAULTY_BANKS[1], -60_000);
+        }
+        Condition::TwoPowerLosses => cluster.crash_banks(&FAULTY_BANKS, CrashKind::PowerLoss),
+        Condition::TwoLeaders(fault) => {
+            cluster.restart_with_hooks(FAULTY_BANKS.map(|bank| (bank, FaultyLeader::from(fault)))).await?
+        }
+    }
+    Ok(())
+}
+
+/// Returns one row. Payments enter at the five other banks.
+fn measure_condition(condition: Condition) -> Result<String> {
+    let mut row = String::new();
+    run_simulation(0, InitialState::KeyGenerated, async |cluster, clients| {
+        cluster.wait_until_ready(&BankId::ALL).await?;
+        clients.select_banks(&Vec::from_iter(BankId::ALL.into_iter().filter(|bank| !FAULTY_BANKS.contains(bank))));
+        clients.settle_payment().await?;
+        apply_condition(cluster, condition).await?;
+        let first_view_count = cluster.count_voted_views(BankId::ALL[0]);
+        let summary = measure_latency(clients, PAYMENT_INTERVAL, DURATION).await?;
+        let view_rate = (cluster.count_voted_views(BankId::ALL[0]) - first_view_count) as u64 / DURATION.as_secs();
+        let [p50, p99, max, gap] =
+            [summary.p50, summary.p99, summary.max, summary.max_commit_gap].map(|time| time.as_millis());
+        row = format!("{condition:?} | {p50} | {p99} | {max} | {gap} | {view_rate}");
+        Ok(())
+    })?;
+    Ok(row)
+}
+
+fn main() -> Result<()> {
+    let filters: Vec<_> = std::env::args().skip(1).collect();
+    let is_selected = |condition: &Condition| {
+        filters.is_empty() || filters.iter().any(|filter| format!("{condition:?}").contains(filter))
+    };
+    let start_thread = |condition| std::thread::spawn(move || measure_condition(condition));
+    let threads: Vec<_> = CONDITIONS.into_iter().filter(is_selected).map(start_thread).collect();
+    println!("condition | p50 ms | p99 ms | max ms | longest commit gap ms | views/s");
+    for thread in threads {
+        println!("{}", thread.join().expect("a simulation panicked")?);
     }
     Ok(())
 }

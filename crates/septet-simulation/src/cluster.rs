@@ -257,6 +257,19 @@ impl Cluster {
         *self.message_filter.lock() = Some(Box::new(is_delivered));
     }
 
+    /// Restarts the banks with `hooks` as faulty ones, and waits until all seven are ready.
+    pub async fn restart_with_hooks<H: Hooks + 'static>(
+        self: &Arc<Self>,
+        hooks: impl IntoIterator<Item = (BankId, H)>,
+    ) -> Result<()> {
+        for (bank, hooks) in hooks {
+            self.set_hooks(bank, Arc::new(hooks));
+            self.crash_banks(&[bank], CrashKind::Kill);
+            self.start_banks(&[bank]);
+        }
+        self.wait_until_ready(&BankId::ALL).await
+    }
+
     /// Holds back what `banks` send to the others and, unless `is_one_way` is true, what the others send to them.
     pub fn partition_banks(&self, banks: &[BankId], is_one_way: bool) {
         self.block_routes(|source, destination| {
@@ -277,6 +290,11 @@ impl Cluster {
         self.network.set_delay(round_trip / 2, round_trip / 8);
     }
 
+    /// Lengthens the round trips between `bank` and all other banks by `round_trip`.
+    pub fn set_added_round_trip(&self, bank: BankId, round_trip: Duration) {
+        self.network.set_added_delay(bank.to_index(), round_trip / 2);
+    }
+
     /// Sets the duration of a sync of the consensus log and the batch logs of `banks`.
     pub fn set_sync_duration(&self, banks: &[BankId], duration: Duration) {
         banks.iter().for_each(|bank| self.conditions[bank.to_index()].lock().sync_duration = duration);
@@ -293,7 +311,10 @@ impl Cluster {
         *self.message_filter.lock() = None;
         self.set_round_trip(Duration::from_millis(30));
         self.set_sync_duration(&BankId::ALL, Duration::from_millis(1));
-        BankId::ALL.into_iter().for_each(|bank| self.set_clock_offset(bank, 0));
+        for bank in BankId::ALL {
+            self.set_clock_offset(bank, 0);
+            self.set_added_round_trip(bank, Duration::ZERO);
+        }
     }
 
     /// Returns the worker `id` if it is running.

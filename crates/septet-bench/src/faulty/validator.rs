@@ -22,6 +22,8 @@ pub enum LeaderFault {
     Silence,
     /// Lists no batches and no nonces.
     Censorship,
+    /// Proposes on time, but lists no batch until it is this many milliseconds old.
+    DelayedBatches(u64),
     /// Proposes a time that voters do not reach within the view.
     FutureTime,
     /// Proposes a time before the parent's.
@@ -50,6 +52,9 @@ impl Hooks for FaultyLeader {
         match self.fault {
             LeaderFault::Silence => return Box::pin(std::future::pending()),
             LeaderFault::Censorship => (block.batches, block.nonces) = Default::default(),
+            LeaderFault::DelayedBatches(age_ms) => {
+                block.batches.retain(|batch| batch.created_at_ms + age_ms <= block.time_ms);
+            }
             LeaderFault::FutureTime => block.time_ms += TIME_ERROR_MS,
             LeaderFault::PastTime => block.time_ms -= TIME_ERROR_MS,
             LeaderFault::RepeatedBatch => {

@@ -31,6 +31,8 @@ struct NetworkState {
     blocked_routes: BTreeSet<(usize, usize)>,
     delay: Duration,
     jitter: Duration,
+    /// Added to the delay of every message to or from a machine.
+    added_delays: BTreeMap<usize, Duration>,
     rng: ChaCha8Rng,
 }
 
@@ -41,6 +43,7 @@ impl SimulatedNetwork {
             blocked_routes: BTreeSet::new(),
             delay: LOCAL_DELAY,
             jitter: Duration::ZERO,
+            added_delays: BTreeMap::new(),
             rng: ChaCha8Rng::from_rng(&mut context),
         };
         Arc::new(Self { clock: context, state: Watched::new(state) })
@@ -49,6 +52,11 @@ impl SimulatedNetwork {
     /// Sets the one-way delay between machines to `delay` plus a random time of up to `jitter`.
     pub fn set_delay(&self, delay: Duration, jitter: Duration) {
         self.state.update(|state| (state.delay, state.jitter) = (delay, jitter));
+    }
+
+    /// Adds `delay` to every message between the machine `machine_index` and another one.
+    pub fn set_added_delay(&self, machine_index: usize, delay: Duration) {
+        self.state.update(|state| state.added_delays.insert(machine_index, delay));
     }
 
     /// Holds back what each pair's first machine sends to its second, and releases all other traffic.
@@ -65,9 +73,11 @@ impl SimulatedNetwork {
 
     fn draw_arrival_time(&self, route: (usize, usize)) -> SystemTime {
         let state = &mut *self.state.lock_silently();
-        let delay =
-            if route.0 == route.1 { LOCAL_DELAY } else { state.delay + state.jitter.mul_f64(state.rng.random()) };
-        self.clock.current() + delay
+        if route.0 == route.1 {
+            return self.clock.current() + LOCAL_DELAY;
+        }
+        let added_delay: Duration = [route.0, route.1].iter().filter_map(|index| state.added_delays.get(index)).sum();
+        self.clock.current() + state.delay + added_delay + state.jitter.mul_f64(state.rng.random())
     }
 
     async fn wait_for_arrival(&self, route: (usize, usize), arrival_time: SystemTime) {

@@ -25,10 +25,7 @@ const FAULTY_BANKS: [BankId; 2] = [BANKS[1], BANKS[2]];
 const HONEST_BANKS: [BankId; 5] = [BANKS[0], BANKS[3], BANKS[4], BANKS[5], BANKS[6]];
 
 async fn restart_with_hooks(cluster: &Arc<Cluster>, hooks: [impl Hooks + 'static; 2]) -> anyhow::Result<()> {
-    FAULTY_BANKS.into_iter().zip(hooks).for_each(|(bank, hooks)| cluster.set_hooks(bank, Arc::new(hooks)));
-    cluster.crash_banks(&FAULTY_BANKS, CrashKind::Kill);
-    cluster.start_banks(&FAULTY_BANKS);
-    cluster.wait_until_ready(&BANKS).await
+    cluster.restart_with_hooks(FAULTY_BANKS.into_iter().zip(hooks)).await
 }
 
 #[test]
