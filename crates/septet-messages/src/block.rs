@@ -57,13 +57,13 @@ pub struct Round {
     pub view: View,
 }
 
-/// A bank whose turns as leader are skipped.
+/// A bank whose terms as leader are skipped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Suspension {
     /// The suspended bank.
     pub bank: BankId,
-    /// The block time at which the suspension ends.
-    pub end_time_ms: u64,
+    /// The time of the block that began the suspension.
+    pub start_time_ms: u64,
 }
 
 /// The fields of a block that differ between format versions.
@@ -80,6 +80,8 @@ pub enum BlockFormat {
         round: Round,
         /// The suspended leaders, oldest first.
         suspensions: Vec<Suspension>,
+        /// Whether the leader gives up the remaining views of its term.
+        is_last_of_term: bool,
     },
 }
 
@@ -113,6 +115,11 @@ impl Block {
             BlockFormat::V1 { .. } => None,
             BlockFormat::V2 { round, .. } => Some(round),
         }
+    }
+
+    /// Returns whether the leader gives up the remaining views of its term.
+    pub fn is_last_of_term(&self) -> bool {
+        matches!(self.format, BlockFormat::V2 { is_last_of_term: true, .. })
     }
 
     /// Returns the suspended leaders, oldest first.

@@ -47,6 +47,16 @@ pub enum PeerMessage {
     },
     /// Certificates of batches that the recipient may lack. They are no part of any block's digest.
     BatchCertificates(Vec<BatchCertificate>),
+    /// To the leader: the sender lacked a batch that a proposal listed without a certificate.
+    MissingBatch {
+        /// The origin of the batch.
+        origin: BankId,
+    },
+    /// The sender's clock.
+    Time {
+        /// Unix time in milliseconds.
+        time_ms: u64,
+    },
 }
 
 /// The start of a new epoch, in which no earlier vote counts.

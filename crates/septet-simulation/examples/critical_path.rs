@@ -6,6 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
+use commonware_runtime::Clock as _;
 use septet_bench::faulty::{FaultyLeader, LeaderFault};
 use septet_crypto::BankId;
 use septet_simulation::{Cluster, CrashKind, InitialState, measure_latency, run_simulation};
@@ -13,8 +14,7 @@ use septet_simulation::{Cluster, CrashKind, InitialState, measure_latency, run_s
 const PAYMENT_INTERVAL: Duration = Duration::from_millis(7);
 /// Every bank leads at least once in this time.
 const DURATION: Duration = Duration::from_secs(30);
-/// They lead one after the other.
-const FAULTY_BANKS: [BankId; 2] = [BankId::ALL[1], BankId::ALL[2]];
+const FAULT_START: Duration = Duration::from_millis(200);
 
 /// What differs from 30 ms round trips, 1 ms syncs and seven honest banks.
 #[derive(Clone, Copy, Debug)]
@@ -40,39 +40,42 @@ const CONDITIONS: [Condition; 13] = [
     Condition::TwoLeaders(LeaderFault::Silence),
     Condition::TwoLeaders(LeaderFault::Censorship),
     Condition::TwoLeaders(LeaderFault::FutureTime),
+    Condition::TwoLeaders(LeaderFault::DelayedBatches(90)),
     Condition::TwoLeaders(LeaderFault::DelayedBatches(130)),
-    Condition::TwoLeaders(LeaderFault::DelayedBatches(160)),
 ];
 
-async fn apply_condition(cluster: &Arc<Cluster>, condition: Condition) -> Result<()> {
+fn apply_condition(cluster: &Cluster, condition: Condition, faulty_banks: &[BankId]) {
     match condition {
         Condition::RoundTripMs(round_trip_ms) => cluster.set_round_trip(Duration::from_millis(round_trip_ms)),
         Condition::SyncMs(sync_ms) => cluster.set_sync_duration(&BankId::ALL, Duration::from_millis(sync_ms)),
-        Condition::OneDistantBank => cluster.set_added_round_trip(FAULTY_BANKS[0], Duration::from_millis(60)),
-        Condition::TwoSlowDisks => cluster.set_sync_duration(&FAULTY_BANKS, Duration::from_millis(100)),
+        Condition::OneDistantBank => cluster.set_added_round_trip(faulty_banks[0], Duration::from_millis(60)),
+        Condition::TwoSlowDisks => cluster.set_sync_duration(faulty_banks, Duration::from_millis(100)),
         Condition::TwoWrongClocks => {
-            cluster.set_clock_offset(FAULTY_BANKS[0], 60_000);
-            cluster.set_clock_offset(FAULTY_BANKS[1], -60_000);
+            cluster.set_clock_offset(faulty_banks[0], 60_000);
+            cluster.set_clock_offset(faulty_banks[1], -60_000);
         }
-        Condition::TwoPowerLosses => cluster.crash_banks(&FAULTY_BANKS, CrashKind::PowerLoss),
+        Condition::TwoPowerLosses => cluster.crash_banks(faulty_banks, CrashKind::PowerLoss),
         Condition::TwoLeaders(fault) => {
-            cluster.restart_with_hooks(FAULTY_BANKS.map(|bank| (bank, FaultyLeader::from(fault)))).await?
+            faulty_banks.iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(FaultyLeader::from(fault))))
         }
     }
-    Ok(())
 }
 
-/// Returns one row. Payments enter at the five other banks.
+/// Returns one row. The faults begin under load, at the leader and the next one. Payments enter at the five other banks.
 fn measure_condition(condition: Condition) -> Result<String> {
     let mut row = String::new();
     run_simulation(0, InitialState::KeyGenerated, async |cluster, clients| {
         cluster.wait_until_ready(&BankId::ALL).await?;
-        clients.select_banks(&Vec::from_iter(BankId::ALL.into_iter().filter(|bank| !FAULTY_BANKS.contains(bank))));
         clients.settle_payment().await?;
-        apply_condition(cluster, condition).await?;
-        let first_view_count = cluster.count_voted_views(BankId::ALL[0]);
-        let summary = measure_latency(clients, PAYMENT_INTERVAL, DURATION).await?;
-        let view_rate = (cluster.count_voted_views(BankId::ALL[0]) - first_view_count) as u64 / DURATION.as_secs();
+        let banks = cluster.wait_for_next_term().await?;
+        clients.select_banks(&banks[2..]);
+        let first_view_count = cluster.count_voted_views(banks[6]);
+        let start_fault = async {
+            cluster.context.sleep(FAULT_START).await;
+            apply_condition(cluster, condition, &banks[..2]);
+        };
+        let summary = futures::join!(measure_latency(clients, PAYMENT_INTERVAL, DURATION), start_fault).0?;
+        let view_rate = (cluster.count_voted_views(banks[6]) - first_view_count) as u64 / DURATION.as_secs();
         let [p50, p99, max, gap] =
             [summary.p50, summary.p99, summary.max, summary.max_commit_gap].map(|time| time.as_millis());
         row = format!("{condition:?} | {p50} | {p99} | {max} | {gap} | {view_rate}");

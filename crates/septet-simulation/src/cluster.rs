@@ -90,7 +90,7 @@ pub struct Cluster {
     pub(crate) validators: Vec<ValidatorClient>,
     network: Arc<SimulatedNetwork>,
     conditions: [Arc<Mutex<MachineConditions>>; BANK_COUNT],
-    hooks: Mutex<BTreeMap<BankId, Arc<dyn Hooks>>>,
+    hooks: Arc<Mutex<BTreeMap<BankId, Arc<dyn Hooks>>>>,
     message_filter: Arc<Mutex<Option<MessageFilter>>>,
     processes: Mutex<BTreeMap<ProcessId, Process>>,
 }
@@ -104,15 +104,11 @@ impl Cluster {
             monitor: Arc::new(Mutex::new(monitor)),
             validators: Vec::new(),
             conditions: Default::default(),
-            hooks: Mutex::default(),
+            hooks: Arc::default(),
             message_filter: Arc::default(),
             processes: Mutex::default(),
         };
-        for bank in BankId::ALL {
-            let (address, key) = (ProcessId::Validator(bank).get_address(), GENESIS.get_bank(bank).consensus_key);
-            let context = cluster.create_context(bank, MemoryDisk::default());
-            cluster.validators.push(ValidatorClient::new(context, derive_link_key(bank, Role::Console), address, key));
-        }
+        cluster.validators = BankId::ALL.map(|bank| cluster.connect_to_validator(bank, Role::Console, bank)).into();
         cluster.reset_conditions();
         Arc::new(cluster)
     }
@@ -155,13 +151,12 @@ impl Cluster {
     fn spawn_process(self: &Arc<Self>, id: ProcessId, disks: Disks) -> RunningProcess {
         let bank = id.get_bank();
         let context = self.create_context(bank, disks.runtime);
-        let inner = self.hooks.lock().get(&bank).cloned().unwrap_or_else(|| Arc::new(()));
         let hooks = Arc::new(MonitoringHooks {
             resources: context.resources.clone(),
             bank,
             min_served_height: self.monitor.lock().served_height,
             monitor: self.monitor.clone(),
-            inner,
+            faulty_hooks: self.hooks.clone(),
             message_filter: self.message_filter.clone(),
         });
         let (resources, worker_slot, cluster) = (context.resources.clone(), WorkerSlot::default(), self.clone());
@@ -246,7 +241,7 @@ impl Cluster {
         }
     }
 
-    /// Declares `bank` faulty. From its next start, `hooks` alter the output of its validator.
+    /// Declares `bank` faulty. From now on, `hooks` alter the output of its validator.
     pub fn set_hooks(&self, bank: BankId, hooks: Arc<dyn Hooks>) {
         self.monitor.lock().faulty_banks.insert(bank);
         self.hooks.lock().insert(bank, hooks);
@@ -255,19 +250,6 @@ impl Cluster {
     /// Drops the messages between validators for which `is_delivered` is false, given sender and recipient.
     pub fn filter_messages(&self, is_delivered: impl FnMut(BankId, BankId, &PeerMessage) -> bool + Send + 'static) {
         *self.message_filter.lock() = Some(Box::new(is_delivered));
-    }
-
-    /// Restarts the banks with `hooks` as faulty ones, and waits until all seven are ready.
-    pub async fn restart_with_hooks<H: Hooks + 'static>(
-        self: &Arc<Self>,
-        hooks: impl IntoIterator<Item = (BankId, H)>,
-    ) -> Result<()> {
-        for (bank, hooks) in hooks {
-            self.set_hooks(bank, Arc::new(hooks));
-            self.crash_banks(&[bank], CrashKind::Kill);
-            self.start_banks(&[bank]);
-        }
-        self.wait_until_ready(&BankId::ALL).await
     }
 
     /// Holds back what `banks` send to the others and, unless `is_one_way` is true, what the others send to them.
@@ -339,6 +321,36 @@ impl Cluster {
     /// Returns the highest checkpoint that any validator has served to its own bank.
     pub fn get_served_height(&self) -> Height {
         self.monitor.lock().served_height
+    }
+
+    /// Waits for the first proposal of another leader, and returns that bank with the next six in the order of their terms.
+    pub async fn wait_for_next_term(&self) -> Result<[BankId; BANK_COUNT]> {
+        let get_leader = || self.monitor.lock().last_proposal.as_ref().map(|(bank, _)| *bank);
+        let old_leader = get_leader();
+        let leader =
+            self.wait_for("another leader", async || get_leader().filter(|&bank| Some(bank) != old_leader)).await?;
+        let mut banks = BankId::ALL;
+        banks.rotate_left(leader.to_index());
+        Ok(banks)
+    }
+
+    /// Returns the banks that the last proposal suspends, oldest first.
+    pub fn list_suspended_banks(&self) -> Vec<BankId> {
+        let monitor = self.monitor.lock();
+        let suspensions = monitor.last_proposal.iter().flat_map(|(_, block)| block.get_suspensions());
+        suspensions.map(|suspension| suspension.bank).collect()
+    }
+
+    /// Declares `bank` faulty, and connects to the validator of `recipient` with the key of its workers.
+    pub fn connect_as_faulty_worker(&self, bank: BankId, recipient: BankId) -> ValidatorClient {
+        self.monitor.lock().faulty_banks.insert(bank);
+        self.connect_to_validator(bank, Role::Worker, recipient)
+    }
+
+    fn connect_to_validator(&self, bank: BankId, role: Role, recipient: BankId) -> ValidatorClient {
+        let context = self.create_context(bank, MemoryDisk::default());
+        let address = ProcessId::Validator(recipient).get_address();
+        ValidatorClient::new(context, derive_link_key(bank, role), address, GENESIS.get_bank(recipient).consensus_key)
     }
 
     /// Returns the number of views in which `bank` has ever sent a vote.

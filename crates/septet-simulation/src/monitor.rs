@@ -36,6 +36,8 @@ pub struct Monitor {
     parent_digests: BTreeMap<Digest, Digest>,
     /// The proposed blocks that list each batch.
     batch_blocks: BTreeMap<Digest, Vec<Digest>>,
+    /// The last block that any validator built, and its bank.
+    pub last_proposal: Option<(BankId, Block)>,
     /// The highest checkpoint that any validator has served to its own bank.
     pub served_height: Height,
     /// Banks whose output a test alters.
@@ -108,6 +110,7 @@ impl Monitor {
 
     fn record_proposal(&mut self, bank: BankId, block: &Block) {
         let digest = block.compute_digest();
+        self.last_proposal = Some((bank, block.clone()));
         self.parent_digests.insert(digest, block.parent);
         for batch in &block.batches {
             let blocks = self.batch_blocks.entry(batch.compute_digest()).or_default();
@@ -123,21 +126,27 @@ impl Monitor {
 /// Decides from sender, recipient and message whether a message between validators is delivered.
 pub type MessageFilter = Box<dyn FnMut(BankId, BankId, &PeerMessage) -> bool + Send>;
 
-/// Reports one validator's unaltered output to the monitor, and then applies `inner`.
+/// Reports one validator's unaltered output to the monitor, and then applies its bank's faulty hooks.
 pub struct MonitoringHooks {
     pub resources: Arc<crate::environment::ProcessResources>,
     pub bank: BankId,
     /// [`Monitor::served_height`] when the process started.
     pub min_served_height: Height,
     pub monitor: Arc<Mutex<Monitor>>,
-    pub inner: Arc<dyn Hooks>,
+    pub faulty_hooks: Arc<Mutex<BTreeMap<BankId, Arc<dyn Hooks>>>>,
     pub message_filter: Arc<Mutex<Option<MessageFilter>>>,
+}
+
+impl MonitoringHooks {
+    fn get_faulty_hooks(&self) -> Arc<dyn Hooks> {
+        self.faulty_hooks.lock().get(&self.bank).cloned().unwrap_or_else(|| Arc::new(()))
+    }
 }
 
 impl Hooks for MonitoringHooks {
     fn edit_proposal<'a>(&'a self, block: &'a mut Block) -> BoxFuture<'a, ()> {
         self.monitor.lock().record_proposal(self.bank, block);
-        self.inner.edit_proposal(block)
+        Box::pin(async { self.get_faulty_hooks().edit_proposal(block).await })
     }
 
     fn edit_messages(&self, recipient: BankId, messages: &mut Vec<PeerMessage>) {
@@ -146,7 +155,7 @@ impl Hooks for MonitoringHooks {
         if self.resources.crash.lock().is_none() {
             messages.iter().for_each(|message| self.monitor.lock().record_message(self.bank, message));
         }
-        self.inner.edit_messages(recipient, messages);
+        self.get_faulty_hooks().edit_messages(recipient, messages);
         if let Some(is_delivered) = &mut *self.message_filter.lock() {
             messages.retain(|message| is_delivered(self.bank, recipient, message));
         }
@@ -156,7 +165,7 @@ impl Hooks for MonitoringHooks {
         if self.resources.crash.lock().is_none() {
             self.monitor.lock().record_response(self.bank, self.min_served_height, response);
         }
-        self.inner.edit_response(caller, response)
+        Box::pin(async move { self.get_faulty_hooks().edit_response(caller, response).await })
     }
 
     fn record_misbehavior(&self, bank: BankId, cause: &str) {

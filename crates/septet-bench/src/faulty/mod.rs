@@ -39,6 +39,8 @@ pub enum Behavior {
     SilentLeader,
     /// Proposes only empty blocks
     CensoringLeader,
+    /// Lists every batch 80 ms late, which stays just within the deadline at 30 ms round trips
+    DelayingLeader,
     /// Proposes blocks whose time is 10 s ahead
     FutureTime,
     /// Proposes blocks whose time is 10 s behind
@@ -102,6 +104,7 @@ impl Behavior {
             Self::Twins => twins::run_twins(&directory),
             Self::SilentLeader => run_leader(LeaderFault::Silence),
             Self::CensoringLeader => run_leader(LeaderFault::Censorship),
+            Self::DelayingLeader => run_leader(LeaderFault::DelayedBatches(80)),
             Self::FutureTime => run_leader(LeaderFault::FutureTime),
             Self::PastTime => run_leader(LeaderFault::PastTime),
             Self::RepeatedBatches => run_leader(LeaderFault::RepeatedBatch),

@@ -3,26 +3,29 @@
 use super::count_faulty_action;
 use futures::future::BoxFuture;
 use rand::RngExt;
-use septet_crypto::BankId;
+use septet_crypto::{BankId, Digest};
 use septet_ledger::{
-    batch::{BatchCertificate, BatchHeader},
+    batch::{BatchCertificate, BatchHeader, BatchKind},
     view::QueryResult,
 };
-use septet_messages::validator::{Block, EngineChannel, PeerMessage, Response};
+use septet_messages::validator::{Block, BlockFormat, EngineChannel, PeerMessage, Response};
 use septet_node::validator::Hooks;
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, OnceLock},
+};
 
 /// The error of a false block time. It exceeds the default `max_clock_skew_ms`.
 const TIME_ERROR_MS: u64 = 10_000;
 
-/// What a leader does in its turns.
+/// What a leader does in its terms.
 #[derive(Clone, Copy, Debug)]
 pub enum LeaderFault {
-    /// Never proposes, but votes, so that its turns are not skipped.
+    /// Never proposes, but stays connected and votes.
     Silence,
     /// Lists no batches and no nonces.
     Censorship,
-    /// Proposes on time, but lists no batch until it is this many milliseconds old.
+    /// Proposes on time, but lists each batch this many milliseconds later than it could.
     DelayedBatches(u64),
     /// Proposes a time that voters do not reach within the view.
     FutureTime,
@@ -38,24 +41,55 @@ pub enum LeaderFault {
 pub struct FaultyLeader {
     fault: LeaderFault,
     first_batch: OnceLock<BatchHeader>,
+    /// The block time at which the leader could first list each recent batch.
+    first_times_ms: Mutex<BTreeMap<Digest, u64>>,
 }
 
 impl From<LeaderFault> for FaultyLeader {
     fn from(fault: LeaderFault) -> Self {
-        Self { fault, first_batch: OnceLock::new() }
+        Self { fault, first_batch: OnceLock::new(), first_times_ms: Mutex::default() }
+    }
+}
+
+fn invent_header(created_at_ms: u64) -> BatchHeader {
+    BatchHeader {
+        origin: BankId::ALL[0],
+        kind: BatchKind::Payments,
+        created_at_ms,
+        operation_count: 1,
+        bodies_size: 1,
+        bodies_digest: Digest::default(),
+        proofs_digest: Digest::default(),
     }
 }
 
 impl Hooks for FaultyLeader {
     fn edit_proposal<'a>(&'a self, block: &'a mut Block) -> BoxFuture<'a, ()> {
         count_faulty_action();
+        // A whole term can pass without a batch to repeat or to alter.
+        if matches!(self.fault, LeaderFault::RepeatedBatch | LeaderFault::ForgedBatch) && block.is_last_of_term() {
+            block.batches = vec![invent_header(block.time_ms); 2];
+            return Box::pin(async {});
+        }
         match self.fault {
             LeaderFault::Silence => return Box::pin(std::future::pending()),
             LeaderFault::Censorship => (block.batches, block.nonces) = Default::default(),
-            LeaderFault::DelayedBatches(age_ms) => {
-                block.batches.retain(|batch| batch.created_at_ms + age_ms <= block.time_ms);
+            LeaderFault::DelayedBatches(delay_ms) => {
+                let mut first_times_ms = self.first_times_ms.lock().expect("no holder of the lock panics");
+                first_times_ms.retain(|_, time_ms| *time_ms + TIME_ERROR_MS > block.time_ms);
+                block.batches.retain(|batch| {
+                    *first_times_ms.entry(batch.compute_digest()).or_insert(block.time_ms) + delay_ms <= block.time_ms
+                });
             }
-            LeaderFault::FutureTime => block.time_ms += TIME_ERROR_MS,
+            LeaderFault::FutureTime => {
+                // The block must stay valid apart from its time.
+                if let BlockFormat::V2 { suspensions, .. } = &mut block.format {
+                    let new_suspensions =
+                        suspensions.iter_mut().filter(|suspension| suspension.start_time_ms == block.time_ms);
+                    new_suspensions.for_each(|suspension| suspension.start_time_ms += TIME_ERROR_MS);
+                }
+                block.time_ms += TIME_ERROR_MS;
+            }
             LeaderFault::PastTime => block.time_ms -= TIME_ERROR_MS,
             LeaderFault::RepeatedBatch => {
                 if let Some(batch) = self.first_batch.get().or(block.batches.first()) {

@@ -11,7 +11,7 @@ use septet_crypto::BankId;
 use septet_ledger::Role;
 use std::time::UNIX_EPOCH;
 
-/// They lead consecutive views.
+/// They lead consecutive terms.
 const FAULTY_BANKS: [BankId; 2] = [BANKS[1], BANKS[2]];
 const HONEST_BANKS: [BankId; 5] = [BANKS[0], BANKS[3], BANKS[4], BANKS[5], BANKS[6]];
 const VIOLATIONS_METRIC: &str = "septet_validator_violations_total";

@@ -34,6 +34,7 @@ use futures::{FutureExt as _, future::BoxFuture};
 use septet_crypto::{BANK_COUNT, BankId, SigningKey};
 use septet_ledger::Genesis;
 use septet_link::{Environment, PeerAddress};
+use septet_messages::worker::WorkerPool;
 use septet_store::{Disk, Store, StoreError, StoreOptions};
 
 use self::{
@@ -77,6 +78,13 @@ pub struct ValidatorConfig {
     pub worker_addresses: Vec<PeerAddress>,
     /// Callbacks on the validator's output; `Arc::new(())` for none.
     pub hooks: Arc<dyn Hooks>,
+}
+
+impl ValidatorConfig {
+    fn connect_workers(&self, context: &impl Environment) -> WorkerPool {
+        let worker_key = self.genesis.get_bank(self.bank).worker_key;
+        WorkerPool::new(context.child("workers"), self.signing_key.clone(), &self.worker_addresses, worker_key)
+    }
 }
 
 /// What every component uses.
@@ -161,6 +169,8 @@ async fn open_components<E: Environment>(
     let tasks = vec![
         ("consensus", orderer.clone().run_consensus().boxed()),
         ("connections", consensus::watch_connections(orderer.clone()).boxed()),
+        ("terms", orderer.clone().monitor_terms().boxed()),
+        ("time", orderer.clone().report_time().boxed()),
         ("backfill", orderer.clone().backfill_blocks().boxed()),
         (
             "snapshots",

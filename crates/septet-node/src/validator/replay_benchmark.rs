@@ -104,7 +104,7 @@ impl Input {
         let parent = self.blocks.last().expect("the first block is genesis");
         let round = Round { view: View(parent.height.0 + 1), ..Round::default() };
         self.blocks.push(HashedBlock::new(Arc::new(Block {
-            format: BlockFormat::V2 { round, suspensions: Vec::new() },
+            format: BlockFormat::V2 { round, suspensions: Vec::new(), is_last_of_term: false },
             height: parent.height + 1,
             parent: parent.digest,
             time_ms: FIRST_BLOCK_TIME_MS + parent.height.0 * BLOCK_INTERVAL_MS,

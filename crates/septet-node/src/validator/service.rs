@@ -56,6 +56,10 @@ impl<E: Environment> LinkService<E> {
                 self.orderer.admit_batches(bank, certificates).await;
                 Response::Done
             }
+            Request::SubmitAcknowledgements(acknowledgements) if role == Role::Worker => {
+                self.orderer.admit_acknowledgements(bank, acknowledgements);
+                Response::Done
+            }
             Request::GetStatus => Response::Status(self.get_status()),
             _ if is_own_bank && !progress.read().is_ready => Response::Unavailable,
             Request::GetResults { after_height, worker_index } if is_own_bank => {
@@ -107,6 +111,8 @@ impl<E: Environment> LinkService<E> {
                 PeerMessage::CheckpointSignature { height, block_digest, signature } => {
                     self.certifier.receive_signature(bank, height, block_digest, signature);
                 }
+                PeerMessage::MissingBatch { origin } => self.orderer.demote_origin(origin),
+                PeerMessage::Time { time_ms } => self.orderer.receive_time(bank, time_ms),
                 PeerMessage::BatchCertificates(certificates) => relayed_certificates.extend(certificates),
             }
         }

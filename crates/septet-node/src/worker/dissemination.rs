@@ -25,8 +25,8 @@ use super::{
 const BATCH_LIFETIME: Duration = Duration::from_millis(BATCH_LIFETIME_MS);
 const MAX_BACKDATING_MS: usize = 256;
 const BATCH_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// The time from the fifth acknowledgement until the origin first sends the certificate.
-const FIRST_CERTIFICATE_DELAY: Duration = Duration::ZERO;
+/// The age at which a batch that is not executed yet is sent to the validators as a certificate.
+const FIRST_CERTIFICATE_DELAY: Duration = Duration::from_millis(250);
 const CERTIFICATE_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 impl<E: Environment> Worker<E> {
@@ -80,6 +80,7 @@ impl<E: Environment> Worker<E> {
         let header = batch.header;
         let request = EncodedRequest::new(&WorkerRequest::StoreBatch(Box::new(batch.clone()))).ok()?;
         let batch = Arc::new(batch);
+        let delay = self.context.sleep(FIRST_CERTIFICATE_DELAY);
         let request_acknowledgement = async |bank| {
             let signature = if bank == header.origin {
                 self.store_own_batch(digest, &batch).await?
@@ -93,7 +94,6 @@ impl<E: Environment> Worker<E> {
         let mut unverified: Vec<_> = responses.by_ref().take(QUORUM).collect().await;
         on_acknowledged();
         // The validators get the acknowledgements directly, so most batches are executed before this ends.
-        let delay = self.context.sleep(FIRST_CERTIFICATE_DELAY);
         unverified.extend(responses.by_ref().take_until(delay).collect::<Vec<_>>().await);
         let is_valid = |(bank, signature): &_| {
             std::future::ready(header.verify_acknowledgement(&self.config.genesis, *bank, signature))

@@ -39,19 +39,16 @@ impl Hooks for ProposedOrigins {
     }
 }
 
-async fn record_proposed_origins(cluster: &Arc<Cluster>) -> anyhow::Result<Arc<ProposedOrigins>> {
+fn record_proposed_origins(cluster: &Cluster) -> Arc<ProposedOrigins> {
     let origins = Arc::new(ProposedOrigins::default());
     BANKS.into_iter().for_each(|bank| cluster.set_hooks(bank, origins.clone()));
-    cluster.crash_banks(&BANKS, CrashKind::Kill);
-    cluster.start_banks(&BANKS);
-    cluster.wait_until_ready(&BANKS).await?;
-    Ok(origins)
+    origins
 }
 
 #[test]
 fn orders_one_copy_when_consensus_takes_seconds() {
     run_scenario(0, async |cluster, clients| {
-        let origins = record_proposed_origins(cluster).await?;
+        let origins = record_proposed_origins(cluster);
         cluster.set_round_trip(Duration::from_millis(500));
         clients.select_banks(&BANKS[6..]);
         settle_payments(clients, 4).await?;
@@ -74,7 +71,7 @@ fn orders_one_copy_when_consensus_takes_seconds() {
 #[test]
 fn orders_one_copy_after_a_stall() {
     run_scenario(0, async |cluster, clients| {
-        let origins = record_proposed_origins(cluster).await?;
+        let origins = record_proposed_origins(cluster);
         let (payment, other_payment) = (clients.create_payment().await, clients.create_payment().await);
         cluster.context.sleep(Duration::from_secs(1)).await;
         BANKS[..3].iter().for_each(|&bank| cluster.crash_process(ProcessId::Validator(bank), CrashKind::Kill));
@@ -96,7 +93,7 @@ fn orders_one_copy_after_a_stall() {
 #[test]
 fn seals_fewer_batches_during_a_stall() {
     run_scenario(0, async |cluster, clients| {
-        let origins = record_proposed_origins(cluster).await?;
+        let origins = record_proposed_origins(cluster);
         clients.select_banks(&BANKS[6..]);
         clients.settle_payment().await?;
         BANKS[..3].iter().for_each(|&bank| cluster.crash_process(ProcessId::Validator(bank), CrashKind::Kill));
@@ -153,7 +150,7 @@ fn commits_payment_of_a_batch_that_its_origin_never_certifies() {
 #[test]
 fn starts_a_backup_only_if_no_other_bank_has_the_payment() {
     run_scenario(0, async |cluster, clients| {
-        let origins = record_proposed_origins(cluster).await?;
+        let origins = record_proposed_origins(cluster);
         let latency = settle_payments(clients, 14).await?;
         // All three banks get the payment, then only the backups, then only the second backup.
         for first_index in 0..3 {
@@ -185,7 +182,8 @@ fn reports_unhealthy_banks_and_answers_at_once_during_a_stall() {
         assert_eq!(worker.list_healthy_banks().to_string(), "1,2,3,4,5,6,7");
         cluster.crash_banks(&BANKS[..1], CrashKind::Kill);
         cluster.partition_banks(&BANKS[1..2], false);
-        settle_payments(clients, 4).await?;
+        // Each of the two workers of bank 2 has to be sent a batch, and the digest selects the worker.
+        settle_payments(clients, 16).await?;
         cluster.context.sleep(Duration::from_millis(200)).await;
         assert_eq!(worker.list_healthy_banks().to_string(), "3,4,5,6,7");
 

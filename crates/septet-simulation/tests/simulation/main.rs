@@ -4,9 +4,12 @@
 
 mod byzantine;
 mod duplicates;
+mod leaders;
+mod optimistic_votes;
 mod proposed_batches;
 mod random;
 mod restart;
+mod selective_senders;
 mod snapshots;
 mod speculation;
 mod timing;

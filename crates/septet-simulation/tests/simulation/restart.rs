@@ -196,17 +196,20 @@ fn keeps_log_size_across_repeated_starts() {
 #[test]
 fn tolerates_two_duplicate_validators() {
     run_scenario(0, async |cluster, clients| {
+        let banks = cluster.wait_for_next_term().await?;
+        let twin_banks = &banks[1..3];
         cluster.crash_banks(&BANKS, CrashKind::Kill);
-        BANKS[..2].iter().for_each(|&bank| cluster.start_duplicate_validator(bank));
+        twin_banks.iter().for_each(|&bank| cluster.start_duplicate_validator(bank));
         cluster.start_banks(&BANKS);
-        clients.select_banks(&BANKS[2..]);
-        for _ in 0..10 {
+        clients.select_banks(&banks[3..]);
+        // The two banks lead the next terms.
+        for _ in 0..30 {
             clients.start_payments(2);
             settle_payments(clients, 2).await?;
         }
         assert!(cluster.has_seen_equivocation());
-        BANKS[..2].iter().for_each(|&bank| cluster.crash_process(ProcessId::DuplicateValidator(bank), CrashKind::Kill));
-        cluster.crash_banks(&BANKS[..2], CrashKind::Kill);
+        twin_banks.iter().for_each(|&bank| cluster.crash_process(ProcessId::DuplicateValidator(bank), CrashKind::Kill));
+        cluster.crash_banks(twin_banks, CrashKind::Kill);
         Ok(())
     });
 }

@@ -64,18 +64,16 @@ impl Hooks for RepeatingLeader {
     }
 }
 
-/// Banks 6 and 7 alone see the block notarized in its first view, and bank 5 alone would in the second. Both views are
+/// Two banks alone see the block notarized in its first view, and a third alone would in the second. Both views are
 /// nullified, so the signatures of these three and of the two leaders would certify an abandoned block.
 #[test]
 fn signs_no_block_in_a_second_view() {
     run_scenario(0, async |cluster, clients| {
+        let banks = cluster.wait_for_next_term().await?;
         let repeated = Arc::new(Mutex::new(RepeatedBlock::default()));
-        for (earlier_count, &bank) in BANKS[..2].iter().enumerate() {
+        for (earlier_count, &bank) in banks[..2].iter().enumerate() {
             cluster.set_hooks(bank, Arc::new(RepeatingLeader { earlier_count, repeated: repeated.clone() }));
         }
-        cluster.crash_banks(&BANKS[..2], CrashKind::Kill);
-        cluster.start_banks(&BANKS);
-        cluster.wait_until_ready(&BANKS).await?;
 
         settle_payments(clients, 4).await?;
         let signers = Arc::new(Mutex::new(Vec::<BankId>::new()));
@@ -87,7 +85,7 @@ fn signs_no_block_in_a_second_view() {
             }
             let index = find_supported_view(message).and_then(|view| views.iter().position(|&other| other == view));
             // A bank learns of a proposal from the vote of its leader.
-index.is_none_or(|index| sender == BANKS[index] || [&BANKS[5..], &BANKS[4..5]][index].contains(&recipient))
+index.is_none_or(|index| sender == banks[index] || [&banks[5..], &banks[4..5]][index].contains(&recipient))
         });
         repeated.lock().is_enabled = true;
         while repeated.lock().views.len() < 2 {
@@ -96,8 +94,8 @@ index.is_none_or(|index| sender == BANKS[index] || [&BANKS[5..], &BANKS[4..5]][i
         settle_payments(clients, 3).await?;
 
         let signers: std::collections::BTreeSet<_> = signers.lock().iter().copied().collect();
-        assert_eq!(Vec::from_iter(signers), BANKS[5..], "the signers of the abandoned block");
-        assert!(cluster.list_accused_banks().contains(&BANKS[1]));
+        assert_eq!(signers, banks[5..].iter().copied().collect(), "the signers of the abandoned block");
+        assert!(cluster.list_accused_banks().contains(&banks[1]));
         Ok(())
     });
 }

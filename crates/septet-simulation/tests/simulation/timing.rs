@@ -17,7 +17,8 @@ fn makes_one_block_per_second_when_idle() {
         cluster.context.sleep(Duration::from_secs(20)).await;
         let block_count = cluster.get_status(BANKS[0]).await.unwrap().certified_height - first_height;
         assert!((18..=22).contains(&block_count), "block_count is {block_count}");
-        assert!(cluster.count_voted_views(BANKS[0]) - first_view_count <= 22);
+        // Each of up to five changes of leader takes one view without a block.
+        assert!(cluster.count_voted_views(BANKS[0]) - first_view_count <= 22 + 5);
         assert_within("latency without faults", settle_payments(clients, 20).await?, 200);
         Ok(())
     });

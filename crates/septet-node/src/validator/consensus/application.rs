@@ -19,12 +19,11 @@ use septet_link::Environment;
 use tokio::sync::oneshot;
 
 use super::{
-    Adapter, LEADER_TIMEOUT,
+    Adapter,
     artifact::{Certificate, convert_certificate, create_artifact, get_round},
-    leaders::get_leader,
 };
 use crate::validator::{
-    log::{ArtifactKind, Effect},
+    log::{Artifact, ArtifactKind, Effect},
     ordering::Orderer,
 };
 
@@ -102,26 +101,25 @@ impl<E: Environment> Reporter for Adapter<E> {
             Activity::Notarization(certificate) => convert_certificate(&Certificate::Notarization(certificate)),
             Activity::Nullification(certificate) => convert_certificate(&Certificate::Nullification(certificate)),
             Activity::Finalization(certificate) => convert_certificate(&Certificate::Finalization(certificate)),
-            Activity::Certification(certificate) => {
-                create_artifact(&certificate, ArtifactKind::Certification, None, Bytes::new())
-            }
+            Activity::Certification(certificate) => create_artifact(
+                &certificate,
+                ArtifactKind::Certification,
+                Some(certificate.proposal.payload),
+                Bytes::new(),
+            ),
             _ => return Feedback::Ok,
         };
-        let is_nullification = artifact.kind == ArtifactKind::Nullification;
-        metrics::counter!("septet_consensus_nullified_views_total").increment(is_nullification.into());
-        let Orderer { engine_clock, peers, .. } = &*self.validator;
-        let view = (artifact.round.epoch.0, artifact.round.view.0);
-        if artifact.kind != ArtifactKind::Notarization
-            && engine_clock.record_view_end(view, !is_nullification)
-            && peers.is_disconnected(get_leader(artifact.round.view + 1))
-        {
-            engine_clock.skip_time(LEADER_TIMEOUT);
+        let Artifact { round, kind, block_digest, .. } = artifact;
+        let is_finalization = kind == ArtifactKind::Finalization;
+        self.validator.log.append_artifact(artifact, block_digest.filter(|_| is_finalization).map(Effect::Finalize));
+        match block_digest {
+            _ if kind == ArtifactKind::Notarization => {}
+            Some(digest) => self.validator.record_block_certificate(round.view, digest, is_finalization),
+            None => {
+                metrics::counter!("septet_consensus_nullified_views_total").increment(1);
+                self.validator.record_nullification(round.view);
+            }
         }
-        let finalized_digest = artifact.block_digest.filter(|_| artifact.kind == ArtifactKind::Finalization);
-        if finalized_digest.is_some() {
-            engine_clock.update_backoff(|backoff| backoff.record_finalization(view, peers.list_connected_banks()));
-        }
-        self.validator.log.append_artifact(artifact, finalized_digest.map(Effect::Finalize));
         Feedback::Ok
     }
 }

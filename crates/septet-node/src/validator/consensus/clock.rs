@@ -12,10 +12,12 @@ use std::{
 use commonware_runtime::Clock;
 use septet_link::{Watched, run_with_timeout};
 
-use super::backoff::{Backoff, MIN_VIEW_TIMEOUT, ViewId};
+use super::backoff::{Backoff, MIN_VIEW_TIMEOUT};
 
 /// Interval between the blocks of an idle ledger.
 pub const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
+/// The validator reads the clock more often than this, so a longer difference is a step of the clock or a pause.
+const MAX_CLOCK_STEP: Duration = Duration::from_secs(1);
 
 /// A monotonic clock on which the view timeout takes [`MIN_VIEW_TIMEOUT`], and which stops while the ledger is idle.
 pub struct EngineClock<E> {
@@ -33,6 +35,16 @@ impl<E: Clock> EngineClock<E> {
         self.read_state(|state| state.engine_time)
     }
 
+    /// Returns the real time since this clock was created. It never decreases.
+    pub fn get_uptime(&self) -> Duration {
+        self.read_state(|state| state.uptime)
+    }
+
+    /// Returns `duration` multiplied by the factor by which the timeouts have grown.
+    pub fn scale_duration(&self, duration: Duration) -> Duration {
+        duration.mul_f64(self.state.lock().compute_dilation())
+    }
+
     /// Returns the real time until an idle ledger needs its next block.
     pub fn get_remaining_idle_time(&self) -> Duration {
         self.read_state(|state| state.remaining_idle_time)
@@ -45,24 +57,31 @@ impl<E: Clock> EngineClock<E> {
         }
     }
 
-    /// Returns the real time within which a view must be certified.
+    /// Returns the real time within which a block must be finalized.
     pub fn get_view_timeout(&self) -> Duration {
         self.state.lock().backoff.compute_timeout()
     }
 
-    /// Records that `view` has ended, with a block if `has_block` is true. Returns false if that was known.
-    pub fn record_view_end(&self, view: ViewId, has_block: bool) -> bool {
-        self.update_state(|state| state.record_view_end(view, has_block))
+    /// Records that a view has ended with a block.
+    pub fn restart_idle_time(&self) {
+        let mut state = self.state.lock_silently();
+        state.advance_to(self.real_clock.current());
+        state.remaining_idle_time = IDLE_BLOCK_INTERVAL;
     }
 
     /// Applies `change`. A new timeout also applies to the rest of the current view.
     pub fn update_backoff(&self, change: impl FnOnce(&mut Backoff)) {
-        self.update_state(|state| change(&mut state.backoff));
+        let timeout = self.state.update(|state| {
+            state.advance_to(self.real_clock.current());
+            change(&mut state.backoff);
+            state.backoff.compute_timeout()
+        });
+        metrics::gauge!("septet_consensus_view_timeout_seconds").set(timeout);
     }
 
-    /// Advances the engine's time by `duration` at once.
-    pub fn skip_time(&self, duration: Duration) {
-        self.state.update(|state| state.engine_time += duration);
+    /// Advances the engine's time so far that its current view times out.
+    pub fn skip_view_timeout(&self) {
+        self.state.update(|state| state.engine_time += MIN_VIEW_TIMEOUT);
     }
 
     /// Waits until the engine's time reaches `deadline`.
@@ -75,15 +94,6 @@ impl<E: Clock> EngineClock<E> {
                 .wait_until(|state| (state.get_rate() != rate || state.engine_time >= deadline).then_some(()));
             run_with_timeout(&self.real_clock, delay, change).await;
         }
-    }
-
-    fn update_state<T>(&self, change: impl FnOnce(&mut ClockState) -> T) -> T {
-        let result = self.state.update(|state| {
-            state.advance_to(self.real_clock.current());
-            change(state)
-        });
-        metrics::gauge!("septet_consensus_view_timeout_seconds").set(self.get_view_timeout());
-        result
     }
 
     fn read_state<T>(&self, read: impl FnOnce(&ClockState) -> T) -> T {
@@ -99,9 +109,7 @@ struct ClockState {
     backoff: Backoff,
     has_work: bool,
     remaining_idle_time: Duration,
-    last_ended_view: ViewId,
-    /// Real time for which the clock has run in the current view.
-    view_duration: Duration,
+    uptime: Duration,
 }
 
 impl ClockState {
@@ -112,8 +120,7 @@ impl ClockState {
             backoff: Backoff::default(),
             has_work: false,
             remaining_idle_time: Duration::ZERO,
-            last_ended_view: (0, 0),
-            view_duration: Duration::ZERO,
+            uptime: Duration::ZERO,
         }
     }
 
@@ -126,13 +133,13 @@ impl ClockState {
         (self.has_work, self.compute_dilation())
     }
 
-    /// A backward step of the real clock counts as no elapsed time.
+    /// A backward step of the real clock counts as no elapsed time, and a forward step as [`MAX_CLOCK_STEP`].
     fn advance_to(&mut self, real_time: SystemTime) {
-        let elapsed = real_time.duration_since(self.real_time).unwrap_or_default();
+        let elapsed = real_time.duration_since(self.real_time).unwrap_or_default().min(MAX_CLOCK_STEP);
         let running_time = if self.has_work { elapsed } else { elapsed.saturating_sub(self.remaining_idle_time) };
         self.real_time = real_time;
         self.remaining_idle_time = self.remaining_idle_time.saturating_sub(elapsed);
-        self.view_duration += running_time;
+        self.uptime += elapsed;
         self.engine_time += running_time.div_f64(self.compute_dilation());
     }
 
@@ -142,38 +149,27 @@ impl ClockState {
         let idle_time = if self.has_work { Duration::ZERO } else { self.remaining_idle_time };
         Some(idle_time + remaining.mul_f64(self.compute_dilation()))
     }
-
-    fn record_view_end(&mut self, view: ViewId, has_block: bool) -> bool {
-        if view <= self.last_ended_view {
-            return false;
-        }
-        self.last_ended_view = view;
-        if has_block {
-            self.remaining_idle_time = IDLE_BLOCK_INTERVAL;
-        }
-        self.backoff.record_view_duration(std::mem::take(&mut self.view_duration));
-        true
-    }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use septet_crypto::BankId;
+
+    use super::{super::TermOutcome, *};
 
     #[test]
     fn stretches_delays_to_the_view_timeout() {
         let mut state = ClockState::new(SystemTime::UNIX_EPOCH);
-        for number in 1..=3 {
-            state.advance_to(state.real_time + MIN_VIEW_TIMEOUT);
-            state.record_view_end((0, number), false);
+        for &leader in &BankId::ALL[..3] {
+            state.backoff.record_term(leader, TermOutcome::Failed { last_view_duration: MIN_VIEW_TIMEOUT });
         }
-        assert_eq!(state.compute_delay(state.engine_time + MIN_VIEW_TIMEOUT), Some(Duration::from_millis(400)));
+        assert_eq!(state.compute_delay(state.engine_time + MIN_VIEW_TIMEOUT), Some(Duration::from_millis(300)));
     }
 
     #[test]
     fn stops_for_at_most_one_idle_interval() {
         let mut state = ClockState::new(SystemTime::UNIX_EPOCH);
-        state.record_view_end((0, 1), true);
+        state.remaining_idle_time = IDLE_BLOCK_INTERVAL;
         state.advance_to(SystemTime::UNIX_EPOCH + Duration::from_millis(900));
         assert_eq!(state.engine_time, SystemTime::UNIX_EPOCH);
         state.advance_to(SystemTime::UNIX_EPOCH + Duration::from_millis(1_250));

@@ -5,19 +5,20 @@ use commonware_consensus::{
         elector::{self, Elector, Scheduled, Terms},
         scheme::ed25519::Scheme,
     },
-    types::{Participant, Round},
+    types::{Participant, Round, TermLength, ViewDelta},
 };
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_utils::ordered::{Quorum as _, Set};
-use septet_crypto::{BANK_COUNT, BankId};
+use commonware_utils::{
+    NZU32,
+    ordered::{Quorum as _, Set},
+};
+use septet_crypto::BANK_COUNT;
 use septet_messages::validator::View;
 
-/// Returns the bank that proposes in `view`.
-pub fn get_leader(view: View) -> BankId {
-    BankId::ALL[(view.0 % BANK_COUNT as u64) as usize]
-}
+use super::backoff::MIN_VIEW_TIMEOUT;
+use crate::validator::ordering::{OPTIMISTIC_VIEW_COUNT, TERM_LENGTH, Term};
 
-/// Elects the leaders of [`get_leader`]. The elements identify the banks, in bank order.
+/// Elects the leaders of [`Term::get_leader`]. The elements identify the banks, in bank order.
 #[derive(Clone)]
 pub struct BankRotation<T>(pub [T; BANK_COUNT]);
 
@@ -33,10 +34,14 @@ impl Elector<Scheme> for BankRotation<Participant> {
     type Mode = Scheduled;
 
     fn terms(&self) -> Terms {
-        Terms::rotating()
+        Terms::stable(
+            TermLength::new(NZU32!(TERM_LENGTH as u32)),
+            MIN_VIEW_TIMEOUT,
+            ViewDelta::new(OPTIMISTIC_VIEW_COUNT),
+        )
     }
 
     fn elect(&self, round: Round, (): ()) -> Participant {
-        self.0[get_leader(View(round.view().get())).to_index()]
+        self.0[Term::from_view(View(round.view().get())).get_leader().to_index()]
     }
 }

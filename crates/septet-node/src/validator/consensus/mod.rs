@@ -22,17 +22,23 @@ use commonware_utils::{NZU16, NZUsize, NonZeroDuration};
 use septet_link::Environment;
 use septet_messages::validator::EngineChannel;
 
-pub use self::{artifact::Committee, clock::EngineClock, network::Inbox};
-use self::{artifact::EngineArtifact, backoff::MIN_VIEW_TIMEOUT, context::EngineContext, network::ChannelSender};
+pub use self::{
+    artifact::Committee,
+    backoff::TermOutcome,
+    clock::{EngineClock, IDLE_BLOCK_INTERVAL},
+    network::Inbox,
+};
+use self::{artifact::EngineArtifact, context::EngineContext, network::ChannelSender};
 use super::{log::VoteState, ordering::Orderer};
 
 // These durations are in the time of `EngineClock`.
-const LEADER_TIMEOUT: Duration = Duration::from_millis(135);
-const VOTE_RETRY_INTERVAL: Duration = Duration::from_millis(65);
-/// The turn of a leader that has been silent for this long is skipped without waiting.
-const INACTIVITY_TIMEOUT: Duration = Duration::from_millis(235);
-const FETCH_TIMEOUT: Duration = Duration::from_millis(135);
-const FETCH_RETRY_DELAY: Duration = Duration::from_millis(35);
+const LEADER_TIMEOUT: Duration = Duration::from_millis(85);
+const NOTARIZATION_TIMEOUT: Duration = Duration::from_millis(140);
+const VOTE_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// The engine's rule for silent leaders is off, because a skipped timeout makes every bank look silent.
+const INACTIVITY_TIMEOUT: Duration = Duration::MAX;
+const FETCH_TIMEOUT: Duration = Duration::from_millis(100);
+const FETCH_RETRY_DELAY: Duration = Duration::from_millis(25);
 
 const JOURNAL_PARTITION: &str = "journal";
 const JOURNAL_BUFFER_SIZE: NonZeroUsize = NZUsize!(4_096);
@@ -72,6 +78,7 @@ pub async fn run_engine<E: Environment>(validator: Arc<Orderer<E>>, is_signer: b
     };
     let context = validator.context.child(if is_signer { "signer" } else { "observer" });
     let context = EngineContext::new(context.with_attribute("epoch", committee.epoch), validator.engine_clock.clone());
+    validator.record_engine_start(committee.epoch);
     let adapter = Adapter { validator, committee, is_signer };
     let page_cache = CacheRef::new(NZU16!(1_012), NZUsize!(16));
     restore_journal(&context, &adapter, &state, page_cache.clone()).await?;
@@ -93,7 +100,7 @@ pub async fn run_engine<E: Environment>(validator: Arc<Orderer<E>>, is_signer: b
         write_buffer: JOURNAL_BUFFER_SIZE,
         page_cache,
         leader_timeout: LEADER_TIMEOUT,
-        certification_timeout: MIN_VIEW_TIMEOUT,
+        certification_timeout: NOTARIZATION_TIMEOUT,
         timeout_retry: VOTE_RETRY_INTERVAL,
         view_retention: ViewDelta::new(8),
         skip: SkipPolicy::Enabled { timeout: INACTIVITY_TIMEOUT, budget: SkipBudget::Participants },

@@ -45,10 +45,7 @@ pub struct Fetcher<E> {
 
 impl<E: Environment> Fetcher<E> {
     pub fn new(context: E, config: &ValidatorConfig) -> Self {
-        let worker_key = config.genesis.get_bank(config.bank).worker_key;
-        let workers =
-            WorkerPool::new(context.child("workers"), config.signing_key.clone(), &config.worker_addresses, worker_key);
-        Self { context, workers }
+        Self { workers: config.connect_workers(&context), context }
     }
 
     pub(super) fn start_fetch(&self, block: &Arc<HashedBlock>) -> OperationFetch {

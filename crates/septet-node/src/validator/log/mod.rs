@@ -356,7 +356,11 @@ mod tests {
                 // Four of these blocks fill a segment.
                 let nonces = vec![Digest::default(); 8_192];
                 log.append_block(Arc::new(Block {
-                    format: BlockFormat::V2 { round: Round::default(), suspensions: Vec::new() },
+                    format: BlockFormat::V2 {
+                        round: Round::default(),
+                        suspensions: Vec::new(),
+                        is_last_of_term: false,
+                    },
                     height: Height(height),
                     parent: Digest::default(),
                     time_ms: 0,

@@ -7,8 +7,10 @@ use bytes::Bytes;
 use septet_crypto::{BANK_COUNT, BankId, Digest};
 use septet_messages::validator::{RestartConsent, RestartEpoch, Round, SignedRestart, View};
 
+use crate::validator::ordering::OPTIMISTIC_VIEW_COUNT;
+
 /// Own votes of this many views are kept after finalization, for comparison with the votes that peers show.
-const RETAINED_VOTE_VIEW_COUNT: u64 = 8;
+const RETAINED_VOTE_VIEW_COUNT: u64 = 2 * (OPTIMISTIC_VIEW_COUNT + 1);
 /// Number of votes that are kept for each peer.
 pub const RETAINED_PEER_VOTE_COUNT: usize = 3;
 
@@ -47,7 +49,8 @@ pub enum LogStatus {
     /// The validator may have sent votes that the log lacks. An empty disk has this status.
     #[default]
     Incomplete,
-    /// The log holds every vote above `after_view`, unless it was restored from a copy.
+    /// The log holds every vote above `after_view`, unless it was restored from a copy, or
+    /// [`VoteState::may_lack_notarize_vote`] applies.
     Complete { after_view: View },
     /// The operator has agreed to an all-bank restart. The validator never votes in the current epoch again.
     Sealed(RestartConsent),
@@ -138,11 +141,20 @@ impl VoteState {
         true
     }
 
+    /// Returns whether this bank may have sent a notarize vote in `view` before it drew its last startup nonce.
+    ///
+    /// It cannot have entered a view above the finalization of that nonce, but it votes ahead of its view.
+    pub fn may_lack_notarize_vote(&self, view: View) -> bool {
+        matches!(self.status, LogStatus::Complete { after_view }
+            if after_view > View::ZERO && view <= after_view + OPTIMISTIC_VIEW_COUNT)
+    }
+
     /// Returns whether `vote`, which this validator signed, proves that the log is outdated.
     pub fn lacks_vote(&self, vote: &Artifact) -> bool {
         let is_covered = matches!(self.status, LogStatus::Complete { after_view } if vote.round.view > after_view);
         let logged_vote = self.artifacts.get(&(vote.round.view, vote.kind));
         is_covered
+            && !(vote.kind == ArtifactKind::NotarizeVote && self.may_lack_notarize_vote(vote.round.view))
             && vote.round.view >= self.get_lowest_retained_vote_view()
             && logged_vote.is_none_or(|logged_vote| logged_vote.block_digest != vote.block_digest)
     }

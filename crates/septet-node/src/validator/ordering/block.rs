@@ -10,6 +10,8 @@ use septet_ledger::{
 use septet_link::Protocol as _;
 use septet_messages::validator::{Block, Round, ValidatorProtocol};
 
+use super::terms::{compute_suspensions, is_term_start};
+
 /// A block may list a batch that was created at most this long after the block's time.
 pub const MAX_BATCH_LEAD_MS: u64 = 15_000;
 /// The most that one block holds from one origin's control queue.
@@ -62,11 +64,15 @@ impl HashedBlock {
         self.batch_digests.iter().copied().zip(&self.block.batches)
     }
 
-    /// Checks every rule except the batches' signatures, their absence from ancestors, and the voter's clock.
+    /// Checks every rule except the batches' acknowledgements, their absence from ancestors, and the voter's clock.
     pub fn check_structure(&self, round: Round, parent: &Self) -> Result<(), &'static str> {
         let require = |condition: bool, violation| if condition { Ok(()) } else { Err(violation) };
         require(self.get_round() == Some(round), "the round differs from that of the proposal")?;
-        require(self.get_suspensions().is_empty(), "the suspensions do not follow from the parent's")?;
+        require(
+            self.get_suspensions() == compute_suspensions(parent, round, self.time_ms),
+            "the suspensions do not follow from the parent's",
+        )?;
+        require(!parent.is_last_of_term() || is_term_start(round.view), "the parent is the last block of this term")?;
         require(self.parent == parent.digest, "the parent differs from that of the proposal")?;
         require(self.height == parent.height + 1, "the height does not follow the parent's")?;
         require(self.time_ms > parent.time_ms, "the time is not after the parent's")?;
@@ -113,10 +119,23 @@ pub fn get_queue_index(header: &BatchHeader) -> usize {
 #[derive(Default)]
 pub struct BlockQuotas([QueueUsage; QUEUE_COUNT]);
 
+fn get_quota(header: &BatchHeader) -> QueueUsage {
+    if is_control(header) { CONTROL_QUOTA } else { PAYMENT_QUOTA }
+}
+
 impl BlockQuotas {
+    /// Returns whether the batches of the queue of `header` take half of one of its limits.
+    pub fn is_half_used(&self, header: &BatchHeader) -> bool {
+        let quota = get_quota(header);
+        let usage = self.0[get_queue_index(header)];
+        usage.batch_count >= quota.batch_count / 2
+            || usage.operation_count >= quota.operation_count / 2
+            || usage.bodies_size >= quota.bodies_size / 2
+    }
+
     /// Counts the batch and returns true, unless it would exceed its queue's quota.
     pub fn try_add(&mut self, header: &BatchHeader) -> bool {
-        let quota = if is_control(header) { CONTROL_QUOTA } else { PAYMENT_QUOTA };
+        let quota = get_quota(header);
         let usage = &mut self.0[get_queue_index(header)];
         let total = QueueUsage {
             batch_count: usage.batch_count + 1,

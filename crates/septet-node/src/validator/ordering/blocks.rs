@@ -7,14 +7,15 @@ use septet_link::{Environment, run_with_timeout};
 use septet_messages::validator::{Block, MAX_BATCHES_PER_RESPONSE, Request, Response};
 
 use super::{
-    Orderer,
+    CachedProposal, Orderer,
     block::{HashedBlock, is_within_size_limit},
     chain::{Ancestry, ForkError},
+    terms::OPTIMISTIC_VIEW_COUNT,
 };
 
-/// Number of unverified proposals that are kept for each bank.
-const PROPOSAL_CACHE_SIZE: usize = 4;
-const MAX_BLOCKS_PER_RESPONSE: u64 = 512;
+/// Number of unverified proposals that are kept for each bank. A leader can be two windows ahead of a voter.
+const PROPOSAL_CACHE_SIZE: usize = 2 * (OPTIMISTIC_VIEW_COUNT as usize + 2);
+const MAX_BLOCKS_PER_RESPONSE: u64 = 2_048;
 /// Limits the rate at which one bank can request responses of several megabytes.
 const BULK_RESPONSE_INTERVAL: Duration = Duration::from_millis(10);
 const FETCH_HEDGE_DELAY: Duration = Duration::from_millis(50);
@@ -23,15 +24,16 @@ const FETCH_ROUND_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl<E: Environment> Orderer<E> {
     /// Keeps a block that `bank` sent until the engine asks for it.
-    pub fn cache_proposal(&self, bank: BankId, block: Arc<Block>) {
+    pub fn cache_proposal(self: &Arc<Self>, bank: BankId, block: Arc<Block>) {
         if !is_within_size_limit(&block) {
             return self.report_misbehavior(bank, "it proposed an oversized block");
         }
         let block = HashedBlock::new(block);
+        let batch_fetch = self.start_batch_fetch(bank, &block);
         self.proposals.update(|proposals| {
             let cache = &mut proposals[bank.to_index()];
             cache.truncate(PROPOSAL_CACHE_SIZE - 1);
-            cache.push_front(block);
+            cache.push_front(CachedProposal { block, _batch_fetch: batch_fetch });
         });
     }
 
@@ -53,7 +55,9 @@ impl<E: Environment> Orderer<E> {
                 return self.faults.halt_bank(format!("two blocks were finalized at height {height}"));
             }
         };
-        self.update_pool(|pool| blocks.iter().for_each(|block| pool.remove_finalized(block)));
+        self.update_pool(|pool| {
+            blocks.iter().for_each(|block| pool.remove_finalized(block, self.engine_clock.get_uptime()))
+        });
         if let Some(newest) = blocks.first() {
             self.progress.raise_finalized(newest.height, newest.time_ms);
         }
@@ -66,8 +70,9 @@ impl<E: Environment> Orderer<E> {
 
     /// Returns the block `digest`, from a peer if necessary, followed by up to `count - 1` of its ancestors.
     pub async fn obtain_blocks(&self, digest: Digest, count: u64) -> Vec<Arc<HashedBlock>> {
-        let find_proposal =
-            |caches: &mut super::ProposalCaches| caches.iter().flatten().find(|block| block.digest == digest).cloned();
+        let find_proposal = |caches: &mut super::ProposalCaches| {
+            caches.iter().flatten().map(|proposal| &proposal.block).find(|block| block.digest == digest).cloned()
+        };
         let fetch = async {
             loop {
                 match run_with_timeout(&self.context, FETCH_ROUND_TIMEOUT, self.fetch_blocks(digest, count)).await {

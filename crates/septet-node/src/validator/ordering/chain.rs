@@ -57,6 +57,10 @@ impl Chain {
         self.finalized.get(&height)
     }
 
+    pub fn get_finalized_tip(&self) -> Option<&Arc<HashedBlock>> {
+        self.finalized.values().next_back()
+    }
+
     pub fn get_finalized_height(&self) -> Height {
         self.finalized.last_key_value().map_or(Height::ZERO, |(&height, _)| height)
     }
@@ -188,7 +192,7 @@ mod tests {
     fn create_blocks(count: u64) -> Vec<Arc<HashedBlock>> {
         let create_child = |parent: &mut Digest, height: Height| {
             let time_ms = 1_000 * height.0;
-            let format = BlockFormat::V2 { round: Round::default(), suspensions: Vec::new() };
+            let format = BlockFormat::V2 { round: Round::default(), suspensions: Vec::new(), is_last_of_term: false };
             let batches = vec![create_header(time_ms)];
             let block = Block { format, height, parent: *parent, time_ms, nonces: Vec::new(), batches };
             let block = HashedBlock::new(Arc::new(block));

@@ -1,28 +1,37 @@
-//! Ordering: admits batch certificates, runs consensus on blocks of them, and keeps the recent chain.
+//! Ordering: collects the acknowledgements of batches, runs consensus on blocks of them, and keeps the recent chain.
 //!
 //! `docs/protocol/ordering.md` specifies the rules. Locks are taken in the order in which [`Orderer`] declares them.
 
+mod admission;
 mod block;
 mod blocks;
 mod chain;
+mod missing_batches;
+mod network_time;
 mod pool;
 mod proposals;
 mod restart;
 mod startup;
+mod term_monitor;
+mod terms;
 
-use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
+use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use commonware_utils::SystemTimeExt as _;
+use commonware_runtime::AbortOnDrop;
 use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId, Digest};
 use septet_ledger::Height;
 use septet_link::{Environment, Watched};
 use septet_messages::validator::{Block, EngineChannel, RestartEpoch, SignedRestart};
+use septet_messages::worker::WorkerPool;
 use tokio::sync::Semaphore;
 
-pub use self::block::HashedBlock;
-use self::{chain::Chain, pool::Pool, startup::StartupNonce};
+pub use self::{
+    block::HashedBlock,
+    terms::{OPTIMISTIC_VIEW_COUNT, TERM_LENGTH, Term},
+};
+use self::{chain::Chain, network_time::ClockOffsets, pool::Pool, startup::StartupNonce, term_monitor::TermMonitor};
 use super::{
     Services, ValidatorConfig,
     certifier::Certifier,
@@ -34,8 +43,14 @@ use super::{
     progress::ProgressTracker,
 };
 
-/// The last unverified blocks from each bank.
-type ProposalCaches = [VecDeque<Arc<HashedBlock>>; BANK_COUNT];
+/// An unverified block, and the task that obtains its missing batches.
+struct CachedProposal {
+    block: Arc<HashedBlock>,
+    _batch_fetch: Option<AbortOnDrop<()>>,
+}
+
+/// The last proposals from each bank.
+type ProposalCaches = [VecDeque<CachedProposal>; BANK_COUNT];
 
 /// The state of ordering. The visible fields are for the consensus engine's adapter.
 pub struct Orderer<E: Environment> {
@@ -47,6 +62,10 @@ pub struct Orderer<E: Environment> {
     admission_permits: [Semaphore; BANK_COUNT],
     relay_permits: [Semaphore; BANK_COUNT],
     bulk_response_permits: [Semaphore; BANK_COUNT],
+    workers: WorkerPool,
+    /// The uptime until which each bank's acknowledgements are ignored.
+    penalty_end_times: Mutex<[Duration; BANK_COUNT]>,
+    monitor: Watched<TermMonitor>,
     pool: Watched<Pool>,
     chain: Arc<Watched<Chain>>,
     progress: Arc<ProgressTracker>,
@@ -54,6 +73,7 @@ pub struct Orderer<E: Environment> {
     pub(super) engine_clock: Arc<EngineClock<E>>,
     pub(super) inbox: Mutex<Inbox>,
     proposals: Watched<ProposalCaches>,
+    clock_offsets: Mutex<ClockOffsets>,
     head: Arc<ChainHead>,
     certifier: Arc<Certifier<E>>,
 }
@@ -74,6 +94,7 @@ impl<E: Environment> Orderer<E> {
         }
         Self {
             engine_clock: EngineClock::new(context.child("clock")),
+            workers: services.config.connect_workers(&context),
             context,
             config: services.config.clone(),
             peers: services.peers.clone(),
@@ -82,12 +103,15 @@ impl<E: Environment> Orderer<E> {
             admission_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
             relay_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
             bulk_response_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
+            penalty_end_times: Default::default(),
+            monitor: Default::default(),
             pool: Default::default(),
             chain: Arc::new(Watched::new(chain)),
             progress: services.progress.clone(),
             log,
             inbox: Default::default(),
             proposals: Default::default(),
+            clock_offsets: Default::default(),
             head,
             certifier,
         }
@@ -142,10 +166,6 @@ impl<E: Environment> Orderer<E> {
 
     pub(super) fn report_misbehavior(&self, bank: BankId, cause: &str) {
         self.faults.report_misbehavior(bank, cause);
-    }
-
-    fn get_time_ms(&self) -> u64 {
-        self.context.current().epoch_millis()
     }
 
     /// Returns the digest of the block that the epoch after `restart` extends.

@@ -4,7 +4,7 @@
 //! it has lost all but two connections, until one of two conditions holds:
 //!
 //! 1. A block with a new nonce is finalized and executed. That block's view ended after the nonce was drawn, so this
-//!    bank has not voted in a later view.
+//!    bank has not entered a later view. It withholds the notarize votes that it may have sent ahead.
 //! 2. The ledger is stalled, the log is complete, and four peers with complete logs show no vote that the log lacks.
 
 use std::{
@@ -101,6 +101,9 @@ impl<E: Environment> Orderer<E> {
             let finalization = self.nonce.wait_until(|nonce| nonce.block.as_ref().map(drop));
             run_with_timeout(&self.context, NONCE_RESEND_INTERVAL, finalization).await;
         };
+        // The nonce's block must be at or below a finalization, which rules out a nullification earlier in its term.
+        let view = block.get_round().unwrap_or_default().view;
+        self.monitor.wait_until(|monitor| (monitor.finalized_view >= view).then_some(())).await;
         self.progress.wait_until(|progress| (progress.executed_height >= block.height).then_some(())).await;
     }
 
