@@ -12,7 +12,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{records::requests::list_unpaid_requests, state::Shop};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// On an idle ledger, the synced time advances at this interval.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Runs until the database fails. The wallet has looked for payments up to ledger time `start_time_ms`.
@@ -27,7 +29,7 @@ pub async fn run_monitor(
         monitor.watch_request(index, None, expiry_seconds);
     }
     loop {
-        let next_poll_time = Instant::now() + POLL_INTERVAL;
+        let next_poll_time = Instant::now() + MIN_POLL_INTERVAL;
         apply_pool_changes(&shop, &mut monitor);
         match monitor.fetch_payments().await {
             Ok((entries, time_ms)) => {
@@ -37,6 +39,8 @@ pub async fn run_monitor(
                     shop.spender_signal.notify_one();
                 }
                 shop.advance_synced_time(time_ms);
+                // The next fetch reports any lasting failure.
+                monitor.wait_for_notes(IDLE_TIMEOUT).await.ok();
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot look for payments");

@@ -164,6 +164,11 @@ impl RequestMonitor {
         self.wallet.account.advance_request_deadline(index, expiry_seconds * 1000);
     }
 
+    /// Waits up to `timeout` for the ledger to have notes that [`Self::fetch_payments`] has not covered.
+    pub async fn wait_for_notes(&mut self, timeout: Duration) -> Result<()> {
+        self.wallet.wait_for_notes(timeout).await.map(drop)
+    }
+
     /// Returns the payments since the last call, and the ledger time up to which they are complete.
     pub async fn fetch_payments(&mut self) -> Result<(Vec<HistoryEntry>, u64)> {
         self.wallet.sync(SyncOptions { max_scan_count: Some(0) }).await?;

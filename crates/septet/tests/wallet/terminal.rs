@@ -16,8 +16,11 @@ fn run_restore(directory: &Path, answers: &[(&str, &str)]) -> String {
     let device_path = ptsname(&terminal, Vec::new()).unwrap().into_string().unwrap();
     // The first terminal that the leader of a new session opens becomes its controlling terminal.
     let script = r#"exec <"$1" >"$1" 2>&1; "$0" wallet restore --network network.json; echo "status $?"; read line; echo "<$line>""#;
-    let mut shell = Command::new("setsid");
-    shell.args(["--wait", "sh", "-c", script, EXECUTABLE, &device_path]).current_dir(directory);
+    // A test that runs in the background inherits an ignored SIGINT.
+    let mut shell = Command::new("env");
+    shell
+        .args(["--default-signal=INT", "setsid", "--wait", "sh", "-c", script, EXECUTABLE, &device_path])
+        .current_dir(directory);
     let mut shell = shell.env_remove("SEPTET_WALLET_PASSPHRASE").env_remove("SEPTET_WALLET").spawn().unwrap();
 
     let mut output = String::new();
