@@ -1,11 +1,6 @@
 //! Finds the payments of open requests as soon as they commit.
 
-use std::{
-    convert::Infallible,
-    mem::take,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{convert::Infallible, mem::take, sync::Arc, time::Duration};
 
 use septet_wallet::RequestMonitor;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -33,9 +28,7 @@ pub async fn run_monitor(
         apply_pool_changes(&shop, &mut monitor);
         match monitor.fetch_payments().await {
             Ok((entries, time_ms)) => {
-                let new_count = shop.record_payments(&entries).await?;
-                if new_count > 0 {
-                    shop.unsynced_payment_count.fetch_add(new_count, Ordering::Relaxed);
+                if shop.record_payments(&entries).await? > 0 {
                     shop.spender_signal.notify_one();
                 }
                 shop.advance_synced_time(time_ms);

@@ -10,7 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use septet_wallet::{Account, HistoryEntry, Memo};
+use septet_wallet::{Account, Event, HistoryEntry, Memo};
 use tokio::sync::{
     Notify,
     broadcast::{self, error::RecvError},
@@ -45,10 +45,10 @@ pub struct Shop {
     pub beneficiary: Option<Memo>,
     /// Tells the spender that it has work.
     pub spender_signal: Notify,
-    /// The fields that come from the wallet.
-    wallet_status: Mutex<Status>,
-    /// The number of payments that the monitor has stored since the wallet's last sync.
-    pub unsynced_payment_count: AtomicUsize,
+    /// The fields that come from the wallet, and the number of payments that it has received.
+    wallet_status: Mutex<(Status, usize)>,
+    /// The number of payments in the database. The monitor stores them before the wallet has their notes.
+    pub stored_payment_count: AtomicUsize,
     /// The latest ledger time in milliseconds that the monitor has reached, and when it did.
     synced_time: Mutex<Option<(u64, Instant)>>,
     changes: broadcast::Sender<Arc<HashSet<Topic>>>,
@@ -62,7 +62,7 @@ impl Shop {
             beneficiary,
             spender_signal: Notify::new(),
             wallet_status: Mutex::default(),
-            unsynced_payment_count: AtomicUsize::new(0),
+            stored_payment_count: AtomicUsize::new(0),
             synced_time: Mutex::default(),
             changes: broadcast::Sender::new(MAX_QUEUED_CHANGES),
         };
@@ -81,16 +81,17 @@ impl Shop {
             error,
             ..Status::default()
         };
-        *self.wallet_status.lock() = status;
+        let received_entries = account.list_history().filter(|entry| matches!(entry.event, Event::Received { .. }));
+        *self.wallet_status.lock() = (status, received_entries.count());
     }
 
     pub fn get_status(&self) -> Status {
         let reserved_request_count = self.pool.lock().count_requests();
         let synced_time = *self.synced_time.lock();
-        let wallet_status = self.wallet_status.lock().clone();
+        let (wallet_status, received_count) = self.wallet_status.lock().clone();
+        let unsynced_count = self.stored_payment_count.load(Ordering::Relaxed).saturating_sub(received_count);
         Status {
-            unmerged_note_count: wallet_status.unmerged_note_count
-                + self.unsynced_payment_count.load(Ordering::Relaxed),
+            unmerged_note_count: wallet_status.unmerged_note_count + unsynced_count,
             is_ready: reserved_request_count > 0 && synced_time.is_some_and(|(_, time)| time.elapsed() < MAX_SYNC_AGE),
             reserved_request_count,
             synced_time_ms: synced_time.map(|(time_ms, _)| time_ms),
@@ -131,6 +132,7 @@ impl Shop {
             let requests = self.database.run_operation(move |connection| insert_payments(connection, &entries)).await?;
             if !requests.is_empty() {
                 new_count += requests.len();
+                self.stored_payment_count.fetch_add(requests.len(), Ordering::Relaxed);
                 let complete_requests = requests.iter().flatten().filter(|request| request.is_complete);
                 self.pool.lock().monitor_expiries.extend(complete_requests.map(|request| (request.index, 0)));
                 let topics = requests.into_iter().flatten().map(|request| Topic::Request(request.id));

@@ -69,3 +69,7 @@ pub fn list_payments(connection: &Connection, after: Option<&str>, limit: u32) -
     })?;
     Ok(payments.collect::<Result<_, _>>()?)
 }
+
+pub fn count_payments(connection: &Connection) -> Result<usize> {
+    Ok(connection.query_one("SELECT count(*) FROM payments", [], |row| row.get(0))?)
+}

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::{
     error::ApiError,
     pool::RESERVATION_LIFETIME,
-    records::requests::count_used_indexes,
+    records::{payments::count_payments, requests::count_used_indexes},
     state::{Shop, Topic},
 };
 
@@ -56,6 +56,7 @@ fn get_entry_key(entry: &HistoryEntry) -> (Sequence, bool) {
 impl Spender {
     /// Stores the payments that the wallet found before a crash, so that the API never reports their requests as expired.
     pub async fn create(shop: Arc<Shop>, wallet: Wallet) -> Result<Self> {
+        shop.stored_payment_count.store(shop.database.run_operation(count_payments).await?, Ordering::Relaxed);
         let mut spender = Self {
             first_unused_index: shop.database.run_operation(count_used_indexes).await?,
             shop,
@@ -102,10 +103,8 @@ impl Spender {
             }
             self.is_caught_up = true;
         }
-        let unsynced_count = self.shop.unsynced_payment_count.load(Ordering::Relaxed);
         self.wallet.sync(SyncOptions::default()).await?;
         self.shop.update_status(&self.wallet, self.shop.get_status().error);
-        self.shop.unsynced_payment_count.fetch_sub(unsynced_count, Ordering::Relaxed);
         if !self.wallet.is_registered() {
             return Err(WalletError::NotRegistered(self.wallet.get_home_bank()));
         }

@@ -18,7 +18,7 @@ use crate::{
         layout::render_page,
         orders::{
             review::render_overlaps,
-            summary::{describe_scope, get_target_noun, render_case_link, render_recipients},
+            summary::{describe_scope, get_target_noun, render_recipients},
             targets::render_target,
         },
         session::Session,
@@ -88,7 +88,7 @@ fn render_draft_choice(drafts: &[OrderRecord]) -> Markup {
         @for draft in drafts { p { label.inline {
             input type="radio" name="earlier_draft" value=(draft.order_id) required;
             span {
-                "Replace the draft " (render_case_link(draft)) " · " (describe_scope(draft.kind, draft.target_count))
+                "Replace the draft " a href={ "/orders/" (draft.order_id) } { (draft.case_number) } " · " (describe_scope(draft.kind, draft.target_count))
                 @if let Some(maker) = &draft.maker { " · entered by " (maker) }
             }
         } } }
