@@ -295,6 +295,7 @@ def test_keyboard_use_and_markup_in_text(consoles: Consoles) -> None:
         expect_text(page, expected_text)
     press_tab_until(page, "Reason")
     page.keyboard.type(f"{MARKUP}\n")
+    check_page(page, "order-revoked", "The withdrawal is final")
 
     page = open_received_order(consoles, 2, "maker", order_path)
     page.set_viewport_size({"width": 400, "height": 720})

@@ -7,6 +7,7 @@ mod access;
 mod common;
 mod console;
 mod enrollment;
+mod orders;
 
 use std::time::Duration;
 
@@ -47,4 +48,6 @@ async fn applies_time_limits_over_tls() {
     enrollment::check_invitation_expiry(&console).await;
     enrollment::check_enrollment(&console).await;
     check_daily_limit(&console).await;
+    orders::check_time_limits_at_intake(&console).await;
+    orders::check_expiry(&console).await;
 }
