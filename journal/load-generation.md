@@ -86,5 +86,5 @@ With `010bdf3`, each Rust unit and integration test ran once on two cores. All p
 `starves_no_payer_during_thousands_of_freezes`, in which a real wallet had no result after 120 s. Of six more runs, one passed,
 one failed in the same way, and four were stopped at 600 s. Its 2,000 orders saturate both cores for almost ten minutes, so the
 wallet probably needs more than the three seconds between two freezes to prove and submit. The same workload exceeded 400 s in three
-runs each with the release builds of `b7af184` and `010bdf3`. The consoles used most of the CPU, and have not been profiled. The
+runs each with the release builds of `b7af184` and `010bdf3`. The consoles used most of the CPU, and were [profiled later](console-order-cost.md). The
 test is unchanged.
