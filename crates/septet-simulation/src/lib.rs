@@ -14,7 +14,7 @@ mod process;
 mod scenario;
 mod simulation;
 
-pub use checks::read_ledger;
+pub use checks::{check_reveal, read_ledger};
 pub use clients::Clients;
 pub use cluster::{Cluster, DiskImages};
 pub use environment::CrashKind;

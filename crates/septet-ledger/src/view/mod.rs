@@ -127,7 +127,7 @@ define_queries! {
 impl Query {
     /// Returns whether another bank's validator may ask.
     pub fn is_for_state_transfer(&self) -> bool {
-        matches!(self, Self::GetBlocks(_) | Self::GetSnapshotStatus(_) | Self::GetSnapshotPart(_))
+        matches!(self, Self::GetBlocks(_) | Self::GetEntries(_) | Self::GetSnapshotStatus(_) | Self::GetSnapshotPart(_))
     }
 
     /// Returns whether anyone may ask: the cost is small and bounded, and the result tells nothing of any order

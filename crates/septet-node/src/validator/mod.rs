@@ -162,7 +162,7 @@ async fn open_components<E: Environment>(
         services: services.clone(),
         orderer: orderer.clone(),
         certifier: certifier.clone(),
-        queries: QueryService::new(context.child("queries"), store.get_reader()),
+        queries: QueryService::new(context.child("queries"), services.clone(), store.get_reader()),
         results,
     });
     service.clone().start_server().await?;

@@ -1,15 +1,18 @@
 //! Answers queries from certified state, with limits such that no class of caller can delay another.
 
 use septet_crypto::{BANK_COUNT, BankId};
-use septet_ledger::view::{Query, QueryError, QueryResult};
+use septet_ledger::view::{GetEntries, Query, QueryError, QueryResult, TypedQuery as _};
 use septet_link::{Environment, run_blocking};
 use septet_store::Reader;
 use tokio::sync::Semaphore;
 
+use super::{Services, transfer::fetch_dealings};
+
 type Answer = Result<QueryResult, QueryError>;
 
-pub struct QueryService<E> {
+pub(super) struct QueryService<E> {
     context: E,
+    services: Services<E>,
     reader: Reader,
     admission_permits: Semaphore,
     wallet_permits: Semaphore,
@@ -18,9 +21,10 @@ pub struct QueryService<E> {
 }
 
 impl<E: Environment> QueryService<E> {
-    pub fn new(context: E, reader: Reader) -> Self {
+    pub fn new(context: E, services: Services<E>, reader: Reader) -> Self {
         Self {
             context,
+            services,
             reader,
             admission_permits: Semaphore::new(8),
             wallet_permits: Semaphore::new(2),
@@ -36,7 +40,14 @@ impl<E: Environment> QueryService<E> {
     pub async fn answer_own_bank(&self, query: Query) -> Answer {
         let is_admission = matches!(query, Query::CheckPayments(_));
         let permits = if is_admission { &self.admission_permits } else { &self.own_bank_permits };
-        self.read_store(permits, |reader| reader.answer(query)).await
+        let entries_query = if let Query::GetEntries(query) = &query { Some(query.clone()) } else { None };
+        let answer = self.read_store(permits, |reader| reader.answer(query)).await;
+        if let (Err(QueryError::HistoryUnavailable), Some(query)) = (&answer, entries_query)
+            && let Some(entries) = fetch_dealings(&self.context, &self.services, self.reader.clone(), query).await
+        {
+            return Ok(GetEntries::wrap_output(entries));
+        }
+        answer
     }
 
     pub async fn answer_peer(&self, bank: BankId, query: Query) -> Answer {

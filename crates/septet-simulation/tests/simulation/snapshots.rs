@@ -2,54 +2,72 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicUsize, Ordering},
+    atomic::{AtomicBool, AtomicUsize, Ordering},
 };
 
 use futures::future::BoxFuture;
 use septet_bench::faulty::FaultySource;
 use septet_crypto::BankId;
-use septet_ledger::view::QueryResult;
+use septet_ledger::view::{QueryError, QueryResult};
 use septet_messages::validator::Response;
 use septet_node::validator::Hooks;
-use septet_simulation::{CrashKind, DiskImages};
+use septet_simulation::{CrashKind, DiskImages, check_reveal};
 
 use crate::{BANKS, run_scenario};
 
 /// A validator that is behind by fewer blocks executes them instead of starting state transfer.
 const MIN_TRANSFER_LAG: u64 = 300;
 
-/// Alters or withholds the parts of snapshots and nothing else, and counts them.
-struct FaultySnapshots(FaultySource, AtomicUsize);
+/// Answers for the bank that recovers.
+#[derive(Default)]
+struct Peer {
+    /// Alters or withholds the parts of snapshots, and nothing else.
+    fault: Option<FaultySource>,
+    part_count: AtomicUsize,
+    /// Until it is set, the blocks before the snapshot are refused.
+    serves_history: Arc<AtomicBool>,
+}
 
-impl Hooks for FaultySnapshots {
+impl Hooks for Peer {
     fn edit_response<'a>(&'a self, caller: BankId, response: &'a mut Response) -> BoxFuture<'a, ()> {
-        if !matches!(response, Response::Query(Ok(QueryResult::GetSnapshotPart(_)))) {
-            return Box::pin(async {});
+        match (&*response, &self.fault) {
+            (Response::Query(Ok(QueryResult::GetSnapshotPart(_))), Some(fault)) => {
+                self.part_count.fetch_add(1, Ordering::Relaxed);
+                return fault.edit_response(caller, response);
+            }
+            (Response::Query(Ok(QueryResult::GetBlocks(chunk))), _)
+                if !self.serves_history.load(Ordering::Relaxed)
+                    && chunk.blocks.first().is_some_and(|block| block.height.0 < MIN_TRANSFER_LAG / 2) =>
+            {
+                *response = Response::Query(Err(QueryError::HistoryUnavailable));
+            }
+            _ => {}
         }
-        self.1.fetch_add(1, Ordering::Relaxed);
-        self.0.edit_response(caller, response)
+        Box::pin(async {})
     }
 }
 
 #[test]
 fn installs_snapshot_while_one_bank_lies_and_one_stalls() {
     run_scenario(0, async |cluster, clients| {
-        let [liar, staller] =
-            [false, true].map(|is_silent| Arc::new(FaultySnapshots(FaultySource { is_silent }, 0.into())));
-        cluster.set_hooks(BANKS[5], liar);
+        let serves_history = Arc::new(AtomicBool::new(false));
+        let create_peer = |fault| Arc::new(Peer { fault, serves_history: serves_history.clone(), ..Peer::default() });
+        let staller = create_peer(Some(FaultySource { is_silent: true }));
+        BANKS[1..5].iter().for_each(|&bank| cluster.set_hooks(bank, create_peer(None)));
+        cluster.set_hooks(BANKS[5], create_peer(Some(FaultySource { is_silent: false })));
         cluster.set_hooks(BANKS[6], staller.clone());
-        cluster.crash_banks(&BANKS[5..], CrashKind::Kill);
-        cluster.start_banks(&BANKS[5..]);
+        cluster.crash_banks(&BANKS[1..], CrashKind::Kill);
+        cluster.start_banks(&BANKS[1..]);
         let outdated_disks = cluster.copy_disks();
         while cluster.get_status(BANKS[0]).await.is_none_or(|status| status.certified_height.0 < MIN_TRANSFER_LAG) {
             clients.settle_payment().await?;
         }
 
-        for disks in [DiskImages::default(), outdated_disks] {
+        for disks in [outdated_disks, DiskImages::default()] {
             cluster.replace_disks(&BANKS[..1], &disks);
-            staller.1.store(0, Ordering::Relaxed);
+            staller.part_count.store(0, Ordering::Relaxed);
             cluster.start_banks(&BANKS[..1]);
-            let has_stalled = async || (staller.1.load(Ordering::Relaxed) > 0).then_some(());
+            let has_stalled = async || (staller.part_count.load(Ordering::Relaxed) > 0).then_some(());
             cluster.wait_for("a request for a part of a snapshot", has_stalled).await?;
             cluster.crash_banks(&BANKS[..1], CrashKind::PowerLoss);
             cluster.start_banks(&BANKS[..1]);
@@ -57,8 +75,11 @@ fn installs_snapshot_while_one_bank_lies_and_one_stalls() {
         }
         assert_eq!(Vec::from_iter(cluster.list_accused_banks()), [BANKS[5]]);
 
-        // This payment needs the vote and the signature of the recovered bank.
+        // Without its history, the recovered bank decrypts, and gives the vote and the signature that this payment needs.
+        check_reveal(clients).await?;
         cluster.crash_banks(&BANKS[5..], CrashKind::Kill);
-        clients.settle_payment().await.map(drop)
+        clients.settle_payment().await?;
+        serves_history.store(true, Ordering::Relaxed);
+        Ok(())
     });
 }

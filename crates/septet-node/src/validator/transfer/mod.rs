@@ -3,6 +3,7 @@
 //! The store verifies every answer of a peer against five banks' signatures.
 
 mod backfill;
+mod dealings;
 mod index_repair;
 mod install;
 mod snapshots;
@@ -22,6 +23,7 @@ use septet_messages::validator::{Request, Response};
 use septet_store::{ImportError, Reader, Store};
 
 pub(super) use self::{
+    dealings::fetch_dealings,
     install::{install_base, resume_install},
     snapshots::certify_snapshots,
 };
