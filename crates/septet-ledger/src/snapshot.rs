@@ -11,6 +11,8 @@ pub struct SnapshotId {
     pub checkpoint: Checkpoint,
     /// The digest of the snapshot's description, whose format the store defines.
     pub digest: Digest,
+    /// The description's size in bytes, which reaches 70 MB with a full freeze list.
+    pub description_size: u64,
 }
 
 impl SnapshotId {

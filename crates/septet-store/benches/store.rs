@@ -1,4 +1,4 @@
-//! Times execution and storage alone: open-loop blocks on a real disk, then queries, a restart and state transfer.
+//! Times execution and storage alone: open-loop blocks on a real disk, then queries, an install, a restart and state transfer.
 
 #[path = "../tests/store/consortium.rs"]
 mod consortium;
@@ -11,13 +11,14 @@ use nix::sys::{
     resource::{UsageWho, getrusage},
     time::TimeValLike,
 };
+use rayon::prelude::*;
 use septet_crypto::{TileId, decode, encode};
 use septet_ledger::{
     Genesis, Height, MAX_FREEZE_ACCOUNTS, Operation, OrderAction, Sequence,
     execution::{Block, LedgerState},
     view::*,
 };
-use septet_store::{BaseSource, LocalDisk, Store, StoreOptions, build_base, link_base};
+use septet_store::{BaseSource, Install, LocalDisk, Store, StoreOptions, build_base, link_base};
 use std::{
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
@@ -85,6 +86,7 @@ fn main() -> Result<()> {
     status.lines().filter(|line| line.starts_with("VmRSS")).for_each(|line| println!("{line}"));
     measure_queries(&store, payment_count)?;
 
+    measure_install(&store, &directory.path().join("installed"), &genesis, base.account_count + base.nullifier_count)?;
     measure_restart(&replay_path, &genesis, &base)?;
     measure_transfer(&store, &replica_path, genesis.clone(), arguments.transfer_entry_count.min(payment_count))?;
     measure_freezes(store, &store_path, genesis, &base)
@@ -209,6 +211,27 @@ fn measure_transfer(peer: &Store, replica_path: &Path, genesis: Genesis, entry_c
     })
 }
 
+/// Hashes the keys of the load, and installs the base state's `key_count` keys with one task for each thread.
+fn measure_install(peer: &Store, path: &Path, genesis: &Genesis, key_count: u64) -> Result<()> {
+    let reader = peer.get_reader();
+    if let Some(mut builder) = reader.start_snapshot()? {
+        measure_step("snapshot, per key", 2 * peer.get_checkpoint().entry_count, || {
+            while builder.run_step()?.is_none() {}
+            Ok(())
+        })?;
+    }
+    measure_step("install, per key", key_count, || {
+        let frame = reader.run_query(GetSnapshotPart::Description { height: Height::ZERO, offset: 0 })?;
+        let tasks = Install::start_base(Arc::new(LocalDisk::open(path)?), genesis, &frame)?.tasks;
+        tasks.into_par_iter().with_max_len(1).try_for_each(|mut task| {
+            while let Some(query) = task.get_query() {
+                task.import_answer(&reader.run_query(query)?)?;
+            }
+            Ok(())
+        })
+    })
+}
+
 /// Freezes a million accounts with orders of the largest size.
 fn measure_freezes(mut store: Store, store_path: &Path, genesis: Genesis, base: &SyntheticBase) -> Result<()> {
     let mut account_indexes = 0..;
@@ -241,7 +264,7 @@ fn measure_step<T>(name: &str, item_count: u64, run_step: impl FnOnce() -> Resul
     let output = run_step()?;
     let cpu_us = (read_cpu_time_us(UsageWho::RUSAGE_SELF)? - start_cpu_us) / item_count as f64;
     let (duration, item_duration) = (start.elapsed(), start.elapsed().div_f64(item_count as f64));
-    println!("{name}: {item_count} in {duration:.2?}, {item_duration:.1?} and {cpu_us:.2} us CPU each");
+    println!("{name}: {item_count} in {duration:.2?}, {item_duration:.1?} and {cpu_us:.3} us CPU each");
     Ok(output)
 }
 

@@ -152,7 +152,9 @@ pub struct SnapshotStatus {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum GetSnapshotPart {
     /// The state and the digests of all other parts. A test network's base state has height 0.
-    Description { height: Height },
+    ///
+    /// The answer starts at `offset`, and has [`RESULT_SIZE_TARGET`] bytes unless the description ends.
+    Description { height: Height, offset: u64 },
     /// The first entries of the key index from `first_key` to `last_key` whose value is within `values`.
     Keys { first_key: u128, last_key: u128, values: Range<u64> },
     /// The same entries with their whole keys, for a bank that repairs a page of its index.

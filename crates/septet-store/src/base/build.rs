@@ -55,7 +55,11 @@ pub fn build_base(path: &Path, source: &impl BaseSource, report_progress: impl F
         completed_tasks.insert(index, Some(run));
     }
     let height = Height::ZERO;
-    let digest = Description { height, keys, state: encode(&notes) }.write_file(&builder.directory)?;
+    let (digest, size) = Description { height, keys, state: encode(&notes) }.write_file(&builder.directory)?;
+    if size > RESULT_SIZE_TARGET as u64 {
+        let cause = format!("the base state's description has {size} bytes, expected at most {RESULT_SIZE_TARGET}");
+        return Err(StoreError::InvalidInput(cause));
+    }
     let task_count = completed_tasks.len() as u32;
     InstallRecord { start_height: height, height, task_count, completed_tasks }.write_file(&builder.directory)?;
     Ok(digest)

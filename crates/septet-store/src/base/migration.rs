@@ -104,7 +104,7 @@ mod tests {
         let reader = peer.get_reader();
         reader.record_certified(certify_checkpoint(peer.get_checkpoint()))?;
         let disk = MemoryDisk::default();
-        let frame = reader.run_query(GetSnapshotPart::Description { height: Height::ZERO }).unwrap();
+        let frame = reader.run_query(GetSnapshotPart::Description { height: Height::ZERO, offset: 0 }).unwrap();
         for mut task in Install::start_base(Arc::new(disk.clone()), &genesis, &frame).unwrap().tasks {
             task.import_answer(&reader.run_query(task.get_query().unwrap()).unwrap()).unwrap();
         }

@@ -11,7 +11,7 @@ use crate::{
 use septet_crypto::{Signature, encode};
 use septet_ledger::{
     CertifiedSnapshot, SnapshotId,
-    view::{GetSnapshotPart, GetSnapshotStatus, QueryError, SnapshotStatus},
+    view::{GetSnapshotPart, GetSnapshotStatus, QueryError, RESULT_SIZE_TARGET, SnapshotStatus},
 };
 use std::{
     ops::{Range, RangeInclusive},
@@ -65,11 +65,12 @@ impl Answer for GetSnapshotPart {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<Vec<u8>> {
         let tables = &view.tables;
         let part = match self.clone() {
-            Self::Description { height } => {
+            Self::Description { height, offset } => {
                 // A damaged description must not make this bank look faulty.
                 let frame =
                     Description::read_frame(&tables.directory, height)?.filter(|frame| has_valid_checksum(frame));
-                Some(frame.ok_or(QueryError::HistoryUnavailable)?)
+                let frame = frame.ok_or(QueryError::HistoryUnavailable)?;
+                frame.get(offset as usize..).map(|rest| rest[..rest.len().min(RESULT_SIZE_TARGET)].to_vec())
             }
             Self::Keys { first_key, last_key, values } => view
                 .read_key_entries(first_key..=last_key, values.clone())?

@@ -35,7 +35,8 @@ impl SnapshotBuilder {
         let checkpoint = self.executor.get_state().checkpoint;
         let log_size = self.tables.blocks.read_record(checkpoint.height.0)?.log_range.end;
         let state = encode(&Snapshot { executor: self.executor.to_snapshot(), log_size });
-        let digest = Description { height: checkpoint.height, keys, state }.write_file(&self.tables.directory)?;
-        Ok(Some(SnapshotId { checkpoint, digest }))
+        let (digest, description_size) =
+            Description { height: checkpoint.height, keys, state }.write_file(&self.tables.directory)?;
+        Ok(Some(SnapshotId { checkpoint, digest, description_size }))
     }
 }

@@ -58,11 +58,11 @@ impl Description {
         }
     }
 
-    /// Writes the description durably, and returns its digest.
-    pub fn write_file(&self, directory: &Directory) -> Result<Digest> {
+    /// Writes the description durably, and returns its digest and its size.
+    pub fn write_file(&self, directory: &Directory) -> Result<(Digest, u64)> {
         let frame = encode_frame(self);
         directory.replace_file(&format_file_name(self.height), &frame)?;
-        Ok(Self::hash_frame(&frame))
+        Ok((Self::hash_frame(&frame), frame.len() as u64))
     }
 
     pub fn decode_state<T: BorshDeserialize>(&self, directory: &Directory) -> Result<T> {

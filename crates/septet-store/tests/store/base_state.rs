@@ -17,7 +17,7 @@ const SOURCE: SyntheticBase = SyntheticBase { account_count: 700, nullifier_coun
 /// Installs the base state from `peer`, with a false answer before each true one and a power loss after 10 tasks.
 fn download_base(peer: &Reader, genesis: &Genesis) -> MemoryDisk {
     let mut disk = MemoryDisk::default();
-    let frame = peer.run_query(GetSnapshotPart::Description { height: Height::ZERO }).unwrap();
+    let frame = peer.run_query(GetSnapshotPart::Description { height: Height::ZERO, offset: 0 }).unwrap();
     assert!(Install::start_base(Arc::new(disk.clone()), genesis, &frame[1..]).is_err());
     for (expected_task_count, completed_count) in [(18, 10), (8, 8)] {
         assert!(matches!(TestBank::open(disk.clone(), genesis), Err(StoreError::BaseMissing { .. })));

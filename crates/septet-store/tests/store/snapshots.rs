@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use septet_crypto::{BankId, Digest, Nullifier};
 use septet_ledger::{
     CertifiedSnapshot, Height, Operation, Rejection, Role, Sequence, SnapshotId,
-    execution::{Outcome, PaymentProbe},
+    execution::{Block, Outcome, PaymentProbe},
     view::*,
 };
 use septet_store::{Disk, ImportError, Install, InstallTask, MemoryDisk, Reader, Store, StoreOptions};
@@ -28,7 +28,9 @@ pub fn certify_snapshot(bank: &TestBank) -> CertifiedSnapshot {
 }
 
 fn read_description(peer: &TestBank, certified: &CertifiedSnapshot) -> Vec<u8> {
-    peer.run_query(GetSnapshotPart::Description { height: certified.id.checkpoint.height })
+    let read_part =
+        |offset| peer.run_query(GetSnapshotPart::Description { height: certified.id.checkpoint.height, offset });
+    (0..certified.id.description_size).step_by(RESULT_SIZE_TARGET).flat_map(read_part).collect()
 }
 
 pub fn run_task_with_false_answers(mut task: InstallTask, peer: &Reader) {
@@ -197,7 +199,7 @@ fn recovers_from_power_loss_at_every_write_of_install_and_backfill() {
 
 /// Payers can search for nullifiers of one bucket, and a bucket of a year's ledger has eleven pages too.
 #[test]
-fn installs_a_bucket_of_several_pages_and_restores_the_tag_index() {
+fn installs_a_description_and_a_bucket_of_several_pages_and_restores_the_tag_index() {
     let mut peer = TestBank::with_escrow_key();
     let template = create_payment_body(peer.store.get_state(), 0);
     let create_payment = |index: u64| {
@@ -210,7 +212,13 @@ fn installs_a_bucket_of_several_pages_and_restores_the_tag_index() {
     for first_index in (0..135_000).step_by(5_000) {
         peer.commit_block(1, (first_index..first_index + 5_000).map(create_payment).collect());
     }
+    // A block's consensus data is part of the state, as a large freeze list would be.
+    let block =
+        Block { consensus_data: vec![7; RESULT_SIZE_TARGET], ..peer.create_block(1, peer.create_payments(0..16)) };
+    let checkpoint = peer.store.execute_blocks(vec![block]).unwrap()[0].checkpoint;
+    peer.store.get_reader().record_certified(certify_checkpoint(checkpoint)).unwrap();
     let certified = certify_snapshot(&peer);
+    assert!(certified.id.description_size > RESULT_SIZE_TARGET as u64);
     let mut bank = TestBank::at_genesis();
     let mut install = bank.store.start_install(certified.clone(), &read_description(&peer, &certified)).unwrap();
     let task = &mut install.tasks[0];

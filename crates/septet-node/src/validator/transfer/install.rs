@@ -4,7 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use futures::{StreamExt as _, TryStreamExt as _, stream};
-use septet_ledger::{CertifiedSnapshot, Genesis, Height, view::GetSnapshotPart};
+use septet_crypto::BankId;
+use septet_ledger::{
+    CertifiedSnapshot, Genesis, Height, SnapshotId,
+    view::{GetSnapshotPart, RESULT_SIZE_TARGET},
+};
 use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_store::{Disk, ImportError, Install, InstallTask, Store};
 
@@ -29,7 +33,7 @@ pub(in crate::validator) async fn install_base<E: Environment>(
     }
     let sources = Sources::new(services);
     loop {
-        let query = GetSnapshotPart::Description { height: Height::ZERO };
+        let query = GetSnapshotPart::Description { height: Height::ZERO, offset: 0 };
         let Some((bank, frame)) = sources.fetch_answer(context, query, None).await else { continue };
         let disk = disk.clone();
         let genesis = Genesis::clone(&services.config.genesis);
@@ -103,8 +107,7 @@ async fn start_install<E: Environment>(
     certified: CertifiedSnapshot,
 ) -> Result<(Option<Install>, Store)> {
     for _ in 0..MAX_DESCRIPTION_ATTEMPTS {
-        let query = GetSnapshotPart::Description { height: certified.id.checkpoint.height };
-        let Some((bank, frame)) = sources.fetch_answer(context, query, None).await else { continue };
+        let Some((bank, frame)) = fetch_description(context, sources, &certified.id).await else { continue };
         let certified = certified.clone();
         let result;
         (result, store) = run_blocking(context, move || (store.start_install(certified, &frame), store)).await;
@@ -115,6 +118,23 @@ async fn start_install<E: Environment>(
         }
     }
     Ok((None, store))
+}
+
+/// Returns the unverified description of `id`, all of it from one bank.
+async fn fetch_description<E: Environment>(
+    context: &E,
+    sources: &Sources<E>,
+    id: &SnapshotId,
+) -> Option<(BankId, Vec<u8>)> {
+    let mut frame = Vec::new();
+    let mut source_bank = None;
+    for offset in (0..id.description_size).step_by(RESULT_SIZE_TARGET) {
+        let query = GetSnapshotPart::Description { height: id.checkpoint.height, offset };
+        let (bank, bytes) = sources.fetch_answer(context, query, source_bank).await?;
+        source_bank = Some(bank);
+        frame.extend(bytes.into_iter().take(RESULT_SIZE_TARGET));
+    }
+    Some((source_bank?, frame))
 }
 
 async fn run_tasks<E: Environment>(

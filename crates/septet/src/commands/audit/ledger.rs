@@ -45,7 +45,7 @@ impl LedgerOptions {
 async fn download_base_state(ledger: &impl LedgerSource, genesis: &Genesis, path: &Path) -> Result<()> {
     let disk = Arc::new(LocalDisk::open(path)?);
     if Install::needs_base(disk.clone(), genesis)? {
-        let frame = ledger.query(GetSnapshotPart::Description { height: Height::ZERO }).await?;
+        let frame = ledger.query(GetSnapshotPart::Description { height: Height::ZERO, offset: 0 }).await?;
         for mut task in Install::start_base(disk, genesis, &frame)?.tasks {
             while let Some(query) = task.get_query() {
                 task.import_answer(&ledger.query(query).await?)?;
