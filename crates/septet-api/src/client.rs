@@ -13,7 +13,7 @@ use std::{
 use parking_lot::Mutex;
 use reqwest::{Certificate, Client, RequestBuilder, Response, header::CONTENT_TYPE, redirect};
 use septet_crypto::Digest;
-use septet_ledger::{CommitCertificate, Payment};
+use septet_ledger::{CommitCertificate, NoteTag, Payment, view::CommittedOperation};
 use url::{Host, Url};
 
 use crate::{
@@ -123,6 +123,13 @@ impl ApiClient {
             |pool: Client| pool.post(&url).header(CONTENT_TYPE, BINARY_MEDIA_TYPE).body(request.to_bytes());
         let response = self.send_request(build_request).await?;
         decode_response(200, &read_body(response, endpoint::READS.max_response_bytes, |_, _| {}).await?)
+    }
+
+    /// Returns the bank's unverified recent operations with `tag`, for which it waits up to ten seconds.
+    pub async fn wait_for_tag(&self, tag: &NoteTag) -> Result<Vec<CommittedOperation>, ClientError> {
+        let url = format!("{}{}{tag}", self.get_url(), endpoint::TAG.get_prefix());
+        let response = self.send_request(|pool| pool.get(&url)).await?;
+        decode_response(200, &read_body(response, endpoint::TAG.max_response_bytes, |_, _| {}).await?)
     }
 
     /// Downloads a proving key, which the caller checks against `hash`.

@@ -69,6 +69,7 @@ fn describe_request_body(description: String) -> Value {
 fn describe_parameter(name: &str) -> Value {
     let schema = match name {
         "nullifier" | "hash" => json!({ "type": "string", "pattern": "^[0-9a-fA-F]{64}$" }),
+        "tag" => json!({ "type": "string", "pattern": "^[0-9a-fA-F]{32}$" }),
         _ => json!({ "type": "integer", "minimum": 0 }),
     };
     json!({ "name": name, "in": "path", "required": true, "schema": schema })

@@ -2,6 +2,7 @@
 
 use crate::freeze::FreezeView;
 use crate::keys::Salt;
+use crate::reads::Cohort;
 use crate::{Instruction, Memo, PaymentId, Transfer};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BankId, LedgerId, Note, PartialNoteTree, TILE_WIDTH};
@@ -119,6 +120,7 @@ pub(crate) struct State {
     /// The unspent notes by position, including the inputs of pending payments.
     pub notes: BTreeMap<u64, Note>,
     pub paths: Paths,
+    pub cohort: Cohort,
     /// The parameters of the newest checkpoint seen.
     pub parameters: Option<PublicParameters>,
     /// The ledger time until which a payment that another copy of the wallet had started can commit.

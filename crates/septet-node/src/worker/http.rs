@@ -72,6 +72,7 @@ pub fn create_router<E: Environment>(worker: Arc<Worker<E>>, directory: &BankDir
         let response = call.finish_response(call.answer_reads(body).await);
         ([(HEALTHY_BANKS_HEADER, call.api.worker.list_healthy_banks().to_string())], response)
     };
+    let wait_for_tag = async |call: Call<E>, uri: Uri| call.finish_response(call.wait_for_tag(uri.path()).await);
     let get_proving_key = async |call: Call<E>, uri: Uri| call.finish_response(call.get_proving_key(uri.path()).await);
     let get_status = async |call: Call<E>| {
         let response = call.finish_response(call.get_status(BINARY_MEDIA_TYPE, encode_response));
@@ -93,6 +94,7 @@ pub fn create_router<E: Environment>(worker: Arc<Worker<E>>, directory: &BankDir
         .fold(Router::new(), Router::merge)
         .route(endpoint::PAYMENTS.path, post(submit_payment))
         .route(endpoint::READS.path, post(answer_reads))
+        .route(endpoint::TAG.path, get(wait_for_tag))
         .route(endpoint::STATUS.path, get(get_status))
         .route(endpoint::CHECKPOINT.path, get(get_checkpoint))
         .route(endpoint::PROVING_KEY.path, get(get_proving_key))
@@ -169,6 +171,11 @@ impl<E: Environment> Call<E> {
         drop(bytes);
         let response = self.api.worker.answer_reads(request).await?;
         Ok(create_response(BINARY_MEDIA_TYPE, UNCACHEABLE, encode_response(&response)))
+    }
+
+    async fn wait_for_tag(&self, path: &str) -> Result<Response<Bytes>, ApiError> {
+        let operations = self.api.worker.wait_for_tag(endpoint::TAG.parse_parameter(path, "tag")?).await?;
+        Ok(create_response(BINARY_MEDIA_TYPE, UNCACHEABLE, encode_response(&operations)))
     }
 
     /// The worker holds the status, so these requests never reach the validator.

@@ -2,6 +2,7 @@
 
 mod collection;
 mod failures;
+mod long_poll;
 mod schedule;
 mod shared_read;
 mod submission;

@@ -4,8 +4,8 @@ use super::{Rows, Selection, decode_row};
 use crate::banks::reject_response;
 use crate::{Banks, Result};
 use septet_api::reads::{DirectoryRow, Table, WINDOW_SIZE, get_slot_index, select_slot_bits};
+use septet_ledger::NoteTag;
 use septet_ledger::view::{BucketKey, GetBucket, MAX_BUCKET_KEYS};
-use septet_ledger::{Checkpoint, NoteTag};
 use std::collections::BTreeSet;
 use std::{ops::Range, time::Duration};
 
@@ -13,10 +13,6 @@ use std::{ops::Range, time::Duration};
 pub const MAX_UNPREFIXED_POSITIONS: u64 = MAX_BUCKET_KEYS as u64 / 2;
 /// One lookup covers at most this many positions.
 const MAX_LOOKUP_POSITIONS: u64 = 1 << 32;
-/// A cohort has at least this many registrations and deposits, or all of them.
-const MIN_COHORT_NOTES: u64 = 1 << 17;
-/// This leaves 12,000 of 25 million accounts, however many a faulty bank adds.
-const MAX_COHORT_BITS: u32 = 11;
 const KEY_ALLOWANCE: Duration = Duration::from_nanos(500);
 const COHORT_ALLOWANCE: Duration = Duration::from_millis(100);
 
@@ -35,15 +31,6 @@ pub fn select_tag_bucket(tag: &NoteTag, positions: Range<u64>) -> GetBucket {
     let end = positions.end.min(start + MAX_LOOKUP_POSITIONS);
     let prefix_bits = (end - start).div_ceil(MAX_UNPREFIXED_POSITIONS).next_power_of_two().ilog2();
     GetBucket::for_tag(tag, prefix_bits as u8, start..end)
-}
-
-/// Returns the bucket of the registrations and deposits at `positions` in the cohort of the account `tag`.
-pub fn select_cohort_bucket(tag: &NoteTag, positions: Range<u64>, checkpoint: &Checkpoint) -> GetBucket {
-    // A payment has two notes, and any other entry at most one.
-    let max_public_count = (2 * checkpoint.entry_count).saturating_sub(checkpoint.note_count);
-    let cohort_bits = (max_public_count / MIN_COHORT_NOTES).checked_ilog2().unwrap_or(0).min(MAX_COHORT_BITS);
-    let prefix_bits = BucketKey::PUBLIC_PREFIX_BITS + cohort_bits as u8;
-    GetBucket::for_key(BucketKey::for_account(tag), prefix_bits, round_start(positions))
 }
 
 /// A bucket with the keys to find in it, or with `None` for all of them.

@@ -1,12 +1,14 @@
 //! The wallet's side of [private reads](septet_api::reads), as methods of [`Banks`]. They need no keys and keep no
 //! state, so a load generator can send exactly what a wallet sends.
 
+mod cohort;
 mod context;
 mod keys;
 mod notes;
 
+pub use cohort::Cohort;
 pub use context::{Context, ContextQuery};
-pub use keys::{Directory, MAX_UNPREFIXED_POSITIONS, round_start, select_cohort_bucket, select_tag_bucket};
+pub use keys::{Directory, MAX_UNPREFIXED_POSITIONS, round_start, select_tag_bucket};
 pub use notes::Notes;
 
 use crate::banks::reject_response;

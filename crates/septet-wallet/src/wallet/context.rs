@@ -22,7 +22,6 @@ pub(super) struct Horizon {
     pub anchor: Anchor,
     /// A ledger time before which every block is covered.
     pub time_ms: u64,
-    pub checkpoint: Checkpoint,
 }
 
 impl Wallet {
@@ -52,7 +51,7 @@ impl Wallet {
         let anchor = checkpoint.anchor;
         let time_ms =
             if anchor.note_count < first.note_count { anchor.time_ms } else { anchor.time_ms.max(first.time_ms) };
-        Ok(Horizon { anchor, time_ms, checkpoint })
+        Ok(Horizon { anchor, time_ms })
     }
 
     /// Opens new sessions, and updates the context in the one that will carry the round's payments.

@@ -112,6 +112,11 @@ impl Wallet {
         Self::from_parts(account, storage, banks)
     }
 
+    /// Closes the wallet, and keeps what it knows.
+    pub fn into_account(self) -> Account {
+        self.account
+    }
+
     /// Deletes the wallet file, so that the directory can take another wallet. Only the seed phrase restores this one.
     pub fn delete_file(self) -> Result<()> {
         self.storage.delete_file()

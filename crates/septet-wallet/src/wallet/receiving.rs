@@ -2,6 +2,7 @@
 
 use super::change::POLL_INTERVAL;
 use super::{SyncOptions, Wallet};
+use crate::keys::Keys;
 use crate::note_encryption::decrypt_note;
 use crate::{
     Destination, Event, HistoryEntry, Instruction, MAX_REQUEST_LIFETIME, Memo, PaymentRequest, Receipt, Result,
@@ -74,6 +75,25 @@ impl Wallet {
         let request = self.account.issue_request(amount, memo, time_ms, lifetime);
         self.save_state()?;
         Ok(request)
+    }
+
+    /// Waits for a payment of `request`, which the wallet has just created, and returns it once five banks have certified it.
+    ///
+    /// The future needs no open wallet, and has no timeout. The next sync adds the payment to the balance.
+    pub fn wait_for_payment(&self, request: &PaymentRequest) -> Result<impl Future<Output = HistoryEntry> + use<>> {
+        let (banks, tag) = (self.banks.isolate_connections()?, request.tag);
+        let (keys, min_amount) =
+            (Keys::derive(&self.identity.seed, self.identity.home_bank), request.amount.unwrap_or(1));
+        Ok(async move {
+            let open_output = |output: &_| decrypt_note(&keys, output).filter(|(note, _)| note.amount >= min_amount);
+            let (payment, (note, memo)) = banks.wait_for_tag(tag, open_output).await;
+            let entry = payment.certificate.entry;
+            HistoryEntry {
+                reference: entry.to_reference(),
+                time_ms: entry.time_ms,
+                event: Event::Received { amount: note.amount, memo, tag },
+            }
+        })
     }
 
     /// Creates the receipt of a payment that this wallet made to an account.

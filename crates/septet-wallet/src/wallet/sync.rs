@@ -1,10 +1,9 @@
 //! Finds the wallet's outputs by their tags, with transfers that barely depend on other people's payments.
 
 use super::Wallet;
-use super::context::Horizon;
 use super::lookup::{Lookup, Scope};
 use crate::banks::is_outdated;
-use crate::reads::{round_start, select_cohort_bucket};
+use crate::reads::round_start;
 use crate::state::{PAGE_SIZE, SCANNED_PREFIX_LENGTH, Watch};
 use crate::{HistoryEntry, Result, Transfer};
 use septet_api::reads::{MAX_PUBLIC_ROWS, WINDOW_SIZE, get_window};
@@ -103,7 +102,7 @@ impl Wallet {
         let (mut completed, mut last_save) = (0, Instant::now());
         loop {
             if self.is_in_scope(scope, Watch::Account) {
-                self.find_public_notes(&horizon, &escrow_key, &mut last_save).await?;
+                self.find_public_notes(&horizon.anchor, &escrow_key, &mut last_save).await?;
             }
             let lookups = self.plan_lookups(scope, horizon.anchor.note_count);
             if lookups.is_empty() {
@@ -137,16 +136,16 @@ impl Wallet {
     /// Finds the registration and the deposits, with the same requests as every other account of the cohort.
     async fn find_public_notes(
         &mut self,
-        horizon: &Horizon,
+        anchor: &Anchor,
         escrow_key: &EscrowPoint,
         last_save: &mut Instant,
     ) -> Result<()> {
-        let anchor = &horizon.anchor;
         let Some(&start) = self.state.watches.get(&Watch::Account).filter(|&&start| start < anchor.note_count) else {
             return Ok(());
         };
         let tag = self.derive_tag(Watch::Account);
-        let bucket = select_cohort_bucket(&tag, start..anchor.note_count, &horizon.checkpoint);
+        self.account.state.cohort.update_size(&self.sync_banks, anchor.note_count).await?;
+        let bucket = self.state.cohort.select_bucket(&tag, start..anchor.note_count);
         let directory = self.sync_banks.look_up_keys(vec![(bucket.clone(), None)]).await?.remove(0);
         for page in directory.chunks(MAX_PUBLIC_ROWS) {
             let key = BucketKey::for_account(&tag);

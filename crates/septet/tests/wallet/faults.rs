@@ -33,16 +33,16 @@ async fn releases_notes_after_expiry() {
     }
 
     // The payment commits, but no response arrives.
-    let entry_count = {
+    let note_count = {
         network.wait_for_all_banks().await;
-        network.get_checkpoint().await.entry_count
+        network.get_checkpoint().await.note_count
     };
     payer
         .gateways
         .set_policy(|exchange| if exchange.is_submission() { Behavior::DropResponse } else { Behavior::Forward });
     tokio::select! {
         result = payer.try_command(&arguments) => panic!("the command ended without a response: {result:?}"),
-        () = wait_until("the payment commits", async || network.get_checkpoint().await.entry_count > entry_count) => {}
+        () = wait_until("the payment commits", async || network.get_checkpoint().await.note_count > note_count) => {}
     }
     payer.gateways.set_policy(|_| Behavior::Forward);
     network.wait_for_all_banks().await;
@@ -152,7 +152,12 @@ async fn pays_and_receives_with_two_faulty_banks() {
         let old_context = fetch_context(&network, 0).await;
         falsify_first_answers(&payer, index, &old_context);
         falsify_first_answers(&payee, index, &old_context);
-        let payment = payer.run_command(&["pay", &payee.create_request("1", "").await]).await;
+        let mut process =
+            payee.create_command(&["request", "--amount", "1", "--wait"]).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(process.stdout.take().unwrap()).lines();
+        let payment = payer.run_command(&["pay", &lines.next_line().await.unwrap().unwrap()]).await;
+        assert!(lines.next_line().await.unwrap().unwrap().starts_with("Paid."));
+        assert!(lines.next_line().await.unwrap().unwrap().contains(payment["reference"].as_str().unwrap()));
         assert_eq!(payment["balance"]["available"], format!("{}.00", 11 - index));
         network.wait_for_all_banks().await;
         assert_eq!(payee.sync_balance().await, format!("{}.00", index + 1));

@@ -2,6 +2,7 @@
 
 mod cache;
 mod tables;
+mod tags;
 
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
@@ -18,7 +19,7 @@ use septet_ledger::{Checkpoint, view::GetTile};
 use septet_link::{Environment, run_blocking, run_with_timeout};
 use tokio::sync::Semaphore;
 
-use self::cache::TileCache;
+use self::{cache::TileCache, tags::TagService};
 use super::{Worker, ledger_view::LedgerView};
 
 /// How long a read waits for the checkpoint that it needs. An idle ledger has one every second.
@@ -35,6 +36,7 @@ pub struct ReadService {
     tiles: TileCache<HashedTile>,
     /// The encoded entries of each leaf tile.
     pages: TileCache<RowChunk>,
+    tags: TagService,
     request_permits: Semaphore,
     /// Contexts and changes have their own permits, so that no sync delays a payment.
     payment_permits: Semaphore,
@@ -48,6 +50,7 @@ impl ReadService {
         Self {
             tiles: TileCache::new("tiles", MAX_CACHED_TILES),
             pages: TileCache::new("pages", MAX_CACHED_PAGES),
+            tags: TagService::default(),
             request_permits: Semaphore::new(MAX_OPEN_REQUESTS),
             payment_permits: Semaphore::new(MAX_CONCURRENT_LOADS),
             sync_permits: Semaphore::new(MAX_CONCURRENT_LOADS),

@@ -1,6 +1,8 @@
 //! `septet wallet request`.
 
 use super::Context;
+use super::report::HistoryRow;
+use crate::output::CodedError;
 use anyhow::Result;
 use jiff::{Span, SpanRelativeTo};
 use qrcode::render::{svg, unicode::Dense1x2};
@@ -27,6 +29,9 @@ pub struct Request {
     /// Also write the QR code to this SVG file
     #[arg(long, value_name = "FILE")]
     qr_file: Option<PathBuf>,
+    /// Then wait until the request is paid in full, and print the payment. Other commands can run meanwhile
+    #[arg(long)]
+    wait: bool,
 }
 
 fn parse_duration(text: &str) -> Result<Duration, jiff::Error> {
@@ -51,6 +56,19 @@ impl Request {
             text = format!("{image}\n{text}");
         }
         let expiry_time = septet_evidence::format_time(request.expiry_seconds * 1000);
-        context.output.print(&json!({ "request": request, "tag": request.tag, "expiry_time": expiry_time }), text)
+        context.output.print(&json!({ "request": request, "tag": request.tag, "expiry_time": expiry_time }), text)?;
+        if !self.wait {
+            return Ok(());
+        }
+        let payment = wallet.wait_for_payment(&request)?;
+        let account = wallet.into_account();
+        let entry = tokio::time::timeout(self.expires_in, payment).await;
+        let entry = entry.map_err(|_| CodedError {
+            code: "expired_request".to_owned(),
+            message: "the request has expired without a known payment; `septet wallet sync` finds any late one"
+                .to_owned(),
+        })?;
+        let row = HistoryRow::new(&account, &entry);
+        context.output.print(&row, format!("Paid. The next sync adds it to the balance.\n{row}"))
     }
 }
