@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Digest, FreezeRoot, LedgerId, NoteRoot, hash_value};
 use serde::{Deserialize, Serialize};
 
-/// The note tree at a one-second boundary of block time. Payments prove that their inputs are under an anchor.
+/// The note tree at a regular boundary of block time. Payments prove that their inputs are under an anchor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Anchor {
     /// The boundary, in Unix milliseconds. The anchor's lifetime starts here.

@@ -5,8 +5,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::NoteRoot;
 use std::collections::VecDeque;
 
-/// Block time between two anchors.
+/// Block time between two anchors of an idle ledger, and between any two under rule version 1.
 pub const ANCHOR_INTERVAL_MS: u64 = 1_000;
+/// Least block time between two anchors from rule version 2 on. A note is spendable from the next anchor.
+pub const MIN_ANCHOR_INTERVAL_MS: u64 = 100;
 
 /// The times and roots of recent anchors, oldest first.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

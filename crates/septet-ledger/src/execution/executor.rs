@@ -2,9 +2,12 @@
 
 use super::{
     Block, BlockResult, IndexKey, KeyOrigin, LedgerIndex, LedgerState, OperationSource, Outcome, SequencedOperation,
-    Verification, anchors::ANCHOR_INTERVAL_MS, note_tree::NoteTree, preparation::PreparedOperation,
+    Verification,
+    anchors::{ANCHOR_INTERVAL_MS, MIN_ANCHOR_INTERVAL_MS},
+    note_tree::NoteTree,
+    preparation::PreparedOperation,
 };
-use crate::{Anchor, Genesis, LedgerEntry, Operation, Rejection, Sequence};
+use crate::{Anchor, Genesis, LedgerEntry, Operation, Rejection, RuleVersion, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use septet_crypto::{CompletedNodes, Digest, MAX_NOTE_COUNT, NoteFrontier, OrderId};
@@ -207,10 +210,12 @@ impl Executor {
         result.checkpoint = *checkpoint;
     }
 
-    /// The first block of each second of block time ends with a new anchor.
+    /// The first block of each anchor interval of block time ends with a new anchor.
     fn update_anchor(&mut self) {
         let (previous, block_time_ms) = (self.state.checkpoint.anchor, self.state.checkpoint.time_ms);
-        let time_ms = block_time_ms - block_time_ms % ANCHOR_INTERVAL_MS;
+        let interval_ms =
+            if self.state.get_rule_version() >= RuleVersion::V2 { MIN_ANCHOR_INTERVAL_MS } else { ANCHOR_INTERVAL_MS };
+        let time_ms = block_time_ms - block_time_ms % interval_ms;
         if time_ms > previous.time_ms {
             let note_count = self.notes.get_note_count();
             let root = if note_count == previous.note_count { previous.root } else { self.notes.compute_root() };

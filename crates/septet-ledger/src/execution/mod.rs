@@ -17,7 +17,7 @@ mod preparation;
 mod rules;
 mod state;
 
-pub use anchors::ANCHOR_INTERVAL_MS;
+pub use anchors::{ANCHOR_INTERVAL_MS, MIN_ANCHOR_INTERVAL_MS};
 pub use block::{Block, BlockError, BlockResult, OperationSource, Outcome, SequencedOperation};
 pub use executor::{Executor, ExecutorSnapshot};
 pub use extension::StateExtension;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use septet_crypto::FreezeRoot;
 use septet_ledger::{
-    Checkpoint, PaymentBody, Rejection, batch::MAX_BATCH_CLOCK_SKEW_MS, execution::ANCHOR_INTERVAL_MS,
+    Checkpoint, PaymentBody, Rejection, batch::MAX_BATCH_CLOCK_SKEW_MS, execution::MIN_ANCHOR_INTERVAL_MS,
     view::LedgerStatus,
 };
 use septet_messages::validator::MAX_LAG_MS;
@@ -59,7 +59,7 @@ impl LedgerView {
         let latest_time_ms = now_ms.max(self.estimate_time_ms(now_ms)) + MAX_BATCH_CLOCK_SKEW_MS;
         match rejection {
             Rejection::UnknownAnchor => {
-                body.anchor_time_ms.is_multiple_of(ANCHOR_INTERVAL_MS)
+                body.anchor_time_ms.is_multiple_of(MIN_ANCHOR_INTERVAL_MS)
                     && (own_anchor_ms + 1..=latest_time_ms).contains(&body.anchor_time_ms)
             }
             Rejection::StaleFreezeRoot => {

@@ -74,3 +74,17 @@ fn stops_before_the_first_block_of_an_unsupported_version() {
     assert!(error.to_string().starts_with(&format!("the banks activated rule version {rule_version} at height 4")));
     assert_eq!(bank.restart_copy().store.get_checkpoint(), checkpoint);
 }
+
+#[test]
+fn anchors_every_tenth_of_a_second_from_the_second_version() {
+    let mut bank = create_first_version_bank();
+    let count_anchors = |bank: &mut TestBank| {
+        let mut times_ms =
+            Vec::from_iter((0..=40).map(|_| bank.commit_block(50, Vec::new()).checkpoint.anchor.time_ms));
+        times_ms.dedup();
+        times_ms.len() - 1
+    };
+    assert_eq!(count_anchors(&mut bank), 2);
+    bank.assert_accepted(&create_activation(&bank, 2, 0));
+    assert_eq!(count_anchors(&mut bank), 20);
+}

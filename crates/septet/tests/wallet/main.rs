@@ -7,6 +7,7 @@ mod faults;
 mod gateway;
 mod network;
 mod privacy;
+mod proxy;
 mod scale;
 mod shop;
 mod terminal;

@@ -3,17 +3,16 @@
 use crate::common::TIMEOUT;
 use crate::gateway::Exchange;
 use crate::network::{HOME_BANK, Network};
+use crate::proxy::{Usernames, relay_connection};
 use crate::user::User;
-use fast_socks5::{server::Socks5ServerProtocol, util::target_addr::TargetAddr};
-use parking_lot::Mutex;
 use septet_api::endpoint::PROVING_KEY;
 use septet_api::reads::{Share, Table};
 use septet_crypto::{AccountId, BankId, encode};
 use septet_ledger::Payment;
 use septet_wallet::{Instruction, Memo, PaymentId, generate_mnemonic_for_bank};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{cell::Cell, fs, net::SocketAddr, path::Path, sync::Arc};
-use tokio::net::{TcpListener, TcpStream};
+use std::{cell::Cell, fs, path::Path};
+use tokio::net::TcpListener;
 
 fn read_all_files(path: &Path) -> Vec<Vec<u8>> {
     match fs::read_dir(path) {
@@ -232,24 +231,6 @@ async fn restores_public_notes_from_several_pages() {
     let error = user.try_command(&["restore", "--seed-file", "seed.txt", "--wallet", "other"]).await.unwrap_err();
     assert!(error["message"].to_string().contains("bank 5 of this network has not registered"), "{error}");
     assert!(!user.get_path("other/wallet.bin").exists());
-}
-
-/// The SOCKS5 username of each outgoing connection of the proxy, by its source address and its target port.
-type Usernames = Arc<Mutex<BTreeMap<(SocketAddr, String), String>>>;
-
-async fn relay_connection(socket: TcpStream, usernames: Usernames, accepts_credentials: bool) -> anyhow::Result<()> {
-    let (protocol, username) = if accepts_credentials {
-        Socks5ServerProtocol::accept_password_auth(socket, |username, _| Some(username)).await?
-    } else {
-        (Socks5ServerProtocol::accept_no_auth(socket).await?, Some(String::new()))
-    };
-    let (protocol, _, TargetAddr::Domain(host, port)) = protocol.read_command().await? else {
-        anyhow::bail!("the wallet resolved the host name itself");
-    };
-    let mut target = TcpStream::connect(("127.0.0.1", port)).await?;
-    usernames.lock().insert((target.local_addr()?, format!("{host}:{port}")), username.unwrap());
-    tokio::io::copy_bidirectional(&mut protocol.reply_success(target.local_addr()?).await?, &mut target).await?;
-    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
