@@ -44,6 +44,8 @@ pub struct WorkerConfig {
     pub metrics_listen: SocketAddr,
     /// Number of threads for computation. The default is one per core.
     pub thread_count: Option<NonZeroUsize>,
+    /// Memory for the recent ledger data from which wallets are answered, in MiB. The default is 1,024.
+    pub read_cache_mib: Option<NonZeroUsize>,
     /// The wallet API's certificate.
     pub tls: Option<TlsConfig>,
 }

@@ -79,6 +79,7 @@ impl BankLayout {
             wallet_listen: listen(host, offset + 1),
             metrics_listen: listen_locally(offset + 2),
             thread_count: None,
+            read_cache_mib: None,
             tls: None,
         };
         Ok(Self {

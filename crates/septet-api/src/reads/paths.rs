@@ -3,7 +3,9 @@
 
 use super::ChangeRow;
 use super::share::{GROUP_BYTES, trim_zeros, xor_bytes, xor_paths};
-use septet_crypto::{FieldElement, NodeId, TILE_HEIGHT, TileId, hash_nodes, list_path_nodes};
+use septet_crypto::{
+    FieldElement, NodeId, TILE_HEIGHT, TILE_LEVEL_COUNT, TILE_WIDTH, TileId, hash_nodes, list_path_nodes,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{ops::Range, sync::Arc};
 
@@ -27,10 +29,19 @@ pub fn list_common_nodes(positions: &Range<u64>, note_count: u64) -> Vec<NodeId>
 
 /// Lists the tiles that hold the frontier and the paths of `positions`.
 pub fn list_tiles(positions: impl IntoIterator<Item = u64>, note_count: u64) -> BTreeSet<TileId> {
-    let nodes = positions.into_iter().chain([note_count]).flat_map(|position| list_path_nodes(position, note_count));
-    let mut tiles: Vec<_> = nodes.map(|node| TileId::for_node(node, note_count)).collect();
-    tiles.dedup();
-    tiles.into_iter().collect()
+    let mut tiles = BTreeSet::new();
+    for position in positions.into_iter().chain([note_count]) {
+        for level in 0..TILE_LEVEL_COUNT {
+            let shift = 2 * TILE_HEIGHT * level;
+            let index = (position >> shift) / TILE_WIDTH as u64;
+            let width = (note_count >> shift).saturating_sub(index * TILE_WIDTH as u64).min(TILE_WIDTH as u64) as u16;
+            // The tiles above a known one are known too.
+            if width > 0 && !tiles.insert(TileId { level: level as u8, index, width }) {
+                break;
+            }
+        }
+    }
+    tiles
 }
 
 impl ChangeRow {
@@ -117,7 +128,7 @@ pub fn decode_path(
 mod tests {
     use super::super::{combine_results, split_selection};
     use super::*;
-    use septet_crypto::{NoteCommitment, NoteFrontier, PartialNoteTree, TILE_LEVEL_COUNT, poseidon::Domain};
+    use septet_crypto::{NoteCommitment, NoteFrontier, PartialNoteTree, poseidon::Domain};
 
     struct Ledger {
         levels: [Vec<FieldElement>; TILE_LEVEL_COUNT],

@@ -22,7 +22,7 @@ pub type NodeId = (u8, u64);
 
 impl TileId {
     /// Returns the tile from which a complete node is computed, in a tree of `note_count` notes.
-    pub fn for_node((height, node_index): NodeId, note_count: u64) -> Self {
+    fn for_node((height, node_index): NodeId, note_count: u64) -> Self {
         let level = usize::from(height) / TILE_HEIGHT;
         let index = get_ancestor_index(node_index, TILE_HEIGHT - usize::from(height) % TILE_HEIGHT);
         let remaining_count = get_ancestor_index(note_count, level * TILE_HEIGHT) - index * TILE_WIDTH as u64;

@@ -16,6 +16,8 @@ pub(super) struct QueryService<E> {
     reader: Reader,
     admission_permits: Semaphore,
     wallet_permits: Semaphore,
+    /// Scans of keys take milliseconds, and must not delay the reads that precede a payment.
+    scan_permits: Semaphore,
     own_bank_permits: Semaphore,
     peer_permits: [Semaphore; BANK_COUNT],
 }
@@ -28,6 +30,7 @@ impl<E: Environment> QueryService<E> {
             reader,
             admission_permits: Semaphore::new(8),
             wallet_permits: Semaphore::new(2),
+            scan_permits: Semaphore::new(2),
             own_bank_permits: Semaphore::new(2),
             peer_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
         }
@@ -55,8 +58,9 @@ impl<E: Environment> QueryService<E> {
     }
 
     pub async fn answer_wallets(&self, queries: Vec<Query>) -> Vec<Answer> {
+        let is_scan = queries.iter().any(|query| matches!(query, Query::GetBucketKeys(_)));
         let answer_queries = |reader: Reader| queries.into_iter().map(|query| reader.answer(query)).collect();
-        self.read_store(&self.wallet_permits, answer_queries).await
+        self.read_store(if is_scan { &self.scan_permits } else { &self.wallet_permits }, answer_queries).await
     }
 
     async fn read_store<T: Send + 'static>(

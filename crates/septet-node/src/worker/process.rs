@@ -65,6 +65,7 @@ pub fn run_with_services<Fut: Future<Output = Result<Infallible>>>(
     let data_directory = directory.get_data_directory(Role::Worker, worker_index);
     run_process(&data_directory, config.thread_count.min(MAX_RUNTIME_THREAD_COUNT), |context| async move {
         let worker = Worker::open(context.child("worker"), config).await?;
+        settings.read_cache_mib.into_iter().for_each(|size_mib| worker.reads.resize_caches(size_mib));
         let server = HttpServer::bind(settings.wallet_listen, tls, HTTP_LIMITS)?;
         let (router, services) = create_services(context, worker.clone());
         tokio::select! {

@@ -101,12 +101,12 @@ async fn measure_payments() {
         let [median, p90, max] = [50, 90, 100].map(|percent| durations[(PAYMENT_COUNT - 1) * percent / 100]);
         println!("pay, {label:<35} median {median:.3} s, p90 {p90:.3} s, max {max:.3} s");
     };
-    measure_payments("1.1 s apart", 1_130, None).await;
+    measure_payments("0.3 s apart", 330, None).await;
     measure_payments("consecutive", 0, None).await;
-    measure_payments("through a proxy", 1_130, Some(&proxy_address)).await;
+    measure_payments("through a proxy", 330, Some(&proxy_address)).await;
     BankId::ALL[5..].iter().for_each(|&bank| network.cluster.pause_bank(bank));
-    measure_payments("two banks paused", 1_130, None).await;
-    measure_payments("two banks paused, through a proxy", 1_130, Some(&proxy_address)).await;
+    measure_payments("two banks paused", 330, None).await;
+    measure_payments("two banks paused, through a proxy", 330, Some(&proxy_address)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

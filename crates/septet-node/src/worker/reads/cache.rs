@@ -23,10 +23,14 @@ pub struct TileCache<T> {
 impl<T> TileCache<T> {
     pub fn new(name: &'static str, capacity: NonZeroUsize) -> Self {
         Self {
-            full_tiles: Mutex::new(LruCache::new(capacity)),
+            full_tiles: Mutex::new(LruCache::sparse(capacity)),
             partial_tiles: Mutex::new(LruCache::new(MAX_PARTIAL_TILES)),
             miss_counter: counter!("septet_worker_read_cache_misses_total", "cache" => name),
         }
+    }
+
+    pub fn set_capacity(&self, capacity: NonZeroUsize) {
+        self.full_tiles.lock().resize(capacity);
     }
 
     /// Returns the value of `tile`. Concurrent callers share one `load`, and a failure is not cached.

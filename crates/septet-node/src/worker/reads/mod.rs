@@ -24,10 +24,12 @@ use super::{Worker, ledger_view::LedgerView};
 
 /// How long a read waits for the checkpoint that it needs. An idle ledger has one every second.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_millis(1_500);
-/// About 180 MB, and the paths of 4 million notes.
-const MAX_CACHED_TILES: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
-/// About 170 MB, and half a million outputs.
-const MAX_CACHED_PAGES: NonZeroUsize = NonZeroUsize::new(2_048).unwrap();
+const DEFAULT_CACHE_MIB: NonZeroUsize = NonZeroUsize::new(1_024).unwrap();
+/// Half of the memory holds tiles of 11 KiB, and half holds pages of 85 KiB.
+const TILES_PER_MIB: NonZeroUsize = NonZeroUsize::new(46).unwrap();
+const PAGES_PER_MIB: NonZeroUsize = NonZeroUsize::new(6).unwrap();
+/// The validator scans keys slowly, so these queries must not take all calls from the worker.
+const MAX_CONCURRENT_SCANS: usize = 4;
 const MAX_OPEN_REQUESTS: usize = 8_192;
 /// Bounds the memory of uncached data. Each load holds at most one window or one bucket.
 const MAX_CONCURRENT_LOADS: usize = 32;
@@ -41,6 +43,7 @@ pub struct ReadService {
     /// Contexts and changes have their own permits, so that no sync delays a payment.
     payment_permits: Semaphore,
     sync_permits: Semaphore,
+    scan_permits: Semaphore,
     thread_permits: Arc<Semaphore>,
 }
 
@@ -48,14 +51,20 @@ impl ReadService {
     /// Reads use at most half of `thread_count` threads, which leaves the others to proof verification.
     pub fn new(thread_count: usize) -> Self {
         Self {
-            tiles: TileCache::new("tiles", MAX_CACHED_TILES),
-            pages: TileCache::new("pages", MAX_CACHED_PAGES),
+            tiles: TileCache::new("tiles", DEFAULT_CACHE_MIB.saturating_mul(TILES_PER_MIB)),
+            pages: TileCache::new("pages", DEFAULT_CACHE_MIB.saturating_mul(PAGES_PER_MIB)),
             tags: TagService::default(),
             request_permits: Semaphore::new(MAX_OPEN_REQUESTS),
             payment_permits: Semaphore::new(MAX_CONCURRENT_LOADS),
             sync_permits: Semaphore::new(MAX_CONCURRENT_LOADS),
+            scan_permits: Semaphore::new(MAX_CONCURRENT_SCANS),
             thread_permits: Arc::new(Semaphore::new((thread_count / 2).max(1))),
         }
+    }
+
+    pub fn resize_caches(&self, size_mib: NonZeroUsize) {
+        self.tiles.set_capacity(size_mib.saturating_mul(TILES_PER_MIB));
+        self.pages.set_capacity(size_mib.saturating_mul(PAGES_PER_MIB));
     }
 }
 

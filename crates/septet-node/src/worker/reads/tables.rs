@@ -13,7 +13,7 @@ use septet_api::{
 use septet_crypto::{TILE_WIDTH, TileId, encode};
 use septet_ledger::{
     Checkpoint, Sequence,
-    view::{BucketEntry, GetBucket, GetBucketKeys, GetFreezeUpdate, GetNotePosition},
+    view::{BucketEntry, BucketKeys, GetBucket, GetBucketKeys, GetFreezeUpdate, GetNotePosition},
 };
 use septet_link::Environment;
 
@@ -50,7 +50,8 @@ impl<E: Environment> Worker<E> {
             if is_for_payment { &self.reads.payment_permits } else { &self.reads.sync_permits }.acquire().await;
         let row = match table {
             Table::Keys { bucket, slot_bits } => {
-                let (start, keys) = (bucket.positions.start, self.answer_query(GetBucketKeys(bucket)).await?);
+                let start = bucket.positions.start;
+                let keys = self.load_keys(bucket).await?;
                 let compute = move || compute_answer(&build_directory(keys, start, slot_bits, shares.len()), &shares);
                 return Ok(self.run_computation(compute).await);
             }
@@ -96,6 +97,11 @@ impl<E: Environment> Worker<E> {
             }
         };
         Ok(self.run_computation(compute).await)
+    }
+
+    async fn load_keys(&self, bucket: GetBucket) -> Result<BucketKeys, ApiError> {
+        let _permit = self.reads.scan_permits.acquire().await;
+        self.answer_query(GetBucketKeys(bucket)).await
     }
 
     /// Loads one row for each position from the start of the page of `positions.start` to `positions.end`.
