@@ -37,7 +37,7 @@ Three ideas keep it small:
 A bank can add any error to the XOR. The first idea was a checksum in each row. A bank that guesses the row can replace both, which
 succeeds half of the time in a table of two rows, and hides a payment. Each table now has a hash tree whose root three banks
 must agree on, and the row's path travels inside the XOR. A failure does not say which of three banks lied, so the wallet next asks the
-three that avoid the most pairs which could explain all failures so far. Two liars cost at most 6 attempts.
+three that avoid the most pairs which could explain all failures so far. Two liars cost 2.5 attempts on average, and at most 5 (all 21 pairs enumerated).
 
 ## What a range costs
 
@@ -61,3 +61,24 @@ first runs that one payment alone.
 No lookup can find them privately, and scanning takes 1.5 MB for each second of traffic. A scan limit per sync fails for a payee that
 is offline while the ledger gets busy. The rule is therefore a position: every wallet scans the first 65,536 outputs once, and
 `pay` refuses a bare address near or beyond that, unless it writes a receipt.
+
+## Cohorts
+
+Registrations and deposits are read from a table of a cohort, with as many rows as its busiest member needs. The first version took the
+prefix length from `2 × entries − notes`, an upper bound of the public notes. That was wrong: consoles add an entry every minute, so after a year a
+ledger of 100 accounts would have had 32 cohorts. The length now comes from the distinct keys in one fixed bucket of 1 in 1,856 accounts.
+
+Reading only the newest page unless an older one has a note of the wallet was dropped: a key has 24 bits, so nearly every new wallet of a
+large ledger finds a false match there. A first sync reads all pages: about 340 for each year (calculated).
+
+## Anchors
+
+Change is spendable from the next anchor. An anchor in every block would have made the list of live anchors 100 times as long, and it is copied
+on each change. One every 100 ms makes it 1.4 MB for an hour. An idle ledger still makes one block a second, so a payment that commits within the same
+100 ms as an earlier block waits for that.
+
+## What still shows
+
+A context names the window of the wallet's last activity, so it shows that activity's age. About 1% of payments follow within a minute (calculated
+for independent arrivals), which is little cover for a batch or a script. A decoy window with the real read on other connections was not built: a
+decoy that does not match the population's ages marks its wallet, and the real read would still show its time.

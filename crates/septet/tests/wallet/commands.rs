@@ -1,5 +1,6 @@
 //! Everyday use, and recovery from the seed.
 
+use crate::common::TIMEOUT;
 use crate::network::{HOME_BANK, Network};
 use crate::traffic::create_output;
 use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text, select_after};
@@ -8,7 +9,7 @@ use septet_console::model::OfficerRole;
 use septet_crypto::Address;
 use septet_ledger::{NoteTag, OutputNote};
 use septet_wallet::PaymentRequest;
-use std::fs;
+use std::{fs, time::Duration};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pays_withdraws_and_proves_a_payment() {
@@ -165,12 +166,14 @@ async fn spends_every_credited_note() {
     let network = Network::start().await;
     let user = User::create(&network, 0).await;
     let requests = user.create_requests(2).await;
+    assert!(!user.open_wallet().wait_for_notes(Duration::from_millis(100)).await.unwrap());
     let output = create_output(&requests[0], 100, 100);
     let overstated = create_output(&requests[0], 1, 1_000_000);
     let copied = OutputNote { commitment: overstated.commitment, ..output };
     network
         .commit_outputs(&[output, output, create_output(&requests[1], 100, 100), overstated, copied].map(Some))
         .await;
+    assert!(user.open_wallet().wait_for_notes(TIMEOUT).await.unwrap());
     assert_eq!(user.sync_balance().await, "3.00");
     let withdrawal = user.run_command(&["withdraw", "--amount", "3", "--beneficiary", "IBAN 1"]).await;
     assert_eq!(withdrawal["balance"]["available"], "0.00");

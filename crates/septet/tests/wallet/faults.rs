@@ -5,10 +5,11 @@ use crate::gateway::{Behavior, Exchange};
 use crate::network::{HOME_BANK, Network};
 use crate::user::{User, select_after};
 use septet_api::endpoint::{PAYMENTS, PROVING_KEY, STATUS};
-use septet_api::reads::{ContextAnswer, ContextRead, ReadRequest, Share, Table};
+use septet_api::reads::{ContextAnswer, ContextRead, ReadRequest, Share, Table, TableRead};
 use septet_api::{ErrorCode, encode_response};
 use septet_crypto::{AccountId, BankId, SpendingKey};
-use septet_ledger::view::LedgerStatus;
+use septet_ledger::Sequence;
+use septet_ledger::view::{GetBucket, LedgerStatus};
 use septet_wallet::{Instruction, Memo, PaymentId};
 use std::{collections::HashMap, mem::discriminant, process::Stdio};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -180,6 +181,46 @@ async fn pays_and_receives_with_two_faulty_banks() {
     payer.write_file("septet-wallet/network.json", serde_json::to_vec(&network.devnet.network).unwrap());
     let error = payer.try_command(&["sync"]).await.unwrap_err();
     assert!(error["code"] == "unavailable" && error["message"].to_string().contains("are unreachable"), "{error}");
+}
+
+/// Sends reads with boundary and random parameters, each of which must get an answer or `invalid_query`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn answers_or_refuses_any_read() {
+    let network = Network::start_with_notes(16_000).await;
+    network.register_other_accounts(3).await;
+    network.commit_outputs(&[None; 300]).await;
+    network.wait_for_anchor().await;
+    let note_count = network.get_checkpoint().await.note_count;
+    let values = [0, 1, 255, 256, 16_000, 16_001, 16_383, 16_384, note_count - 1, note_count];
+    let draw_value = || values[rand::random_range(0..values.len())];
+    let (client, mut answer_count) = (&network.clients[0], 0);
+    for index in 0..1_500 {
+        let positions = draw_value()..draw_value();
+        let (prefix, prefix_bits) =
+            [(0, 0), (0, 8), (1, 9), (u32::MAX, 32), (7, 1), (0, 200)][rand::random_range(0..6)];
+        let bucket = GetBucket { prefix, prefix_bits, positions: positions.clone() };
+        let table = match index % 5 {
+            0 => Table::Keys { bucket, slot_bits: rand::random_range(0..14) },
+            1 => Table::Notes { bucket, note_count: draw_value() },
+            2 => Table::Outputs { positions },
+            3 => Table::Change { sequence: Sequence(rand::random_range(0..300)), since_note_count: draw_value() },
+            _ => Table::FreezeUpdate { since_version: rand::random(), known_root: None },
+        };
+        let share =
+            if rand::random() { Share::Seed(rand::random()) } else { Share::Bits(vec![255; draw_value() as usize]) };
+        let window_index = [0, 1, 2, 1 << 28, u32::MAX][rand::random_range(0..5)];
+        let context = ContextRead { window_index, share: share.clone(), min_note_count: 0, parameters_hash: None };
+        let request = ReadRequest { context: Some(context), tables: vec![TableRead { table, shares: vec![share] }] };
+        let result = retry_until_ok(async || match client.send_reads(&request).await {
+            Err(error) if error.get_code().is_some_and(ErrorCode::is_transient) => Err(error),
+            result => Ok(result),
+        });
+        match result.await {
+            Ok(_) => answer_count += 1,
+            Err(error) => assert_eq!(error.get_code(), Some(ErrorCode::InvalidQuery), "{error}: {request:?}"),
+        }
+    }
+    assert!(answer_count > 500, "{answer_count}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

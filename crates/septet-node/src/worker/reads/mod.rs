@@ -6,7 +6,11 @@ mod tags;
 
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
-use futures::future::{OptionFuture, try_join_all};
+use futures::{
+    StreamExt as _, TryStreamExt as _,
+    future::{OptionFuture, try_join_all},
+    stream,
+};
 use septet_api::{
     ApiError, ErrorCode,
     reads::{
@@ -33,6 +37,14 @@ const MAX_CONCURRENT_SCANS: usize = 4;
 const MAX_OPEN_REQUESTS: usize = 8_192;
 /// Bounds the memory of uncached data. Each load holds at most one window or one bucket.
 const MAX_CONCURRENT_LOADS: usize = 32;
+const MAX_QUERIES_PER_LOAD: usize = 16;
+
+/// Returns the results of `loads` in order. Few run at once, so that one large table does not fill the queue of queries.
+fn run_loads<T, F: Future<Output = Result<T, ApiError>>>(
+    loads: impl Iterator<Item = F>,
+) -> impl Future<Output = Result<Vec<T>, ApiError>> {
+    stream::iter(Vec::from_iter(loads)).buffered(MAX_QUERIES_PER_LOAD).try_collect()
+}
 
 pub struct ReadService {
     tiles: TileCache<HashedTile>,
@@ -117,7 +129,7 @@ impl<E: Environment> Worker<E> {
             };
             Ok::<_, ApiError>((tile, self.reads.tiles.get_or_load(tile, load).await?))
         };
-        Ok(try_join_all(list_tiles(positions, note_count).into_iter().map(load_tile)).await?.into_iter().collect())
+        Ok(run_loads(list_tiles(positions, note_count).into_iter().map(load_tile)).await?.into_iter().collect())
     }
 
     async fn run_computation<T: Send + 'static>(&self, compute: impl FnOnce() -> T + Send + 'static) -> T {

@@ -2,7 +2,6 @@
 
 use std::{ops::Range, sync::Arc};
 
-use futures::future::try_join_all;
 use septet_api::{
     ApiError, ErrorCode,
     reads::{
@@ -17,6 +16,7 @@ use septet_ledger::{
 };
 use septet_link::Environment;
 
+use super::run_loads;
 use crate::worker::Worker;
 
 const PAGE_SIZE: u64 = TILE_WIDTH as u64;
@@ -120,7 +120,7 @@ impl<E: Environment> Worker<E> {
             };
             self.reads.pages.get_or_load(TileId { level: 0, index, width: width as u16 }, load)
         };
-        try_join_all((positions.start / PAGE_SIZE..positions.end.div_ceil(PAGE_SIZE)).map(load_page)).await
+        run_loads((positions.start / PAGE_SIZE..positions.end.div_ceil(PAGE_SIZE)).map(load_page)).await
     }
 
     /// Returns the encoding of the entries at `positions`.

@@ -16,6 +16,7 @@ use septet_ledger::{
 use septet_link::{Environment, Watched, run_with_timeout};
 use tokio::sync::{Semaphore, oneshot};
 
+use super::run_loads;
 use crate::worker::Worker;
 
 /// How long a request waits for its tag.
@@ -138,7 +139,7 @@ impl<E: Environment> Worker<E> {
             let positions = start..end.min(start + MAX_BUCKET_ENTRIES as u64);
             self.answer_query(GetBucket { prefix: 0, prefix_bits: 0, positions })
         };
-        let pages = try_join_all((start..end).step_by(MAX_BUCKET_ENTRIES).map(load_page)).await?;
+        let pages = run_loads((start..end).step_by(MAX_BUCKET_ENTRIES).map(load_page)).await?;
         Ok(pages.into_iter().flat_map(|page| page.entries).collect())
     }
 }
