@@ -48,6 +48,9 @@ tests:
       - { series: 'septet_disk_available_bytes', values: 9e9-1e6x90 }
       - { series: 'septet_store_missing_blocks', values: 1x90 }
       - { series: 'septet_store_index_repairs_total', values: 1x90 }
+      - { series: 'septet_store_history_repairs_total', values: 1x90 }
+      - { series: 'septet_archive_failing', values: 1x90 }
+      - { series: 'septet_archive_delay_seconds', values: 0+120x90 }
       - { series: 'septet_snapshot_mismatches_total', values: 1x90 }
       - { series: 'septet_worker_api_errors_total{code="overloaded"}', values: 0+600x90 }
       - { series: 'septet_http_evicted_connections_total{cause="drained"}', values: 0+9x90 }
@@ -76,6 +79,9 @@ tests:
           - { labels: '{alertname="SeptetDiskAlmostFull"}', value: 1 }
           - { labels: '{alertname="SeptetHistoryIncomplete"}', value: 1 }
           - { labels: '{alertname="SeptetIndexRepaired"}', value: 1 }
+          - { labels: '{alertname="SeptetHistoryRepaired"}', value: 1 }
+          - { labels: '{alertname="SeptetArchiveFailing"}', value: 1 }
+          - { labels: '{alertname="SeptetArchiveSlow"}', value: 1 }
           - { labels: '{alertname="SeptetSnapshotMismatch"}', value: 1 }
           - { labels: '{alertname="SeptetPaymentsRefused"}', value: 1 }
           - { labels: '{alertname="SeptetConnectionsAtLimit"}', value: 1 }

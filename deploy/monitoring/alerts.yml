@@ -74,6 +74,24 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The validator has repaired a damaged index file. Check its disk."
+      - alert: SeptetHistoryRepaired
+        expr: septet_store_history_repairs_total > 0
+        for: 0s
+        labels: { severity: warning }
+        annotations:
+          summary: "The validator has repaired damaged history. Check its disk and its archive."
+      - alert: SeptetArchiveFailing
+        expr: avg_over_time(septet_archive_failing[10m]) > 0.5
+        for: 0s
+        labels: { severity: warning }
+        annotations:
+          summary: "The validator cannot write, read or repair its archive, and deletes nothing. Its log has the cause."
+      - alert: SeptetArchiveSlow
+        expr: septet_archive_delay_seconds > 3600
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "History is still on the validator's disk {{ $value | humanizeDuration }} after its retention period."
       - alert: SeptetSnapshotMismatch
         expr: septet_snapshot_mismatches_total > 0
         for: 0s

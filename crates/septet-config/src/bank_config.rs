@@ -1,5 +1,6 @@
 //! The content of `bank.toml`.
 
+use crate::ArchiveConfig;
 use anyhow::{Result, ensure};
 use septet_address::PeerAddress;
 use septet_crypto::{BANK_COUNT, BankId};
@@ -97,6 +98,9 @@ pub struct BankConfig {
     pub bank: BankId,
     /// Settings of the validator.
     pub validator: ValidatorConfig,
+    /// Settings of the validator's archive.
+    #[serde(default)]
+    pub archive: ArchiveConfig,
     /// Settings of the workers, by worker index.
     #[serde(rename = "worker")]
     pub workers: Vec<WorkerConfig>,
@@ -158,6 +162,7 @@ impl BankConfig {
     pub(crate) fn validate(&self, is_test_network: bool) -> Result<()> {
         let version = self.format_version;
         ensure!(version == Self::FORMAT_VERSION, "format_version is {version}, expected {}", Self::FORMAT_VERSION);
+        self.archive.validate()?;
         let listed: Vec<u8> = self.members.iter().map(|member| member.bank.get()).collect();
         let is_complete = listed == BankId::ALL.map(BankId::get);
         ensure!(is_complete, "the [[member]] tables list banks {listed:?}, expected 1 to {BANK_COUNT} in order");

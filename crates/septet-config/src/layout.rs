@@ -1,6 +1,6 @@
 //! Assigns a bank's sockets to consecutive ports.
 
-use crate::{BankAddresses, BankConfig, ConsoleConfig, MAX_WORKER_COUNT, ValidatorConfig, WorkerConfig};
+use crate::{ArchiveConfig, BankAddresses, BankConfig, ConsoleConfig, MAX_WORKER_COUNT, ValidatorConfig, WorkerConfig};
 use anyhow::{Result, ensure};
 use septet_address::{Host, PeerAddress};
 use septet_crypto::BankId;
@@ -87,6 +87,7 @@ impl BankLayout {
                 format_version: BankConfig::FORMAT_VERSION,
                 bank,
                 validator: configure_process(hosts.validator, 0),
+                archive: ArchiveConfig::default(),
                 workers: workers().map(configure_worker).collect(),
                 custodian: configure_process(hosts.custodian, 1),
                 console: ConsoleConfig {

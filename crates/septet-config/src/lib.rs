@@ -1,5 +1,6 @@
 //! A bank's directory, configuration and secret keys.
 
+mod archive_config;
 mod bank_config;
 mod decryption_keys;
 mod directory;
@@ -10,6 +11,7 @@ mod secrets;
 mod setup;
 mod template;
 
+pub use archive_config::{ArchiveConfig, S3Config, S3Credentials};
 pub use bank_config::{
     BankAddresses, BankConfig, ConsoleConfig, CustodianConfig, MAX_WORKER_COUNT, TlsConfig, ValidatorConfig,
     WorkerConfig,

@@ -9,11 +9,12 @@ const FILE_COMMENT: &str = "\
 ";
 
 /// Each comment precedes the first line that starts with its prefix.
-const COMMENTS: [(&str, &str); 12] = [
+const COMMENTS: [(&str, &str); 13] = [
     ("bank =", "This bank's number in genesis.json."),
     ("[validator]", "Orders batches, executes blocks and signs checkpoints. Its ledger is in data/validator."),
     ("listen =", "Socket for this bank's and other banks' processes. Connections are authenticated and encrypted."),
     ("metrics_listen =", "Socket for /metrics, /health and /ready. It has no authentication."),
+    ("[archive]", "Older history moves to data/archive. Set directory, or add [archive.s3]; see docs/archive.md."),
     ("[[worker]]", "Serves wallets and verifies proofs. One table per worker; the first has --worker-index 0."),
     ("wallet_listen =", "Socket of the public wallet API. An address other than loopback needs a tls table."),
     ("[worker.tls]", "PEM files, relative to this directory. [console.tls] has the same keys."),

@@ -66,7 +66,8 @@ fn check_store(input: &[u8]) -> bool {
     let reader = store.get_reader();
     let check_answer = |(query, expected): &&(Query, QueryResult)| {
         let answer = reader.answer(query.clone());
-        assert!(answer.as_ref() == Ok(expected) || answer == Err(QueryError::StorageFailure), "{query:?}: {answer:?}");
+        let is_refused = matches!(answer, Err(QueryError::StorageFailure | QueryError::HistoryUnavailable));
+        assert!(answer.as_ref() == Ok(expected) || is_refused, "{query:?}: {answer:?}");
         answer.is_ok()
     };
     reader.get_certified() == LEDGER.reader.get_certified()

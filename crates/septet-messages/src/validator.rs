@@ -271,8 +271,13 @@ impl ValidatorClient {
 
     /// Runs `query` against the certified state.
     pub async fn run_query<Q: TypedQuery>(&self, query: Q, timeout: Duration) -> Result<Q::Output, ValidatorError> {
-        match self.call(Request::Query(Box::new(query.into())), timeout).await? {
-            Response::Query(result) => Ok(Q::extract_output(result?)?),
+        Ok(Q::extract_output(self.send_query(query.into(), timeout).await?)?)
+    }
+
+    /// The untyped form of [`Self::run_query`].
+    pub async fn send_query(&self, query: Query, timeout: Duration) -> Result<QueryResult, ValidatorError> {
+        match self.call(Request::Query(Box::new(query)), timeout).await? {
+            Response::Query(result) => Ok(result?),
             _ => Err(ValidatorError::Refused),
         }
     }

@@ -87,6 +87,7 @@ impl ProcessId {
                     listen_address,
                     validator_addresses,
                     worker_addresses,
+                    archive: None,
                     hooks,
                 };
                 match validator::start(context, config, Arc::new(ledger_disk), StoreOptions::deterministic()).await? {}

@@ -59,10 +59,18 @@ impl BlockLog {
         Ok(Self { file: SegmentedFile::open(directory, "log")? })
     }
 
-    /// Reads the frame that occupies `byte_range`.
-    pub fn read_block(&self, byte_range: Range<u64>) -> Result<LoggedBlock> {
-        let frame = self.file.read_bytes(byte_range.start, (byte_range.end - byte_range.start) as usize)?;
-        decode_frame(&frame, &self.file.get_path(byte_range.start))
+    /// Reads the consecutive frames that occupy `byte_ranges`, in one read.
+    pub fn read_blocks(&self, byte_ranges: &[Range<u64>]) -> Result<Vec<Block>> {
+        let Some((first, last)) = byte_ranges.first().zip(byte_ranges.last()) else { return Ok(Vec::new()) };
+        let bytes = self.file.read_bytes(first.start, (last.end - first.start) as usize)?;
+        let decode_block = |range: &Range<u64>| {
+            let frame = &bytes[(range.start - first.start) as usize..(range.end - first.start) as usize];
+            if !has_valid_checksum(frame) {
+                return Err(self.file.report_damage(range.clone(), "a frame fails its checksum"));
+            }
+            Ok(decode_frame::<LoggedBlock>(frame, &self.file.get_path(range.start))?.block)
+        };
+        byte_ranges.iter().map(decode_block).collect()
     }
 
     /// Reads blocks from `offset` until they fill `minimum_size` bytes or the valid frames end. Returns the next offset.

@@ -21,6 +21,9 @@ pub enum StoreError {
     /// A page of an index fails its checksum. Its run is marked for repair.
     #[error("{file} is corrupt: page {page} fails its checksum; start the process again, which repairs it")]
     DamagedIndex { file: String, page: usize },
+    /// A block or a record fails its checks. It is marked for repair, and a query that meets it leaves the store usable.
+    #[error("{file} is corrupt: {cause}")]
+    DamagedHistory { file: String, cause: String },
     /// The store was written for another genesis, base state or format version.
     #[error("{file} is incompatible: {cause}")]
     Incompatible { file: String, cause: String },

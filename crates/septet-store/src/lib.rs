@@ -6,6 +6,7 @@
 //!
 //! `docs/storage.md` describes the files.
 
+mod archive;
 mod backfill;
 mod base;
 mod block_log;
@@ -29,6 +30,7 @@ mod tables;
 mod tiles;
 mod write_batch;
 
+pub use archive::{ArchiveError, ArchiveOptions, Archiver, HistoryRepair, HistoryScan, ObjectStorage};
 pub use backfill::Backfill;
 pub use base::{BaseSource, build_base, link_base};
 pub use disk::{Disk, DiskFile, LocalDisk, MemoryDisk};

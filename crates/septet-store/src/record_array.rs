@@ -2,7 +2,7 @@
 
 use crate::{
     disk::Directory,
-    error::Result,
+    error::{Result, StoreError},
     frame::{append_value, has_valid_checksum, write_checksum},
     segmented_file::SegmentedFile,
 };
@@ -21,7 +21,7 @@ pub(crate) struct RecordArray<T> {
 }
 
 impl<T: Record> RecordArray<T> {
-    const STRIDE: usize = size_of::<u32>() + T::SIZE;
+    pub const STRIDE: usize = size_of::<u32>() + T::SIZE;
 
     pub fn open(directory: &Directory, name: &str) -> Result<Self> {
         Ok(Self { file: SegmentedFile::open(directory, name)?, pinned_records: BTreeMap::new() })
@@ -40,21 +40,36 @@ impl<T: Record> RecordArray<T> {
         self.file.get_size() / Self::STRIDE as u64
     }
 
+    /// Durably discards the records from `index` on.
+    pub fn truncate(&self, index: u64) -> Result<()> {
+        self.file.truncate(self.get_offset(index))
+    }
+
     pub fn append(&self, records: &[T]) -> Result<()> {
+        self.file.append(&Self::encode_records(records))
+    }
+
+    /// Replaces the existing records from `index` on.
+    pub fn overwrite(&self, index: u64, records: &[T]) -> Result<()> {
+        self.file.overwrite(self.get_offset(index), &Self::encode_records(records))
+    }
+
+    fn encode_records(records: &[T]) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(records.len() * Self::STRIDE);
         for record in records {
             append_value(&mut bytes, &(0u32, record));
         }
         assert_eq!(bytes.len(), records.len() * Self::STRIDE, "Record::SIZE differs from the encoded size");
         bytes.chunks_mut(Self::STRIDE).for_each(write_checksum);
-        self.file.append(&bytes)
+        bytes
     }
 
     pub fn read_record(&self, index: u64) -> Result<T> {
         if let Some(record) = self.pinned_records.get(&index) {
             return Ok(record.clone());
         }
-        self.decode_record(index, &self.file.read_bytes(index * Self::STRIDE as u64, Self::STRIDE)?)
+        let bytes = self.file.read_bytes(index * Self::STRIDE as u64, Self::STRIDE)?;
+        decode_record(&bytes).ok_or_else(|| self.report_damage(index..index + 1))
     }
 
     pub fn read_records(&self, indexes: Range<u64>) -> Result<Vec<T>> {
@@ -63,16 +78,21 @@ impl<T: Record> RecordArray<T> {
         }
         let size = (indexes.end - indexes.start) as usize * Self::STRIDE;
         let bytes = self.file.read_bytes(indexes.start * Self::STRIDE as u64, size)?;
-        indexes.zip(bytes.chunks(Self::STRIDE)).map(|(index, bytes)| self.decode_record(index, bytes)).collect()
+        Self::decode_records(&bytes).ok_or_else(|| self.report_damage(indexes))
     }
 
-    fn decode_record(&self, index: u64, bytes: &[u8]) -> Result<T> {
-        match borsh::from_slice::<(u32, T)>(bytes) {
-            Ok((_, record)) if has_valid_checksum(bytes) => Ok(record),
-            _ => {
-                let cause = format!("record {index} fails its checksum");
-                Err(self.file.report_corruption(index * Self::STRIDE as u64, cause))
-            }
-        }
+    /// Returns `None` if any record in `bytes` fails its checksum.
+    pub fn decode_records(bytes: &[u8]) -> Option<Vec<T>> {
+        bytes.chunks(Self::STRIDE).map(decode_record).collect()
     }
+
+    fn report_damage(&self, indexes: Range<u64>) -> StoreError {
+        let cause = format!("one of the records {indexes:?} fails its checksum");
+        self.file.report_damage(self.get_offset(indexes.start)..self.get_offset(indexes.end), cause)
+    }
+}
+
+fn decode_record<T: Record>(bytes: &[u8]) -> Option<T> {
+    let (_, record) = borsh::from_slice::<(u32, T)>(bytes).ok()?;
+    has_valid_checksum(bytes).then_some(record)
 }

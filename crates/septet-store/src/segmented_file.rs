@@ -1,6 +1,7 @@
 //! An append-only byte stream, split into files of a fixed size so that none reaches a file system's limit.
 
 use crate::{
+    archive::{Archive, Damage},
     disk::{BACKGROUND_SYNC_SIZE, Directory, File},
     error::{Result, StoreError},
 };
@@ -8,7 +9,7 @@ use parking_lot::RwLock;
 use std::{
     ops::Range,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
 };
@@ -25,6 +26,8 @@ pub(crate) struct SegmentedFile {
     max_size: AtomicU64,
     /// A hole whose bytes cannot be read.
     missing_range: RwLock<Range<u64>>,
+    /// The archive that holds the stream's oldest bytes, and the stream's index there.
+    archive: OnceLock<(Arc<Archive>, usize)>,
 }
 
 impl SegmentedFile {
@@ -45,7 +48,12 @@ impl SegmentedFile {
             synced_size: 0.into(),
             max_size: u64::MAX.into(),
             missing_range: RwLock::default(),
+            archive: OnceLock::new(),
         })
+    }
+
+    pub fn attach_archive(&self, archive: Arc<Archive>, stream_index: usize) {
+        self.archive.get_or_init(|| (archive, stream_index));
     }
 
     pub fn get_size(&self) -> u64 {
@@ -63,6 +71,16 @@ impl SegmentedFile {
 
     pub fn report_corruption(&self, offset: u64, cause: impl ToString) -> StoreError {
         StoreError::Corrupt { file: self.get_path(offset), cause: cause.to_string() }
+    }
+
+    /// Marks `range` for repair from other banks, if they have this stream.
+    pub fn report_damage(&self, range: Range<u64>, cause: impl ToString) -> StoreError {
+        let Some((archive, stream_index)) = self.archive.get() else {
+            return self.report_corruption(range.start, cause);
+        };
+        let file = self.get_path(range.start);
+        archive.report_damage(Damage::Local(vec![(*stream_index, range)]));
+        StoreError::DamagedHistory { file, cause: cause.to_string() }
     }
 
     /// Durably discards everything from `size` on. A shorter stream has lost synced data, which is an error.
@@ -131,19 +149,61 @@ impl SegmentedFile {
         Ok(())
     }
 
-    pub fn read_bytes(&self, mut offset: u64, size: usize) -> Result<Vec<u8>> {
+    /// Replaces existing bytes. The next sync covers them.
+    pub fn overwrite(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.visit_parts(offset..offset + bytes.len() as u64, |segment, part| {
+            segment.write_at(
+                part.start % SEGMENT_SIZE,
+                &bytes[(part.start - offset) as usize..(part.end - offset) as usize],
+            )
+        })?;
+        self.synced_size.fetch_min(offset, Ordering::AcqRel);
+        Ok(())
+    }
+
+    /// Frees the local space of `range`.
+    pub fn discard(&self, range: Range<u64>) -> Result<()> {
+        self.visit_parts(range, |segment, part| {
+            segment.discard(part.start % SEGMENT_SIZE..(part.end - 1) % SEGMENT_SIZE + 1)
+        })
+    }
+
+    /// Calls `visit` with each segment that `range` overlaps, and with that part of `range`.
+    fn visit_parts(&self, mut range: Range<u64>, mut visit: impl FnMut(&File, Range<u64>) -> Result<()>) -> Result<()> {
+        self.check_size(range.end)?;
+        while !range.is_empty() {
+            let end = range.start + limit_to_segment(range.start, (range.end - range.start) as usize) as u64;
+            visit(&self.get_segment(range.start), range.start..end)?;
+            range.start = end;
+        }
+        Ok(())
+    }
+
+    pub fn read_bytes(&self, offset: u64, size: usize) -> Result<Vec<u8>> {
         self.check_size(offset + size as u64)?;
         let missing = self.missing_range.read().clone();
         if missing.start.max(offset) < missing.end.min(offset + size as u64) {
             return Err(StoreError::HistoryUnavailable { file: self.get_path(offset), offset });
         }
         let mut bytes = vec![0; size];
-        let mut unread = bytes.as_mut_slice();
-        while !unread.is_empty() {
-            let (part, remainder) = unread.split_at_mut(limit_to_segment(offset, unread.len()));
-            self.get_segment(offset).read_at(offset % SEGMENT_SIZE, part)?;
-            offset += part.len() as u64;
-            unread = remainder;
+        let count_archived_bytes = || {
+            let deleted_size = self.archive.get().map_or(0, |(archive, index)| archive.get_deleted_size(*index));
+            size.min(deleted_size.saturating_sub(offset) as usize)
+        };
+        self.visit_parts(offset + count_archived_bytes() as u64..offset + size as u64, |segment, part| {
+            segment.read_at(
+                part.start % SEGMENT_SIZE,
+                &mut bytes[(part.start - offset) as usize..(part.end - offset) as usize],
+            )
+        })?;
+        // This count includes the bytes that were deleted during the local read.
+        let archived_part = &mut bytes[..count_archived_bytes()];
+        if self
+            .archive
+            .get()
+            .is_some_and(|(archive, index)| archive.read_stream(*index, offset, archived_part).is_none())
+        {
+            return Err(StoreError::HistoryUnavailable { file: self.get_path(offset), offset });
         }
         Ok(bytes)
     }

@@ -126,7 +126,7 @@ impl Store {
 
     /// Opens or creates the store on `disk`, and recovers every block that was synced.
     pub fn open_on(disk: Arc<dyn Disk>, genesis: Genesis, options: StoreOptions) -> Result<Self> {
-        let tables = Arc::new(Tables::open(Directory::new(disk), genesis, &options)?);
+        let tables = Arc::new(Tables::open(Directory::new(disk), genesis, &options, None)?);
         Self::from_tables(tables.clone(), Reader::new(tables), options)
     }
 

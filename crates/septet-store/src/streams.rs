@@ -9,8 +9,44 @@ use crate::{
     tables::{BlockRecord, EntryRecord, NoteRecord},
     tiles::Tiles,
 };
-use septet_crypto::Digest;
+use septet_crypto::{Digest, TILE_LEVEL_COUNT, TILE_WIDTH};
 use septet_ledger::{Checkpoint, Height, merkle_log::count_nodes};
+
+/// Indexes in [`Streams::list_files`]. The archive's objects and the queries of repairs depend on them.
+pub(crate) const LOG_INDEX: usize = 0;
+pub(crate) const BLOCKS_INDEX: usize = 1;
+pub(crate) const ENTRIES_INDEX: usize = 2;
+pub(crate) const NOTES_INDEX: usize = 3;
+pub(crate) const FIRST_TILES_INDEX: usize = 6;
+pub(crate) const STREAM_COUNT: usize = FIRST_TILES_INDEX + TILE_LEVEL_COUNT;
+
+/// Returns whether a stream stays whole on the local disk. The paths of new notes need the upper tiles.
+pub(crate) fn is_kept_locally(stream_index: usize) -> bool {
+    stream_index > FIRST_TILES_INDEX
+}
+
+/// Returns how many bytes of a stream may be deleted once `archived_size` are archived. The last tile stays.
+pub(crate) fn count_deletable_bytes(stream_index: usize, archived_size: u64) -> u64 {
+    if is_kept_locally(stream_index) {
+        return 0;
+    }
+    let kept_node_count = if stream_index == FIRST_TILES_INDEX { TILE_WIDTH } else { 0 };
+    archived_size.saturating_sub((kept_node_count * RecordArray::<Digest>::STRIDE) as u64)
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum MerkleLog {
+    /// Its leaves are entries.
+    Ledger,
+    /// Its leaves are blocks.
+    History,
+}
+
+impl MerkleLog {
+    pub fn get_stream_index(self) -> usize {
+        NOTES_INDEX + 1 + self as usize
+    }
+}
 
 pub(crate) struct Streams {
     pub log: BlockLog,

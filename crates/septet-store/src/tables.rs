@@ -2,6 +2,7 @@
 
 use crate::{
     StoreOptions,
+    archive::Archive,
     base::{Base, get_base_digest},
     certificates::Certificates,
     disk::Directory,
@@ -12,7 +13,7 @@ use crate::{
     manifest::{Manifest, Snapshot},
     record_array::Record,
     snapshot::{Catalog, open_manifest},
-    streams::Streams,
+    streams::{MerkleLog, Streams},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -21,6 +22,7 @@ use septet_crypto::Digest;
 use septet_ledger::{
     Checkpoint, Genesis, LedgerEntry, Operation, Sequence,
     execution::{BlockResult, IndexKey, KeyOrigin, LedgerIndex},
+    merkle_log::get_post_order_index,
     view::BucketKey,
 };
 use std::{
@@ -42,6 +44,12 @@ pub(crate) struct EntryRecord {
     pub body_checksum: u32,
     pub time_ms: u64,
     pub first_note_position: u64,
+}
+
+impl EntryRecord {
+    pub fn get_body_range(&self) -> Range<u64> {
+        self.body_offset..self.body_offset + u64::from(self.body_size)
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -83,6 +91,7 @@ pub(crate) struct Tables {
     pub keys: Index,
     /// From tag prefix to note position.
     pub tags: Index,
+    pub archive: Arc<Archive>,
     pub certificates: Certificates,
     pub snapshots: Arc<Catalog>,
     /// Whether a [`Gap`] is not yet filled.
@@ -103,7 +112,14 @@ impl Deref for Tables {
 
 impl Tables {
     /// Opens the derived tables as they were at the manifest's snapshot, and the whole log.
-    pub fn open(directory: Directory, genesis: Genesis, options: &StoreOptions) -> Result<Self> {
+    ///
+    /// `archive` is that of the tables that these replace.
+    pub fn open(
+        directory: Directory,
+        genesis: Genesis,
+        options: &StoreOptions,
+        archive: Option<Arc<Archive>>,
+    ) -> Result<Self> {
         // A killed process may have left a manifest whose name is not durable, while the old one's runs get removed.
         directory.sync_directory()?;
         let manifest = open_manifest(&directory, &genesis)?;
@@ -125,7 +141,10 @@ impl Tables {
             tags.set_missing_values(gap.end.checkpoint.note_count - missing_count..gap.end.checkpoint.note_count);
         }
         streams.truncate_arrays(&checkpoint)?;
+        let archive = archive.map_or_else(|| Archive::open(&directory, genesis.get_ledger_id()).map(Arc::new), Ok)?;
+        streams.list_files().enumerate().for_each(|(index, file)| file.attach_archive(archive.clone(), index));
         Ok(Self {
+            archive,
             keys: open_index("keys", KeyKind::Unique, &manifest.key_runs)?,
             certificates: Certificates::open(&directory)?,
             snapshots: Arc::new(Catalog::open(&directory)?),
@@ -174,14 +193,34 @@ impl Tables {
 
     pub fn read_body(&self, sequence: Sequence, record: &EntryRecord) -> Result<StoredEntry> {
         let body = self.log.file.read_bytes(record.body_offset, record.body_size as usize)?;
-        match septet_crypto::decode::<Operation>(&body) {
-            Ok(operation) if compute_checksum(&body) == record.body_checksum => {
+        self.decode_body(sequence, record, &body)
+    }
+
+    pub fn decode_body(&self, sequence: Sequence, record: &EntryRecord, body: &[u8]) -> Result<StoredEntry> {
+        match septet_crypto::decode::<Operation>(body) {
+            Ok(operation) if compute_checksum(body) == record.body_checksum => {
                 let entry = LedgerEntry { sequence, time_ms: record.time_ms, operation_hash: operation.compute_hash() };
                 Ok(StoredEntry { entry, operation, first_note_position: record.first_note_position })
             }
-            _ => {
-                Err(self.log.file.report_corruption(record.body_offset, format!("entry {sequence} fails its checksum")))
-            }
+            _ => Err(self
+                .log
+                .file
+                .report_damage(record.get_body_range(), format!("entry {sequence} fails its checksum"))),
+        }
+    }
+
+    /// Reads a complete node. The path of a leaf that is not archived never needs the archive's storage.
+    pub fn read_node(&self, log: MerkleLog, level: u32, index: u64) -> Result<Digest> {
+        let nodes = match log {
+            MerkleLog::Ledger => &self.ledger_nodes,
+            MerkleLog::History => &self.history_nodes,
+        };
+        match self.archive.find_node(log, level, index) {
+            Some(node) => Ok(node),
+            // The node may have been archived since.
+            None => nodes
+                .read_record(get_post_order_index(level, index))
+                .or_else(|error| self.archive.find_node(log, level, index).ok_or(error)),
         }
     }
 

@@ -161,6 +161,8 @@ pub enum GetSnapshotPart {
     KeyEntries { first_key: u128, last_key: u128, values: Range<u64> },
     /// A chunk of the base state's files.
     BaseChunk { index: u32 },
+    /// At most [`RESULT_SIZE_TARGET`](super::RESULT_SIZE_TARGET) bytes of the block log or an array, for a repair.
+    History { stream_index: u8, range: Range<u64> },
 }
 
 #[cfg(test)]

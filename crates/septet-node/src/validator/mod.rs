@@ -6,8 +6,10 @@
 //! - [`execution`] owns the store and executes blocks, or lends the store to [`transfer`] when it is far behind.
 //! - [`certifier`] signs the resulting checkpoints and collects five signatures for them.
 //! - [`queries`] and [`results`] answer from certified state.
+//! - [`archive`] moves old history to object storage, and repairs damaged history.
 //! - [`service`] authorizes the requests on the link port and passes each to its component.
 
+mod archive;
 mod certifier;
 mod consensus;
 mod execution;
@@ -37,6 +39,16 @@ use septet_link::{Environment, PeerAddress};
 use septet_messages::worker::WorkerPool;
 use septet_store::{Disk, Store, StoreError, StoreOptions};
 
+pub use self::{
+    archive::ArchiveSettings,
+    faults::requires_operator,
+    hooks::Hooks,
+    log::LogStatus,
+    process::{
+        LogSummary, agree_to_restart, get_store_directory, initialize, initialize_log, mark_log_incomplete,
+        prepare_rejoin, read_log_summary, run, run_with_hooks, seal_log,
+    },
+};
 use self::{
     certifier::Certifier,
     execution::{ChainExecutor, ChainHead, Fetcher},
@@ -48,15 +60,6 @@ use self::{
     queries::QueryService,
     results::RecentResults,
     service::LinkService,
-};
-pub use self::{
-    faults::requires_operator,
-    hooks::Hooks,
-    log::LogStatus,
-    process::{
-        LogSummary, agree_to_restart, get_store_directory, initialize, initialize_log, mark_log_incomplete,
-        prepare_rejoin, read_log_summary, run, run_with_hooks, seal_log,
-    },
 };
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
@@ -76,6 +79,8 @@ pub struct ValidatorConfig {
     pub validator_addresses: [PeerAddress; BANK_COUNT],
     /// The addresses of this bank's workers.
     pub worker_addresses: Vec<PeerAddress>,
+    /// The archive. Without one, all history stays in the store, and none is repaired.
+    pub archive: Option<ArchiveSettings>,
     /// Callbacks on the validator's output; `Arc::new(())` for none.
     pub hooks: Arc<dyn Hooks>,
 }
@@ -177,6 +182,7 @@ async fn open_components<E: Environment>(
             transfer::certify_snapshots(context.child("signer"), services.clone(), store.get_reader()).boxed(),
         ),
         ("history", transfer::restore_history(context.child("restorer"), services.clone(), store.get_reader()).boxed()),
+        ("archive", archive::run_archive(context.child("archiver"), services.clone(), store.get_reader()).boxed()),
         ("execution", run_execution(executor, store).boxed()),
         ("poller", certifier.poll_peer_checkpoints().boxed()),
         ("maintenance", run_maintenance(service.clone()).boxed()),

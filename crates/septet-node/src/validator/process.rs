@@ -1,24 +1,27 @@
 //! The validator as a process on a bank directory, and the commands that change its log while it is stopped.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use commonware_runtime::{Runner as _, tokio as runtime};
+use septet_archive::ArchiveStorage;
 use septet_config::BankDirectory;
 use septet_crypto::BankId;
 use septet_ledger::Role;
 use septet_link::{Environment, TokioContext, run_process};
 use septet_messages::validator::{RestartConsent, RestartEpoch, View};
-use septet_store::{LocalDisk, StoreOptions};
+use septet_store::{ArchiveOptions, LocalDisk, StoreOptions};
 
 use super::{
-    Hooks, ValidatorConfig,
+    ArchiveSettings, Hooks, ValidatorConfig,
     faults::HaltError,
     log::{LogStatus, LogWriter, VoteState},
 };
 
 /// Consensus and the links need few threads. Execution and queries run on other pools.
 const MAX_RUNTIME_THREAD_COUNT: usize = 4;
+/// Only blocks below the store's snapshot are archived, so small segments need frequent snapshots.
+const MAX_SEGMENTS_PER_SNAPSHOT: u64 = 6;
 
 /// The state of a stopped validator's consensus log.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -131,6 +134,15 @@ pub fn run(directory: &BankDirectory) -> Result<()> {
 
 /// Like [`run`], with callbacks on the validator's output.
 pub fn run_with_hooks(directory: &BankDirectory, hooks: Arc<dyn Hooks>) -> Result<()> {
+    let archive = &directory.config.archive;
+    let archive_options = ArchiveOptions {
+        retention: Duration::from_secs(archive.retention_seconds),
+        segment_size: archive.segment_size,
+    };
+    let storage = Arc::new(ArchiveStorage::open(archive, &directory.path)?);
+    let mut options = StoreOptions::default();
+    options.snapshot_interval_bytes =
+        options.snapshot_interval_bytes.min(MAX_SEGMENTS_PER_SNAPSHOT * archive.segment_size);
     let config = ValidatorConfig {
         genesis: Arc::new(directory.genesis.clone()),
         bank: directory.get_bank(),
@@ -138,12 +150,13 @@ pub fn run_with_hooks(directory: &BankDirectory, hooks: Arc<dyn Hooks>) -> Resul
         listen_address: directory.config.validator.listen,
         validator_addresses: BankId::ALL.map(|bank| directory.config.get_addresses(bank).validator),
         worker_addresses: directory.config.get_addresses(directory.get_bank()).workers.clone(),
+        archive: Some(ArchiveSettings { storage, options: archive_options }),
         hooks,
     };
     let disk = Arc::new(LocalDisk::open(&get_store_directory(directory))?);
     let thread_count = directory.config.get_thread_count(Role::Validator, 0).min(MAX_RUNTIME_THREAD_COUNT);
     run_process(&get_data_directory(directory), thread_count, |context| async {
-        let Err(error) = super::start(context, config, disk, StoreOptions::default()).await;
+        let Err(error) = super::start(context, config, disk, options).await;
         Err(error)
     })
 }

@@ -1,12 +1,19 @@
 //! Answers queries from certified state, with limits such that no class of caller can delay another.
+//!
+//! A query that needs archived history runs again under other permits, so a slow archive delays no other query.
+
+use std::time::Duration;
 
 use septet_crypto::{BANK_COUNT, BankId};
 use septet_ledger::view::{GetEntries, Query, QueryError, QueryResult, TypedQuery as _};
-use septet_link::{Environment, run_blocking};
+use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_store::Reader;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{Services, transfer::fetch_dealings};
+
+/// A query that has waited this long behind others for the archive fails, so that requests do not accumulate.
+const ARCHIVE_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 
 type Answer = Result<QueryResult, QueryError>;
 
@@ -20,6 +27,9 @@ pub(super) struct QueryService<E> {
     scan_permits: Semaphore,
     own_bank_permits: Semaphore,
     peer_permits: [Semaphore; BANK_COUNT],
+    wallet_archive_permits: Semaphore,
+    own_bank_archive_permits: Semaphore,
+    peer_archive_permits: [Semaphore; BANK_COUNT],
 }
 
 impl<E: Environment> QueryService<E> {
@@ -33,6 +43,9 @@ impl<E: Environment> QueryService<E> {
             scan_permits: Semaphore::new(2),
             own_bank_permits: Semaphore::new(2),
             peer_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
+            wallet_archive_permits: Semaphore::new(16),
+            own_bank_archive_permits: Semaphore::new(4),
+            peer_archive_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
         }
     }
 
@@ -41,10 +54,13 @@ impl<E: Environment> QueryService<E> {
     }
 
     pub async fn answer_own_bank(&self, query: Query) -> Answer {
-        let is_admission = matches!(query, Query::CheckPayments(_));
-        let permits = if is_admission { &self.admission_permits } else { &self.own_bank_permits };
+        if matches!(query, Query::CheckPayments(_)) {
+            return self.read_store(&self.admission_permits, |reader| reader.answer(query)).await;
+        }
+        let archive_permits =
+            if query.is_public() { &self.wallet_archive_permits } else { &self.own_bank_archive_permits };
         let entries_query = if let Query::GetEntries(query) = &query { Some(query.clone()) } else { None };
-        let answer = self.read_store(permits, |reader| reader.answer(query)).await;
+        let answer = self.answer_with_archive(&self.own_bank_permits, archive_permits, query).await;
         if let (Err(QueryError::HistoryUnavailable), Some(query)) = (&answer, entries_query)
             && let Some(entries) = fetch_dealings(&self.context, &self.services, self.reader.clone(), query).await
         {
@@ -54,9 +70,24 @@ impl<E: Environment> QueryService<E> {
     }
 
     pub async fn answer_peer(&self, bank: BankId, query: Query) -> Answer {
-        self.read_store(&self.peer_permits[bank.to_index()], |reader| reader.answer(query)).await
+        let index = bank.to_index();
+        self.answer_with_archive(&self.peer_permits[index], &self.peer_archive_permits[index], query).await
     }
 
+    async fn answer_with_archive(&self, permits: &Semaphore, archive_permits: &Semaphore, query: Query) -> Answer {
+        let copy = self.reader.has_archived_history().then(|| query.clone());
+        match (self.read_store(permits, |reader| reader.answer(query)).await, copy) {
+            (Err(QueryError::HistoryUnavailable), Some(query)) => {
+                match run_with_timeout(&self.context, ARCHIVE_QUEUE_TIMEOUT, archive_permits.acquire()).await {
+                    Some(Ok(permit)) => self.run_read(permit, |reader| reader.answer_from_archive(query)).await,
+                    _ => Err(QueryError::HistoryUnavailable),
+                }
+            }
+            (answer, _) => answer,
+        }
+    }
+
+    /// The answers share one response, so none may wait for the archive. The worker repeats such a query by itself.
     pub async fn answer_wallets(&self, queries: Vec<Query>) -> Vec<Answer> {
         let is_scan = queries.iter().any(|query| matches!(query, Query::GetBucketKeys(_)));
         let answer_queries = |reader: Reader| queries.into_iter().map(|query| reader.answer(query)).collect();
@@ -68,7 +99,14 @@ impl<E: Environment> QueryService<E> {
         permits: &Semaphore,
         read: impl FnOnce(Reader) -> T + Send + 'static,
     ) -> T {
-        let _permit = permits.acquire().await;
+        self.run_read(permits.acquire().await.expect("the semaphore is never closed"), read).await
+    }
+
+    async fn run_read<T: Send + 'static>(
+        &self,
+        _permit: SemaphorePermit<'_>,
+        read: impl FnOnce(Reader) -> T + Send + 'static,
+    ) -> T {
         let reader = self.reader.clone();
         run_blocking(&self.context, move || read(reader)).await
     }

@@ -234,6 +234,7 @@ fn measure_replayed_input() -> Result<()> {
         listen_address: reserve_address()?,
         validator_addresses: BankId::ALL.map(|_| unused_address.into()),
         worker_addresses: worker_addresses.iter().map(|&address| address.into()).collect(),
+        archive: None,
         hooks: Arc::new(()),
     };
     let start_time = Instant::now() + Duration::from_secs(2);

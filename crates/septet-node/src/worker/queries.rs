@@ -19,7 +19,17 @@ const MAX_WAITING_QUERIES: usize = 8_192;
 const GROUP_DELAY: Duration = Duration::from_millis(2);
 
 type QueuedQuery = (Query, oneshot::Sender<Result<QueryResult, QueryError>>);
-pub type QueryQueue = Watched<VecDeque<QueuedQuery>>;
+
+pub struct QueryQueue {
+    waiting: Watched<VecDeque<QueuedQuery>>,
+    archive_permits: Semaphore,
+}
+
+impl Default for QueryQueue {
+    fn default() -> Self {
+        Self { waiting: Watched::default(), archive_permits: Semaphore::new(MAX_CONCURRENT_CALLS) }
+    }
+}
 
 /// Returns whether the result is at most one payment.
 fn is_lookup((query, _): &QueuedQuery) -> bool {
@@ -36,13 +46,30 @@ impl<E: Environment> Worker<E> {
     /// Answers a public query as of the bank's newest certified checkpoint.
     pub async fn answer_query<Q: TypedQuery>(&self, query: Q) -> Result<Q::Output, ApiError> {
         let (sender, result) = oneshot::channel();
+        let query: Query = query.into();
         self.queries
-            .update(|queue| (queue.len() < MAX_WAITING_QUERIES).then(|| queue.push_back((query.into(), sender))))
+            .waiting
+            .update(|queue| (queue.len() < MAX_WAITING_QUERIES).then(|| queue.push_back((query.clone(), sender))))
             .ok_or(ErrorCode::Overloaded)?;
         match run_with_timeout(&self.context, QUERY_TIMEOUT, result).await {
+            Some(Ok(Err(QueryError::HistoryUnavailable))) => {
+                Ok(Q::extract_output(self.answer_from_archive(query).await?)?)
+            }
             Some(Ok(result)) => Ok(Q::extract_output(result?)?),
             _ => Err(ErrorCode::Unavailable.into()),
         }
+    }
+
+    /// Sends `query` in a call of its own, so that a slow archive delays no other query.
+    async fn answer_from_archive(&self, query: Query) -> Result<QueryResult, ApiError> {
+        let answer_query = async {
+            let _permit = self.queries.archive_permits.acquire().await;
+            self.get_own_validator().send_query(query, QUERY_TIMEOUT).await.ok()
+        };
+        Ok(run_with_timeout(&self.context, QUERY_TIMEOUT, answer_query)
+            .await
+            .flatten()
+            .ok_or(ErrorCode::Unavailable)?)
     }
 
     pub(super) async fn forward_queries(self: &Arc<Self>) -> Infallible {
@@ -52,11 +79,11 @@ impl<E: Environment> Worker<E> {
             let can_grow = |queue: &mut VecDeque<_>| {
                 (!queue.is_empty()).then(|| queue.len() < MAX_REQUEST_ITEMS && queue.iter().all(is_lookup))
             };
-            if self.queries.wait_until(can_grow).await {
+            if self.queries.waiting.wait_until(can_grow).await {
                 self.context.sleep(GROUP_DELAY).await;
             }
             let (queries, senders): (Vec<_>, Vec<_>) =
-                take_group(&mut self.queries.lock_silently()).into_iter().unzip();
+                take_group(&mut self.queries.waiting.lock_silently()).into_iter().unzip();
             if queries.is_empty() {
                 continue;
             }

@@ -2,7 +2,7 @@
 
 use super::{Disk, DiskFile};
 use crate::error::{Result, StoreError};
-use std::{io, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 #[derive(Clone)]
 pub(crate) struct Directory(Arc<dyn Disk>);
@@ -99,6 +99,10 @@ impl File {
 
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         self.convert_error(self.inner.write_at(offset, bytes))
+    }
+
+    pub fn discard(&self, range: Range<u64>) -> Result<()> {
+        self.convert_error(self.inner.discard(range))
     }
 
     pub fn sync_data(&self) -> Result<()> {

@@ -2,9 +2,11 @@
 
 use super::{Disk, DiskFile};
 use crate::error::{Result, StoreError};
+use nix::fcntl::{FallocateFlags, fallocate};
 use std::{
     fs::{self, File, TryLockError},
     io,
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
@@ -75,6 +77,11 @@ impl DiskFile for File {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.write_all_at(bytes, offset)
+    }
+
+    fn discard(&self, range: Range<u64>) -> io::Result<()> {
+        let flags = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_KEEP_SIZE;
+        Ok(fallocate(self, flags, range.start as i64, (range.end - range.start) as i64)?)
     }
 
     fn sync_data(&self) -> io::Result<()> {

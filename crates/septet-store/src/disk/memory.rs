@@ -4,7 +4,7 @@ use super::{Disk, DiskFile};
 use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::{collections::BTreeMap, io, path::Path, sync::Arc};
+use std::{collections::BTreeMap, io, ops::Range, path::Path, sync::Arc};
 
 /// The unit in which an unsynced write survives a power loss or does not.
 const SECTOR_SIZE: usize = 512;
@@ -192,6 +192,11 @@ impl DiskFile for MemoryFile {
         let current = &mut self.begin_write(range.start)?.current;
         current.resize(current.len().max(range.end), 0);
         current[range].copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn discard(&self, range: Range<u64>) -> io::Result<()> {
+        self.begin_write(range.start as usize)?.current[range.start as usize..range.end as usize].fill(0);
         Ok(())
     }
 

@@ -8,7 +8,7 @@ pub(crate) use directory::{Directory, File};
 pub use local::LocalDisk;
 pub use memory::MemoryDisk;
 
-use std::{io, path::Path};
+use std::{io, ops::Range, path::Path};
 
 /// Runs and arrays are synced in parts of this size, so that a sync of the block log never waits behind a large write.
 pub(crate) const BACKGROUND_SYNC_SIZE: usize = 512 << 10;
@@ -41,6 +41,8 @@ pub trait DiskFile: Send + Sync {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Writes all of `bytes` at `offset`.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Frees the space of `range`, which then reads as zeros. The size does not change.
+    fn discard(&self, range: Range<u64>) -> io::Result<()>;
     /// Makes the content and size durable.
     fn sync_data(&self) -> io::Result<()>;
 }

@@ -1,7 +1,7 @@
 //! Answers to the queries of workers, custodians and consoles.
 
 use super::view::{Answer, CertifiedView, ReadError, ReadResult, check_item_count};
-use crate::StoreError;
+use crate::{StoreError, archive::map_reads};
 use itertools::Itertools;
 use septet_crypto::{AccountId, EscrowPoint, OrderId};
 use septet_ledger::{
@@ -21,7 +21,9 @@ impl Answer for CheckPayments {
         let origins =
             view.find_keys(self.0.iter().flat_map(|probe| &probe.nullifiers).map(IndexKey::from_nullifier))?;
         let check_payment = |(probe, &origins)| match view.check_payment(probe, origins) {
-            Err(ReadError::Store(StoreError::HistoryUnavailable { .. })) => Ok(PaymentCheck::Unknown),
+            Err(ReadError::Store(StoreError::HistoryUnavailable { .. } | StoreError::DamagedHistory { .. })) => {
+                Ok(PaymentCheck::Unknown)
+            }
             result => result,
         };
         self.0.iter().zip(origins.as_chunks().0).map(check_payment).collect()
@@ -64,7 +66,7 @@ impl Answer for GetKeyState {
 impl Answer for ResolveReferences {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<Self::Output> {
         check_item_count(self.0.len())?;
-        self.0.into_iter().map(|reference| view.resolve_reference(reference)).collect()
+        map_reads(self.0, |reference| view.resolve_reference(reference))
     }
 }
 
@@ -73,7 +75,7 @@ impl Answer for FindAccounts {
         check_item_count(self.0.len())?;
         let origins = view.find_keys(self.0.iter().map(IndexKey::from_account))?;
         let coverage = view.state.freezes.find_coverage(&self.0.iter().copied().collect()).into_group_map();
-        let statuses = self.0.into_iter().zip(origins).map(|(account, origin)| {
+        map_reads(self.0.into_iter().zip(origins).collect(), |(account, origin)| {
             let registration = match origin {
                 Some(KeyOrigin::Entry(sequence)) => view.read_registration(account, sequence)?,
                 _ => None,
@@ -81,8 +83,7 @@ impl Answer for FindAccounts {
             let is_registered = registration.is_some() || origin == Some(KeyOrigin::BaseState);
             let freeze_order_ids = coverage.get(&account).cloned().unwrap_or_default();
             Ok(AccountStatus { is_registered, registration, freeze_order_ids })
-        });
-        statuses.collect()
+        })
     }
 }
 

@@ -3,7 +3,11 @@
 use super::view::{
     Answer, CertifiedView, ReadResult, check_item_count, create_node_reader, require_certified, require_valid,
 };
-use crate::tables::{EntryRecord, StoredEntry, Tables};
+use crate::{
+    archive::{map_reads, map_reads_with},
+    streams::MerkleLog,
+    tables::{EntryRecord, StoredEntry, Tables},
+};
 use septet_ledger::{
     Height, Sequence,
     merkle_log::Frontier,
@@ -27,15 +31,16 @@ impl Answer for GetEntries {
         })?;
         require_certified(self.sequences.iter().all(|sequence| sequence.0 < checkpoint.entry_count))?;
 
-        let mut get_node = create_node_reader(&view.tables.ledger_nodes);
-        let path_builder = Frontier::from_nodes(checkpoint.entry_count, &mut get_node)?.to_path_builder();
-        let records =
-            self.sequences.into_iter().map(|sequence| Ok((sequence, view.tables.entries.read_record(sequence.0)?)));
-        let stored_entries = view.read_bodies(records.collect::<ReadResult<_>>()?)?;
-        let entries = stored_entries.into_iter().map(|StoredEntry { entry, operation, .. }| {
-            Ok(ProvenEntry { entry, operation, path: path_builder.build_path(entry.sequence.0, &mut get_node)? })
-        });
-        Ok(ProvenEntries { certified_checkpoint, entries: entries.collect::<ReadResult<_>>()? })
+        let tables = &view.tables;
+        let create_reader = || create_node_reader(tables, MerkleLog::Ledger);
+        let path_builder = Frontier::from_nodes(checkpoint.entry_count, create_reader())?.to_path_builder();
+        let read_record = |sequence: Sequence| tables.entries.read_record(sequence.0).map(|record| (sequence, record));
+        let stored_entries = view.read_bodies(map_reads(self.sequences, read_record)?)?;
+        let entries = map_reads_with(stored_entries, create_reader, |get_node, stored| {
+            let StoredEntry { entry, operation, .. } = stored;
+            path_builder.build_path(entry.sequence.0, get_node).map(|path| ProvenEntry { entry, operation, path })
+        })?;
+        Ok(ProvenEntries { certified_checkpoint, entries })
     }
 }
 
@@ -68,18 +73,18 @@ pub(super) fn read_block_chunk(tables: &Tables, GetBlocks { first_height }: GetB
     let height = certified_checkpoint.checkpoint.height.0;
     let mut records = tables.blocks.read_records(select_page(first_height.0, u32::MAX, height + 1))?;
     truncate_to_result_size(&mut records, |record| record.log_range.end - record.log_range.start);
-    let mut get_node = create_node_reader(&tables.history_nodes);
+    let mut get_node = create_node_reader(tables, MerkleLog::History);
     let path_builder = Frontier::from_nodes(height, &mut get_node)?.to_path_builder();
     let path =
         records.last().map(|last| path_builder.build_path(last.checkpoint.height.0 - 1, get_node)).transpose()?;
-    let blocks = records.into_iter().map(|record| Ok(tables.log.read_block(record.log_range)?.block));
-    Ok(BlockChunk { certified_checkpoint, blocks: blocks.collect::<ReadResult<_>>()?, path: path.unwrap_or_default() })
+    let blocks = tables.log.read_blocks(&Vec::from_iter(records.into_iter().map(|record| record.log_range)))?;
+    Ok(BlockChunk { certified_checkpoint, blocks, path: path.unwrap_or_default() })
 }
 
 impl CertifiedView {
     fn read_bodies(&self, mut records: Vec<(Sequence, EntryRecord)>) -> ReadResult<Vec<StoredEntry>> {
         truncate_to_result_size(&mut records, |(_, record)| record.body_size.into());
-        records.into_iter().map(|(sequence, record)| Ok(self.tables.read_body(sequence, &record)?)).collect()
+        Ok(map_reads(records, |(sequence, record)| self.tables.read_body(sequence, &record))?)
     }
 }
 

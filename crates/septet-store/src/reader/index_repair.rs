@@ -2,6 +2,7 @@
 
 use crate::{
     Reader,
+    archive::run_with_access,
     error::{Result, StoreError},
     index::{DamagedRun, IndexEntry, IndexScan},
     snapshot::split_key_range,
@@ -41,8 +42,9 @@ impl Reader {
     pub fn repair_tags(&self) -> Result<()> {
         let tables = self.get_tables();
         while let Some(run) = tables.tags.find_damaged_run() {
-            match tables.read_tag_entries(tables.tags.list_value_ranges(&run)) {
-                Err(StoreError::HistoryUnavailable { .. }) => break,
+            let positions = Vec::from_iter(tables.tags.list_value_ranges(&run));
+            match run_with_access(|| tables.read_tag_entries(positions)) {
+                Err(StoreError::HistoryUnavailable { .. } | StoreError::DamagedHistory { .. }) => break,
                 entries => run.rewrite_all_pages(entries?)?,
             }
             run.finish_repair()?;

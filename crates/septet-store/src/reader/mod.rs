@@ -11,6 +11,7 @@ mod wallet;
 pub use index_repair::{IndexCheck, KeyRepair};
 
 use crate::{
+    archive::run_with_access,
     error::{Result, StoreError},
     tables::Tables,
 };
@@ -81,7 +82,7 @@ impl Reader {
         *self.0.executed.lock() = RecentStates([state].into());
     }
 
-    /// Answers `query` as of the newest certified checkpoint. It blocks on disk reads.
+    /// Answers `query` as of the newest certified checkpoint. It blocks on disk reads, but never on the archive.
     ///
     /// After [`QueryError::StorageFailure`], the store's next write returns the cause.
     pub fn answer(&self, query: Query) -> Result<QueryResult, QueryError> {
@@ -96,12 +97,24 @@ impl Reader {
         };
         result.map_err(|error| match error {
             ReadError::Query(error) => error,
-            ReadError::Store(StoreError::HistoryUnavailable { .. }) => QueryError::HistoryUnavailable,
+            ReadError::Store(StoreError::HistoryUnavailable { .. } | StoreError::DamagedHistory { .. }) => {
+                QueryError::HistoryUnavailable
+            }
             ReadError::Store(error) => {
                 self.get_tables().record_failure(&error);
                 QueryError::StorageFailure
             }
         })
+    }
+
+    /// Returns whether [`Self::answer_from_archive`] can answer more than [`Self::answer`]. It does not block.
+    pub fn has_archived_history(&self) -> bool {
+        self.get_tables().archive.has_segments()
+    }
+
+    /// Like [`Self::answer`], but it also reads archived history, and so blocks on the archive's storage.
+    pub fn answer_from_archive(&self, query: Query) -> Result<QueryResult, QueryError> {
+        run_with_access(|| self.answer(query))
     }
 
     /// The typed form of [`Self::answer`].
@@ -141,8 +154,8 @@ impl Reader {
         let height = certified_checkpoint.checkpoint.height;
         let not_executed = || StoreError::InvalidInput(format!("certified height {height} has not been executed"));
         let own_checkpoint = match self.get_checkpoint(height) {
-            // An installed snapshot is newer.
-            Err(StoreError::HistoryUnavailable { .. }) => return Ok(()),
+            // An installed snapshot is newer, or the block is archived or awaits repair.
+            Err(StoreError::HistoryUnavailable { .. } | StoreError::DamagedHistory { .. }) => return Ok(()),
             result => result?.ok_or_else(not_executed)?,
         };
         if own_checkpoint != certified_checkpoint.checkpoint {

@@ -78,6 +78,7 @@ impl Answer for GetSnapshotPart {
             Self::KeyEntries { first_key, last_key, values } => view
                 .read_key_entries(first_key..=last_key, values)?
                 .map(|entries| encode(&Vec::from_iter(entries.iter().map(|entry| (entry.key, entry.value))))),
+            Self::History { stream_index, range } => view.read_stream(stream_index.into(), range)?,
             Self::BaseChunk { index } => tables.base.read_chunk(&tables.directory, index)?,
         };
         Ok(part.ok_or_else(|| QueryError::Invalid(format!("no snapshot has the part {self:?}")))?)
@@ -85,6 +86,16 @@ impl Answer for GetSnapshotPart {
 }
 
 impl CertifiedView {
+    fn read_stream(&self, stream_index: usize, range: Range<u64>) -> ReadResult<Option<Vec<u8>>> {
+        let size = range.end.checked_sub(range.start).filter(|&size| size <= RESULT_SIZE_TARGET as u64);
+        let checkpoint = &self.state.checkpoint;
+        let log_size = self.tables.blocks.read_record(checkpoint.height.0)?.log_range.end;
+        let stream = self.tables.list_files().zip(self.tables.list_sizes(checkpoint, log_size)).nth(stream_index);
+        let Some(((file, certified_size), size)) = stream.zip(size) else { return Ok(None) };
+        require_certified(range.end <= certified_size.min(file.get_size()))?;
+        Ok(Some(file.read_bytes(range.start, size as usize)?))
+    }
+
     fn read_key_entries(&self, keys: RangeInclusive<u128>, values: Range<u64>) -> ReadResult<Option<Vec<IndexEntry>>> {
         require_certified(values.end <= self.tables.count_key_values(self.state.checkpoint.entry_count))?;
         match read_key_entries(&self.tables.keys, keys, values) {

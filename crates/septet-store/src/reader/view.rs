@@ -2,12 +2,11 @@
 //!
 //! A query reads entries on its caller's thread, so that execution does not wait behind it in the thread pool.
 
-use crate::{StoreError, record_array::RecordArray, tables::Tables};
+use crate::{StoreError, streams::MerkleLog, tables::Tables};
 use septet_crypto::Digest;
 use septet_ledger::{
     CertifiedCheckpoint, CommitCertificate, LedgerEntry, Sequence,
     execution::{IndexKey, KeyOrigin, LedgerIndex, LedgerState},
-    merkle_log::get_post_order_index,
     view::{CommittedOperation, MAX_QUERY_ITEMS, Query, QueryError, QueryResult, TypedQuery},
 };
 use std::collections::HashMap;
@@ -83,7 +82,7 @@ impl CertifiedView {
     }
 
     pub fn build_certificate(&self, entry: LedgerEntry) -> ReadResult<CommitCertificate> {
-        let get_node = create_node_reader(&self.tables.ledger_nodes);
+        let get_node = create_node_reader(&self.tables, MerkleLog::Ledger);
         let path = self.state.ledger.to_path_builder().build_path(entry.sequence.0, get_node)?;
         Ok(CommitCertificate { entry, path, certified_checkpoint: self.certified_checkpoint.clone() })
     }
@@ -95,15 +94,17 @@ impl CertifiedView {
 }
 
 /// Returns `get_node(level, index)` for a Merkle log. It reads each node once, since paths share their upper nodes.
-pub(super) fn create_node_reader(nodes: &RecordArray<Digest>) -> impl FnMut(u32, u64) -> Result<Digest, StoreError> {
+pub(super) fn create_node_reader(
+    tables: &Tables,
+    log: MerkleLog,
+) -> impl FnMut(u32, u64) -> Result<Digest, StoreError> {
     let mut cache = HashMap::new();
     move |level, index| {
-        let node_index = get_post_order_index(level, index);
-        if let Some(&node) = cache.get(&node_index) {
+        if let Some(&node) = cache.get(&(level, index)) {
             return Ok(node);
         }
-        let node = nodes.read_record(node_index)?;
-        cache.insert(node_index, node);
+        let node = tables.read_node(log, level, index)?;
+        cache.insert((level, index), node);
         Ok(node)
     }
 }

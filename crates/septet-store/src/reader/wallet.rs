@@ -1,7 +1,7 @@
 //! Answers to the public queries.
 
 use super::view::{Answer, CertifiedView, ReadResult, require_certified, require_valid};
-use crate::tiles::count_tile_nodes;
+use crate::{archive::map_reads, tiles::count_tile_nodes};
 use septet_crypto::{FieldElement, FreezeExcerpt, FreezeUpdate, TILE_LEVEL_COUNT, TILE_WIDTH, TileId};
 use septet_ledger::{
     BankAction, Operation, Sequence, SignedAction,
@@ -47,9 +47,8 @@ impl Answer for GetTile {
 impl Answer for GetBucket {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<Bucket> {
         let (keys, end) = view.find_bucket_page(&self, MAX_BUCKET_ENTRIES, MAX_BUCKET_ENTRIES)?;
-        let entries = keys.into_iter().map(|(_, position)| view.read_bucket_entry(position));
         Ok(Bucket {
-            entries: entries.collect::<ReadResult<_>>()?,
+            entries: map_reads(keys, |(_, position)| view.read_bucket_entry(position))?,
             next_position: (end < self.positions.end).then_some(end),
         })
     }

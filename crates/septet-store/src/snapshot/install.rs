@@ -148,7 +148,8 @@ impl Store {
         let (old_tables, reader, options) = (self.tables.clone(), self.get_reader(), self.options);
         drop(self);
         old_tables.check_failure()?;
-        let mut tables = Tables::open(old_tables.directory.clone(), old_tables.genesis.clone(), &options)?;
+        let archive = Some(old_tables.archive.clone());
+        let mut tables = Tables::open(old_tables.directory.clone(), old_tables.genesis.clone(), &options, archive)?;
         tables.snapshots = old_tables.snapshots.clone();
         let tables = Arc::new(tables);
         reader.replace_tables(tables.clone());

@@ -1,5 +1,6 @@
 //! The execution rules, queries, recovery and state transfer, through the store's public interface.
 
+mod archive;
 mod bank_actions;
 mod base_state;
 mod consortium;

@@ -1,6 +1,6 @@
 //! Power loss, corrupt files, a full disk and a second process.
 
-use crate::{consortium::*, test_bank::*};
+use crate::{archive::repair_history, consortium::*, test_bank::*};
 use rayon::prelude::*;
 use septet_crypto::{Digest, TileId};
 use septet_ledger::{
@@ -8,7 +8,7 @@ use septet_ledger::{
     execution::{Block, Outcome},
     view::*,
 };
-use septet_store::{Disk, LocalDisk, Store, StoreError, StoreOptions};
+use septet_store::{Disk, LocalDisk, Reader, Store, StoreError, StoreOptions};
 use std::{io, sync::Arc};
 
 /// Returns blocks that cause several snapshots and a compaction, and the bank that has executed them.
@@ -27,6 +27,13 @@ pub fn create_history() -> (Vec<Block>, TestBank) {
 
 /// Reads every table of the bank that [`create_history`] returns.
 pub fn read_all_tables(bank: &TestBank) -> Vec<Result<QueryResult, QueryError>> {
+    read_all_tables_with(bank, Reader::answer)
+}
+
+pub fn read_all_tables_with(
+    bank: &TestBank,
+    answer_query: fn(&Reader, Query) -> Result<QueryResult, QueryError>,
+) -> Vec<Result<QueryResult, QueryError>> {
     let Checkpoint { entry_count, note_count, .. } = bank.store.get_checkpoint();
     let bodies = (0..50).map(|index| create_payment_body(bank.store.get_state(), index));
     let queries: [Query; 5] = [
@@ -37,7 +44,7 @@ pub fn read_all_tables(bank: &TestBank) -> Vec<Result<QueryResult, QueryError>> 
         ListFreezes.into(),
     ];
     let nullifier_queries = bodies.flat_map(|body| body.nullifiers).map(|nullifier| FindPayment(nullifier).into());
-    queries.into_iter().chain(nullifier_queries).map(|query| bank.store.get_reader().answer(query)).collect()
+    queries.into_iter().chain(nullifier_queries).map(|query| answer_query(&bank.store.get_reader(), query)).collect()
 }
 
 /// Executes and certifies the blocks that the bank lacks until a call fails. Returns the last height that was durable.
@@ -133,14 +140,18 @@ fn names_corrupt_file_and_never_gives_wrong_answer() {
             file.write_at(offset, &[byte[0] ^ 1]).unwrap();
             let result = TestBank::open(disk, &reference.genesis).and_then(|mut bank| {
                 for (answer, expected) in read_all_tables(&bank).iter().zip(&expected) {
-                    assert!(
-                        answer == expected || *answer == Err(QueryError::StorageFailure),
-                        "{name} at offset {offset}"
-                    );
+                    let is_refused = matches!(answer, Err(QueryError::StorageFailure | QueryError::HistoryUnavailable));
+                    assert!(answer == expected || is_refused, "{name} at offset {offset}");
                 }
-                bank.store.execute_blocks(Vec::new())
+                bank.store.execute_blocks(Vec::new())?;
+                // Damaged history does not stop the store. It is repaired in the file that holds it.
+                if repair_history(&bank, &reference) > 0 {
+                    assert!(read_all_tables(&bank) == expected, "{name} at offset {offset}");
+                    return Ok(Some(format!("memory/{name} is corrupt, and was repaired")));
+                }
+                Ok(None)
             });
-            result.err().map(|error| error.to_string())
+            result.unwrap_or_else(|error| Some(error.to_string()))
         });
         let errors = Vec::from_iter(errors);
         assert!(!errors.is_empty(), "no corruption of {name} was detected");

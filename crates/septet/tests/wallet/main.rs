@@ -1,5 +1,6 @@
 //! `septet wallet` against seven real banks.
 
+mod archive;
 mod commands;
 #[path = "../common/mod.rs"]
 mod common;

@@ -74,7 +74,7 @@ impl Network {
             .await
     }
 
-    async fn start_with_genesis(
+    pub async fn start_with_genesis(
         edit_genesis: impl FnOnce(&mut GenesisContent),
         prepare_files: impl FnOnce(&Devnet),
     ) -> Self {

@@ -3,23 +3,18 @@
 use std::{convert::Infallible, time::Duration};
 
 use anyhow::Result;
-use futures::{StreamExt as _, stream::FuturesUnordered};
-use septet_crypto::{BANK_COUNT, BankId, QUORUM};
-use septet_ledger::view::{GetSnapshotPart, TypedQuery as _};
+use septet_ledger::view::GetSnapshotPart;
 use septet_link::{Environment, run_blocking};
-use septet_messages::validator::{Request, Response};
 use septet_store::Reader;
 
+use super::parts::{MIN_EQUAL_ANSWER_COUNT, fetch_equal_parts};
 use crate::validator::Services;
 
 /// Steps of 1 MiB at this interval read a year's indexes in six days.
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
 const FIRST_PASS_DELAY: Duration = Duration::from_secs(60);
 const PASS_INTERVAL: Duration = Duration::from_secs(3_600);
-const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// One of this many banks is honest.
-const MIN_EQUAL_ANSWER_COUNT: usize = BANK_COUNT - QUORUM + 1;
 
 pub(super) async fn check_indexes<E: Environment>(
     context: &E,
@@ -68,18 +63,9 @@ pub(super) async fn repair_indexes<E: Environment>(context: &E, services: &Servi
 
 /// Asks all peers until three give the same answer.
 async fn fetch_equal_answers<E: Environment>(context: &E, services: &Services<E>, query: GetSnapshotPart) -> Vec<u8> {
-    let request = Request::Query(Box::new(query.into()));
     loop {
-        let call_peer = |bank| services.peers.call_peer(bank, request.clone(), QUERY_TIMEOUT);
-        let mut responses: FuturesUnordered<_> = BankId::ALL.into_iter().map(call_peer).collect();
-        let mut answers = Vec::new();
-        while let Some(response) = responses.next().await {
-            let Some(Response::Query(Ok(result))) = response else { continue };
-            let Ok(answer) = GetSnapshotPart::extract_output(result) else { continue };
-            if answers.iter().filter(|other| **other == answer).count() + 1 == MIN_EQUAL_ANSWER_COUNT {
-                return answer;
-            }
-            answers.push(answer);
+        if let Some(answer) = fetch_equal_parts(&services.peers, query.clone()).await {
+            return answer;
         }
         tracing::warn!("cannot repair the key index yet: fewer than {MIN_EQUAL_ANSWER_COUNT} banks gave equal answers");
         context.sleep(RETRY_DELAY).await;

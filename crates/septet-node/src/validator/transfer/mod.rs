@@ -6,6 +6,7 @@ mod backfill;
 mod dealings;
 mod index_repair;
 mod install;
+mod parts;
 mod snapshots;
 mod sources;
 
@@ -25,6 +26,7 @@ use septet_store::{ImportError, Reader, Store};
 pub(super) use self::{
     dealings::fetch_dealings,
     install::{install_base, resume_install},
+    parts::{fetch_equal_parts, fetch_part},
     snapshots::certify_snapshots,
 };
 use super::{Services, certifier::Certifier, ordering::FinalizedChain, peers::Peers};

@@ -1,0 +1,111 @@
+//! The storage of a validator's archive, through `object_store`: a directory, or a bucket of an S3-compatible service.
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use object_store::{
+    ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem,
+    path::Path as ObjectPath, prefix::PrefixStore,
+};
+use septet_config::{ArchiveConfig, S3Config, S3Credentials};
+use septet_store::ObjectStorage;
+use std::{
+    io,
+    ops::Range,
+    path::Path,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
+use tokio::runtime::{Builder, Runtime};
+
+/// A call, with its retries, may take this long plus the time of its bytes at [`MIN_BYTES_PER_SECOND`].
+const BASE_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
+const MAX_RETRY_COUNT: usize = 3;
+const RUNTIME_THREAD_COUNT: usize = 2;
+
+/// An [`ObjectStorage`] with its own threads, so that its transfers never occupy those of consensus.
+pub struct ArchiveStorage {
+    objects: Arc<dyn ObjectStore>,
+    /// It is `None` only during the drop.
+    runtime: Option<Runtime>,
+}
+
+impl ArchiveStorage {
+    /// Returns the storage of the bank in `bank_directory`. It makes no request, so the storage may be unreachable.
+    pub fn open(config: &ArchiveConfig, bank_directory: &Path) -> Result<Self> {
+        let objects = match &config.s3 {
+            Some(s3) => open_bucket(s3, &s3.read_credentials(bank_directory)?)?,
+            None => open_directory(&config.get_directory(bank_directory))?,
+        };
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(RUNTIME_THREAD_COUNT).thread_name("archive-io").enable_all();
+        Ok(Self { objects, runtime: Some(builder.build().context("cannot start the archive's threads")?) })
+    }
+
+    /// The caller may be a blocking task of another runtime, in which `Runtime::block_on` panics.
+    fn run_call<T: Send + 'static>(
+        &self,
+        byte_count: u64,
+        call: impl Future<Output = object_store::Result<T>> + Send + 'static,
+    ) -> io::Result<T> {
+        let timeout = BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND);
+        let (sender, receiver) = mpsc::sync_channel(1);
+        let runtime = self.runtime.as_ref().expect("the runtime exists until the drop");
+        let task = runtime.spawn(async move { sender.send(call.await).is_ok() });
+        match receiver.recv_timeout(timeout) {
+            Ok(result) => Ok(result?),
+            Err(error) => {
+                task.abort();
+                Err(io::Error::new(io::ErrorKind::TimedOut, format!("no response within {timeout:?}: {error}")))
+            }
+        }
+    }
+}
+
+fn open_directory(path: &Path) -> Result<Arc<dyn ObjectStore>> {
+    // An object's path has no `..`, and the directory need not exist yet.
+    let resolve_path = || -> Result<ObjectPath> {
+        let path = std::path::absolute(path)?;
+        let existing = path.ancestors().find(|ancestor| ancestor.exists()).context("no parent exists")?;
+        Ok(ObjectPath::from_absolute_path(existing.canonicalize()?.join(path.strip_prefix(existing)?))?)
+    };
+    let prefix = resolve_path().with_context(|| format!("cannot use {} as the archive's directory", path.display()))?;
+    // By default, `object_store` syncs neither a file nor its directory.
+    Ok(Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix)))
+}
+
+/// With a key, the client never asks an instance metadata service or the environment for credentials.
+fn open_bucket(config: &S3Config, credentials: &S3Credentials) -> Result<Arc<dyn ObjectStore>> {
+    let builder = AmazonS3Builder::new()
+        .with_client_options(ClientOptions::new().with_allow_http(true).with_timeout_disabled())
+        .with_retry(RetryConfig { max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() })
+        .with_endpoint(&config.endpoint)
+        .with_region(&config.region)
+        .with_bucket_name(&config.bucket)
+        .with_access_key_id(&credentials.access_key_id)
+        .with_secret_access_key(&credentials.secret_access_key);
+    Ok(Arc::new(builder.build().context("the [archive.s3] table is invalid")?))
+}
+
+impl ObjectStorage for ArchiveStorage {
+    fn write_object(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        let objects = self.objects.clone();
+        let path = ObjectPath::from(name);
+        self.run_call(bytes.len() as u64, async move { objects.put(&path, bytes.into()).await }).map(drop)
+    }
+
+    fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let objects = self.objects.clone();
+        let path = ObjectPath::from(name);
+        self.run_call(range.end - range.start, async move { objects.get_range(&path, range).await })
+    }
+}
+
+impl Drop for ArchiveStorage {
+    /// Dropping a runtime waits for its calls, which panics inside another runtime.
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! The contract of `ObjectStorage`, on a directory and on a real S3 server.
+
+use bytes::Bytes;
+use septet_archive::ArchiveStorage;
+use septet_config::{ArchiveConfig, S3Config, files::write_private_file};
+use septet_store::ObjectStorage;
+use std::{fs, io, net::TcpListener, path::Path};
+
+const NAME: &str = "contract/0/1-2.segment";
+
+fn check_contract(storage: &ArchiveStorage) {
+    assert_eq!(storage.read_range("contract/absent", 0..1).unwrap_err().kind(), io::ErrorKind::NotFound);
+    let object = Bytes::from_iter((0..17 << 20).map(|index: u32| (index % 251) as u8));
+    storage.write_object(NAME, object.clone()).unwrap();
+    assert!(storage.read_range(NAME, 0..object.len() as u64).unwrap() == object);
+    std::thread::scope(|scope| {
+        for start in (0..object.len() - 16_384).step_by(500_000) {
+            let expected = object.slice(start..start + 16_384);
+            scope.spawn(move || {
+                assert!(storage.read_range(NAME, start as u64..start as u64 + 16_384).unwrap() == expected)
+            });
+        }
+    });
+    storage.write_object(NAME, "shorter".into()).unwrap();
+    assert_eq!(storage.read_range(NAME, 5..100).unwrap(), "er");
+    assert!(storage.read_range(NAME, 100..200).is_err());
+}
+
+fn open_bucket(s3: S3Config, directory: &Path) -> ArchiveStorage {
+    ArchiveStorage::open(&ArchiveConfig { s3: Some(s3), ..ArchiveConfig::default() }, directory).unwrap()
+}
+
+fn write_credentials(directory: &Path) {
+    write_private_file(&directory.join("key.toml"), b"access_key_id = 'test'\nsecret_access_key = 'wrong'").unwrap();
+}
+
+#[test]
+fn stores_objects_in_a_directory_of_any_name() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = ArchiveConfig { directory: Some("../old #1 100% é/archive".into()), ..ArchiveConfig::default() };
+    fs::create_dir(directory.path().join("bank")).unwrap();
+    check_contract(&ArchiveStorage::open(&config, &directory.path().join("bank")).unwrap());
+    assert_eq!(fs::read(directory.path().join("old #1 100% é/archive").join(NAME)).unwrap(), b"shorter");
+}
+
+#[test]
+#[ignore = "needs scripts/with-s3-server"]
+fn stores_objects_in_an_s3_bucket_only_with_the_right_key() {
+    let path = std::env::var("SEPTET_TEST_S3_CONFIG").expect("scripts/with-s3-server runs this test");
+    let s3: S3Config = toml::from_slice(&fs::read(path).unwrap()).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    check_contract(&open_bucket(s3.clone(), directory.path()));
+    write_credentials(directory.path());
+    let storage = open_bucket(S3Config { credentials: "key.toml".into(), ..s3 }, directory.path());
+    let message = storage.write_object(NAME, "other".into()).unwrap_err().to_string();
+    assert!(message.contains("403") && !message.contains("wrong"), "{message}");
+}
+
+#[test]
+fn times_out_on_a_server_that_never_responds() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    write_credentials(directory.path());
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let s3 = S3Config { endpoint, region: "test".into(), bucket: "test".into(), credentials: "key.toml".into() };
+    assert_eq!(open_bucket(s3, directory.path()).read_range(NAME, 0..1).unwrap_err().kind(), io::ErrorKind::TimedOut);
+}

@@ -1,0 +1,117 @@
+//! Moves segments to the archive: verify, upload, read back, record, delete.
+
+use super::{
+    ObjectStorage,
+    segment::{Segment, hash_pages},
+    verification::{VerifiedSegment, find_stable_checkpoint, plan_segment, read_segment},
+};
+use crate::{Reader, StoreError, tables::Tables};
+use bytes::Bytes;
+use std::{io, sync::Arc, time::Duration};
+
+/// A file system frees only whole blocks, so a deletion starts at the block in which the previous one ended.
+const MAX_DISK_BLOCK_SIZE: u64 = 64 << 10;
+
+/// Which history is archived.
+#[derive(Clone, Copy, Debug)]
+pub struct ArchiveOptions {
+    /// A block stays on the local disk until the newest certified block is this much later.
+    pub retention: Duration,
+    /// A segment ends with the block that gives it this many bytes.
+    pub segment_size: u64,
+}
+
+/// A failure of one step, which can be repeated. One that the store cannot survive is also the result of its next write.
+#[derive(Debug, thiserror::Error)]
+pub enum ArchiveError {
+    /// The storage is unreachable or full, or returns other bytes than were written.
+    #[error("cannot store the object {name}: {cause}")]
+    Storage { name: String, cause: io::Error },
+    /// Local history is damaged or cannot be deleted.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// Archives, scans and repairs the history of one store. Only one may exist at a time, and every call blocks.
+pub struct Archiver {
+    pub(super) reader: Reader,
+    pub(super) options: ArchiveOptions,
+    storage: Arc<dyn ObjectStorage>,
+    /// The archived bytes of each stream from this offset on may still take local space.
+    discarded_sizes: super::PerStream<u64>,
+}
+
+impl Archiver {
+    /// Lets [`Reader::answer_from_archive`] read `storage`. It does not block.
+    pub fn new(reader: Reader, storage: Arc<dyn ObjectStorage>, options: ArchiveOptions) -> Self {
+        let storage = reader.get_tables().archive.storage.get_or_init(|| storage).clone();
+        Self { reader, options, storage, discarded_sizes: Default::default() }
+    }
+
+    /// Checks that the storage accepts an object and returns it.
+    pub fn probe_storage(&self) -> Result<(), ArchiveError> {
+        let ledger_id = self.reader.get_tables().archive.catalog.ledger_id;
+        self.store_object(format!("{ledger_id}/probe"), ledger_id.to_string().into())
+    }
+
+    /// Archives the next segment if it is complete and older than the retention period. Returns whether it was.
+    pub fn archive_segment(&mut self) -> Result<bool, ArchiveError> {
+        let tables = self.reader.get_tables();
+        tables.check_failure()?;
+        self.discard_archived_bytes(&tables)?;
+        let catalog = &tables.archive.catalog;
+        let position = catalog.get_position();
+        metrics::gauge!("septet_archive_height").set(position.boundary.height.0 as f64);
+        let Some(stable) = find_stable_checkpoint(&tables)? else { return Ok(false) };
+        let Some(segment) = plan_segment(&tables, &position, &stable, self.options.segment_size)? else {
+            return Ok(false);
+        };
+        if !self.is_due(&tables, &segment)? {
+            return Ok(false);
+        }
+        let VerifiedSegment { object, position, upper_nodes } = read_segment(&tables, &position, &segment, &stable)?;
+        let hashes = hash_pages(&object);
+        self.store_object(segment.format_name(&catalog.ledger_id), object.into())?;
+        catalog.append_segment(position, &hashes, &upper_nodes).inspect_err(|error| tables.record_failure(error))?;
+        self.discard_archived_bytes(&tables)?;
+        Ok(true)
+    }
+
+    fn is_due(&self, tables: &Tables, segment: &Segment) -> Result<bool, StoreError> {
+        let last = tables.blocks.read_record(segment.end.height.0)?.checkpoint;
+        let now_ms = self.reader.get_certified().map_or(0, |certified| certified.checkpoint.time_ms);
+        let age = Duration::from_millis(now_ms.saturating_sub(last.time_ms));
+        let is_complete = segment.get_object_size() >= self.options.segment_size;
+        let delay = if is_complete { age.saturating_sub(self.options.retention) } else { Duration::ZERO };
+        metrics::gauge!("septet_archive_delay_seconds").set(delay.as_secs_f64());
+        // The backfill reads the notes whose tags it has not indexed yet.
+        let missing_tags = tables.tags.get_missing_values();
+        Ok(is_complete
+            && age >= self.options.retention
+            && (missing_tags.is_empty() || last.note_count <= missing_tags.start))
+    }
+
+    /// Writes an object, and reads it back.
+    pub(super) fn store_object(&self, name: String, object: Bytes) -> Result<(), ArchiveError> {
+        let write_and_compare = || {
+            self.storage.write_object(&name, object.clone())?;
+            if self.storage.read_range(&name, 0..object.len() as u64)? != object {
+                return Err(io::Error::other("it was read back with other bytes"));
+            }
+            Ok(())
+        };
+        write_and_compare().map_err(|cause| ArchiveError::Storage { name, cause })
+    }
+
+    /// A deletion that a power loss has reverted is repeated after the restart, so none needs a sync.
+    fn discard_archived_bytes(&mut self, tables: &Tables) -> Result<(), StoreError> {
+        for (stream_index, (file, discarded_size)) in tables.list_files().zip(&mut self.discarded_sizes).enumerate() {
+            let size = tables.archive.get_deleted_size(stream_index);
+            if size > *discarded_size {
+                file.discard(*discarded_size - *discarded_size % MAX_DISK_BLOCK_SIZE..size)?;
+                *discarded_size = size;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,154 @@
+//! What stays on the local disk for the archived segments: their boundaries, page hashes and upper Merkle nodes.
+
+use super::{
+    PerStream,
+    segment::{Boundary, Segment},
+};
+use crate::{
+    disk::Directory,
+    error::{Result, StoreError},
+    frame::{encode_frame, read_frame_file},
+    record_array::RecordArray,
+    streams::{MerkleLog, count_deletable_bytes},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::RwLock;
+use septet_crypto::{Digest, LedgerId};
+use septet_ledger::merkle_log::{Frontier, count_nodes, get_post_order_index};
+use std::{
+    io,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+const FILE_NAME: &str = "archive";
+/// Nodes from this level up stay local, at 1.1 bytes per leaf. The rest of a path is within 4.5 KiB of its stream.
+pub(super) const MIN_UPPER_LEVEL: u32 = 6;
+
+/// The state after a number of segments, from which the next one is verified.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Position {
+    pub segment_count: u64,
+    pub boundary: Boundary,
+    pub block_hash: Digest,
+    /// By [`MerkleLog`].
+    pub frontiers: [Frontier; 2],
+}
+
+pub(super) struct Catalog {
+    directory: Directory,
+    pub ledger_id: LedgerId,
+    /// The content of the file [`FILE_NAME`]. Records of the arrays beyond it are not valid.
+    position: RwLock<Arc<Position>>,
+    /// A copy of the position's stream sizes, which every read loads.
+    archived_sizes: PerStream<AtomicU64>,
+    /// The end of each segment.
+    boundaries: RecordArray<Boundary>,
+    pub page_hashes: RecordArray<Digest>,
+    /// By [`MerkleLog`], in post-order.
+    upper_nodes: [RecordArray<Digest>; 2],
+}
+
+impl Catalog {
+    pub fn open(directory: &Directory, ledger_id: LedgerId) -> Result<Self> {
+        let position = directory.open_file_if_exists(FILE_NAME)?.as_ref().map(read_frame_file).transpose()?;
+        let boundaries = RecordArray::open(directory, "archive-segments")?;
+        if position.is_none() && boundaries.len() > 0 {
+            return Err(StoreError::from_io(directory.get_path(FILE_NAME), io::ErrorKind::NotFound.into()));
+        }
+        let position = position.unwrap_or_else(|| Position {
+            segment_count: 0,
+            boundary: Boundary::default(),
+            block_hash: ledger_id.0,
+            frontiers: Default::default(),
+        });
+        let catalog = Self {
+            directory: directory.clone(),
+            ledger_id,
+            archived_sizes: position.boundary.stream_sizes.map(AtomicU64::new),
+            boundaries,
+            page_hashes: RecordArray::open(directory, "archive-hashes")?,
+            upper_nodes: [
+                RecordArray::open(directory, "archive-ledger-nodes")?,
+                RecordArray::open(directory, "archive-history-nodes")?,
+            ],
+            position: RwLock::new(Arc::new(position.clone())),
+        };
+        catalog.boundaries.truncate(position.segment_count)?;
+        catalog.page_hashes.truncate(position.boundary.page_count)?;
+        for (array, frontier) in catalog.upper_nodes.iter().zip(&position.frontiers) {
+            array.truncate(count_nodes(frontier.get_leaf_count() >> MIN_UPPER_LEVEL))?;
+        }
+        Ok(catalog)
+    }
+
+    pub fn get_position(&self) -> Arc<Position> {
+        self.position.read().clone()
+    }
+
+    pub fn get_deleted_size(&self, stream_index: usize) -> u64 {
+        count_deletable_bytes(stream_index, self.archived_sizes[stream_index].load(Ordering::SeqCst))
+    }
+
+    /// Durably adds the segment that ends at `position`, and directs its reads to the archive.
+    pub fn append_segment(&self, position: Position, hashes: &[Digest], upper_nodes: &[Vec<Digest>; 2]) -> Result<()> {
+        // The file exists before any boundary, so that its loss is not taken for an empty archive.
+        if self.boundaries.len() == 0 {
+            self.directory.replace_file(FILE_NAME, &encode_frame(&*self.get_position()))?;
+        }
+        self.boundaries.append(&[position.boundary])?;
+        self.boundaries.file.sync_data()?;
+        for (array, records) in
+            self.upper_nodes.iter().zip(upper_nodes.iter().map(Vec::as_slice)).chain([(&self.page_hashes, hashes)])
+        {
+            array.append(records)?;
+            array.file.sync_data()?;
+        }
+        self.directory.replace_file(FILE_NAME, &encode_frame(&position))?;
+        let sizes = position.boundary.stream_sizes;
+        *self.position.write() = Arc::new(position);
+        self.archived_sizes.iter().zip(sizes).for_each(|(archived, size)| archived.store(size, Ordering::SeqCst));
+        Ok(())
+    }
+
+    pub fn read_segment(&self, index: u64) -> Result<Segment> {
+        let start = index.checked_sub(1).map(|previous| self.boundaries.read_record(previous)).transpose()?;
+        Ok(Segment { start: start.unwrap_or_default(), end: self.boundaries.read_record(index)? })
+    }
+
+    /// Returns the index of the segment that holds the archived byte at `offset` of stream `stream_index`.
+    pub fn find_segment(&self, stream_index: usize, offset: u64) -> Result<u64> {
+        find_first(0..self.get_position().segment_count, |index| {
+            Ok(self.boundaries.read_record(index)?.stream_sizes[stream_index] > offset)
+        })
+    }
+
+    /// Returns the local copy of an archived node, if there is an intact one.
+    ///
+    /// The archived nodes in the path of a leaf that is not archived are all in the frontier.
+    pub fn find_node(&self, log: MerkleLog, level: u32, index: u64) -> Option<Digest> {
+        let position = self.get_position();
+        let frontier = &position.frontiers[log as usize];
+        if index >= frontier.get_leaf_count() >> level {
+            return None;
+        }
+        let root =
+            frontier.list_nodes().find(|&(root_level, root_index, _)| (root_level, root_index) == (level, index));
+        root.map(|(_, _, node)| node).or_else(|| {
+            let upper_index = get_post_order_index(level.checked_sub(MIN_UPPER_LEVEL)?, index);
+            self.upper_nodes[log as usize].read_record(upper_index).ok()
+        })
+    }
+}
+
+/// Returns the first of `indexes` for which the monotonic `predicate` holds, or their end.
+pub(super) fn find_first(mut indexes: Range<u64>, predicate: impl Fn(u64) -> Result<bool>) -> Result<u64> {
+    while !indexes.is_empty() {
+        let middle = indexes.start.midpoint(indexes.end);
+        indexes = if predicate(middle)? { indexes.start..middle } else { middle + 1..indexes.end };
+    }
+    Ok(indexes.start)
+}

@@ -1,0 +1,146 @@
+//! Everything that reads history, after all seven banks have deleted their local copies of it.
+
+use crate::common::{EXECUTABLE, TIMEOUT, commit_order, retry_until_ok, wait_until};
+use crate::network::{HOME_BANK, Network};
+use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text};
+use septet_config::BankDirectory;
+use septet_console::model::{OfficerRole, OrderRequest};
+use septet_crypto::{AccountId, BankId};
+use septet_ledger::{OrderKind, Role};
+use septet_node::validator::get_store_directory;
+use std::{ffi::OsStr, fs, path::PathBuf};
+use tokio::process::Command;
+
+/// It archives to the server of `scripts/with-s3-server` if that runs, and else to a directory like the others.
+const S3_BANK: BankId = BankId::ALL[0];
+
+fn configure_archive(bank: &BankDirectory) {
+    let path = bank.path.join("bank.toml");
+    let mut text = fs::read_to_string(&path).unwrap();
+    text = text.replace("retention_seconds = 604800", "retention_seconds = 1");
+    text = text.replace("segment_size = 16777216", "segment_size = 4096");
+    if let Some(s3_path) = std::env::var_os("SEPTET_TEST_S3_CONFIG").filter(|_| bank.get_bank() == S3_BANK) {
+        text += &format!("\n[archive.s3]\n{}", fs::read_to_string(s3_path).unwrap());
+    }
+    fs::write(path, text).unwrap();
+}
+
+async fn read_metric(bank: &BankDirectory, name: &str) -> Option<f64> {
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let url = format!("http://{}/metrics", bank.config.get_metrics_address(Role::Validator, 0));
+    let exposition = client.get(url).send().await.ok()?.text().await.ok()?;
+    exposition.lines().find(|line| line.starts_with(&format!("{name}{{")))?.rsplit(' ').next()?.parse().ok()
+}
+
+async fn wait_for_metric(bank: &BankDirectory, name: &str, min_value: f64) {
+    wait_until(name, async || read_metric(bank, name).await.is_some_and(|value| value >= min_value)).await;
+}
+
+/// Adds deposits to `account_id` until each of `banks` has archived the present block.
+async fn wait_until_archived(network: &Network, banks: &[BankDirectory], account_id: AccountId) {
+    let height = network.get_checkpoint().await.height.0 as f64;
+    for bank in banks {
+        wait_until("the bank has archived the block", async || {
+            network.make_deposit(account_id, 1).await;
+            read_metric(bank, "septet_archive_height").await.is_some_and(|archived| archived >= height)
+        })
+        .await;
+    }
+}
+
+async fn run_septet(arguments: &str, paths: &[impl AsRef<OsStr>]) -> Result<(), String> {
+    let output = Command::new(EXECUTABLE).args(arguments.split(' ')).args(paths).output().await.unwrap();
+    output.status.success().then_some(()).ok_or_else(|| String::from_utf8_lossy(&output.stderr).into_owned())
+}
+
+async fn audit_ledger(bank: &BankDirectory) -> Result<(), String> {
+    run_septet("audit ledger --directory", &[&bank.path]).await
+}
+
+fn find_first_object(network: &Network, bank: &BankDirectory) -> PathBuf {
+    let directory = bank.path.join(format!("data/archive/{}/00000000", network.devnet.network.genesis.get_ledger_id()));
+    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).min().unwrap()
+}
+
+async fn check_reveal(network: &Network, user: &User, reference: &str) {
+    let order_id = commit_order(&network.devnet, &OrderRequest::new_sample(OrderKind::Reveal, "1", [reference])).await;
+    let officer = network.sign_in(S3_BANK, OfficerRole::Maker);
+    let rows = retry_until_ok(async || officer.get_all_result_rows(order_id).await).await;
+    let (rows, sender) = (serde_json::to_string(&rows).unwrap(), user.get_address().account_id.to_string());
+    assert!(rows.contains(reference) && rows.contains(&sender), "{rows}");
+
+    let bank_path = &network.devnet.get_bank(S3_BANK).path;
+    let bundle = user.get_path("evidence.bundle");
+    let paths = [bundle.clone(), "--credentials".into(), bank_path.join("officers/maker-1.json")];
+    retry_until_ok(async || run_septet(&format!("order download {order_id} evidence --output"), &paths).await).await;
+    run_septet("audit verify", &[bundle, "--genesis".into(), bank_path.join("genesis.json")]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn serves_and_repairs_archived_history_and_pays_without_an_archive() {
+    let mut network =
+        Network::start_with_genesis(|_| {}, |devnet| devnet.banks.iter().for_each(configure_archive)).await;
+    let banks = network.devnet.banks.clone();
+    let (payer, payee, filler) =
+        tokio::join!(User::create(&network, 10_000), User::create(&network, 0), User::create(&network, 0));
+    let filler_account = filler.get_address().account_id;
+    let request = payee.create_request("12.50", "archived").await;
+    let reference = get_text(&payer.run_command(&["pay", &request]).await["reference"]);
+    network.wait_for_all_banks().await;
+    wait_until_archived(&network, &banks, filler_account).await;
+    for bank in &banks {
+        let log = fs::read(get_store_directory(bank).join("log.000000")).unwrap();
+        assert!(log[..4_096].iter().all(|&byte| byte == 0), "bank {} has deleted nothing", bank.get_bank());
+    }
+
+    assert_eq!(payee.sync_balance().await, "12.50");
+    payer.delete_wallet().await;
+    assert_eq!(payer.run_command(&RESTORE_WITHOUT_SCAN).await["balance"]["available"], "87.50");
+    payer.run_command(&["receipt", &reference, "--output", "receipt"]).await;
+    assert_eq!(payer.run_command(&["verify-receipt", "receipt"]).await["amount"], "12.50");
+    check_reveal(&network, &payer, &reference).await;
+    audit_ledger(&banks[S3_BANK.to_index()]).await.unwrap();
+
+    // A file in the place of its directory makes every call of the home bank's archive fail.
+    let home_bank = &banks[HOME_BANK.to_index()];
+    let [archive_path, moved_path] = ["data/archive", "data/moved"].map(|name| home_bank.path.join(name));
+    wait_until("the directory is replaced", async || {
+        let _ = fs::rename(&archive_path, &moved_path).or_else(|_| fs::remove_dir_all(&archive_path));
+        fs::write(&archive_path, "").is_ok()
+    })
+    .await;
+    wait_until_archived(&network, &banks[..1], filler_account).await;
+    wait_for_metric(home_bank, "septet_archive_failing", 1.0).await;
+    let archived_height = read_metric(home_bank, "septet_archive_height").await;
+    payer.run_command(&["pay", &payee.create_request("1", "outage").await]).await;
+    assert_eq!(read_metric(home_bank, "septet_archive_height").await, archived_height);
+    fs::remove_file(&archive_path).unwrap();
+    wait_until("the directory is restored", async || {
+        let _ = fs::remove_dir_all(&archive_path);
+        fs::rename(&moved_path, &archive_path).is_ok()
+    })
+    .await;
+
+    // Two banks lose their disks with their archives, and a third loses an object.
+    let object_path = find_first_object(&network, &banks[1]);
+    let object = fs::read(&object_path).unwrap();
+    // The restart empties the bank's cache of pages.
+    network.cluster.kill_bank(banks[1].get_bank());
+    fs::remove_file(&object_path).unwrap();
+    network.cluster.start_bank(banks[1].get_bank()).unwrap();
+    network.cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    for bank in &BankId::ALL[5..] {
+        network.cluster.kill_bank(*bank);
+        network.cluster.wipe_bank(*bank).unwrap();
+        network.cluster.start_bank(*bank).unwrap();
+    }
+    network.cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    wait_until_archived(&network, &banks, filler_account).await;
+    for bank in [&banks[1], home_bank, &banks[5], &banks[6]] {
+        retry_until_ok(async || audit_ledger(bank).await).await;
+        wait_until("the bank has the object", async || fs::read(find_first_object(&network, bank)).unwrap() == object)
+            .await;
+    }
+    wait_for_metric(&banks[1], "septet_store_history_repairs_total", 1.0).await;
+    network.cluster.check_alive().unwrap();
+}
