@@ -176,6 +176,11 @@ pub fn invert_batch<F: Lanes>(values: &mut [F]) {
 
 /// Like [`invert_batch`], except that a zero makes its lane zero in all values.
 pub fn invert_nonzero_batch<F: Lanes>(values: &mut [F]) {
+    divide_nonzero_batch(F::one(), values);
+}
+
+/// Like [`invert_nonzero_batch`], and multiplies every inverse by `numerator` with one multiplication in total.
+pub fn divide_nonzero_batch<F: Lanes>(numerator: F, values: &mut [F]) {
     let Some((first, others)) = values.split_first_mut() else { return };
     let mut prefixes = Vec::with_capacity(others.len());
     fuse!(F, {
@@ -183,7 +188,7 @@ pub fn invert_nonzero_batch<F: Lanes>(values: &mut [F]) {
             prefixes.push(*first);
             *first = *first * *value;
         }
-        *first = first.invert();
+        *first = first.invert() * numerator;
         for (value, prefix) in others.iter_mut().zip(&prefixes).rev() {
             (*first, *value) = (*first * *value, *first * *prefix);
         }

@@ -36,7 +36,7 @@ pub use backend::{Backend, BackendKind, FORCE_PORTABLE_VARIABLE};
 pub use ifma::Ifma;
 pub use lanes::{
     BaseLanes, Lanes, MAX_LANE_COUNT, MAX_PRODUCT_COUNT, MAX_TERM_COUNT, Mask, PrimeLanes, ScalarLanes, build_mask,
-    invert_batch, invert_nonzero_batch, is_lane_set,
+    divide_nonzero_batch, invert_batch, invert_nonzero_batch, is_lane_set,
 };
 pub use portable::{Fp, Fr, Portable};
 pub use quadratic::Quadratic;

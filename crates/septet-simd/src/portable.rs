@@ -5,6 +5,7 @@ use std::{
     mem::MaybeUninit,
     ops::{Add, Mul, Neg, Sub},
     ptr,
+    sync::LazyLock,
 };
 
 use blst::{blst_fp, blst_fp2, blst_fr};
@@ -116,7 +117,9 @@ macro_rules! implement_field {
             }
 
             fn one() -> Self {
-                Self::from_integers(|_| std::array::from_fn(|index| u64::from(index == 0)))
+                static ONE: LazyLock<$field> =
+                    LazyLock::new(|| $field::from_integers(|_| std::array::from_fn(|index| u64::from(index == 0))));
+                *ONE
             }
 
             fn from_fn(get_element: impl Fn(usize) -> Self) -> Self {

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use septet_simd::{Lanes, MAX_LANE_COUNT, Mask, build_mask, fuse, invert_nonzero_batch, is_lane_set};
 use zeroize::Zeroizing;
 
-use super::{curve::BlsCurve, point::Projective};
+use super::{affine::add_with_slope, curve::BlsCurve, point::Projective};
 use crate::{
     curve::{Affine, LibrarySum, PackedPoint, PointSum, ScalarOf, export_points},
     integer::{convert_scalar, count_bits, get_digit_count, get_signed_digit},
@@ -187,14 +187,13 @@ fn add_pairs<C: BlsCurve>(
         let first = Affine::<C>::gather(|lane| &operands[lane][0]);
         let mut second = Affine::<C>::gather(|lane| &operands[lane][1]);
         second.negate_lanes(has_opposite_signs);
-        let (x_sum, mut numerator, mut is_finite) = (first.x + second.x, second.y - first.y, Mask::MAX);
+        let mut numerator = second.y - first.y;
+        let mut is_finite = Mask::MAX;
         if has_equal_x != 0 {
             is_finite = !has_equal_x | numerator.is_zero();
             numerator = C::Field::select(has_equal_x, first.x.square().scale(3), numerator);
         }
-        let slope = numerator * *denominator_inverse;
-        let x = (slope.square() - x_sum).normalize();
-        Affine::<C> { x, y: (slope * (first.x - x) - first.y).normalize() }.scatter(sums);
+        add_with_slope(&first, &second.x, &(numerator * *denominator_inverse)).scatter(sums);
         is_finite
     })
 }

@@ -15,6 +15,9 @@ pub static FROBENIUS_COEFFICIENTS: LazyLock<[Quadratic<Fp>; 6]> = LazyLock::new(
     array::from_fn(|index| raise_to_power(&first, &[index as u64]))
 });
 
+/// The inverse of 2.
+pub static HALF: LazyLock<Fp> = LazyLock::new(|| Fp::one().scale(2).invert());
+
 /// Returns the cube root of unity `beta` for which `(beta * x, y) = [-z^2] (x, y)` in G1.
 pub fn get_cube_root() -> Fp {
     FROBENIUS_COEFFICIENTS[2].imaginary.square()

@@ -1,5 +1,6 @@
 //! The groups G1 and G2 of BLS12-381.
 
+pub mod affine;
 pub mod buckets;
 pub mod constants;
 pub mod curve;

@@ -2,6 +2,7 @@
 
 use std::array;
 
+use blst::{blst_fp6, blst_fp12};
 use septet_simd::{BaseLanes, Lanes, Mask, Quadratic};
 
 use super::{
@@ -47,7 +48,16 @@ impl<F: BaseLanes> Cyclotomic for Fp12<F> {
 
 /// Returns the lanes whose pairing value is one.
 pub fn is_each_lane_one<F: BaseLanes>(miller_value: &Fp12<F>) -> Mask {
+    if F::LANE_COUNT == 1 {
+        return Mask::from(convert_first_lane(miller_value).final_exp() == blst_fp12::default());
+    }
     apply_hard_part(&apply_easy_part(miller_value)).is_one()
+}
+
+/// `blst` stores the even powers of `w`, then the odd ones. Its default element is one.
+fn convert_first_lane<F: BaseLanes>(value: &Fp12<F>) -> blst_fp12 {
+    let get_coefficient = |power: usize| value.0[power].to_elements().next().expect("a value has a lane").into();
+    blst_fp12 { fp6: [0, 1].map(|parity| blst_fp6 { fp2: [0, 2, 4].map(|power| get_coefficient(power + parity)) }) }
 }
 
 /// Returns whether the product of all lanes' pairing values is one.

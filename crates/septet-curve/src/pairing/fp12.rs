@@ -17,6 +17,12 @@ pub struct Line<F> {
     pub y_factor: Quadratic<F>,
 }
 
+/// The value `2 * half_constant + 2 * half_quadratic * w^2 + w^3` of a line.
+pub struct MonicLine<F> {
+    pub half_constant: Quadratic<F>,
+    pub half_quadratic: Quadratic<F>,
+}
+
 /// The coefficient of each power of `w`.
 #[derive(Clone, Copy)]
 pub struct Fp12<F>(pub [Quadratic<F>; COEFFICIENT_COUNT]);
@@ -89,6 +95,41 @@ impl<F: BaseLanes> Fp12<F> {
                 [own[(power + 3) % COEFFICIENT_COUNT], if power < 3 { wrapped_3 } else { line_3 }],
             ]);
         }
+    }
+
+    /// Multiplies by `line` with eight products in `Fp2`. The even and the odd coefficients each form a polynomial of
+    /// degree 2 in `w^2`, whose product with the line's even part is interpolated from 0, 1, -1 and infinity.
+    #[inline(never)]
+    pub fn multiply_by_monic_line(&mut self, line: &MonicLine<F>) {
+        fuse!(F, {
+            let MonicLine { half_constant, half_quadratic } = line;
+            let [line_at_zero, line_at_infinity] =
+                [half_constant.scale(2).to_factor(), half_quadratic.scale(2).to_factor()];
+            let half_line_at_one = (*half_constant + *half_quadratic).to_factor();
+            let half_line_at_minus_one = (*half_constant - *half_quadratic).to_factor();
+            let own = &self.0;
+            let mut product = [
+                own[3].multiply_by_nonresidue(),
+                own[4].multiply_by_nonresidue(),
+                own[5].multiply_by_nonresidue(),
+                own[0],
+                own[1],
+                own[2],
+            ];
+            for parity in 0..2 {
+                let [low, middle, high] = [&own[parity], &own[parity + 2], &own[parity + 4]];
+                let outer = *low + *high;
+                let at_zero = Quadratic::sum_products(&[[&low.to_factor(), &line_at_zero]]);
+                let at_infinity = Quadratic::sum_products(&[[&high.to_factor(), &line_at_infinity]]);
+                let at_one = Quadratic::sum_products(&[[&(outer + *middle).to_factor(), &half_line_at_one]]);
+                let at_minus_one =
+                    Quadratic::sum_products(&[[&(outer - *middle).to_factor(), &half_line_at_minus_one]]);
+                product[parity] = (product[parity] + at_zero + at_infinity.multiply_by_nonresidue()).normalize();
+                product[parity + 2] = (product[parity + 2] + at_one - at_minus_one - at_infinity).normalize();
+                product[parity + 4] = (product[parity + 4] + at_one + at_minus_one - at_zero).normalize();
+            }
+            self.0 = product;
+        });
     }
 
     /// Returns the inverse, or zero for zero, through the norms to `Fp6 = Fp2[w^2]` and to `Fp2`.

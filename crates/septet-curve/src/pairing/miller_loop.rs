@@ -1,8 +1,10 @@
 //! The Miller loop of many pairs, with one accumulator per lane.
 
+use std::ops::BitAnd;
+
 use septet_simd::{BaseLanes, Lanes, Mask, Quadratic, fuse};
 
-use super::fp12::{Fp12, Line};
+use super::{affine_lines::{AffineLine, AffineLineGenerator, LineArgument}, fp12::{Fp12, Line}};
 use crate::bls::{
     constants::{FROBENIUS_COEFFICIENTS, iterate_parameter_bits},
     curve::{G1, G2},
@@ -13,8 +15,10 @@ use crate::curve::{Affine, PointSum};
 /// The arguments of one pairing per lane.
 pub type PointPair<F> = (Affine<G1<F>>, Affine<G2<F>>);
 
+type PreparedPair<'a, F> = (Affine<G1<F>>, &'a PreparedLines<F>);
+
 #[derive(Clone, Copy, PartialEq)]
-enum Step {
+pub enum Step {
     Double,
     Add,
 }
@@ -23,7 +27,7 @@ fn iterate_steps() -> impl Iterator<Item = Step> {
     iterate_parameter_bits().flat_map(|is_set| [Some(Step::Double), is_set.then_some(Step::Add)]).flatten()
 }
 
-/// Computes `[|z|] base` and the line of each step.
+/// Computes `[|z|] base` and the line of each step, without inversions.
 struct LineGenerator<'a, F: BaseLanes> {
     base: &'a Affine<G2<F>>,
     multiple: Projective<G2<F>>,
@@ -63,23 +67,26 @@ impl<'a, F: BaseLanes> LineGenerator<'a, F> {
             Line { constant, x_factor: -y_difference, y_factor: x_difference }
         })
     }
+}
 
-    /// After the last step, returns the lanes where `base` is in G2, by the test that `blst` uses: `psi(Q) = [z] Q`.
-    fn is_in_subgroup(&self) -> Mask {
-        let [x_factor, y_factor] = [2, 3].map(|power| Quadratic::splat(FROBENIUS_COEFFICIENTS[power]));
-        let Projective { x, y, z } = self.multiple;
-        (x * x_factor - self.base.x.conjugate() * z).is_zero() & (y * y_factor + self.base.y.conjugate() * z).is_zero()
-    }
+/// Returns the lanes where `base` is in G2, given `multiple = [|z|] base`, by the test that `blst` uses:
+/// `psi(Q) = [z] Q`.
+fn is_in_subgroup<F: BaseLanes>(base: &Affine<G2<F>>, multiple: &Projective<G2<F>>) -> Mask {
+    let [x_factor, y_factor] = [2, 3].map(|power| Quadratic::splat(FROBENIUS_COEFFICIENTS[power]));
+    let Projective { x, y, z } = *multiple;
+    (x * x_factor - base.x.conjugate() * z).is_zero() & (y * y_factor + base.y.conjugate() * z).is_zero()
 }
 
 /// The lines of fixed G2 points.
-pub struct PreparedLines<F>(Vec<Line<F>>);
+pub struct PreparedLines<F>(Vec<AffineLine<F>>);
 
 impl<F: BaseLanes> PreparedLines<F> {
-    /// No lane of `point` may be the identity.
+    /// Every lane of `point` must be in G2 and not the identity.
     pub fn new(point: &Affine<G2<F>>) -> Self {
-        let mut generator = LineGenerator::new(point);
-        Self(iterate_steps().map(|step| generator.advance(step)).collect())
+        let mut generator = AffineLineGenerator::new(vec![*point]);
+        let mut lines = Vec::new();
+        iterate_steps().for_each(|step| generator.advance(step, |_, line| lines.push(*line)));
+        Self(lines)
     }
 }
 
@@ -87,25 +94,59 @@ impl<F: BaseLanes> PreparedLines<F> {
 /// is in G2. The sign of `z` is ignored, which inverts the pairing value.
 ///
 /// First points must be in G1, and second points on the curve and not the identity. A first point that is the identity
-/// leaves only a factor in `Fp2`, which the final exponentiation removes.
+/// leaves only a factor in `Fp4`, which the final exponentiation removes.
 pub fn run_miller_loop<F: BaseLanes>(
     pairs: &[PointPair<F>],
-    prepared_pairs: &[(Affine<G1<F>>, &PreparedLines<F>)],
+    prepared_pairs: &[PreparedPair<F>],
 ) -> (Fp12<F>, Mask) {
+    // One inversion of all lanes costs about as much as affine steps save in `LANE_COUNT` items of `pairs`.
+    if pairs.len() > F::LANE_COUNT {
+        run_affine_steps(pairs, prepared_pairs)
+    } else {
+        run_projective_steps(pairs, prepared_pairs)
+    }
+}
+
+fn run_projective_steps<F: BaseLanes>(pairs: &[PointPair<F>], prepared_pairs: &[PreparedPair<F>]) -> (Fp12<F>, Mask) {
     let mut generators: Vec<_> = pairs.iter().map(|(point, base)| (point, LineGenerator::new(base))).collect();
+    let product = accumulate_lines(prepared_pairs, |product, step| {
+        for (point, generator) in &mut generators {
+            product.multiply_by_line(&generator.advance(step), &point.x, &point.y);
+        }
+    });
+    let masks = generators.iter().map(|(_, generator)| is_in_subgroup(generator.base, &generator.multiple));
+    (product, masks.fold(F::ALL_LANES, Mask::bitand))
+}
+
+fn run_affine_steps<F: BaseLanes>(pairs: &[PointPair<F>], prepared_pairs: &[PreparedPair<F>]) -> (Fp12<F>, Mask) {
+    let arguments = LineArgument::convert_all(pairs.iter().map(|(point, _)| point));
+    let mut generator = AffineLineGenerator::new(pairs.iter().map(|(_, base)| *base).collect());
+    let product = accumulate_lines(prepared_pairs, |product, step| {
+        generator.advance(step, |index, line| product.multiply_by_monic_line(&line.evaluate(&arguments[index])));
+    });
+    let masks = pairs.iter().zip(generator.multiples).map(|((_, base), Affine { x, y })| {
+        is_in_subgroup(base, &Projective { x, y, z: Quadratic::one() })
+    });
+    (product, masks.chain(generator.is_defined).fold(F::ALL_LANES, Mask::bitand))
+}
+
+/// Runs the loop. `multiply_by_lines` multiplies by one step's lines of the pairs that are not prepared.
+fn accumulate_lines<F: BaseLanes>(
+    prepared_pairs: &[PreparedPair<F>],
+    mut multiply_by_lines: impl FnMut(&mut Fp12<F>, Step),
+) -> Fp12<F> {
+    let arguments = LineArgument::convert_all(prepared_pairs.iter().map(|(point, _)| point));
     let mut product = Fp12::one();
     for (step_index, step) in iterate_steps().enumerate() {
         if step == Step::Double && step_index > 0 {
             product.square_in_place();
         }
-        for (point, generator) in &mut generators {
-            product.multiply_by_line(&generator.advance(step), &point.x, &point.y);
-        }
-        for (point, lines) in prepared_pairs {
-            product.multiply_by_line(&lines.0[step_index], &point.x, &point.y);
+        multiply_by_lines(&mut product, step);
+        for ((_, lines), argument) in prepared_pairs.iter().zip(&arguments) {
+            product.multiply_by_monic_line(&lines.0[step_index].evaluate(argument));
         }
     }
-    (product, generators.iter().fold(F::ALL_LANES, |mask, (_, generator)| mask & generator.is_in_subgroup()))
+    product
 }
 
 #[cfg(test)]
@@ -119,8 +160,10 @@ mod tests {
 
     fn check_subgroup_mask<F: BaseLanes>(points: &[G2Affine]) {
         for group in points.chunks_exact(F::LANE_COUNT) {
-            let (_, actual) = run_miller_loop::<F>(&[(Affine::load(&[]), Affine::load(group))], &[]);
-            assert_eq!(actual, build_mask(group.iter().map(|point| point.is_torsion_free().into())));
+            let pairs = [(Affine::load(&[]), Affine::load(group))];
+            let expected = build_mask(group.iter().map(|point| point.is_torsion_free().into()));
+            assert_eq!(run_projective_steps::<F>(&pairs, &[]).1, expected);
+            assert_eq!(run_affine_steps::<F>(&pairs, &[]).1, expected);
         }
     }
 

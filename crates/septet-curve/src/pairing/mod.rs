@@ -1,5 +1,6 @@
 //! Products of optimal ate pairings.
 
+mod affine_lines;
 mod final_exponentiation;
 mod fp12;
 mod miller_loop;

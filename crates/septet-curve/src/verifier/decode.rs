@@ -12,7 +12,7 @@ use crate::bls::{
     curve::{G1, G2},
     decompress::{G1_SIZE, G2_SIZE, decompress_g1, decompress_g2},
 };
-use crate::curve::{Affine, PackedPoint, normalize_points};
+use crate::curve::{Affine, PackedPoint};
 
 /// A decoded proof whose points `A` and `C` are in G1. The Miller loop checks that `B` is in G2.
 pub struct WeightedProof<'a, F: BaseLanes> {
@@ -51,15 +51,10 @@ fn decode_g1_points<F: BaseLanes>(items: &[BatchItem], weights: &[Weight]) -> Ve
     let encodings: Vec<_> =
         items.iter().flat_map(|item| [&item.proof[..G1_SIZE], &item.proof[G1_SIZE + G2_SIZE..]]).collect();
     let weights: Vec<_> = weights.iter().flat_map(|weight| [weight; 2]).collect();
-    let mut products = Vec::with_capacity(encodings.len().div_ceil(F::LANE_COUNT));
-    let mut validity = Vec::with_capacity(encodings.len());
-    for (encodings, weights) in encodings.chunks(F::LANE_COUNT).zip(weights.chunks(F::LANE_COUNT)) {
-        let (point, is_on_curve) = decompress_g1::<F>(encodings);
-        let (product, is_in_subgroup) = multiply_and_check(&point, weights);
-        products.push(product);
-        validity.extend((0..encodings.len()).map(|lane| is_lane_set(is_on_curve & is_in_subgroup, lane)));
-    }
-    let products = normalize_points(&products);
+    let (points, is_on_curve): (Vec<_>, Vec<_>) = encodings.chunks(F::LANE_COUNT).map(decompress_g1::<F>).unzip();
+    let (products, is_in_subgroup) = multiply_and_check(&points, &weights);
+    let masks = is_on_curve.iter().zip(is_in_subgroup).map(|(is_on_curve, is_in_subgroup)| is_on_curve & is_in_subgroup);
+    let validity = masks.flat_map(|mask| (0..F::LANE_COUNT).map(move |lane| is_lane_set(mask, lane)));
     products.iter().flat_map(Affine::pack).zip(validity).map(|(point, is_valid)| is_valid.then_some(point)).collect()
 }
 

@@ -27,18 +27,22 @@ use rand::{
     CryptoRng,
     distr::{Distribution, Uniform},
 };
-use septet_simd::{BaseLanes, Mask, build_mask};
+use septet_simd::{BaseLanes, Mask, build_mask, fuse};
 
 use crate::bls::{
+    affine::AffineBatch,
     constants::{PARAMETER, get_cube_root},
     curve::G1,
     point::Projective,
 };
-use crate::curve::{Affine, PointSum};
+use crate::curve::{Affine, PointSum, normalize_points};
 
 const DIGIT_COUNT: usize = 31;
 const WINDOW_BITS: usize = 4;
 const WINDOWS_PER_PASS: usize = 16;
+/// The number of points from which affine formulas save more than their 166 inversions cost, in one lane. In several
+/// lanes the projective formulas share reductions and are as fast.
+const MIN_AFFINE_POINT_COUNT: usize = 12;
 
 /// The scalar `(-1)^is_negative * lambda^rotation * 2^shift`, with `rotation` and `shift` below 3.
 #[derive(Clone, Copy)]
@@ -79,58 +83,141 @@ fn convert_to_scalar(value: u128) -> Scalar {
     Scalar::from_repr(bytes).expect("a 128-bit integer is below the modulus")
 }
 
-/// Multiplies each lane of `point` by its weight, and returns the lanes where `point` is in G1, by the test that `blst`
-/// uses: `(beta * x, y) = [-z^2] (x, y)`. The results are arbitrary in lanes that are the identity or not on the curve.
-pub fn multiply_and_check<F: BaseLanes>(point: &Affine<G1<F>>, weights: &[&Weight]) -> (Projective<G1<F>>, Mask) {
-    let beta = F::splat(get_cube_root());
-    let rotations = [F::one(), beta, beta.square()];
+/// Multiplies each lane of `points` by its item of `weights`, and returns the lanes that are in G1, by the test that
+/// `blst` uses: `(beta * x, y) = [-z^2] (x, y)`. The results are arbitrary in lanes that are the identity or not on the
+/// curve, and so are the products of lanes outside G1.
+pub fn multiply_and_check<F: BaseLanes>(
+    points: &[Affine<G1<F>>],
+    weights: &[&Weight],
+) -> (Vec<Affine<G1<F>>>, Vec<Mask>) {
+    if F::LANE_COUNT == 1 && points.len() >= MIN_AFFINE_POINT_COUNT {
+        multiply_affine(points, weights)
+    } else {
+        multiply_projective(points, weights)
+    }
+}
+
+fn multiply_projective<F: BaseLanes>(
+    points: &[Affine<G1<F>>],
+    weights: &[&Weight],
+) -> (Vec<Affine<G1<F>>>, Vec<Mask>) {
+    let rotations = get_rotations::<F>();
+    let multiply = |(point, weights): (&Affine<G1<F>>, &[&Weight])| {
+        let select = |multiples: &[Projective<G1<F>>; WINDOW_BITS], digit_index| {
+            let digits = DigitLanes::new(weights, digit_index);
+            let Affine { x, y } = digits.apply(|shift| [&multiples[shift].x, &multiples[shift].y], &rotations);
+            Projective { x, y, z: digits.select_shift(|shift| &multiples[shift].z) }
+        };
+        let [product, Projective { x, y, z }] =
+            compute_multiples(Projective::from_affine(point), Projective::double, Projective::add, select);
+        (product, (point.x * rotations[1] * z - x).is_zero() & (point.y * z + y).is_zero())
+    };
+    let (products, masks): (Vec<_>, _) = points.iter().zip(weights.chunks(F::LANE_COUNT)).map(multiply).unzip();
+    (normalize_points(&products), masks)
+}
+
+/// A zero denominator proves that a point `P` is outside G1. It needs two summands `a * P = b * P` or `a * P = -b * P`,
+/// but neither `a - b` nor `a + b` is a multiple of `r`. In the product by `|z|`, `0 < a < b < 2^64`. In the product
+/// by a weight, both are prefixes of digit strings, which are not zero by the argument at the top of this file.
+fn multiply_affine<F: BaseLanes>(points: &[Affine<G1<F>>], weights: &[&Weight]) -> (Vec<Affine<G1<F>>>, Vec<Mask>) {
+    let rotations = get_rotations::<F>();
+    let select = |multiples: &[AffineBatch<F>; WINDOW_BITS], digit_index| {
+        let summands = weights.chunks(F::LANE_COUNT).enumerate().map(|(index, weights)| {
+            let get_coordinates = |shift: usize| [&multiples[shift].points[index].x, &multiples[shift].points[index].y];
+            DigitLanes::new(weights, digit_index).apply(get_coordinates, &rotations)
+        });
+        AffineBatch { points: summands.collect(), is_defined: multiples[WINDOW_BITS - 1].is_defined.clone() }
+    };
+    let [product, multiple] =
+        compute_multiples(AffineBatch::new(points), AffineBatch::double, AffineBatch::add, select);
+    let masks = points.iter().zip(&multiple.points).enumerate().map(|(index, (point, Affine { x, y }))| {
+        let is_defined = product.is_defined[index] & multiple.is_defined[index];
+        is_defined & (point.x * rotations[1] - *x).is_zero() & (point.y + *y).is_zero()
+    });
+    let masks = masks.collect();
+    (product.points, masks)
+}
+
+/// Returns `[weight * base, z^2 * base]`. `select_summand(multiples, i)` must return `digit_i * multiples[0]`, where
+/// each item of `multiples` is twice the previous one.
+fn compute_multiples<P: Clone>(
+    base: P,
+    double: impl Fn(&P) -> P,
+    add: impl Fn(&P, &P) -> P,
+    select_summand: impl Fn(&[P; WINDOW_BITS], usize) -> P,
+) -> [P; 2] {
+    let accumulate = |sum: &mut Option<P>, summand: &P| match sum {
+        Some(sum) => *sum = add(sum, summand),
+        None => *sum = Some(summand.clone()),
+    };
     let mut product = None;
-    let mut multiples = [Projective::from_affine(point); WINDOW_BITS];
+    let mut multiples: [P; WINDOW_BITS] = array::from_fn(|_| base.clone());
     for pass in 0..2 {
         let mut parameter_multiple = None;
         for bit in 0..WINDOWS_PER_PASS * WINDOW_BITS {
             let (digit_index, shift) = (pass * WINDOWS_PER_PASS + bit / WINDOW_BITS, bit % WINDOW_BITS);
             if bit > 0 {
-                multiples[shift] = multiples[(bit - 1) % WINDOW_BITS].double();
+                multiples[shift] = double(&multiples[(bit - 1) % WINDOW_BITS]);
             }
             if PARAMETER >> bit & 1 == 1 {
                 accumulate(&mut parameter_multiple, &multiples[shift]);
             }
             if shift == WINDOW_BITS - 1 && digit_index < DIGIT_COUNT {
-                accumulate(&mut product, &select_summand(&multiples, &rotations, weights, digit_index));
+                accumulate(&mut product, &select_summand(&multiples, digit_index));
             }
         }
         multiples[0] = parameter_multiple.expect("the parameter is not zero");
     }
-    let Projective { x, y, z } = multiples[0];
-    let is_in_subgroup = (point.x * beta * z - x).is_zero() & (point.y * z + y).is_zero();
-    (product.expect("a weight has digits"), is_in_subgroup)
+    let [multiple, ..] = multiples;
+    [product.expect("a weight has digits"), multiple]
 }
 
-fn accumulate<F: BaseLanes>(sum: &mut Option<Projective<G1<F>>>, summand: &Projective<G1<F>>) {
-    match sum {
-        Some(sum) => *sum = sum.add(summand),
-        None => *sum = Some(*summand),
+/// Returns `[1, beta, beta^2]`.
+fn get_rotations<F: BaseLanes>() -> [F; 3] {
+    let beta = F::splat(get_cube_root());
+    [F::one(), beta, beta.square()]
+}
+
+/// One digit per lane. Item `i` of each array holds the lanes with the value `i + 1`.
+struct DigitLanes {
+    is_negative: Mask,
+    rotations: [Mask; 2],
+    shifts: [Mask; 2],
+}
+
+impl DigitLanes {
+    fn new(weights: &[&Weight], digit_index: usize) -> Self {
+        let digits = || weights.iter().map(|weight| weight.0[digit_index]);
+        Self {
+            is_negative: build_mask(digits().map(|digit| digit.is_negative)),
+            rotations: [1, 2].map(|rotation| build_mask(digits().map(|digit| digit.rotation == rotation))),
+            shifts: [1, 2].map(|shift| build_mask(digits().map(|digit| digit.shift == shift))),
+        }
+    }
+
+    fn select_shift<'a, F: BaseLanes>(&self, get_value: impl Fn(usize) -> &'a F) -> F {
+        select_lanes(self.shifts, get_value)
+    }
+
+    /// Returns `x` and `y` of `digit * P`, from those of `2^shift * P`.
+    fn apply<'a, F: BaseLanes>(
+        &self,
+        get_coordinates: impl Fn(usize) -> [&'a F; 2],
+        rotations: &[F; 3],
+    ) -> Affine<G1<F>> {
+        fuse!(F, {
+            let x = self.select_shift(|shift| get_coordinates(shift)[0]);
+            let mut y = self.select_shift(|shift| get_coordinates(shift)[1]);
+            y.negate_lanes(self.is_negative);
+            Affine { x: x * select_lanes(self.rotations, |rotation| &rotations[rotation]), y }
+        })
     }
 }
 
-/// Returns `digit * multiples[0]` in each lane.
-fn select_summand<F: BaseLanes>(
-    multiples: &[Projective<G1<F>>; WINDOW_BITS],
-    rotations: &[F; 3],
-    weights: &[&Weight],
-    digit_index: usize,
-) -> Projective<G1<F>> {
-    let digits = || weights.iter().map(|weight| weight.0[digit_index]);
-    let (mut summand, mut factor) = (multiples[0], rotations[0]);
-    for choice in [1, 2] {
-        summand.assign_lanes(build_mask(digits().map(|digit| digit.shift == choice)), &multiples[usize::from(choice)]);
-        let is_rotated = build_mask(digits().map(|digit| digit.rotation == choice));
-        factor = F::select(is_rotated, rotations[usize::from(choice)], factor);
-    }
-    summand.negate_lanes(build_mask(digits().map(|digit| digit.is_negative)));
-    summand.x = summand.x * factor;
-    summand
+/// Takes the lanes in `masks[i]` from `get_value(i + 1)`, and the others from `get_value(0)`.
+#[inline(always)]
+fn select_lanes<'a, F: BaseLanes>(masks: [Mask; 2], get_value: impl Fn(usize) -> &'a F) -> F {
+    fuse!(F, F::select(masks[1], *get_value(2), F::select(masks[0], *get_value(1), *get_value(0))))
 }
 
 #[cfg(test)]

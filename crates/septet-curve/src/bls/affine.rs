@@ -1,0 +1,69 @@
+//! Affine doubling and addition of many independent points, which share one inversion per operation.
+//!
+//! The formulas are exact for curve points whenever the slope's denominator is not zero. Both curves have odd order, so
+//! that denominator is zero only in an addition of points with equal `x`.
+
+use septet_simd::{BaseLanes, Lanes, Mask, fuse, divide_nonzero_batch};
+
+use super::{constants::HALF, curve::G1};
+use crate::curve::{Affine, Curve};
+
+/// Returns the sum of `point` and the point at `other_x` on the line through `point` with `slope`.
+#[inline(always)]
+pub fn add_with_slope<C: Curve>(point: &Affine<C>, other_x: &C::Field, slope: &C::Field) -> Affine<C> {
+    let x = (slope.square() - point.x - *other_x).normalize();
+    Affine { x, y: (*slope * (point.x - x) - point.y).normalize() }
+}
+
+/// Returns `3 / 2`. The tangent at `(x, y)` has the slope `x^2 * (3 / 2) / y`.
+pub fn get_tangent_factor<F: BaseLanes>() -> F {
+    F::splat(*HALF) + F::one()
+}
+
+/// Replaces each denominator by `numerator / denominator`, and removes from `masks` the lanes where it is zero. Those
+/// lanes' quotients are arbitrary.
+pub fn divide_batch<F: Lanes>(numerator: F, denominators: &mut [F], masks: &mut [Mask]) {
+    for (denominator, mask) in denominators.iter_mut().zip(masks) {
+        let is_zero = denominator.is_zero();
+        if is_zero != 0 {
+            *denominator = F::select(is_zero, F::one(), *denominator);
+            *mask &= !is_zero;
+        }
+    }
+    divide_nonzero_batch(numerator, denominators);
+}
+
+/// Finite points of G1's curve.
+#[derive(Clone)]
+pub struct AffineBatch<F: BaseLanes> {
+    pub points: Vec<Affine<G1<F>>>,
+    /// For each item of `points`, the lanes that derive from no zero denominator. The other lanes are arbitrary.
+    pub is_defined: Vec<Mask>,
+}
+
+impl<F: BaseLanes> AffineBatch<F> {
+    pub fn new(points: &[Affine<G1<F>>]) -> Self {
+        Self { points: points.to_vec(), is_defined: vec![F::ALL_LANES; points.len()] }
+    }
+
+    pub fn double(&self) -> Self {
+        let mut is_defined = self.is_defined.clone();
+        let mut quotients: Vec<_> = self.points.iter().map(|point| point.y).collect();
+        divide_batch(get_tangent_factor(), &mut quotients, &mut is_defined);
+        let double = |(point, quotient): (&Affine<G1<F>>, &F)| {
+            fuse!(F, add_with_slope(point, &point.x, &(point.x.square() * *quotient)))
+        };
+        Self { points: self.points.iter().zip(&quotients).map(double).collect(), is_defined }
+    }
+
+    pub fn add(&self, other: &Self) -> Self {
+        let mut is_defined: Vec<_> = self.is_defined.iter().zip(&other.is_defined).map(|(a, b)| a & b).collect();
+        let pairs = || self.points.iter().zip(&other.points);
+        let mut inverses: Vec<_> = pairs().map(|(first, second)| second.x - first.x).collect();
+        divide_batch(F::one(), &mut inverses, &mut is_defined);
+        let sums = pairs().zip(&inverses).map(|((first, second), inverse)| {
+            fuse!(F, add_with_slope(first, &second.x, &((second.y - first.y) * *inverse)))
+        });
+        Self { points: sums.collect(), is_defined }
+    }
+}
