@@ -30,6 +30,7 @@ mod ifma;
 mod lanes;
 mod portable;
 mod quadratic;
+mod words;
 
 pub use backend::{Backend, BackendKind, FORCE_PORTABLE_VARIABLE};
 #[cfg(target_arch = "x86_64")]

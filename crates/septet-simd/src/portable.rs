@@ -1,6 +1,7 @@
-//! The one-lane backend, on `blst`.
+//! The one-lane backend, on the multiplications and inversions of `blst`.
 
 use std::{
+    hint::black_box,
     iter,
     mem::MaybeUninit,
     ops::{Add, Mul, Neg, Sub},
@@ -10,9 +11,11 @@ use std::{
 
 use blst::{blst_fp, blst_fp2, blst_fr};
 use blstrs::Scalar;
-use subtle::{Choice, ConditionallySelectable};
 
-use crate::{Backend, BaseLanes, Lanes, MAX_LANE_COUNT, Mask, PrimeLanes, Quadratic, ScalarLanes};
+use crate::{
+    Backend, BaseLanes, Lanes, MAX_LANE_COUNT, Mask, PrimeLanes, Quadratic, ScalarLanes,
+    words::{add_modular, select_words, subtract_modular},
+};
 
 /// The backend that runs on every CPU.
 pub struct Portable;
@@ -88,19 +91,43 @@ impl Fr {
 macro_rules! implement_field {
     (
         $field:ident, $raw:ident, $word_count:literal;
-        $add:ident, $subtract:ident, $negate:ident, $multiply:ident, $square:ident, $invert:ident,
+        $multiply:ident, $square:ident, $invert:ident,
         $from_integer:ident, $to_integer:ident
     ) => {
-        implement_field!(@operator $field, Add, add, $add);
-        implement_field!(@operator $field, Sub, sub, $subtract);
-        implement_field!(@operator $field, Mul, mul, $multiply);
+        impl Add for $field {
+            type Output = Self;
+
+            #[inline(always)]
+            fn add(self, other: Self) -> Self {
+                Self::from_montgomery(add_modular(self.to_montgomery(), other.to_montgomery(), &Self::MODULUS))
+            }
+        }
+
+        impl Sub for $field {
+            type Output = Self;
+
+            #[inline(always)]
+            fn sub(self, other: Self) -> Self {
+                Self::from_montgomery(subtract_modular(self.to_montgomery(), other.to_montgomery(), &Self::MODULUS))
+            }
+        }
 
         impl Neg for $field {
             type Output = Self;
 
-            #[inline]
+            #[inline(always)]
             fn neg(self) -> Self {
-                Self(call_blst!($negate(&self.0.into(), true)).into())
+                // A constant operand would compile poorly; see `add_modular`.
+                black_box(Self::zero()) - self
+            }
+        }
+
+        impl Mul for $field {
+            type Output = Self;
+
+            #[inline(always)]
+            fn mul(self, other: Self) -> Self {
+                Self(call_blst!($multiply(&self.0.into(), &other.0.into())).into())
             }
         }
 
@@ -148,11 +175,7 @@ macro_rules! implement_field {
 
             #[inline]
             fn select(mask: Mask, if_set: Self, if_clear: Self) -> Self {
-                let (choice, mut words) = (Choice::from(mask & 1), if_clear.to_montgomery());
-                for (word, replacement) in words.iter_mut().zip(if_set.to_montgomery()) {
-                    word.conditional_assign(&replacement, choice);
-                }
-                Self::from_montgomery(words)
+                Self::from_montgomery(select_words(mask & 1 == 1, if_set.to_montgomery(), if_clear.to_montgomery()))
             }
 
             #[inline]
@@ -170,12 +193,27 @@ macro_rules! implement_field {
                 Self(call_blst!($square(&self.0.into())).into())
             }
 
-            #[inline]
+            // In place, because a copy of each square would wait for the stores of the multiplication.
+            fn square_repeatedly(&self, count: usize) -> Self {
+                let mut power: $raw = self.0.into();
+                let pointer = &raw mut power;
+                for _ in 0..count {
+                    // SAFETY: the pointer is valid for reads and writes, and `blst` allows the output to be the input.
+                    unsafe { blst::$square(pointer, pointer) };
+                }
+                Self(power.into())
+            }
+
+            #[inline(always)]
             fn scale(self, factor: u32) -> Self {
-                (0..factor.ilog2()).rev().fold(self, |sum, bit| match factor >> bit & 1 {
-                    0 => sum + sum,
-                    _ => sum + sum + self,
-                })
+                let mut sum = self;
+                for bit in (0..factor.ilog2()).rev() {
+                    sum = sum + sum;
+                    if factor >> bit & 1 == 1 {
+                        sum = sum + self;
+                    }
+                }
+                sum
             }
 
             #[inline]
@@ -183,9 +221,9 @@ macro_rules! implement_field {
                 *self
             }
 
-            #[inline]
+            #[inline(always)]
             fn sum_products(pairs: &[[&Self; 2]]) -> Self {
-                sum_all(pairs.iter().map(|&[left, right]| *left * *right))
+                sum_terms(pairs, |left, right| *left * *right)
             }
 
             fn invert(self) -> Self {
@@ -210,26 +248,16 @@ macro_rules! implement_field {
             }
         }
     };
-    (@operator $field:ident, $operator:ident, $method:ident, $function:ident) => {
-        impl $operator for $field {
-            type Output = Self;
-
-            #[inline]
-            fn $method(self, other: Self) -> Self {
-                Self(call_blst!($function(&self.0.into(), &other.0.into())).into())
-            }
-        }
-    };
 }
 
 implement_field!(
     Fp, blst_fp, 6;
-    blst_fp_add, blst_fp_sub, blst_fp_cneg, blst_fp_mul, blst_fp_sqr, blst_fp_inverse,
+    blst_fp_mul, blst_fp_sqr, blst_fp_inverse,
     blst_fp_from_uint64, blst_uint64_from_fp
 );
 implement_field!(
     Fr, blst_fr, 4;
-    blst_fr_add, blst_fr_sub, blst_fr_cneg, blst_fr_mul, blst_fr_sqr, blst_fr_inverse,
+    blst_fr_mul, blst_fr_sqr, blst_fr_inverse,
     blst_fr_from_uint64, blst_uint64_from_fr
 );
 
@@ -253,9 +281,14 @@ impl From<Quadratic<Fp>> for blst_fp2 {
     }
 }
 
-#[inline]
-fn sum_all<F: Lanes>(summands: impl Iterator<Item = F>) -> F {
-    summands.reduce(Add::add).unwrap_or_else(F::zero)
+/// Returns the sum of the products of one or more `pairs`.
+#[inline(always)]
+fn sum_terms<F: Lanes>(pairs: &[[&F; 2]], multiply: impl Fn(&F, &F) -> F) -> F {
+    let mut sum = multiply(pairs[0][0], pairs[0][1]);
+    for [left, right] in &pairs[1..] {
+        sum = sum + multiply(left, right);
+    }
+    sum
 }
 
 impl ScalarLanes for Fr {
@@ -273,14 +306,19 @@ impl BaseLanes for Fp {
         *value
     }
 
-    #[inline]
+    #[inline(always)]
     fn sum_quadratic_products(pairs: &[[&Quadratic<Self>; 2]]) -> Quadratic<Self> {
-        let multiply =
-            |&[left, right]: &[_; 2]| call_blst!(blst_fp2_mul(as_blst_pointer(left), as_blst_pointer(right)));
-        sum_all(pairs.iter().map(multiply).map(Quadratic::from))
+        sum_terms(pairs, |left, right| {
+            let mut product = MaybeUninit::<Quadratic<Self>>::uninit();
+            // SAFETY: as in `call_blst!`; `Quadratic<Fp>` has the layout of `blst_fp2`.
+            unsafe {
+                blst::blst_fp2_mul(product.as_mut_ptr().cast(), as_blst_pointer(left), as_blst_pointer(right));
+                product.assume_init()
+            }
+        })
     }
 
-    #[inline]
+    #[inline(always)]
     fn square_quadratic(value: &Quadratic<Self>) -> Quadratic<Self> {
         call_blst!(blst_fp2_sqr(as_blst_pointer(value))).into()
     }

@@ -7,7 +7,7 @@ use std::mem;
 
 use group::{CurveAffine, Group};
 use rayon::prelude::*;
-use septet_simd::{Lanes, MAX_LANE_COUNT, Mask, build_mask, fuse, invert_nonzero_batch, is_lane_set};
+use septet_simd::{Lanes, MAX_LANE_COUNT, Mask, build_mask, fuse, is_lane_set};
 use zeroize::Zeroizing;
 
 use super::{affine::add_with_slope, curve::BlsCurve, point::Projective};
@@ -18,8 +18,11 @@ use crate::{
 
 /// The number of additions that share an inversion. The queue and the buckets fit in a 1 MB cache.
 const QUEUE_CAPACITY: usize = 768;
-/// The cost of adding one bucket to its window's sum, in affine additions.
-const BUCKET_COST: usize = 4;
+/// The cost of one bucket in running sums, in affine additions.
+const RUNNING_SUM_COST: usize = 4;
+/// The number of buckets from which a weighted sum is split into rows and columns. Both counts are then at least
+/// [`MAX_LANE_COUNT`].
+const MIN_GRID_BUCKET_COUNT: usize = 512;
 const MAX_WINDOW_BITS: usize = 14;
 
 /// Returns the sum of `scalars[i] * points[i]`, with one `rayon` task per window.
@@ -32,7 +35,7 @@ pub fn sum_with_buckets<C: BlsCurve>(points: &[C::Point], scalars: &[ScalarOf<C>
     let bases: Vec<_> = points.par_chunks(MAX_LANE_COUNT).map(pack_points::<C>).collect();
 
     let bit_count = count_bits(integers.iter());
-    let estimate_cost = |bits: &usize| get_digit_count(bit_count, *bits) * (points.len() + (BUCKET_COST << (bits - 1)));
+    let estimate_cost = |bits: &usize| get_digit_count(bit_count, *bits) * (points.len() + estimate_bucket_cost(1 << (bits - 1)));
     let window_bits = (4..=MAX_WINDOW_BITS).min_by_key(estimate_cost).expect("the range is not empty");
     let sum_window = |window| {
         let mut buckets = Buckets::<C>::new(1 << (window_bits - 1));
@@ -43,6 +46,12 @@ pub fn sum_with_buckets<C: BlsCurve>(points: &[C::Point], scalars: &[ScalarOf<C>
     let windows = (0..get_digit_count(bit_count, window_bits)).into_par_iter().with_max_len(1);
     let window_sums: Vec<_> = windows.map(sum_window).collect();
     window_sums.into_iter().rfold(Group::identity(), |sum, window_sum| shift_left(sum, window_bits) + window_sum)
+}
+
+/// Returns the cost of a window's buckets, in affine additions. In a grid, each bucket takes part in two additions, of
+/// which one is saved when its first point arrives.
+fn estimate_bucket_cost(bucket_count: usize) -> usize {
+    (RUNNING_SUM_COST * bucket_count).min(bucket_count + (RUNNING_SUM_COST - 1) * MIN_GRID_BUCKET_COUNT)
 }
 
 fn pack_points<C: BlsCurve>(points: &[C::Point]) -> [PackedPoint<C>; MAX_LANE_COUNT] {
@@ -119,7 +128,7 @@ impl<C: BlsCurve> Buckets<C> {
         let additions = mem::replace(&mut self.additions, Vec::with_capacity(QUEUE_CAPACITY));
         let groups = self.operands.chunks(lane_count).take(additions.len().div_ceil(lane_count));
         let (mut inverses, equal_x_masks): (Vec<_>, Vec<_>) = groups.map(compute_denominator::<C>).unzip();
-        invert_nonzero_batch(&mut inverses);
+        C::invert_denominators(&mut inverses);
 
         let mut sums = [PackedPoint::<C>::default(); MAX_LANE_COUNT];
         for (index, group) in additions.chunks(lane_count).enumerate() {
@@ -133,8 +142,31 @@ impl<C: BlsCurve> Buckets<C> {
         }
     }
 
-    /// Returns the sum of `(index + 1) * bucket`. Each lane computes running sums over one segment of the buckets.
+    /// Returns the sum of `(index + 1) * bucket`.
+    ///
+    /// With `index + 1 = row * column_count + column`, it follows from the weighted sums of the rows' and the columns'
+    /// totals, and those totals need only affine additions.
     fn compute_weighted_sum(&self) -> LibrarySum<C> {
+        if self.points.len() < MIN_GRID_BUCKET_COUNT {
+            return self.compute_running_sums();
+        }
+        let column_bits = self.points.len().ilog2() as usize / 2;
+        let sum_totals = |total_count: usize, get_weight: &dyn Fn(usize) -> usize| {
+            let digits = self.signs.iter().enumerate().map(|(index, sign)| match sign {
+                None => 0,
+                Some(false) => get_weight(index + 1) as i32,
+                Some(true) => -(get_weight(index + 1) as i32),
+            });
+            let mut totals = Self::new(total_count);
+            totals.insert_all(&self.points, digits);
+            totals.compute_running_sums()
+        };
+        let row_sum = sum_totals(self.points.len() >> column_bits, &|weight| weight >> column_bits);
+        shift_left(row_sum, column_bits) + sum_totals(1 << column_bits, &|weight| weight % (1 << column_bits))
+    }
+
+    /// Returns the sum of `(index + 1) * bucket`. Each lane computes running sums over one segment of the buckets.
+    fn compute_running_sums(&self) -> LibrarySum<C> {
         let (lane_count, identity) = (C::Field::LANE_COUNT, PackedPoint::<C>::default());
         let segment_size = self.points.len() / lane_count;
         let get_bucket = |index: usize| if self.signs[index].is_some() { &self.points[index] } else { &identity };

@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 
 use blst::{blst_p1_affine, blst_p2_affine};
 use blstrs::{G1Affine, G2Affine};
-use septet_simd::{BaseLanes, Fp, Lanes, Mask, Quadratic};
+use septet_simd::{BaseLanes, Fp, Lanes, Mask, Quadratic, fuse, invert_nonzero_batch};
 
 use super::point::Projective;
 use crate::curve::{Affine, Curve};
@@ -12,6 +12,11 @@ use crate::curve::{Affine, Curve};
 /// One of the two curves. Its affine identity is `(0, 0)`, which is also the default packed point.
 pub trait BlsCurve: Curve<Sum = Projective<Self>> {
     fn multiply_by_twist(value: Self::Field) -> Self::Field;
+
+    /// Has the result of [`invert_nonzero_batch`].
+    fn invert_denominators(values: &mut [Self::Field]) {
+        invert_nonzero_batch(values);
+    }
 }
 
 /// The curve over `Fp`, with `twist = 1`.
@@ -54,6 +59,15 @@ impl<F: BaseLanes> BlsCurve for G2<F> {
     #[inline(always)]
     fn multiply_by_twist(value: Quadratic<F>) -> Quadratic<F> {
         value.multiply_by_nonresidue()
+    }
+
+    // Inverting the norms takes 7 products in `Fp` per value instead of 3 in `Fp2`.
+    fn invert_denominators(values: &mut [Quadratic<F>]) {
+        let mut inverses: Vec<_> = values.iter().map(|value| fuse!(F, value.compute_norm())).collect();
+        invert_nonzero_batch(&mut inverses);
+        for (value, inverse) in values.iter_mut().zip(inverses) {
+            *value = fuse!(F, value.conjugate().multiply_by_base(inverse));
+        }
     }
 }
 
