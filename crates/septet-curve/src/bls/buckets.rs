@@ -20,8 +20,7 @@ use crate::{
 const QUEUE_CAPACITY: usize = 768;
 /// The cost of one bucket in running sums, in affine additions.
 const RUNNING_SUM_COST: usize = 4;
-/// The number of buckets from which a weighted sum is split into rows and columns. Both counts are then at least
-/// [`MAX_LANE_COUNT`].
+/// The number of buckets from which a weighted sum is split into rows and columns, at least [`MAX_LANE_COUNT`] of each.
 const MIN_GRID_BUCKET_COUNT: usize = 512;
 const MAX_WINDOW_BITS: usize = 14;
 
@@ -35,7 +34,8 @@ pub fn sum_with_buckets<C: BlsCurve>(points: &[C::Point], scalars: &[ScalarOf<C>
     let bases: Vec<_> = points.par_chunks(MAX_LANE_COUNT).map(pack_points::<C>).collect();
 
     let bit_count = count_bits(integers.iter());
-    let estimate_cost = |bits: &usize| get_digit_count(bit_count, *bits) * (points.len() + estimate_bucket_cost(1 << (bits - 1)));
+    let estimate_cost =
+        |bits: &usize| get_digit_count(bit_count, *bits) * (points.len() + estimate_bucket_cost(1 << (bits - 1)));
     let window_bits = (4..=MAX_WINDOW_BITS).min_by_key(estimate_cost).expect("the range is not empty");
     let sum_window = |window| {
         let mut buckets = Buckets::<C>::new(1 << (window_bits - 1));
@@ -228,4 +228,33 @@ fn add_pairs<C: BlsCurve>(
         add_with_slope(&first, &second.x, &(numerator * *denominator_inverse)).scatter(sums);
         is_finite
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use blstrs::{G1Affine, G1Projective, Scalar};
+    use septet_simd::{Backend, BackendKind, BaseLanes, dispatch};
+
+    use super::*;
+    use crate::bls::curve::G1;
+
+    /// All points are equal up to their sign, so the totals of the rows and columns also double and cancel.
+    fn check_weighted_sum<F: BaseLanes>(bucket_count: i32) {
+        let signed_digits = (1..=bucket_count).map(|digit| digit * [1, -1, 1, 0, 1, 1, -1][digit as usize % 7]);
+        let digits: Vec<_> = signed_digits.chain([bucket_count]).collect();
+        let mut buckets = Buckets::<G1<F>>::new(bucket_count as usize);
+        let base = pack_points::<G1<F>>(&[G1Affine::generator()])[0];
+        buckets.insert_all(&vec![base; digits.len()], digits.iter().copied());
+        let total = u64::try_from(digits.iter().sum::<i32>()).unwrap();
+        assert_eq!(buckets.compute_weighted_sum(), G1Projective::generator() * Scalar::from(total));
+    }
+
+    #[test]
+    fn computes_weighted_sums_with_and_without_a_grid() {
+        for &kind in BackendKind::list_supported() {
+            for bucket_count in [256, 512, 1_024, 8_192] {
+                dispatch!(kind, B => check_weighted_sum::<<B as Backend>::Fp>(bucket_count));
+            }
+        }
+    }
 }
