@@ -140,6 +140,9 @@ fn run_all_formulas<F: BaseLanes>() {
     let inputs = [[-Scalar::from(2)], [Scalar::from(2)]];
     let items = inputs.each_ref().map(|inputs| BatchItem { proof: &proof, inputs });
     assert_eq!(BatchVerifier::with_lanes::<F>(&key).find_invalid_items(&items, &mut rand::rng()), [1]);
+    // This many proofs take the affine steps.
+    let valid_items = vec![items[0]; 9 * F::LANE_COUNT];
+    assert!(BatchVerifier::with_lanes::<F>(&key).verify_batch(&valid_items, &mut rand::rng()));
 
     let (scalars, total) = ([Scalar::from(3); 1_000], Scalar::from(3_000));
     assert_eq!(sum_with_buckets::<G1<F>>(&[g1; 1_000], &scalars), g1 * total);
@@ -148,5 +151,7 @@ fn run_all_formulas<F: BaseLanes>() {
 
 #[test]
 fn keeps_term_counts_within_the_limit() {
-    dispatch!(BackendKind::detect(), B => run_all_formulas::<Counted<<B as Backend>::Fp>>());
+    for &kind in BackendKind::list_supported() {
+        dispatch!(kind, B => run_all_formulas::<Counted<<B as Backend>::Fp>>());
+    }
 }

@@ -3,7 +3,7 @@
 //! The formulas are exact for curve points whenever the slope's denominator is not zero. Both curves have odd order, so
 //! that denominator is zero only in an addition of points with equal `x`.
 
-use septet_simd::{BaseLanes, Lanes, Mask, fuse, divide_nonzero_batch};
+use septet_simd::{BaseLanes, Lanes, Mask, divide_nonzero_batch, fuse};
 
 use super::{constants::HALF, curve::G1};
 use crate::curve::{Affine, Curve};
@@ -65,5 +65,32 @@ impl<F: BaseLanes> AffineBatch<F> {
             fuse!(F, add_with_slope(first, &second.x, &((second.y - first.y) * *inverse)))
         });
         Self { points: sums.collect(), is_defined }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blstrs::{G1Affine, Scalar};
+    use group::CurveAffine;
+    use septet_simd::Fp;
+
+    use super::*;
+
+    fn build_multiple(factor: i64) -> G1Affine {
+        let point = G1Affine::from(G1Affine::generator() * Scalar::from(factor.unsigned_abs()));
+        if factor < 0 { -point } else { point }
+    }
+
+    #[test]
+    fn marks_only_results_that_derive_from_a_zero_denominator() {
+        let load =
+            |factors: [i64; 4]| AffineBatch::<Fp>::new(&factors.map(|factor| Affine::splat(build_multiple(factor))));
+        let sums = load([1, 2, 3, 4]).add(&load([5, 2, -3, 7]));
+        let results = load([1; 4]).add(&sums.double());
+        assert_eq!(results.is_defined, [1, 0, 0, 1]);
+        for (index, factor) in [(0, 13), (3, 23)] {
+            let Affine { x, y } = results.points[index];
+            assert_eq!(G1::<Fp>::build_point(x, y), build_multiple(factor));
+        }
     }
 }

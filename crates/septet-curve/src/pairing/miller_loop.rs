@@ -4,7 +4,10 @@ use std::ops::BitAnd;
 
 use septet_simd::{BaseLanes, Lanes, Mask, Quadratic, fuse};
 
-use super::{affine_lines::{AffineLine, AffineLineGenerator, LineArgument}, fp12::{Fp12, Line}};
+use super::{
+    affine_lines::{AffineLine, AffineLineGenerator, LineArgument},
+    fp12::{Fp12, Line},
+};
 use crate::bls::{
     constants::{FROBENIUS_COEFFICIENTS, iterate_parameter_bits},
     curve::{G1, G2},
@@ -95,10 +98,7 @@ impl<F: BaseLanes> PreparedLines<F> {
 ///
 /// First points must be in G1, and second points on the curve and not the identity. A first point that is the identity
 /// leaves only a factor in `Fp4`, which the final exponentiation removes.
-pub fn run_miller_loop<F: BaseLanes>(
-    pairs: &[PointPair<F>],
-    prepared_pairs: &[PreparedPair<F>],
-) -> (Fp12<F>, Mask) {
+pub fn run_miller_loop<F: BaseLanes>(pairs: &[PointPair<F>], prepared_pairs: &[PreparedPair<F>]) -> (Fp12<F>, Mask) {
     // One inversion of all lanes costs about as much as affine steps save in `LANE_COUNT` items of `pairs`.
     if pairs.len() > F::LANE_COUNT {
         run_affine_steps(pairs, prepared_pairs)
@@ -124,9 +124,10 @@ fn run_affine_steps<F: BaseLanes>(pairs: &[PointPair<F>], prepared_pairs: &[Prep
     let product = accumulate_lines(prepared_pairs, |product, step| {
         generator.advance(step, |index, line| product.multiply_by_monic_line(&line.evaluate(&arguments[index])));
     });
-    let masks = pairs.iter().zip(generator.multiples).map(|((_, base), Affine { x, y })| {
-        is_in_subgroup(base, &Projective { x, y, z: Quadratic::one() })
-    });
+    let masks = pairs
+        .iter()
+        .zip(generator.multiples)
+        .map(|((_, base), Affine { x, y })| is_in_subgroup(base, &Projective { x, y, z: Quadratic::one() }));
     (product, masks.chain(generator.is_defined).fold(F::ALL_LANES, Mask::bitand))
 }
 

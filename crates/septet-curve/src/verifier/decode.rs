@@ -53,7 +53,8 @@ fn decode_g1_points<F: BaseLanes>(items: &[BatchItem], weights: &[Weight]) -> Ve
     let weights: Vec<_> = weights.iter().flat_map(|weight| [weight; 2]).collect();
     let (points, is_on_curve): (Vec<_>, Vec<_>) = encodings.chunks(F::LANE_COUNT).map(decompress_g1::<F>).unzip();
     let (products, is_in_subgroup) = multiply_and_check(&points, &weights);
-    let masks = is_on_curve.iter().zip(is_in_subgroup).map(|(is_on_curve, is_in_subgroup)| is_on_curve & is_in_subgroup);
+    let masks =
+        is_on_curve.iter().zip(is_in_subgroup).map(|(is_on_curve, is_in_subgroup)| is_on_curve & is_in_subgroup);
     let validity = masks.flat_map(|mask| (0..F::LANE_COUNT).map(move |lane| is_lane_set(mask, lane)));
     products.iter().flat_map(Affine::pack).zip(validity).map(|(point, is_valid)| is_valid.then_some(point)).collect()
 }

@@ -97,10 +97,7 @@ pub fn multiply_and_check<F: BaseLanes>(
     }
 }
 
-fn multiply_projective<F: BaseLanes>(
-    points: &[Affine<G1<F>>],
-    weights: &[&Weight],
-) -> (Vec<Affine<G1<F>>>, Vec<Mask>) {
+fn multiply_projective<F: BaseLanes>(points: &[Affine<G1<F>>], weights: &[&Weight]) -> (Vec<Affine<G1<F>>>, Vec<Mask>) {
     let rotations = get_rotations::<F>();
     let multiply = |(point, weights): (&Affine<G1<F>>, &[&Weight])| {
         let select = |multiples: &[Projective<G1<F>>; WINDOW_BITS], digit_index| {
@@ -118,7 +115,7 @@ fn multiply_projective<F: BaseLanes>(
 
 /// A zero denominator proves that a point `P` is outside G1. It needs two summands `a * P = b * P` or `a * P = -b * P`,
 /// but neither `a - b` nor `a + b` is a multiple of `r`. In the product by `|z|`, `0 < a < b < 2^64`. In the product
-/// by a weight, both are prefixes of digit strings, which are not zero by the argument at the top of this file.
+/// by a weight, each is a prefix of a digit string, which is not zero by the argument at the top of this file.
 fn multiply_affine<F: BaseLanes>(points: &[Affine<G1<F>>], weights: &[&Weight]) -> (Vec<Affine<G1<F>>>, Vec<Mask>) {
     let rotations = get_rotations::<F>();
     let select = |multiples: &[AffineBatch<F>; WINDOW_BITS], digit_index| {
@@ -224,9 +221,39 @@ fn select_lanes<'a, F: BaseLanes>(masks: [Mask; 2], get_value: impl Fn(usize) ->
 mod tests {
     use std::collections::HashSet;
 
-    use rand::{SeedableRng, rngs::StdRng};
+    use blstrs::{G1Affine, G1Projective};
+    use group::Group;
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+    use septet_simd::{Fp, Lanes};
 
     use super::*;
+    use crate::curve::Curve;
+
+    /// A point outside G1 may satisfy the pairing equation, so only this check rejects it.
+    #[test]
+    fn matches_products_and_subgroup_check_of_blst_with_both_formulas() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let order_three = G1::<Fp>::build_point(Fp::zero(), Fp::one().scale(2));
+        let mut points = vec![order_three];
+        for _ in 0..16 {
+            let member = G1Projective::random(&mut rng);
+            let decode = || G1Affine::from_compressed_unchecked(&rng.random()).into_option();
+            let curve_point = std::iter::repeat_with(decode).flatten().next().unwrap();
+            points.extend([member.into(), (member + order_three).into(), curve_point]);
+        }
+        let weights: Vec<_> = points.iter().map(|_| Weight::generate(&mut rng)).collect();
+        let lanes: Vec<_> = points.iter().map(|point| Affine::<G1<Fp>>::splat(*point)).collect();
+        for multiply in [multiply_affine::<Fp>, multiply_projective::<Fp>] {
+            let (products, masks) = multiply(&lanes, &weights.iter().collect::<Vec<_>>());
+            for (index, point) in points.iter().enumerate() {
+                assert_eq!(masks[index], point.is_torsion_free().unwrap_u8(), "index {index}");
+                if masks[index] == 1 {
+                    let product = G1::<Fp>::build_point(products[index].x, products[index].y);
+                    assert_eq!(product, (point * weights[index].to_scalar()).into());
+                }
+            }
+        }
+    }
 
     /// Proofs would still verify with fewer distinct weights, so only this test detects a loss of soundness.
     #[test]
