@@ -221,6 +221,11 @@ impl Cluster {
         })
     }
 
+    /// Returns the disk of the ledger store of `bank`, until its validator next crashes.
+    pub fn get_ledger_disk(&self, bank: BankId) -> MemoryDisk {
+        self.processes.lock()[&ProcessId::Validator(bank)].disks.ledger.clone()
+    }
+
     /// Copies all disks, as a backup would.
     pub fn copy_disks(&self) -> DiskImages {
         DiskImages(

@@ -1,10 +1,13 @@
-//! Recovery from a certified snapshot. The checks at the end of a run read every bank's restored history.
+//! Recovery from a certified snapshot, and from a damaged index.
+//!
+//! The checks at the end of a run read every bank's restored history.
 
 use std::sync::{
     Arc,
     atomic::{AtomicBool, AtomicUsize, Ordering},
 };
 
+use commonware_runtime::Clock as _;
 use futures::future::BoxFuture;
 use septet_bench::faulty::FaultySource;
 use septet_crypto::BankId;
@@ -12,6 +15,7 @@ use septet_ledger::view::{QueryError, QueryResult};
 use septet_messages::validator::Response;
 use septet_node::validator::Hooks;
 use septet_simulation::{CrashKind, DiskImages, check_reveal};
+use septet_store::Disk as _;
 
 use crate::{BANKS, run_scenario};
 
@@ -81,5 +85,26 @@ fn installs_snapshot_while_one_bank_lies_and_one_stalls() {
         clients.settle_payment().await?;
         serves_history.store(true, Ordering::Relaxed);
         Ok(())
+    });
+}
+
+#[test]
+fn repairs_a_page_of_the_key_index_while_two_banks_lie() {
+    run_scenario(0, async |cluster, _| {
+        BANKS[1..3].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(FaultySource { is_silent: false })));
+        cluster.crash_banks(&BANKS[1..3], CrashKind::Kill);
+        cluster.start_banks(&BANKS[1..3]);
+        let disk = cluster.get_ledger_disk(BANKS[0]);
+        let name = disk.list_files()?.into_iter().find(|name| name.starts_with("keys.")).expect("a run is written");
+        let file = disk.open_file(&name)?;
+        let read_page = || {
+            let mut page = vec![0; 4_096];
+            file.read_at(0, &mut page).map(|()| page).ok()
+        };
+        let expected = read_page();
+        file.write_at(0, &[0; 512])?;
+        // The first pass starts a minute after the validator.
+        cluster.context.sleep(std::time::Duration::from_secs(30)).await;
+        cluster.wait_for("the repair of the page", async || (read_page() == expected).then_some(())).await
     });
 }

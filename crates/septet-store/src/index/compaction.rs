@@ -8,7 +8,7 @@ use super::{
     partition::{FANOUT, LAST_UNPARTITIONED_LEVEL},
     run::{Run, merge_entries},
 };
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use itertools::Itertools;
 use std::sync::{
     Arc,
@@ -24,11 +24,17 @@ struct MergePlan {
 
 impl Index {
     /// Merges the runs of the lowest full partition. Returns `None` if there is none or if `is_cancelled` becomes true.
+    ///
+    /// A damaged input postpones the merge until its repair. The next start removes the incomplete outputs.
     pub fn merge_runs(&self, is_cancelled: &AtomicBool) -> Result<Option<RunChange>> {
         let Some(plan) = self.plan_merge() else { return Ok(None) };
         let outputs = merge_entries(plan.inputs.iter(), 0..=Key::MAX, Vec::new(), |entries| {
             self.write_runs(&plan, entries.take_while(|_| !is_cancelled.load(Ordering::Relaxed)))
-        })??;
+        });
+        let outputs = match outputs {
+            Err(StoreError::DamagedIndex { .. }) => return Ok(None),
+            outputs => outputs??,
+        };
         if is_cancelled.load(Ordering::Relaxed) {
             return Ok(None);
         }
@@ -52,6 +58,9 @@ impl Index {
             let is_above =
                 |partition: Partition| partition.level > source.level && partition.overlaps(&source.get_key_range());
             inputs.extend(runs.iter().filter(|run| is_above(run.descriptor.partition)).cloned());
+        }
+        if inputs.iter().any(|run| run.is_damaged()) {
+            return None;
         }
         // The size of the inputs, as if they were a sample of the whole key space.
         let key_count = inputs.iter().map(|run| run.descriptor.entry_count).sum::<u64>() << source.get_prefix_bits();

@@ -13,6 +13,7 @@ use crate::validator::Services;
 /// Steps of 1 MiB at this interval read a year's indexes in six days.
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
 const FIRST_PASS_DELAY: Duration = Duration::from_secs(60);
+const REPAIR_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const PASS_INTERVAL: Duration = Duration::from_secs(3_600);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -22,6 +23,14 @@ pub(super) async fn check_indexes<E: Environment>(
     reader: &Reader,
 ) -> Result<Infallible> {
     metrics::counter!("septet_store_index_repairs_total").increment(0);
+    tokio::select! {
+        biased;
+        result = scan_indexes(context, reader) => result,
+        result = repair_marked_runs(context, services, reader) => result,
+    }
+}
+
+async fn scan_indexes(context: &impl Environment, reader: &Reader) -> Result<Infallible> {
     context.sleep(FIRST_PASS_DELAY).await;
     loop {
         let mut check = reader.start_index_check();
@@ -29,13 +38,23 @@ pub(super) async fn check_indexes<E: Environment>(
         while has_next_step {
             (has_next_step, check) =
                 run_blocking(context, move || check.run_step().map(|output| (output, check))).await?;
-            // Until the bank is ready, the repair that precedes its execution may be running.
-            if reader.has_damaged_index() && services.progress.read().is_ready {
-                repair_indexes(context, services, reader).await?;
-            }
             context.sleep(STEP_INTERVAL).await;
         }
         context.sleep(PASS_INTERVAL).await;
+    }
+}
+
+async fn repair_marked_runs<E: Environment>(
+    context: &E,
+    services: &Services<E>,
+    reader: &Reader,
+) -> Result<Infallible> {
+    loop {
+        context.sleep(REPAIR_POLL_INTERVAL).await;
+        // Until the bank is ready, the repair that precedes its execution may be running.
+        if services.progress.read().is_ready {
+            repair_indexes(context, services, reader).await?;
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures::StreamExt as _;
 use septet_ledger::{BankSignatures, CertifiedSnapshot, SnapshotId};
 use septet_link::{Environment, run_blocking};
-use septet_store::{Reader, SnapshotBuilder};
+use septet_store::{Reader, SnapshotBuilder, StoreError};
 
 use super::poll_snapshot_statuses;
 use crate::validator::Services;
@@ -25,7 +25,7 @@ pub(in crate::validator) async fn certify_snapshots<E: Environment>(
         wait_for_snapshot(&context, &reader).await;
         let own_reader = reader.clone();
         let Some(builder) = run_blocking(&context, move || own_reader.start_snapshot()).await? else { continue };
-        let id = hash_snapshot(&context, builder).await?;
+        let Some(id) = hash_snapshot(&context, builder).await? else { continue };
         let signature = services.config.signing_key.sign(&id.compute_hash());
         let own_reader = reader.clone();
         run_blocking(&context, move || own_reader.record_signed_snapshot(id, signature)).await?;
@@ -50,12 +50,15 @@ async fn wait_for_snapshot(context: &impl Environment, reader: &Reader) {
     }
 }
 
-async fn hash_snapshot(context: &impl Environment, mut builder: SnapshotBuilder) -> Result<SnapshotId> {
+/// Returns `None` if it meets a damaged page, which is repaired before the next snapshot.
+async fn hash_snapshot(context: &impl Environment, mut builder: SnapshotBuilder) -> Result<Option<SnapshotId>> {
     loop {
         let result;
         (result, builder) = run_blocking(context, move || (builder.run_step(), builder)).await;
-        if let Some(id) = result? {
-            return Ok(id);
+        match result {
+            Ok(None) => {}
+            Err(StoreError::DamagedIndex { .. }) => return Ok(None),
+            result => return Ok(result?),
         }
     }
 }
