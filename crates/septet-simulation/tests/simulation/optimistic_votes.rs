@@ -20,7 +20,7 @@ use septet_ledger::Role;
 use septet_link::{convert_public_key, convert_signing_key};
 use septet_messages::validator::{Block, BlockFormat, EngineChannel, PeerMessage};
 use septet_node::validator::Hooks;
-use septet_simulation::{DiskImages, GENESIS};
+use septet_simulation::GENESIS;
 
 use crate::{BANKS, run_scenario, settle_payments};
 
@@ -85,7 +85,7 @@ impl Hooks for ForkingLeader {
     }
 }
 
-/// The victim votes for the fork and loses its disk. The leader then finalizes its nonce in the fork's first view, and
+/// The victim votes for the fork and is restored from an earlier backup. The leader then finalizes its nonce in the fork's first view, and
 /// proposes other blocks in the remaining ones. The monitor fails the run if the victim votes for any of them.
 #[test]
 fn sends_no_second_vote_in_the_views_after_its_nonce() {
@@ -100,16 +100,17 @@ fn sends_no_second_vote_in_the_views_after_its_nonce() {
         });
         cluster.context.sleep(Duration::from_millis(200)).await;
         let first_view_count = cluster.count_voted_views(victim);
+        let backup = cluster.copy_disks();
         cluster.set_hooks(banks[0], leader);
         let has_voted = async || (cluster.count_voted_views(victim) > first_view_count + FORK_LENGTH).then_some(());
         cluster.wait_for("the votes for the fork", has_voted).await?;
 
-        cluster.replace_disks(&[victim], &DiskImages::default());
+        cluster.replace_disks(&[victim], &backup);
         cluster.start_banks(&[victim]);
         cluster.wait_until_ready(&[victim]).await?;
         clients.select_banks(&banks[4..]);
         settle_payments(clients, FORK_LENGTH).await?;
-        assert!(!cluster.list_suspended_banks().contains(&banks[0]), "the leader's term ended before the fork did");
+        assert_eq!(cluster.wait_for_next_term().await?[0], banks[1], "the leader's term ended before the fork did");
         Ok(())
     });
 }
