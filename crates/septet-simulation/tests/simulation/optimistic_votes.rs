@@ -20,7 +20,7 @@ use septet_ledger::Role;
 use septet_link::{convert_public_key, convert_signing_key};
 use septet_messages::validator::{Block, BlockFormat, EngineChannel, PeerMessage};
 use septet_node::validator::Hooks;
-use septet_simulation::GENESIS;
+use septet_simulation::{CrashKind, GENESIS};
 
 use crate::{BANKS, run_scenario, settle_payments};
 
@@ -105,6 +105,7 @@ fn sends_no_second_vote_in_the_views_after_its_nonce() {
         let has_voted = async || (cluster.count_voted_views(victim) > first_view_count + FORK_LENGTH).then_some(());
         cluster.wait_for("the votes for the fork", has_voted).await?;
 
+        cluster.crash_banks(&[victim], CrashKind::Kill);
         cluster.replace_disks(&[victim], &backup);
         cluster.start_banks(&[victim]);
         cluster.wait_until_ready(&[victim]).await?;

@@ -81,6 +81,20 @@ fn resumes_within_three_seconds_of_quorum() {
 }
 
 #[test]
+fn resumes_when_the_fifth_bank_to_start_is_the_leader() {
+    run_scenario(0, async |cluster, clients| {
+        let banks = cluster.wait_for_next_term().await?;
+        cluster.crash_banks(&banks[1..4], CrashKind::Kill);
+        clients.select_banks(&banks[4..]);
+        cluster.context.sleep(Duration::from_secs(2)).await;
+        // The other four have voted to end the term, and the next one belongs to this bank.
+        cluster.start_banks(&banks[1..2]);
+        assert_within("first payment after the leader restarts", clients.settle_payment().await?, 3_000);
+        Ok(())
+    });
+}
+
+#[test]
 fn resumes_when_fifth_validator_restarts_on_slow_network() {
     run_scenario(0, async |cluster, clients| {
         cluster.crash_banks(&BANKS[5..], CrashKind::Kill);

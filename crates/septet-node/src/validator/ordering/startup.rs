@@ -58,6 +58,8 @@ impl<E: Environment> Orderer<E> {
             let mut value = Digest::default();
             self.context.child("rng").fill_bytes(&mut value.0);
             self.nonce.update(|nonce| *nonce = StartupNonce { value, block: None });
+            // This bank may be the leader when it starts to vote.
+            self.receive_nonce(self.config.bank, value);
             self.finalize_block(self.log.read_state(|state| {
                 let finalized_digest = state.finalization.as_ref().and_then(|finalization| finalization.block_digest);
                 finalized_digest.unwrap_or_else(|| self.get_root_digest(state.restart.as_ref()))
@@ -97,7 +99,8 @@ impl<E: Environment> Orderer<E> {
             if let Some(block) = self.nonce.lock().block.clone() {
                 break block;
             }
-            self.peers.broadcast_messages([PeerMessage::Nonce(self.nonce.lock().value)]);
+            let nonce = self.nonce.lock().value;
+            self.peers.broadcast_messages([PeerMessage::Nonce(nonce)]);
             let finalization = self.nonce.wait_until(|nonce| nonce.block.as_ref().map(drop));
             run_with_timeout(&self.context, NONCE_RESEND_INTERVAL, finalization).await;
         };
