@@ -8,7 +8,7 @@ use septet_console::model::{OfficerRole, OrderRequest};
 use septet_crypto::{AccountId, BankId};
 use septet_ledger::{OrderKind, Role};
 use septet_node::validator::get_store_directory;
-use std::{ffi::OsStr, fs, path::PathBuf};
+use std::{ffi::OsStr, fs, os::unix::fs::FileExt, path::PathBuf};
 use tokio::process::Command;
 
 /// It archives to the server of `scripts/with-s3-server` if that runs, and else to a directory like the others.
@@ -60,6 +60,12 @@ async fn audit_ledger(bank: &BankDirectory) -> Result<(), String> {
 fn find_first_object(network: &Network, bank: &BankDirectory) -> PathBuf {
     let directory = bank.path.join(format!("data/archive/{}/00000000", network.devnet.network.genesis.get_ledger_id()));
     fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).min().unwrap()
+}
+
+fn damage_first_local_byte(bank: &BankDirectory) {
+    let path = get_store_directory(bank).join("log.000000");
+    let (offset, byte) = (0..).zip(fs::read(&path).unwrap()).find(|&(_, byte)| byte != 0).unwrap();
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&[byte ^ 1], offset).unwrap();
 }
 
 async fn check_reveal(network: &Network, user: &User, reference: &str) {
@@ -114,6 +120,7 @@ async fn serves_and_repairs_archived_history_and_pays_without_an_archive() {
     let archived_height = read_metric(home_bank, "septet_archive_height").await;
     payer.run_command(&["pay", &payee.create_request("1", "outage").await]).await;
     assert_eq!(read_metric(home_bank, "septet_archive_height").await, archived_height);
+    damage_first_local_byte(home_bank);
     fs::remove_file(&archive_path).unwrap();
     wait_until("the directory is restored", async || {
         let _ = fs::remove_dir_all(&archive_path);
@@ -141,6 +148,8 @@ async fn serves_and_repairs_archived_history_and_pays_without_an_archive() {
         wait_until("the bank has the object", async || fs::read(find_first_object(&network, bank)).unwrap() == object)
             .await;
     }
-    wait_for_metric(&banks[1], "septet_store_history_repairs_total", 1.0).await;
+    for bank in [&banks[1], home_bank] {
+        wait_for_metric(bank, "septet_store_history_repairs_total", 1.0).await;
+    }
     network.cluster.check_alive().unwrap();
 }
