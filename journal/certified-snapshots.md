@@ -14,7 +14,7 @@ needs only the executor's state and the key index, which are 40 of the 1,088 byt
 | Executor state | Yes | The snapshot's description | Five signatures |
 | Key index | Yes | Pages from any peer's live index | The description's bucket digests |
 | Blocks after the snapshot | Yes | Replay, as before | `history_root` |
-| Log and arrays before the snapshot | No | Backfill by replay, or the bank's archive | `history_root` |
+| Log and arrays before the snapshot | No | Backfill by replay | `history_root` |
 | Tag index before the snapshot | No | Sorting the backfilled notes | Derived |
 
 The log and the arrays have the same bytes at the same offsets at every bank. An install therefore only leaves a hole in
