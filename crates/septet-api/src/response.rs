@@ -6,6 +6,8 @@ use septet_crypto::encoding;
 use crate::{ApiError, ClientError};
 
 const FORMAT_VERSION: u8 = 1;
+/// An honest worker sends it without a body, to a client whose request arrives too slowly.
+const REQUEST_TIMEOUT_STATUS: u16 = 408;
 const MAX_MESSAGE_CHARACTERS: usize = 300;
 
 /// Returns the body of a binary response with status 200.
@@ -23,6 +25,9 @@ pub fn decode_response<T: BorshDeserialize>(status: u16, body: &[u8]) -> Result<
 
 /// Decodes an error response. Wallets print the message, so it is shortened and limited to printable ASCII.
 pub(crate) fn decode_error(status: u16, body: &[u8]) -> ClientError {
+    if status == REQUEST_TIMEOUT_STATUS {
+        return ClientError::Transport("the request timed out at the bank".into());
+    }
     let Ok(ApiError { code, message }) = serde_json::from_slice(body) else {
         return ClientError::InvalidResponse(format!("HTTP status {status} without a known error code"));
     };
@@ -41,6 +46,11 @@ mod tests {
             let body = serde_json::to_vec(&ApiError::from(code)).unwrap();
             assert_eq!(decode_response::<u8>(code.get_status(), &body), Err(ApiError::from(code).into()));
         }
+    }
+
+    #[test]
+    fn treats_request_timeout_as_transport_failure() {
+        assert!(matches!(decode_error(408, b""), ClientError::Transport(_)));
     }
 
     #[test]

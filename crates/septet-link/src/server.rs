@@ -57,8 +57,8 @@ impl ConnectedCallers {
 
 /// Binds `address` and answers calls from the `allowed_callers` in a task of `context`.
 ///
-/// `handler` receives the caller's authenticated key. Each call is a separate task that runs to completion even if
-/// the caller times out or disconnects, so a handler that waits needs its own timeout.
+/// `handler` receives the caller's authenticated key. Until it first waits, it delays later requests of its connection.
+/// It runs to completion even if the caller times out or disconnects, so a handler that waits needs its own timeout.
 pub async fn serve<P: Protocol, Fut>(
     context: impl Environment,
     address: SocketAddr,
@@ -213,13 +213,17 @@ impl<P: Protocol> Service<P> {
             return;
         };
         let (service, caller, outbox) = (self.clone(), caller.clone(), Arc::downgrade(outbox));
-        context.child("call").spawn(move |_| async move {
+        let mut call = Box::pin(async move {
             let response = service.answer_request(caller.key, payload).await;
             drop(permits);
             if expects_response && let Some(outbox) = outbox.upgrade() {
                 caller.queue_response(&outbox, call_id, response);
             }
         });
+        // Most notifications complete without waiting, and a task would cost more than they do.
+        if call.as_mut().now_or_never().is_none() {
+            context.child("call").spawn(move |_| call);
+        }
     }
 
     async fn answer_request(&self, caller_key: PublicKey, payload: Bytes) -> Result<Bytes, MessageKind> {

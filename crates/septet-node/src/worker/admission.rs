@@ -18,8 +18,8 @@ const RESULT_TARGET_MS: f64 = 1_000.0;
 const RATE_TIME_CONSTANTS_MS: [f64; 2] = [500.0, 4_000.0];
 /// This many payments are admitted whatever the latency, which a slow network or disk can hold above the target.
 const MIN_WINDOW: usize = 1_024;
-/// The limit for all workers of a bank. It is half of the credit that the bank has with a peer.
-const MAX_WINDOW_PER_BANK: usize = 48 << 10;
+/// The limit for the payments of a bank that one worker of another bank receives. It is half of their credit.
+const MAX_WINDOW_PER_PEER_WORKER: usize = 48 << 10;
 /// The latency that a worker assumes until it has settled a payment.
 const INITIAL_LATENCY_MS: u64 = 200;
 
@@ -77,8 +77,13 @@ pub struct AdmissionWindow {
 }
 
 impl AdmissionWindow {
-    pub fn new(worker_count: usize) -> Self {
-        Self { max_window: MAX_WINDOW_PER_BANK / worker_count, last_latency_ms: INITIAL_LATENCY_MS, ..Self::default() }
+    /// `min_worker_count` is the lowest number of workers of any bank, over which this bank's batches are spread.
+    pub fn new(worker_count: usize, min_worker_count: usize) -> Self {
+        Self {
+            max_window: MAX_WINDOW_PER_PEER_WORKER * min_worker_count / worker_count,
+            last_latency_ms: INITIAL_LATENCY_MS,
+            ..Self::default()
+        }
     }
 
     /// Returns whether one more payment may join the `in_flight_count` that have no result yet.
@@ -156,7 +161,7 @@ mod tests {
 
     /// Returns the refused count, the completed count and the last latency of two FIFO servers behind the window.
     fn simulate_load(offered_per_ms: usize, capacities: [usize; 2], consensus_ms: u64) -> (usize, usize, u64) {
-        let mut window = AdmissionWindow::new(1);
+        let mut window = AdmissionWindow::new(1, 1);
         let (mut unverified, mut unexecuted) = (VecDeque::new(), VecDeque::<(_, _, u64)>::new());
         let (mut refused_count, mut completed_count, mut latency_ms) = (0, 0, 0);
         for now_ms in 0..DURATION_MS {
@@ -206,6 +211,6 @@ mod tests {
     #[test]
     fn bounds_payments_that_wait_for_consensus() {
         let (refused_count, ..) = simulate_load(CAPACITY_PER_MS, [CAPACITY_PER_MS; 2], DURATION_MS);
-        assert_eq!(CAPACITY_PER_MS * DURATION_MS as usize - refused_count, MAX_WINDOW_PER_BANK);
+        assert_eq!(CAPACITY_PER_MS * DURATION_MS as usize - refused_count, MAX_WINDOW_PER_PEER_WORKER);
     }
 }

@@ -103,13 +103,14 @@ impl<E: Environment> Worker<E> {
             WorkerPool::new(context.child("workers"), config.signing_key.clone(), addresses, peer.worker_key)
         });
         let worker_count = config.worker_addresses[config.bank.to_index()].len();
+        let min_worker_count = config.worker_addresses.iter().map(Vec::len).fold(worker_count, usize::min).max(1);
         Ok(Arc::new(Self {
             validators,
             workers,
             ledger: Default::default(),
             log: log::BatchLog::open(context.child("log")).await.context("cannot open the batch log")?,
             verifier: verifier::Verifier::new(config.thread_count, &mut context),
-            submissions: submissions::Submissions::new(worker_count),
+            submissions: submissions::Submissions::new(worker_count, min_worker_count),
             acknowledgements: Default::default(),
             control: Default::default(),
             credits: Default::default(),
@@ -157,7 +158,9 @@ impl<E: Environment> Worker<E> {
         self.spawn_task("control", |worker| async move { worker.group_operations().await });
         self.spawn_task("tags", |worker| async move { worker.follow_tags().await });
         self.spawn_task("forwarder", |worker| async move { worker.forward_queries().await });
-        self.spawn_task("verifier", |worker| async move { worker.verifier.dispatch_jobs(&worker.context).await });
+        self.spawn_task("verifier", |worker| async move {
+            worker.verifier.dispatch_jobs(&worker.context, || worker.log.start_write()).await
+        });
         let storage = self.spawn_task("storage", |worker| async move { worker.log.maintain_segments().await });
         storage.await?.context("cannot write the batch log")
     }

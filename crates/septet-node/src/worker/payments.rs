@@ -29,8 +29,8 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 const STALLED_RESPONSE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Groups are closed at multiples of this interval, so all banks' batches arrive together and share a verifier call
 /// and a sync.
-const MIN_SEAL_INTERVAL_MS: u64 = 15;
-/// Every validator checks five signatures per batch, so a bank with more workers seals less often at each.
+const MIN_SEAL_INTERVAL_MS: u64 = 10;
+/// Every batch costs each bank signatures and messages, so a bank with more workers seals less often at each.
 const MAX_SEAL_INTERVAL_MS: u64 = 40;
 /// A group stays open one interval longer for each multiple of this many groups in flight, so a stall leaves few batches.
 const GROUPS_PER_ADDED_INTERVAL: usize = 16;

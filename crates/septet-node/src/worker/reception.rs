@@ -107,7 +107,11 @@ impl<E: Environment> Worker<E> {
             Err(error) => return Some(Err(error)),
         };
         self.peer_payments.lock().record_batch(peer_batch, items.iter().map(ProofItem::get_body_hash));
-        let sync = self.log.append_batch(digest, batch.clone());
+        // The verifier starts the write, so that the batches of one call share a sync.
+        let sync = self.log.queue_batch(digest, batch.clone());
+        if items.is_empty() {
+            self.log.start_write();
+        }
         if !self.verifier.verify_batch(digest, sender, keys.clone(), items).await.ok()? {
             return Some(Err(BatchError::InvalidProof));
         }

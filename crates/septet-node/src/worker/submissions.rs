@@ -52,8 +52,8 @@ struct State {
 pub struct Submissions(Watched<State>);
 
 impl Submissions {
-    pub fn new(worker_count: usize) -> Self {
-        let window = AdmissionWindow::new(worker_count);
+    pub fn new(worker_count: usize, min_worker_count: usize) -> Self {
+        let window = AdmissionWindow::new(worker_count, min_worker_count);
         Self(Watched::new(State { window, results: HashMap::default(), queued_groups: VecDeque::new() }))
     }
 

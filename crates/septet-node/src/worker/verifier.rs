@@ -6,13 +6,14 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use metrics::counter;
+use futures::StreamExt as _;
+use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRng, SeedableRng as _};
 use septet_crypto::{BankId, Digest};
 use septet_link::{Environment, Watched, run_blocking, run_with_timeout};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::{
     fair_queue::FairQueue,
@@ -25,6 +26,12 @@ const MERGE_PROOF_COUNT: usize = 64;
 const MERGE_DELAY: Duration = Duration::from_millis(2);
 /// A call takes no further batch once it has this many proofs.
 const TARGET_PROOF_COUNT: usize = 192;
+/// A call is split among idle threads in parts of at least this many proofs, while half of the threads stay idle.
+const MIN_PART_SIZE: usize = 32;
+/// Each further part saves less time and costs another fixed 0.55 ms, on cores that other processes may need.
+const MAX_PART_COUNT: usize = 2;
+/// The verifier works on this many proofs at once, so a part's size is a multiple of it.
+const LANE_COUNT: usize = 8;
 
 struct Job {
     digest: Digest,
@@ -36,14 +43,24 @@ struct Job {
 pub struct Verifier {
     /// The credit windows bound this queue.
     jobs: Watched<FairQueue<Job>>,
+    thread_count: usize,
     thread_permits: Arc<Semaphore>,
+    wallet_counters: CallCounters,
+    bank_counters: CallCounters,
     rng: Mutex<ChaCha20Rng>,
 }
 
 impl Verifier {
     pub fn new(thread_count: usize, rng: &mut impl CryptoRng) -> Self {
         let rng = Mutex::new(ChaCha20Rng::from_rng(rng));
-        Self { jobs: Watched::default(), thread_permits: Arc::new(Semaphore::new(thread_count)), rng }
+        Self {
+            jobs: Watched::default(),
+            thread_permits: Arc::new(Semaphore::new(thread_count)),
+            thread_count,
+            wallet_counters: CallCounters::register("wallet"),
+            bank_counters: CallCounters::register("bank"),
+            rng,
+        }
     }
 
     /// Returns whether each of the wallets' proofs is valid.
@@ -56,10 +73,9 @@ impl Verifier {
         if items.is_empty() {
             return Vec::new();
         }
-        let _permit = self.thread_permits.acquire().await;
-        record_call("wallet", items.len());
-        let mut rng = self.fork_rng();
-        run_blocking(context, move || keys.verify_each_item(&items, &mut rng)).await
+        let permit = self.acquire_thread().await;
+        let verify_part = move |items: &[ProofItem], rng: &mut _| keys.verify_each_item(items, rng);
+        self.verify_in_parts(context, &self.wallet_counters, permit, &items.into(), verify_part).await.concat()
     }
 
     /// Queues a batch from `sender`. The result is whether all its proofs are valid; dropping it cancels the job.
@@ -84,18 +100,79 @@ impl Verifier {
         self.jobs.update(|jobs| jobs.advance_item(sender, |job| job.digest == *digest));
     }
 
-    pub async fn dispatch_jobs(&self, context: &impl Environment) -> Infallible {
+    /// Verifies the queued batches. `on_call` runs whenever some of them leave the queue.
+    pub async fn dispatch_jobs(&self, context: &impl Environment, on_call: impl Fn()) -> Infallible {
         let wait_for_proofs = |count| self.jobs.wait_until(move |jobs| (jobs.get_total_cost() >= count).then_some(()));
-        loop {
+        let take_jobs = async |()| {
             wait_for_proofs(1).await;
             run_with_timeout(context, MERGE_DELAY, wait_for_proofs(MERGE_PROOF_COUNT)).await;
-            let permit = self.thread_permits.clone().acquire_owned().await;
-            let (jobs, mut rng) = (self.jobs.lock_silently().pop_items(TARGET_PROOF_COUNT), self.fork_rng());
-            drop(run_blocking(context, move || {
-                verify_jobs(jobs, &mut rng);
-                drop(permit);
-            }));
+            let permit = self.acquire_thread().await;
+            let jobs = self.jobs.lock_silently().pop_items(TARGET_PROOF_COUNT);
+            on_call();
+            Some(((jobs, permit), ()))
+        };
+        let calls = futures::stream::unfold((), take_jobs);
+        calls.for_each_concurrent(None, |(jobs, permit)| self.verify_jobs(context, jobs, permit)).await;
+        unreachable!("take_jobs always yields a call")
+    }
+
+    /// After a failed merged call, each batch is verified once more, alone and under its own keys.
+    async fn verify_jobs(&self, context: &impl Environment, mut jobs: Vec<Job>, permit: OwnedSemaphorePermit) {
+        jobs.retain(|job| !job.result_sender.is_closed());
+        let Some(keys) = jobs.last().map(|job| job.keys.clone()) else { return };
+        let item_counts: Vec<_> = jobs.iter().map(|job| job.items.len()).collect();
+        let items: Arc<[_]> = jobs.iter_mut().flat_map(|job| std::mem::take(&mut job.items)).collect();
+        let verify_part = move |items: &[ProofItem], rng: &mut _| keys.verify_items(items, rng);
+        let are_all_valid =
+            !self.verify_in_parts(context, &self.bank_counters, permit, &items, verify_part).await.contains(&false);
+        if are_all_valid || jobs.len() == 1 {
+            return jobs.into_iter().for_each(|job| _ = job.result_sender.send(are_all_valid));
         }
+        let _permit = self.acquire_thread().await;
+        let mut rng = self.fork_rng();
+        let verify_separately = move || {
+            let mut remaining = &items[..];
+            for (job, item_count) in jobs.into_iter().zip(item_counts) {
+                let items = remaining.split_off(..item_count).expect("items holds the proofs of all jobs");
+                let _ = job.result_sender.send(job.keys.verify_items(items, &mut rng));
+            }
+        };
+        run_blocking(context, verify_separately).await;
+    }
+
+    /// Runs `verify_part` on consecutive parts of `items`, on the thread of `permit` and on idle ones.
+    async fn verify_in_parts<R: Send + 'static>(
+        &self,
+        context: &impl Environment,
+        counters: &CallCounters,
+        permit: OwnedSemaphorePermit,
+        items: &Arc<[ProofItem]>,
+        verify_part: impl Fn(&[ProofItem], &mut ChaCha20Rng) -> R + Clone + Send + 'static,
+    ) -> Vec<R> {
+        let mut permits = vec![permit];
+        while permits.len() < (items.len() / MIN_PART_SIZE).min(MAX_PART_COUNT)
+            && self.thread_permits.available_permits() > self.thread_count / 2
+            && let Ok(permit) = self.thread_permits.clone().try_acquire_owned()
+        {
+            permits.push(permit);
+        }
+        counters.calls.increment(permits.len() as u64);
+        counters.proofs.increment(items.len() as u64);
+        let part_size = items.len().div_ceil(permits.len()).next_multiple_of(LANE_COUNT);
+        let start_part = |(start, permit): (usize, OwnedSemaphorePermit)| {
+            let items = items.clone();
+            let verify_part = verify_part.clone();
+            let mut rng = self.fork_rng();
+            run_blocking(context, move || {
+                let _permit = permit;
+                verify_part(&items[start..items.len().min(start + part_size)], &mut rng)
+            })
+        };
+        futures::future::join_all((0..items.len()).step_by(part_size).zip(permits).map(start_part)).await
+    }
+
+    async fn acquire_thread(&self) -> OwnedSemaphorePermit {
+        self.thread_permits.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
 
     fn fork_rng(&self) -> ChaCha20Rng {
@@ -103,19 +180,16 @@ impl Verifier {
     }
 }
 
-fn record_call(source: &'static str, proof_count: usize) {
-    counter!("septet_worker_verifier_calls_total", "source" => source).increment(1);
-    counter!("septet_worker_verified_proofs_total", "source" => source).increment(proof_count as u64);
+struct CallCounters {
+    calls: Counter,
+    proofs: Counter,
 }
 
-/// After a failed merged call, each batch is verified once more, alone and under its own keys.
-fn verify_jobs(mut jobs: Vec<Job>, rng: &mut ChaCha20Rng) {
-    jobs.retain(|job| !job.result_sender.is_closed());
-    let Some(last_job) = jobs.last() else { return };
-    record_call("bank", jobs.iter().map(|job| job.items.len()).sum());
-    let are_all_valid = last_job.keys.verify_items(jobs.iter().flat_map(|job| &job.items), rng);
-    let is_merged = jobs.len() > 1;
-    for job in jobs {
-        let _ = job.result_sender.send(are_all_valid || is_merged && job.keys.verify_items(&job.items, rng));
+impl CallCounters {
+    fn register(source: &'static str) -> Self {
+        Self {
+            calls: counter!("septet_worker_verifier_calls_total", "source" => source),
+            proofs: counter!("septet_worker_verified_proofs_total", "source" => source),
+        }
     }
 }

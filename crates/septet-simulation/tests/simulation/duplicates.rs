@@ -120,7 +120,7 @@ fn answers_copy_of_a_committed_payment_without_admission() {
         for _ in 0..10 {
             assert_eq!(get_worker(BANKS[6]).submit_payment(payment.clone()).await?.entry, entry);
         }
-        // Each admitted copy would wait for a 15 ms seal interval.
+        // Each admitted copy would wait for a 10 ms seal interval.
         assert_within("ten copies", cluster.context.current().duration_since(start_time)?, 50);
         Ok(())
     });

@@ -106,14 +106,14 @@ impl Cache {
 struct WriteQueue {
     batches: Vec<(Arc<Batch>, oneshot::Sender<()>)>,
     size: usize,
-    /// When the first of `batches` was queued.
-    start_ms: u64,
+    /// When the write of `batches` was requested, if it was.
+    start_ms: Option<u64>,
 }
 
 /// How long batches wait until they are synced.
 #[derive(Default)]
 struct WriteDelay {
-    /// When the first batch of the write in progress was queued.
+    /// When the write in progress was requested.
     start_ms: Option<u64>,
     last_delay_ms: u64,
 }
@@ -152,18 +152,30 @@ impl<E: Environment> BatchLog<E> {
 
     /// Queues an authentic batch, which is readable at once. The receiver yields a value once it is synced.
     pub fn append_batch(&self, digest: Digest, batch: Arc<Batch>) -> oneshot::Receiver<()> {
+        let receiver = self.queue_batch(digest, batch);
+        self.start_write();
+        receiver
+    }
+
+    /// Like [`Self::append_batch`], but the write waits for [`Self::start_write`], so that more batches share its sync.
+    pub fn queue_batch(&self, digest: Digest, batch: Arc<Batch>) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
         self.cache.lock().insert(digest, &batch);
+        let mut queue = self.queue.lock_silently();
+        if queue.size < MAX_QUEUED_BYTES {
+            queue.size += batch.bodies.len();
+            queue.batches.push((batch, sender));
+        }
+        receiver
+    }
+
+    /// Has the queued batches written as soon as the disk is free.
+    pub fn start_write(&self) {
         self.queue.update(|queue| {
-            if queue.batches.is_empty() {
-                queue.start_ms = self.context.current().epoch_millis();
-            }
-            if queue.size < MAX_QUEUED_BYTES {
-                queue.size += batch.bodies.len();
-                queue.batches.push((batch, sender));
+            if !queue.batches.is_empty() {
+                queue.start_ms.get_or_insert_with(|| self.context.current().epoch_millis());
             }
         });
-        receiver
     }
 
     /// Returns the bodies that match `digest`. An unreadable batch counts as absent, so the caller asks other workers.
@@ -205,8 +217,8 @@ impl<E: Environment> BatchLog<E> {
             let blob = Arc::new(self.context.open(PARTITION, &segment_index.to_be_bytes()).await?.0);
             let mut size = 0;
             while size < SEGMENT_SIZE {
-                let take_queue = |queue: &mut WriteQueue| (!queue.batches.is_empty()).then(|| std::mem::take(queue));
-                let WriteQueue { batches: queued, start_ms, .. } = self.queue.wait_until(take_queue).await;
+                let take_queue = |queue: &mut WriteQueue| Some((queue.start_ms?, std::mem::take(queue).batches));
+                let (start_ms, queued) = self.queue.wait_until(take_queue).await;
                 self.write_delay.lock().start_ms = Some(start_ms);
                 let batches: Vec<_> = queued.iter().map(|(batch, _)| &**batch).collect();
                 let (frame, records) = frame::encode_frame(&batches, size);

@@ -1,0 +1,43 @@
+# Backup submissions at the bank
+
+## Problem
+
+With two banks down, p99 was 968 ms, because a wallet whose bank did not answer waited 750 ms before it asked another. A wallet
+that sends to three banks at once needs no timeout, but three admissions would triple the verification.
+
+## When a backup starts
+
+| Option | Assessment |
+|---|---|
+| The wallet sends each backup after a delay | The delay must cover a whole commit and the wallet's round trip, which a proxy makes seconds long |
+| The bank holds it until it has seen five acknowledgements of a batch with the payment | Workers would need each other's acknowledgements: six more messages per verifier call. Not built |
+| The bank holds it until a batch with the payment has arrived, and then waits for that batch as it does for a retry | Chosen. It needs no message |
+
+The price of the choice: an origin that sends a batch to the backups and never lets it commit delays the payment by 1.5 times the
+usual latency instead of one hold. That origin does not know which banks hold backups, and if it sends to a leader, that leader lists the batch.
+
+Three details keep backups cheap:
+
+- **The hold grows with the bank's own latency to five acknowledgements.** Under overload a batch takes 800 ms, and a fixed hold
+  would admit every copy just when verification is the bottleneck.
+- **The lookup waits half a hold after the batch executes.** By then the wallet has its certificate and has cancelled the request.
+- **Banks with unequal numbers of workers add their latency to the hold**, since the batch may reach another of their workers. The
+  ledger check then answers without verification. Splitting every batch by the finest partition of any bank would have
+  multiplied the batches of small banks.
+
+## Health
+
+The first idea was the time since a bank's last acknowledgement. A batch's calls are cancelled when it commits, so a distant honest bank
+would never have counted, and an idle ledger has no acknowledgements. The link now records the first call after the last
+response, cancelled or not. The list is a header, so the released body of `/v1/status` is unchanged.
+
+## Oldest first after a stall
+
+Blocks list batches by age, so it is enough to queue payments while there is no quorum, instead of refusing them. Two attempts failed
+in the simulation before a returning bank got the old batches first:
+
+| Attempt | Result |
+|---|---|
+| Each batch retries on its own 250 ms timer | A new payment committed before three older ones |
+| The first acknowledgement wakes all retries | The new batch was that first one, so the older ones were still over 50 ms later |
+| In addition, a new batch waits with them while three banks are absent | Chosen |
