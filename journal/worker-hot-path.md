@@ -11,7 +11,7 @@ the number of batches, which a shorter seal interval raises.
 |---|---|
 | Seal every 10 ms instead of 15 | 2.5 ms less on average and 5 ms at p99, for half as many batches again |
 | The verifier starts the write of the batches that it takes | One sync per call instead of up to six. The sync still overlaps the verification |
-| A call of 64 or more proofs is split in two while half of the threads are idle | 69 proofs take 2.8 ms instead of 4.8, for another fixed cost of 0.55 ms |
+| A call of 64 or more proofs is split in two while half of the threads are idle | 69 proofs take 3.0 ms instead of 4.8, for another fixed cost of 0.55 ms |
 | A link request gets a task only if its handler waits | Votes and acknowledgements need no task and no second thread |
 | The origin verifies acknowledgements only when it sends a certificate | Four signature checks less per batch |
 

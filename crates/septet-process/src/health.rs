@@ -40,6 +40,7 @@ pub struct ProcessStatus {
     /// Its state.
     pub state: ProcessState,
     /// Why it is not ready.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub problems: Vec<String>,
 }
 

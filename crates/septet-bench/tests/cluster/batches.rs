@@ -115,7 +115,12 @@ async fn rejects_cached_payment_after_freeze() {
     let run = start_run(create_workload(1, 0, &[])).await;
     let (sender, draft) = (MockWorker::start(&run, BANKS[6]).await, run.generator.draft_payment(1, 2, 3));
     let payment = run.generator.complete_draft(&draft);
+    // No validator receives the acknowledgements, so only the certificate can have the batch ordered.
+    let banks = run.local_banks.as_ref().unwrap();
+    banks.cluster.lock().kill_processes(|process| process.role == Role::Validator);
     let certificate = sender.collect_acknowledgements(&sender.seal_payment(&payment), &BANKS[..4]).await;
+    banks.cluster.lock().start_all().unwrap();
+    banks.wait_until_ready(&run.devnet).await.unwrap();
     sender.submit_operation(create_freeze(&run, [draft.plaintext.sender])).await;
 
     let (outcomes, time_ms) = sender.execute_batch(&certificate).await;
