@@ -84,6 +84,8 @@ fn tells_first_and_last_rows_from_titles() {
         ("$G\n$I\n$G", &[1, 3][..]),
         ("Annex 2027-114\n8.1.2027\nAccount\n0a1b2c\n$I\n\n12345", &[4, 7]),
         ("Accounts to freeze\nAccount\nunknown\n$I", &[3]),
+        ("Account\n$I\nunknown\nto be confirmed\nEnd of list", &[3, 4]),
+        ("Unknown\n$I\n?\n\nThe judge", &[1, 3]),
         ("Annex\nName,Account\nFirst,\nSecond,$I\nLast,", &[3, 5]),
         ("Name,Account\nFirst,no account\nSecond,$I\nLast,n/a", &[2, 4]),
         ("Nom,Numéro\nFirst,inconnu\nSecond,$I", &[2]),

@@ -13,7 +13,10 @@ const HEADING_WORDS: [&str; 14] = [
 /// The first words of a row that ends a list.
 const CLOSING_WORDS: [&str; 12] =
     ["count", "date", "dated", "end", "ende", "fin", "note", "page", "signed", "source", "summe", "total"];
-const MAX_HEADING_WORDS: usize = 4;
+/// The values that stand for a missing item, and are never a heading.
+const PLACEHOLDERS: [&str; 10] = ["-", "?", "inconnu", "missing", "n/a", "none", "tbc", "tbd", "unbekannt", "unknown"];
+/// The largest number of words in a heading, or in a remark that replaces an item.
+const MAX_LABEL_WORDS: usize = 4;
 /// The length from which a cell is a sentence, and not a name.
 const MIN_SENTENCE_WORDS: usize = 6;
 const MIN_GROUPED_DIGITS: usize = 24;
@@ -51,14 +54,14 @@ pub(super) fn is_grouped_identifier(text: &str) -> bool {
 fn is_known_heading(text: &str) -> bool {
     let text = text.to_lowercase();
     let is_known_word = |word: &str| HEADING_WORDS.iter().any(|start| word.starts_with(start));
-    split_alphanumeric(&text).count() <= MAX_HEADING_WORDS && split_alphanumeric(&text).any(is_known_word)
+    split_alphanumeric(&text).count() <= MAX_LABEL_WORDS && split_alphanumeric(&text).any(is_known_word)
 }
 
 /// Returns the header of the column `column_index`, whose first item is in `first_row`, among the `text_rows` above.
 pub(super) fn find_header<'a>(text_rows: &[Row<'a>], first_row: Row<'_>, column_index: u32) -> Option<Row<'a>> {
     let has_heading = |row: &Row<'_>| {
         let text = row.get_cell(column_index);
-        !text.is_empty() && count_identifier_digits(text).is_none()
+        !text.is_empty() && count_identifier_digits(text).is_none() && !PLACEHOLDERS.contains(&&*text.to_lowercase())
     };
     let has_known_heading = |row: &Row<'_>| is_known_heading(row.get_cell(column_index));
     let candidates = || text_rows.iter().copied().filter(has_heading);
@@ -120,7 +123,7 @@ impl<'a> Extent<'a> {
         }
     }
 
-    /// Returns whether `row` fills columns of the list's other rows with the same types of values.
+    /// Returns whether `row` has a short remark in place of an item, or fills other columns as the list's rows do.
     fn resembles_record(&self, row: Row<'_>) -> bool {
         let first_word = row.iter_cells().flat_map(|(_, text)| split_alphanumeric(text)).next().unwrap_or_default();
         let is_closing = CLOSING_WORDS.contains(&first_word.to_lowercase().as_str());
@@ -131,7 +134,8 @@ impl<'a> Extent<'a> {
                 .into_iter()
                 .find(|text| !text.is_empty());
             match sample {
-                Some(sample) => !self.column_indexes.contains(&index) && is_number(sample) == is_number(text),
+                Some(_) if self.column_indexes.contains(&index) => split_alphanumeric(text).count() <= MAX_LABEL_WORDS,
+                Some(sample) => is_number(sample) == is_number(text),
                 None => self.header.is_some_and(|header| !header.get_cell(index).is_empty()),
             }
         };
