@@ -129,6 +129,11 @@ def check_selection(page: Page, network: Network) -> None:
     checkboxes[4].first.uncheck()
     expect_targets([1, 2, 3])
     page.goto(result_url)
+    with page.expect_response("**/selection"):
+        checkboxes[2].first.uncheck()
+    page.reload()
+    expect_targets([1, 3])
+    page.goto(result_url)
     click_button(page, "Clear")
     expect_text(page, "0 of 4 selected")
 

@@ -83,8 +83,8 @@ document.addEventListener("change", ({ target }) => {
 });
 
 /**
- * Gives all checkboxes of one account the same state, counts the selected accounts, and stores a changed selection
- * before the officer leaves the page.
+ * Gives all checkboxes of one account the same state, counts the selected accounts, and stores each change at once,
+ * so that it survives a reload and the browser's Back button.
  * @param {HTMLFormElement} form
  */
 function trackSelection(form) {
@@ -92,6 +92,32 @@ function trackSelection(form) {
   /** @param {(checkbox: HTMLInputElement) => boolean} isCounted */
   const countAccounts = (isCounted) => new Set(checkboxes.filter(isCounted).map(({ value }) => value)).size;
   const otherPageCount = Number(form.selected_count.value) - countAccounts((checkbox) => checkbox.defaultChecked);
+  const hasUnstoredChange = () => checkboxes.some((checkbox) => checkbox.checked !== checkbox.defaultChecked);
+  // The stored states are the checkboxes' defaults. After a failure, the next submission of the form has the change.
+  const storeSelection = async () => {
+    if (!hasUnstoredChange()) {
+      return;
+    }
+    const states = checkboxes.map((checkbox) => checkbox.checked);
+    const body = new URLSearchParams([...new FormData(form)].map(([name, value]) => [name, String(value)]));
+    const signal = AbortSignal.timeout(REFRESH_TIMEOUT_MS);
+    const response = await fetch(form.action, { method: "POST", body, redirect: "manual", signal });
+    if (response.type === "opaqueredirect") {
+      for (const [index, checkbox] of checkboxes.entries()) {
+        checkbox.defaultChecked = states[index];
+      }
+      form.selected_count.value = otherPageCount + countAccounts((checkbox) => checkbox.defaultChecked);
+    }
+  };
+  /** @type {Promise<unknown>} */
+  let lastRequest = Promise.resolve();
+  let pendingCount = 0;
+  form.addEventListener("submit", (event) => {
+    if (pendingCount > 0) {
+      event.preventDefault();
+      lastRequest.then(() => setTimeout(() => form.requestSubmit(event.submitter)));
+    }
+  });
   // The listener is on the window, so that it runs after "Select all on this page" has been applied.
   addEventListener("change", ({ target }) => {
     for (const checkbox of checkboxes) {
@@ -101,16 +127,20 @@ function trackSelection(form) {
     }
     const selectedCount = otherPageCount + countAccounts((checkbox) => checkbox.checked);
     form.querySelector("output")?.replaceChildren(selectedCount.toLocaleString("en"));
+    pendingCount += 1;
+    lastRequest = Promise.allSettled([lastRequest.then(storeSelection)]).then(() => {
+      pendingCount -= 1;
+    });
   });
   /**
    * @param {Event} event
    * @param {string} url
    */
   const navigateThroughForm = (event, url) => {
-    if (checkboxes.some((checkbox) => checkbox.checked !== checkbox.defaultChecked)) {
+    if (pendingCount > 0 || hasUnstoredChange()) {
       event.preventDefault();
       form.next.value = new URL(url, location.href).href;
-      form.submit();
+      form.requestSubmit();
     }
   };
   document.addEventListener("click", (event) => {
