@@ -193,6 +193,11 @@ async fn assert_deposit_commits_once(run: &TestRun, last_sequence: Sequence) {
     let certificates = join_all(BANKS.map(submit_deposit)).await;
     assert!(certificates[0].entry.sequence > last_sequence);
     assert!(certificates.iter().all(|certificate| certificate.entry == certificates[0].entry));
+    // Only anchors may lie in between, and not a second commit of the payment or of the deposit.
+    for sequence in (last_sequence.0 + 1..certificates[0].entry.sequence.0).map(Sequence) {
+        let entry = run.generator.client.send_query(BANKS[0], &GetWalletOperation(sequence)).await.unwrap();
+        assert!(entry.is_none(), "entry {sequence:?} is a payment, a registration or a deposit");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
