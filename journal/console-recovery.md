@@ -23,9 +23,9 @@ restore only if it is newer than every known one, or an upgrade would lock out a
 ## Identity records
 
 The ledger has each record under the escrow key, which the bank cannot use alone. A second ciphertext under the bank's key
-would double the registration. Instead the encryption's randomness derives from a secret, the account and the second of the
-newest block, and recovery tries the seconds before the commit. Without the second, two records for one account, one of them
-seen but never committed, would share a keystream. The secret is in the database and not derived from the result key, so a
+would double the registration. Instead the nonce of the registration's proof derives from a secret, which gives the console the
+encryption's randomness. A first version derived that randomness from the time, and [the check](fault-fix-check.md) replaced it.
+The secret is in the database and not derived from the result key, so a
 stolen key backup alone still reads no identity. A console without any backup therefore recovers accounts without owners.
 
 ## Revoked credentials and the audit log

@@ -34,4 +34,4 @@ Of 60 mechanically saved variants of a payroll, 46 gave the same payments. Twelv
 cause. Amounts in exponent notation were refused, and a memo with decomposed accents counts as a changed memo. Of 50 variants
 of a target list, 47 gave the same hash, and three (empty, header only, NUL byte) were refused.
 
-A one-column list that ends in a word such as `unknown` still has that row listed as skipped, not as invalid.
+A one-column list that ended in a word such as `unknown` had that row listed as skipped. [The check](fault-fix-check.md) made it invalid.

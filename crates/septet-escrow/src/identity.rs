@@ -65,39 +65,34 @@ impl IdentityCiphertext {
         account: AccountId,
         rng: &mut impl CryptoRng,
     ) -> Result<Self, IdentityRecordError> {
-        Self::encrypt_with_randomness(record, escrow_key, ledger_id, account, Zeroizing::new([Fr::random(rng)]))
+        let mut recovery_key = Zeroizing::new([0; 32]);
+        rng.fill_bytes(&mut *recovery_key);
+        Self::encrypt_recoverably(record, escrow_key, ledger_id, account, &recovery_key, rng)
     }
 
-    /// Like [`Self::encrypt`], with `r` derived from `seed`, whose holder can call [`Self::decrypt_with_seed`].
+    /// Like [`Self::encrypt`], and the holder of the secret `recovery_key` can call [`Self::recover_record`].
     ///
-    /// `seed` must be secret. Publishing two records under one seed would reveal their difference.
-    pub fn encrypt_with_seed(
+    /// `r` is fresh, and only the proof's nonce derives from the key, so one key serves any number of records.
+    pub fn encrypt_recoverably(
         record: &IdentityRecord,
         escrow_key: &EscrowPoint,
         ledger_id: LedgerId,
         account: AccountId,
-        seed: &[u8; 32],
-    ) -> Result<Self, IdentityRecordError> {
-        Self::encrypt_with_randomness(record, escrow_key, ledger_id, account, derive_randomness(seed))
-    }
-
-    fn encrypt_with_randomness(
-        record: &IdentityRecord,
-        escrow_key: &EscrowPoint,
-        ledger_id: LedgerId,
-        account: AccountId,
-        randomness: Zeroizing<[Fr; 1]>,
+        recovery_key: &[u8; 32],
+        rng: &mut impl CryptoRng,
     ) -> Result<Self, IdentityRecordError> {
         let encoded = encode(record);
         let mut padded = [0; PADDED_SIZE];
         let too_long = IdentityRecordError::TooLong(encoded.len() - PREFIX_SIZE);
         padded.get_mut(..encoded.len()).ok_or(too_long)?.copy_from_slice(&encoded);
 
+        let randomness = Zeroizing::new([Fr::random(rng)]);
         let shared_secret = AffinePoint::from(escrow_key.to_affine() * randomness[0]);
         let [ephemeral_key, shared_secret] = [GroupElement::from_secret(&randomness[0]).0, shared_secret]
             .map(|point| EscrowPoint::try_from(point).expect("a random scalar is not zero"));
         let ciphertext = apply_keystream(padded, &ephemeral_key, &shared_secret);
-        let proof = build_statement(ledger_id, account, &ephemeral_key, &ciphertext).prove(&randomness);
+        let proof = build_statement(ledger_id, account, &ephemeral_key, &ciphertext)
+            .prove_recoverably(&randomness, recovery_key);
         Ok(Self { ephemeral_key, ciphertext, proof })
     }
 
@@ -107,13 +102,20 @@ impl IdentityCiphertext {
         build_statement(ledger_id, account, &self.ephemeral_key, &self.ciphertext).verify(&self.proof)
     }
 
-    /// Returns the record if [`Self::encrypt_with_seed`] made the ciphertext with `seed`.
-    pub fn decrypt_with_seed(&self, escrow_key: &EscrowPoint, seed: &[u8; 32]) -> Option<IdentityRecord> {
-        let randomness = derive_randomness(seed);
-        if GroupElement::from_secret(&randomness[0]).0 != self.ephemeral_key.to_affine() {
+    /// Returns the record if [`Self::encrypt_recoverably`] made the ciphertext with `recovery_key`.
+    pub fn recover_record(
+        &self,
+        escrow_key: &EscrowPoint,
+        ledger_id: LedgerId,
+        account: AccountId,
+        recovery_key: &[u8; 32],
+    ) -> Option<IdentityRecord> {
+        let statement = build_statement(ledger_id, account, &self.ephemeral_key, &self.ciphertext);
+        let randomness = statement.recover_witness(&self.proof, recovery_key)?;
+        if GroupElement::from_secret(&randomness).0 != self.ephemeral_key.to_affine() {
             return None;
         }
-        let shared_secret = EscrowPoint::try_from(AffinePoint::from(escrow_key.to_affine() * randomness[0])).ok()?;
+        let shared_secret = EscrowPoint::try_from(AffinePoint::from(escrow_key.to_affine() * *randomness)).ok()?;
         self.decrypt(&shared_secret).ok()
     }
 
@@ -124,15 +126,6 @@ impl IdentityCiphertext {
         let record = BorshDeserialize::deserialize(&mut remainder).ok();
         record.filter(|_| remainder.iter().all(|&byte| byte == 0)).ok_or(IdentityRecordError::Malformed)
     }
-}
-
-/// Reduces 512 bits, so that `r` is uniform.
-fn derive_randomness(seed: &[u8; 32]) -> Zeroizing<[Fr; 1]> {
-    let mut bytes = Zeroizing::new([0; 64]);
-    for (index, half) in (0u8..).zip(bytes.chunks_mut(32)) {
-        half.copy_from_slice(&hash_value("septet/identity-randomness/v1", &(seed, index)).0);
-    }
-    Zeroizing::new([Fr::from_bytes_wide(&bytes)])
 }
 
 fn apply_keystream(

@@ -44,8 +44,31 @@ impl Statement {
         nonce_hasher.update(&digest.0).update(Zeroizing::new(witnesses.map(|value| value.to_bytes())).as_flattened());
         let nonces: Zeroizing<[Fr; N]> =
             std::array::from_fn(|index| derive_scalar(nonce_hasher.clone().update_value(&index))).into();
-        let commitments = self.compute_commitments(nonces.as_slice(), Fr::zero());
-        let challenge = derive_challenge(&digest, commitments);
+        self.prove_with_nonces(&digest, witnesses, &nonces)
+    }
+
+    /// Proves the statement so that the holder of `key` can [recover](Self::recover_witness) the witness.
+    ///
+    /// The nonce derives from `key` and the whole statement, so one nonce never meets two challenges.
+    pub fn prove_recoverably(&self, witness: &[Fr; 1], key: &[u8; 32]) -> LinearProof<1> {
+        let digest = self.compute_digest();
+        self.prove_with_nonces(&digest, witness, &derive_keyed_nonce(&digest, key))
+    }
+
+    /// Returns the witness if [`Self::prove_recoverably`] made `proof` with `key`, and otherwise an unrelated scalar.
+    pub fn recover_witness(&self, proof: &LinearProof<1>, key: &[u8; 32]) -> Option<Zeroizing<Fr>> {
+        let inverse_challenge = Fr::from_bytes(&proof.challenge).into_option()?.invert().into_option()?;
+        let response = Fr::from_bytes(&proof.responses[0]).into_option()?;
+        Some(Zeroizing::new((response - derive_keyed_nonce(&self.compute_digest(), key)[0]) * inverse_challenge))
+    }
+
+    fn prove_with_nonces<const N: usize>(
+        &self,
+        digest: &Digest,
+        witnesses: &[Fr; N],
+        nonces: &[Fr; N],
+    ) -> LinearProof<N> {
+        let challenge = derive_challenge(digest, self.compute_commitments(nonces, Fr::zero()));
         let responses = std::array::from_fn(|index| (nonces[index] + challenge * witnesses[index]).to_bytes());
         LinearProof { challenge: challenge.to_bytes(), responses }
     }
@@ -96,6 +119,11 @@ impl Statement {
 pub(crate) struct LinearProof<const N: usize> {
     challenge: [u8; 32],
     responses: [[u8; 32]; N],
+}
+
+fn derive_keyed_nonce(statement_digest: &Digest, key: &[u8; 32]) -> Zeroizing<[Fr; 1]> {
+    let mut hasher = Hasher::new("septet/linear-proof-keyed-nonce/v1");
+    Zeroizing::new([derive_scalar(hasher.update(key).update(&statement_digest.0))])
 }
 
 fn derive_challenge(statement_digest: &Digest, commitments: impl Iterator<Item = ExtendedPoint>) -> Fr {

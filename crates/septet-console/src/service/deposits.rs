@@ -9,15 +9,19 @@ use septet_ledger::{BankAction, Deposit, view::GetIssuance};
 
 use super::{Console, Officer, Permission, normalize_text, transfers::Authorization};
 use crate::{
-    Result,
+    ErrorCode, Result,
     error::require,
-    matching::derive_reference_key,
+    matching::{derive_identity_key, derive_reference_key},
     model::{DepositRecord, DepositRequest, Page, PageQuery, Transfer, TransferKind, UNKNOWN_TEXT},
     storage::{RowExt as _, Search},
     time::{format_time, get_time_ms},
 };
 
 const MAX_REFERENCE_BYTES: usize = 200;
+/// The start of each id that derives from a reference's key. Release 0.1.0 derived the id from the exact spelling.
+const DEPOSIT_ID_PREFIX: [u8; 8] = *b"septet/2";
+/// The length of the start that the ids of two references with the same letters and digits have in common.
+const COMMON_ID_BYTES: usize = 16;
 
 fn read_deposit(row: &Row<'_>) -> rusqlite::Result<DepositRecord> {
     let read_text =
@@ -45,13 +49,17 @@ struct EarlierDeposit {
 impl Console {
     /// The id derives from the reference, so that a restored console finds the reference's deposit on the ledger.
     fn derive_deposit_id(&self, reference: &str) -> Digest {
-        self.storage.key.hash_value("septet/console/deposit-id/v2", &derive_reference_key(reference))
+        let key = &self.storage.key;
+        let mut deposit_id = key.hash_value("septet/console/deposit-id/v2", &derive_reference_key(reference));
+        let characters_hash = key.hash_value("septet/console/deposit-characters/v1", &derive_identity_key(reference));
+        deposit_id.0[..COMMON_ID_BYTES].copy_from_slice(&characters_hash.0[..COMMON_ID_BYTES]);
+        deposit_id.0[..DEPOSIT_ID_PREFIX.len()].copy_from_slice(&DEPOSIT_ID_PREFIX);
+        deposit_id
     }
 
     /// Returns the deposit that has used the reference of `transfer`. Of several, it is the most similar one.
     fn find_deposit(&self, connection: &Connection, transfer: &Transfer) -> Result<Option<EarlierDeposit>> {
         let reference = &transfer.reference;
-        // Release 0.1.0 derived the id from the exact spelling.
         let release_ids = [reference.clone(), reference.to_uppercase(), reference.to_lowercase()]
             .map(|spelling| self.storage.key.hash_value("septet/console/deposit-id/v1", &spelling));
         let deposit_ids: Vec<_> = release_ids.into_iter().chain([self.derive_deposit_id(reference)]).collect();
@@ -88,6 +96,37 @@ impl Console {
         Ok(())
     }
 
+    /// Fails if `transfer` differs from a deposit only in the punctuation between its reference's digits.
+    fn check_digit_groups(&self, connection: &Connection, transfer: &Transfer) -> Result<()> {
+        let sql = "SELECT * FROM deposit_states WHERE account_id = ? AND amount = ?
+                   AND (derive_identity_key(coalesce(reference_key, '')) = ? OR instr(deposit_id, ?) = 1) LIMIT 1";
+        let Transfer { reference, payee, amount, .. } = transfer;
+        let id_start = hex::encode(&self.derive_deposit_id(reference).0[..COMMON_ID_BYTES]);
+        let values = (payee, amount.to_string(), derive_identity_key(reference), id_start);
+        let Some(earlier) = connection.query_one(sql, values, read_deposit).optional()? else { return Ok(()) };
+        Err(ErrorCode::Conflict.with_message(format_args!(
+            "nothing was credited, because the reference {reference:?} has the letters and digits of this account's \
+             deposit of {} at {}; if this is another deposit, add a letter to its reference",
+            self.genesis.currency.format_amount(*amount),
+            format_time(earlier.created_ms)
+        )))
+    }
+
+    /// Fails if `transfer` could be another spelling of a lost deposit of release 0.1.0, which its id does not reveal.
+    fn check_lost_spellings(&self, connection: &Connection, transfer: &Transfer) -> Result<()> {
+        let sql = "SELECT min(created_ms) FROM recovered_deposits
+                   WHERE account_id = ? AND amount = ? AND reference_key IS NULL AND instr(deposit_id, ?) != 1";
+        let values = (&transfer.payee, transfer.amount.to_string(), hex::encode(DEPOSIT_ID_PREFIX));
+        let Some(created_ms) = connection.query_one(sql, values, |row| row.get(0))? else { return Ok(()) };
+        Err(ErrorCode::Conflict.with_message(format_args!(
+            "nothing was credited, because {:?} may be the lost reference of this account's deposit of {} at {}; enter \
+             that deposit with its original spelling first, which credits nothing, or split this one into two amounts",
+            transfer.reference,
+            self.genesis.currency.format_amount(transfer.amount),
+            format_time(created_ms)
+        )))
+    }
+
     fn insert_deposit(
         &self,
         connection: &Connection,
@@ -117,9 +156,10 @@ impl Console {
     ) -> Result<()> {
         let Deposit { deposit_id, account_id, amount } = deposit;
         connection.execute(
-            "INSERT INTO recovered_deposits VALUES (?, ?, ?, ?, ?)",
+            "INSERT INTO recovered_deposits VALUES (?, ?, ?, ?, ?, NULL)",
             (operation_id.to_string(), deposit_id.to_string(), account_id.to_string(), amount.to_string(), created_ms),
         )?;
+        self.charge_recovered_transfer(connection, *amount, created_ms)?;
         let amount = self.genesis.currency.format_amount(*amount);
         self.get_audit_writer().log_console_action(connection, "recover_deposit", account_id, amount)
     }
@@ -156,8 +196,13 @@ impl Console {
                 // A restore can bring back a request that was approved.
                 let sql = "DELETE FROM transfer_requests WHERE request_number = ?";
                 connection.execute(sql, [authorization.get_request_number()])?;
+                let sql =
+                    "UPDATE recovered_deposits SET reference_key = derive_reference_key(?) WHERE operation_id = ?";
+                connection.execute(sql, (&transfer.reference, earlier.operation_id.to_string()))?;
                 return Ok(Ok((earlier.operation_id, true)));
             }
+            self.check_digit_groups(connection, transfer)?;
+            self.check_lost_spellings(connection, transfer)?;
             if let Err(error) = self.authorize_transfer(connection, authorization, transfer)? {
                 return Ok(Err(error));
             }

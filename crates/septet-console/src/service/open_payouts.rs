@@ -118,6 +118,7 @@ impl Console {
                 operation_id,
             ),
         )?;
+        self.charge_recovered_transfer(connection, amount, entry.time_ms)?;
         let amount = self.genesis.currency.format_amount(amount);
         self.get_audit_writer().log_console_action(connection, "recover_payout", reference, amount)
     }

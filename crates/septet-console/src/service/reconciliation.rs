@@ -112,10 +112,7 @@ impl Console {
         let finding = match action {
             BankAction::Register(registration) if is_lost => {
                 let account_id = septet_crypto::AccountId::derive(&registration.account_key, self.bank);
-                Finding::Registration(
-                    account_id,
-                    self.recover_identity(account_id, &registration, entry.time_ms).await?,
-                )
+                Finding::Registration(account_id, self.recover_identity(account_id, &registration).await?)
             }
             BankAction::Deposit(deposit) if is_lost => Finding::Deposit(deposit),
             BankAction::Register(_) | BankAction::Deposit(_) => Finding::Known,

@@ -8,7 +8,7 @@ use crate::{
     Result,
     model::OfficerStatus,
     storage::{Storage, query_rows},
-    time::{get_system_time_ms, get_time_ms},
+    time::get_time_ms,
 };
 
 /// Continues the request numbers at the Unix time in seconds, so that none that a checker has read gets a new meaning.
@@ -47,9 +47,9 @@ pub(super) fn check_database_file(storage: &Storage, log: &AuditWriter<'_>) -> R
         if connection.execute(sql, [&file_identity])? > 0 {
             revoke_restored_access(connection, log, get_time_ms())?;
         }
-        let sql = "UPDATE console_state SET identity_secret = ?, identity_secret_ms = ? WHERE identity_secret IS NULL";
+        let sql = "UPDATE console_state SET identity_secret = ? WHERE identity_secret IS NULL";
         let secret = Zeroizing::new(rand::random::<[u8; 32]>());
-        connection.execute(sql, (&*secret, get_system_time_ms()))?;
+        connection.execute(sql, [&*secret])?;
         Ok(())
     })
 }

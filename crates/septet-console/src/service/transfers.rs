@@ -72,6 +72,11 @@ fn remove_request(connection: &Connection, request_number: u64) -> Result<Transf
     Ok(request)
 }
 
+fn read_recovered_usage(connection: &Connection, day: u64) -> Result<u64> {
+    let sql = "SELECT amount FROM recovered_usage WHERE day = ?";
+    Ok(connection.query_one(sql, [day], |row| row.parse_column("amount")).optional()?.unwrap_or(0))
+}
+
 fn to_approval_error(kind: TransferKind, request_number: u64) -> ConsoleError {
     let message =
         format!("the {kind} is stored as request {request_number}, and takes effect when a checker approves it");
@@ -112,9 +117,24 @@ impl Console {
         Ok(Err(to_approval_error(*kind, request_number)))
     }
 
+    fn get_daily_limit(&self) -> u64 {
+        self.directory.config.console.maker_daily_limit.unwrap_or(0)
+    }
+
+    /// Counts a transfer that only the ledger had against every maker's limit, so that a restore renews no limit.
+    pub(super) fn charge_recovered_transfer(&self, connection: &Connection, amount: u64, time_ms: u64) -> Result<()> {
+        if amount <= self.get_daily_limit() {
+            let day = time_ms / DAY_MS;
+            let usage = read_recovered_usage(connection, day)?.saturating_add(amount);
+            connection.execute("REPLACE INTO recovered_usage VALUES (?, ?)", (day, usage.to_string()))?;
+        }
+        Ok(())
+    }
+
     /// Adds `amount` to the maker's usage of the day unless that exceeds the limit, and returns whether it did.
     fn charge_daily_limit(&self, connection: &Connection, maker: &Officer, amount: u64) -> Result<bool> {
-        let (day, limit) = (get_time_ms() / DAY_MS, self.directory.config.console.maker_daily_limit.unwrap_or(0));
+        let day = get_time_ms() / DAY_MS;
+        let limit = self.get_daily_limit().saturating_sub(read_recovered_usage(connection, day)?);
         let sql = "SELECT amount FROM maker_usage WHERE maker = ? AND day = ?";
         let usage: Option<u64> =
             connection.query_one(sql, (&maker.username, day), |row| row.parse_column("amount")).optional()?;

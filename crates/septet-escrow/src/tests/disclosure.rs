@@ -213,3 +213,19 @@ fn binds_identity_ciphertext_to_ledger_account_and_content() {
     assert!(!with_payment_key.verify(LEDGER_ID, account));
     assert!(!with_other_text.verify(LEDGER_ID, account));
 }
+
+#[test]
+fn recovers_identity_record_only_with_its_key() {
+    let (account, key) = (AccountId(7.into()), SHARING.key_set.public_key);
+    let records = ["First", "Second"].map(|name| IdentityRecord { name: name.into(), ..Default::default() });
+    let ciphertexts = records.each_ref().map(|record| {
+        IdentityCiphertext::encrypt_recoverably(record, &key, LEDGER_ID, account, &[1; 32], &mut rand::rng()).unwrap()
+    });
+    assert_ne!(ciphertexts[0].ephemeral_key, ciphertexts[1].ephemeral_key);
+    for (ciphertext, record) in ciphertexts.iter().zip(records) {
+        assert!(ciphertext.verify(LEDGER_ID, account));
+        assert_eq!(ciphertext.recover_record(&key, LEDGER_ID, account, &[1; 32]), Some(record));
+        assert_eq!(ciphertext.recover_record(&key, LEDGER_ID, account, &[2; 32]), None);
+        assert_eq!(ciphertext.recover_record(&key, LEDGER_ID, AccountId(8.into()), &[1; 32]), None);
+    }
+}

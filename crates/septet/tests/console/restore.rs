@@ -2,8 +2,9 @@
 
 use std::{fs, process::Command};
 
+use septet_config::SecretName;
 use septet_console::{ErrorCode, model::*, provision_officer};
-use septet_crypto::AccountId;
+use septet_crypto::{AccountId, hash_value};
 use septet_ledger::RuleVersion;
 
 use crate::consoles::*;
@@ -25,10 +26,12 @@ async fn make_deposit(
     consoles.get_maker(bank).make_deposit(&request).await.map(|deposit| deposit.is_repeat).map_err(|error| error.code)
 }
 
-/// Registers customer 2, and makes a deposit.
+/// Registers customer 2, and makes two deposits.
 async fn serve_later_customer(consoles: &Consoles, bank: u8) -> AccountId {
     let account_id = consoles.get_maker(bank).register_customer(&create_registration(2)).await.unwrap().account_id;
-    assert_eq!(make_deposit(consoles, bank, ("CASH-1", account_id, 5)).await, Ok(false));
+    for (reference, amount) in [("CASH-1", 5), ("Desk 7/12", 1)] {
+        assert_eq!(make_deposit(consoles, bank, (reference, account_id, amount)).await, Ok(false));
+    }
     account_id
 }
 
@@ -38,6 +41,9 @@ async fn check_later_deposit(consoles: &Consoles, bank: u8, account_id: AccountI
         ("cash 1", 6, Err(ErrorCode::Conflict)),
         ("CASH-1", 5, Ok(true)),
         ("CASH-2", 5, Ok(false)),
+        ("Desk 7 12", 1, Err(ErrorCode::Conflict)),
+        ("Desk 71/2", 2, Ok(false)),
+        ("Desk 712", 2, Err(ErrorCode::Conflict)),
     ] {
         assert_eq!(make_deposit(consoles, bank, (reference, account_id, amount)).await, expected, "{reference}");
     }
@@ -108,10 +114,31 @@ async fn check_restored_backup(consoles: &mut Consoles) {
     let other_name = RegistrationRequest { identity: create_registration(3).identity, ..create_registration(2) };
     assert_eq!(get_error_code(consoles.get_maker(1).register_customer(&other_name).await), Some(ErrorCode::Conflict));
     check_later_deposit(consoles, 1, account_id).await;
-    assert_eq!(make_deposit(consoles, 1, ("WIRE-2", account_id, MAKER_DAILY_LIMIT + 1)).await, needs_checker);
+    // The lost deposits of 6 count toward the limit, like the new ones of 7.
+    assert_eq!(make_deposit(consoles, 1, ("WIRE-2", account_id, MAKER_DAILY_LIMIT - 12)).await, needs_checker);
     assert_eq!(get_error_code(consoles.get_checker(1).approve_transfer(1).await), Some(ErrorCode::NotFound));
     let verification = consoles.get_client(1, OfficerRole::Auditor).verify_audit_log().await.unwrap();
     assert_eq!(verification.gaps.len(), 1);
+    check_lost_release_deposit(consoles, account_id).await;
+}
+
+/// Gives the recovered deposit the id that release 0.1.0 derived from the exact spelling of a reference.
+async fn check_lost_release_deposit(consoles: &Consoles, account_id: AccountId) {
+    let directory = consoles.devnet.get_bank(to_bank(1));
+    let seed = directory.secrets.read_seed(SecretName::Result).unwrap();
+    let hashing_key = hash_value("septet/console/hashing-key/v1", &*seed);
+    let deposit_id = hash_value("septet/console/deposit-id/v1", &(hashing_key, "Desk 9b"));
+    let sql = "UPDATE recovered_deposits SET deposit_id = ?, reference_key = NULL WHERE amount = '5'";
+    septet_console::open_records(directory).unwrap().execute(sql, [deposit_id.to_string()]).unwrap();
+    for (reference, amount, expected) in [
+        ("DESK-9B", 5, Err(ErrorCode::Conflict)),
+        ("CASH-3", 4, Ok(false)),
+        ("Desk 9b", 5, Ok(true)),
+        ("DESK-9B", 5, Ok(true)),
+        ("CASH-4", 5, Ok(false)),
+    ] {
+        assert_eq!(make_deposit(consoles, 1, (reference, account_id, amount)).await, expected, "{reference}");
+    }
 }
 
 /// The files keep their inodes, as under a snapshot of the machine, so only the ledger shows the restore.

@@ -7,9 +7,8 @@ CREATE TABLE console_state (
     next_sequence INTEGER NOT NULL,
     -- Whether the ledger's rules allow anchors, which carry the revocations of credentials.
     is_anchored INTEGER NOT NULL,
-    -- Seeds the encryption of identity records, so that every backup can decrypt the bank's later registrations.
-    identity_secret BLOB,
-    identity_secret_ms INTEGER
+    -- The recovery key of identity records, with which every backup can decrypt the bank's later registrations.
+    identity_secret BLOB
 ) STRICT;
 INSERT INTO console_state (next_sequence, is_anchored) VALUES (0, FALSE);
 CREATE INDEX operations_by_sequence ON operations (sequence);
@@ -59,16 +58,22 @@ CREATE TABLE recovered_deposits (
     deposit_id TEXT NOT NULL,
     account_id TEXT NOT NULL,
     amount TEXT NOT NULL,
-    created_ms INTEGER NOT NULL
+    created_ms INTEGER NOT NULL,
+    -- Known once an officer has repeated the deposit.
+    reference_key TEXT
 ) STRICT;
+CREATE INDEX recovered_deposits_by_reference ON recovered_deposits (reference_key);
 CREATE INDEX recovered_deposits_by_id ON recovered_deposits (deposit_id);
 CREATE INDEX recovered_deposits_by_account ON recovered_deposits (account_id);
 CREATE VIEW deposit_states AS
 SELECT reference, reference_key, NULL AS deposit_id, account_id, amount, maker, checker, created_ms, operation_id, sequence
 FROM deposits JOIN operations USING (operation_id)
 UNION ALL
-SELECT NULL, NULL, deposit_id, account_id, amount, NULL, NULL, created_ms, operation_id, sequence
+SELECT NULL, reference_key, deposit_id, account_id, amount, NULL, NULL, created_ms, operation_id, sequence
 FROM recovered_deposits JOIN operations USING (operation_id);
+
+-- The sum of each day's recovered transfers that a maker may have made alone. The ledger does not name the maker.
+CREATE TABLE recovered_usage (day INTEGER PRIMARY KEY, amount TEXT NOT NULL) STRICT;
 
 CREATE TABLE rejected_requests (
     request_number INTEGER PRIMARY KEY,
