@@ -82,3 +82,45 @@ on each change. One every 100 ms makes it 1.4 MB for an hour. An idle ledger sti
 A context names the window of the wallet's last activity, so it shows that activity's age. About 1% of payments follow within a minute (calculated
 for independent arrivals), which is little cover for a batch or a script. A decoy window with the real read on other connections was not built: a
 decoy that does not match the population's ages marks its wallet, and the real read would still show its time.
+
+## Measurements
+
+Requests and bodies, from `bounds_requests_and_bytes_on_a_large_ledger`: a million notes, HTTP headers and the two cancelled backup submissions excluded. The
+release's figures are downloads only, and were measured on another ledger.
+
+| | Release | Now |
+|---|---|---|
+| `pay` | 11 to 14 reads, 8 to 12 connections, 55 to 85 kB | 3 reads before the submission and 3 after, 3 banks, 9 kB |
+| `sync` that finds one payment | 12 to 20 reads, 13 to 17 connections, 47 to 114 kB | 12 reads in 4 round trips, 3 connections, 23 kB |
+
+Together they miss the aim of 25 kB by 7 kB. Over HTTP/1.1, which a URL without TLS gets, cancelling a backup closes its connection, so the last read can open two more.
+
+A whole `wallet pay` with a real proof, from `measure_payments`: release build without link-time optimization, an otherwise idle 32-core machine without IFMA, loopback,
+an idle ledger, three runs of 21 payments. The release took 0.23 s on a faster machine, 0.97 s with one bank paused, 5.2 s with that through a proxy, and 0.7 to 1.0 s
+right after another payment.
+
+| Seconds | Medians | Worst p90 | Worst |
+|---|---|--:|--:|
+| 0.3 s apart | 0.31 to 0.33 | 0.83 | 0.85 |
+| Consecutive | 0.32 to 0.33 | 0.36 | 1.20 |
+| Through a SOCKS5 proxy | 0.32 to 0.33 | 0.36 | 0.82 |
+| Two banks paused | 0.32 to 0.33 | 0.36 | 0.98 |
+| Both | 0.32 to 0.34 | 0.36 | 0.85 |
+
+Replacing a silent bank costs nothing here, probably because it overlaps with reading the proving key. The slow payments match the wait for an idle ledger's next
+block, described under [Anchors](#anchors). An empty block 100 ms after one with notes should remove them, and was not tried. On a machine with a load average near
+100, in the development profile, two paused banks added 0.12 to 0.26 s to the median. Lying banks were tested for correctness, and not timed.
+
+A worker's computations, from `measure_reads`, as the least of 50 runs on that idle machine:
+
+| Computation | Time |
+|---|--:|
+| One path of a cached window | 47 µs |
+| One entry of a cached window | 170 µs |
+| One tag among 16,384 keys | 0.7 ms |
+| One tag among 262,144 keys | 6.1 ms |
+| Hashing an uncached window | 193 ms, or 18 ms on the loaded machine with IFMA |
+
+The last two rows decide a bank's capacity, which was not measured under load. At 25 million wallets, each open request per wallet costs a bank 2.3 cores
+(calculated), besides the validator's scan of the tag index. A window misses the cache if a wallet was inactive for longer than the cache reaches. Storing the
+tree's nodes of heights 1 to 3 would remove that hashing for a third more tile storage. An uncached window of `Notes` also reads 8,192 payments.

@@ -1,5 +1,7 @@
 # Hiding the account in a wallet's requests
 
+[Private reads](private-reads.md) have replaced the requests described here.
+
 **Problem.** Two banks that correlate requests by time could attribute a restored history, or a sync's lookups, to the
 account. Calculated figures assume 25 million accounts, 3,000 payments/s, one deposit per account and month, and a ledger
 that is a year old. The deposit rate is a guess.

@@ -1,5 +1,7 @@
 # Wallet sync and restore
 
+[Private reads](private-reads.md) have replaced the requests described here.
+
 **Problem.** A wallet must find its notes in under 2 MB at any ledger size, although two banks may omit them, and
 without showing which notes are its own.
 
