@@ -27,6 +27,8 @@ Median of nine alternating rounds, us per proof, on a shared Zen 5 machine with 
 | portable | 3,125 | 1,269 | 825 | 752 | 696 | 695 | 649 |
 | IFMA | 935 | 232 | 114 | 96 | 82 | 75 | 73 |
 
+These figures precede the [affine steps](portable-arithmetic.md), which IFMA takes in G2 above 64 proofs.
+
 ## Decisions
 
 "Counted" gains come from instruction counts. Measured ones compare minimums of builds that differ in that change only.
@@ -51,7 +53,6 @@ and `v`, so distinct digit strings give equal weights. Each window now leaves on
 |---|---|---|
 | Uncompressed proofs | 16 to 20% less time (profile, and a build that decompresses twice) | 192 more bytes per payment on every link and in every batch store, and a non-standard format |
 | No subgroup check of `A` and `C`, whose torsion the pairing ignores | counted: 18% | accepts proofs that other verifiers reject |
-| Affine G2 steps with one inversion per step | counted: 5 us per proof, 0.34 ms more per batch | loses below about 70 proofs |
 | 64-bit weights | counted: 4% | weaker than the library |
 
 ## Finding invalid proofs

@@ -68,6 +68,7 @@ functions and slow builds. So multiplications are out-of-line kernels, and `fuse
 the features enabled. Every constructor checks the CPU, which makes a value the proof that its methods may run.
 `septet-curve` erases the backend type at its boundary, so dependent crates do not compile its algorithms again.
 
-The portable backend is the one-lane case of the same code. It verifies about 1.1x as fast as `groth16::batch` from 16
-proofs up, and is 7 to 9x slower than IFMA. Its variable-base multiplication in G1 and G2 is about half as fast as that
-of `blst`, which splits scalars by an endomorphism. Its tests also pass on AArch64 under `qemu-user`.
+The portable backend is the one-lane case of the same code. It first verified about 1.1x as fast as `groth16::batch`;
+[affine steps](portable-arithmetic.md) raised that. Its variable-base multiplication in G1 and G2 is about half as fast as that
+of `blst`, which splits scalars by an endomorphism. Before the affine steps, its tests also passed on AArch64 under
+`qemu-user`.

@@ -30,6 +30,7 @@ cover two runs with different load.
 | Eight threads, IFMA, wall time | 83 to 107 | 530 to 632 |
 
 So the algorithm alone gives about 1.9x, and the lanes about 4x more. Witness generation takes 5 to 9 ms.
+[Later changes](portable-arithmetic.md) cut the portable time by 23%.
 
 The sums need the equivalent of about 3.7 million additions, or 120 ms at the multiplier's limit. In a G1 sum of 70,000
 points, the multiplication kernels take 47% of the time and moving points into buckets 22%: each window streams 9 MB of
