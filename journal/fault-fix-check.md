@@ -51,7 +51,8 @@ a request on any, so the worker closed them as idle.
 ## What remains
 
 - A signed deposit never expires. If a restore loses one that a bank withholds, and its reference is then used with another
-  amount or account, both can commit. The console cannot know of the first. It takes a ledger rule that accepts each deposit id once.
+  amount or account, both can commit. The console cannot know of the first. It takes a ledger rule that accepts each deposit id once,
+  which rule version 2 gained after this check.
 - 0.1.0 recorded no batch name with a paid request. A reissued request for that batch looks like next month's, and is paid.
 - In a list without a header, a first row such as `not known` passes for the header. It is listed as skipped.
 - Not tried: a DNS name whose address changes, a slow disk, 100,000 customers, and the faults of consensus, storage and the benchmark.

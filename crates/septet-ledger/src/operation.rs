@@ -26,7 +26,7 @@ pub struct Registration {
 /// Creates an unflagged note, counted against the signing bank's issuance limit.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Deposit {
-    /// Distinguishes deposits that are otherwise equal.
+    /// Identifies the deposit at its bank. From rule version 2, a bank can use it only once.
     pub deposit_id: Digest,
     /// The note's owner.
     pub account_id: AccountId,

@@ -70,4 +70,6 @@ pub enum Rejection {
     CommittedOrder,
     #[error("court_key is not registered for the order's court")]
     UnknownCourtKey,
+    #[error("the bank has made another deposit with this deposit_id")]
+    RepeatedDepositId,
 }

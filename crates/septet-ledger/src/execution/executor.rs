@@ -78,7 +78,8 @@ impl Executor {
     ) -> Result<BlockResult, I::Error> {
         self.state.check_successor(&block)?;
         let mut operations = std::mem::take(&mut block.operations);
-        let prepared_operations = self.prepare_operations(&operations, verification);
+        let rule_version = self.state.extension.rules.get_version_at(block.height);
+        let prepared_operations = self.prepare_operations(&operations, rule_version, verification);
         let keys: Vec<_> = prepared_operations.iter().flat_map(PreparedOperation::get_lookup_keys).copied().collect();
         let origins = index.find_keys(&keys)?;
 
@@ -102,15 +103,31 @@ impl Executor {
         Ok(result)
     }
 
-    fn prepare_operations(&self, operations: &[Operation], verification: Verification) -> Vec<PreparedOperation> {
+    fn prepare_operations(
+        &self,
+        operations: &[Operation],
+        rule_version: RuleVersion,
+        verification: Verification,
+    ) -> Vec<PreparedOperation> {
         let signed_count = operations.iter().filter(|operation| !matches!(operation, Operation::Payment(_))).count();
         let task_count = operations.len() / MIN_PAYMENTS_PER_TASK + signed_count / MIN_SIGNED_OPERATIONS_PER_TASK;
         let tasks = operations.par_iter().with_min_len(operations.len() / task_count.max(1));
-        tasks.map(|operation| self.prepare_operation(operation, verification)).collect()
+        tasks.map(|operation| self.prepare_operation(operation, rule_version, verification)).collect()
     }
 
-    fn prepare_operation(&self, operation: &Operation, verification: Verification) -> PreparedOperation {
-        PreparedOperation::new(operation, &self.genesis, &self.state.parameters.approval_keys, verification)
+    fn prepare_operation(
+        &self,
+        operation: &Operation,
+        rule_version: RuleVersion,
+        verification: Verification,
+    ) -> PreparedOperation {
+        PreparedOperation::new(
+            operation,
+            &self.genesis,
+            &self.state.parameters.approval_keys,
+            rule_version,
+            verification,
+        )
     }
 
     /// Advances height and time, and sequences the queued orders if their interval has ended.
@@ -134,7 +151,8 @@ impl Executor {
             for (order_id, order) in Arc::make_mut(&mut self.state.freezes).drain_queue() {
                 self.state.apply_order(order_id, &order.content);
                 let operation = Box::new(Operation::Order(order));
-                let prepared = self.prepare_operation(&operation, Verification::Recorded);
+                let prepared =
+                    self.prepare_operation(&operation, self.state.get_rule_version(), Verification::Recorded);
                 self.add_key(prepared.keys[0], &mut result);
                 self.append_entry(&prepared, OperationSource::Queue(operation), &mut result);
             }

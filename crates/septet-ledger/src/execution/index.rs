@@ -2,7 +2,7 @@
 
 use super::BlockError;
 use crate::Sequence;
-use septet_crypto::{AccountId, Digest, Nullifier, hash_value};
+use septet_crypto::{AccountId, BankId, Digest, Nullifier, hash_value};
 use std::collections::BTreeMap;
 
 /// The first 16 bytes, in big endian, of a nullifier, of a hash of an account id, or of an operation id.
@@ -16,6 +16,11 @@ use std::collections::BTreeMap;
 pub struct IndexKey(pub u128);
 
 impl IndexKey {
+    /// Returns the key that lets `bank` use `deposit_id` only once.
+    pub(super) fn from_deposit_id(bank: BankId, deposit_id: &Digest) -> Self {
+        Self::from_operation_id(&hash_value("septet/deposit-index/v1", &(bank, deposit_id)))
+    }
+
     /// Returns the key that marks `nullifier` as spent.
     pub fn from_nullifier(nullifier: &Nullifier) -> Self {
         Self(truncate_hash(nullifier.0.as_bytes()) & !1)

@@ -2,8 +2,8 @@
 
 use super::IndexKey;
 use crate::{
-    BankAction, Genesis, NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag, Operation, OutputNote, Rejection, SignedAction,
-    execution::state::require,
+    BankAction, Genesis, NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag, Operation, OutputNote, Rejection, RuleVersion,
+    SignedAction, execution::state::require,
 };
 use septet_crypto::{AccountId, BANK_COUNT, Digest, Note, NoteCommitment, PublicKey, derive_account_tag};
 use smallvec::{SmallVec, smallvec};
@@ -21,7 +21,7 @@ pub(super) struct PreparedOperation {
     pub hash: Digest,
     pub id: Digest,
     /// A payment's two nullifiers. Otherwise the operation id, then the account of a registration or deposit, or the id
-    /// of a conflicting operation.
+    /// of a conflicting operation. From rule version 2, a deposit's third key is that of its `deposit_id`.
     pub keys: SmallVec<[IndexKey; 2]>,
     pub outputs: SmallVec<[(NoteCommitment, NoteTag); 2]>,
     pub authorization: Result<(), Rejection>,
@@ -35,6 +35,7 @@ impl PreparedOperation {
         operation: &Operation,
         genesis: &Genesis,
         approval_keys: &[PublicKey; BANK_COUNT],
+        rule_version: RuleVersion,
         verification: Verification,
     ) -> Self {
         let hash = operation.compute_hash();
@@ -47,6 +48,11 @@ impl PreparedOperation {
             let account_key = account.as_ref().map(IndexKey::from_account);
             (id, [IndexKey::from_operation_id(&id)].into_iter().chain(account_key).collect())
         };
+        if let Operation::Bank(SignedAction { bank, action: BankAction::Deposit(deposit), .. }) = operation
+            && rule_version >= RuleVersion::V2
+        {
+            keys.push(IndexKey::from_deposit_id(*bank, &deposit.deposit_id));
+        }
         let conflicting_id = operation.compute_conflicting_id(&genesis.get_ledger_id(), id);
         keys.extend(conflicting_id.as_ref().map(IndexKey::from_operation_id));
         let authorization = match verification {

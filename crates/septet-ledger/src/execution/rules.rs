@@ -38,6 +38,8 @@ impl LedgerState {
         }
         require(operation.get_min_rule_version() <= self.get_rule_version(), Rejection::InactiveRule)?;
         prepared.authorization?;
+        // A console that was restored from a backup can sign a second deposit for a reference that it has used.
+        require(origins.get(2).is_none_or(Option::is_none), Rejection::RepeatedDepositId)?;
         let has_present_key = origins.iter().any(Option::is_some);
         match operation {
             Operation::Payment(body) => self.apply_payment(body, prepared.hash, has_present_key),

@@ -1,9 +1,10 @@
 //! The activation of rule versions.
 
 use crate::{consortium::*, test_bank::*};
+use septet_crypto::Digest;
 use septet_ledger::{
-    GenesisContent, Height, Operation, Rejection, ResolutionAction, RuleActivation, RuleSchedule, RuleVersion,
-    execution::Outcome, view::GetRules,
+    BankAction, Deposit, GenesisContent, Height, Operation, Rejection, ResolutionAction, RuleActivation, RuleSchedule,
+    RuleVersion, Sequence, execution::Outcome, view::GetRules,
 };
 use septet_store::{MemoryDisk, StoreError};
 
@@ -87,4 +88,24 @@ fn anchors_every_tenth_of_a_second_from_the_second_version() {
     assert_eq!(count_anchors(&mut bank), 2);
     bank.assert_accepted(&create_activation(&bank, 2, 0));
     assert_eq!(count_anchors(&mut bank), 20);
+}
+
+#[test]
+fn accepts_each_deposit_id_of_a_bank_once_from_version_2() {
+    let mut bank = create_first_version_bank();
+    bank.assert_accepted(&bank.create_registration(0));
+    let create_deposit = |bank: &TestBank, id_byte, amount| {
+        let deposit = Deposit { deposit_id: Digest([id_byte; 32]), account_id: derive_account(0), amount };
+        bank.sign_action(BankAction::Deposit(deposit))
+    };
+    bank.assert_accepted(&create_deposit(&bank, 0, 1));
+    bank.assert_accepted(&create_deposit(&bank, 0, 2));
+    bank.assert_accepted(&create_activation(&bank, 2, 0));
+
+    let [first, withheld] = [1, 2].map(|amount| create_deposit(&bank, 1, amount));
+    let outcomes = bank.commit_block(1, vec![first.clone(), withheld.clone()]).outcomes;
+    assert_eq!(outcomes, [to_accepted(9), Outcome::Rejected(Rejection::RepeatedDepositId)]);
+    let mut bank = bank.restart_copy();
+    bank.assert_rejected(&withheld, Rejection::RepeatedDepositId);
+    assert_eq!(bank.submit_operation(&first), Outcome::Duplicate { sequence: Sequence(9) });
 }

@@ -2,7 +2,7 @@
 
 use crate::consortium::*;
 use rand::SeedableRng;
-use septet_crypto::{AccountId, AccountKey, BankId, Digest, OrderId};
+use septet_crypto::{AccountId, AccountKey, BankId, OrderId};
 use septet_escrow::{IdentityCiphertext, IdentityRecord};
 use septet_ledger::{
     BankAction, Deposit, Genesis, Operation, Order, OrderAction, Registration, Rejection, Resolution, ResolutionAction,
@@ -123,7 +123,8 @@ impl TestBank {
 
     pub fn create_deposit(&self, account_index: u64, amount: u64) -> Operation {
         let account_id = derive_account(account_index);
-        self.sign_action(BankAction::Deposit(Deposit { deposit_id: Digest::default(), account_id, amount }))
+        let deposit_id = septet_crypto::hash_value("test/deposit", &(account_index, amount));
+        self.sign_action(BankAction::Deposit(Deposit { deposit_id, account_id, amount }))
     }
 
     pub fn create_order(&self, case_number: u64, action: OrderAction) -> Order {
