@@ -58,3 +58,33 @@ are runs of the one key index. Only its notes remain a separate kind of file, be
 Tiering left up to nine runs without a filter for a key. Runs that leave the filtered levels are now merged with all
 higher runs of their keys, which leaves one. The price is a rewrite of the index for every 4 billion new keys: 3.8 TB in
 7.7 days at the end of the first year, or 6 MB/s.
+
+An index with 47 times as many keys as its filtered levels hold, which is the ratio after a year, read 103,371 pages for
+100,000 absent keys. It had 768,000 keys in 1,033 runs, 9 of them with filters, and was built by the production compaction.
+The test counts reads on the model disk, so it shows no latency of a real disk. With all 21 filtered runs of the full size,
+the false positives add 0.08 instead of 0.03.
+
+## Repair of the indexes
+
+The digests could verify a repair, but only of whole buckets and only up to a snapshot: 58 MB for one page after a year.
+Instead a bank asks all peers for the page's keys within the run's values, and takes three equal answers. The page builder
+is deterministic, so the entries give the same bytes again, and the page is rewritten in place without touching the manifest.
+
+## What went wrong
+
+- **The first migration could not serve the release's base state.** Its digest covers run files, not keys, so `audit ledger`
+  and an empty store refused it. The upgrade test found this. Those runs are now installed as chunks.
+- **A restart discarded a partial install.** The simulation's log showed that the validator executed three blocks from its
+  consensus log first, which changed the keys that the install extends. An install now resumes before any execution.
+- **An installed bank could not recover its key share.** The custodian reads its dealings with Merkle paths, which cross the
+  gap. The validator now gets exactly those entries from a peer. Forwarding every query would show a peer which payments
+  an officer is looking at.
+- **The description did not fit a message.** A full freeze list makes it 70 MB. It is now sent in pages.
+- **Repairing one run read the damaged page of another.** Only runs with overlapping values are consulted now.
+
+## What remains
+
+- Catching up is faster than the ledger only through a snapshot. The blocks after it are executed as before, so a bank still
+  cannot catch up at the ledger's capacity.
+- The backfill executes blocks, one chunk at a time. If a bank has lost its archive too, a year's bodies take weeks.
+- A snapshot and its keys come from peers, never from the bank's own archive.
