@@ -70,6 +70,32 @@ The digests could verify a repair, but only of whole buckets and only up to a sn
 Instead a bank asks all peers for the page's keys within the run's values, and takes three equal answers. The page builder
 is deterministic, so the entries give the same bytes again, and the page is rewritten in place without touching the manifest.
 
+## Measurements
+
+One run of `workloads/recovery.toml` with `--rate-scale 0.1` and no preloaded payments, on one 32-core EPYC without IFMA,
+which cannot verify 8,000 proofs/s for seven banks. Proofs were simulated, and links had 30 ms round trips and no bandwidth
+limit. The history was too short for a certified snapshot, so the bank installed the base state and executed 5,531 blocks.
+
+| Measure | Result |
+|---|--:|
+| Install of 1.125 billion keys and 25 million notes | 41.7 s |
+| Empty disk until ready | 45.6 s |
+| Payment p99 with all banks, with the bank down, and in the phase of its recovery | 185, 155 and 193 ms |
+
+The recovery raised p99 by a quarter over the phase before it, against a target of a tenth. All banks shared the cores and
+the disk.
+
+Two runs of `cargo bench -p septet-store --bench store -- --duration-s 3 --base-nullifier-count 100000000` on that machine:
+
+| Step | Time per item | CPU per item |
+|---|--:|--:|
+| Hashing a snapshot, per new key, on one thread | 133 to 136 ns | 0.13 us |
+| Install, per key, both sides in one process | 14 ns | 0.17 to 0.18 us |
+| Executing transferred blocks, per payment, both sides in turn | 12.9 to 13.3 us | 37 to 39 us |
+
+At that rate 190 billion keys take 44 minutes, and their 3.6 TB take 48 minutes at 10 Gbit/s. Base keys have equal values,
+so these figures omit the sort by value that other keys need. The first snapshot of an upgraded year takes 7 hours.
+
 ## What went wrong
 
 - **The first migration could not serve the release's base state.** Its digest covers run files, not keys, so `audit ledger`
