@@ -9,8 +9,8 @@ their turn in every rotation, so p99 was 472 to 600 ms with them and 183 ms with
 
 `cargo run -p septet-simulation --example critical_path`: 143 payments/s for 30 s of simulated time, 30 ms round trips (each
 message takes up to a quarter longer), 1 ms syncs, and free computation. A run is deterministic, so each figure is one run.
-The workers' seal interval was 15 ms throughout. **None of this is a measurement of real time or of CPU cost.** One attempt
-on a real machine failed: workers used 6 to 21 ms of CPU per payment over all banks and saturated it at under 5,000 payments/s,
+The workers' seal interval was 15 ms throughout. **The tables measure neither real time nor CPU cost**; [Performance](../docs/performance.md)
+has those for the whole system. An attempt to compare block intervals on a real machine failed: workers used 6 to 21 ms of CPU per payment over all banks and saturated it at under 5,000 payments/s,
 as earlier on hosts without IFMA. The 10 ms block interval is therefore a choice for latency, not yet weighed against CPU time.
 
 ## Each step
@@ -86,7 +86,8 @@ the certificate first.
 | Clock correction | No payment commits |
 | Withheld notarize votes after the nonce | The restored bank signs two blocks in one view |
 
-560 random seeds passed on the first version that had all these steps.
+560 random seeds passed on the first version that had all these steps, and 288 others after the first fix below. None failed.
+The random scenario has no Byzantine leader.
 
 ## Mistakes
 
