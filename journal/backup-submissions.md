@@ -41,3 +41,15 @@ in the simulation before a returning bank got the old batches first:
 | Each batch retries on its own 250 ms timer | A new payment committed before three older ones |
 | The first acknowledgement wakes all retries | The new batch was that first one, so the older ones were still over 50 ms later |
 | In addition, a new batch waits with them while three banks are absent | Chosen |
+
+## Two entry banks that drop payments
+
+One 7 s phase each at 1,500/s, with simulated proofs and 30 ms round trips, on one shared 32-core machine without AVX-512 IFMA. Banks 1
+and 2 are the first choice of half of the wallets. No payment was refused. This is not measured at 8,000/s.
+
+| Banks 1 and 2 | p50, ms | p99, ms |
+|---|--:|--:|
+| Honest | 123 | 180 |
+| `dropped_payments` | 161 | 306 |
+
+The difference at p99 is the two holds, 120 ms.
