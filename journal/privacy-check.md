@@ -67,7 +67,7 @@ survived. The cause was not isolated, and the limit of 16,384 connections was no
 
 | Kind | Variation and result |
 |---|---|
-| Benchmark without descriptors | Status 2 with the cause during setup, at three limits. With the limit lowered to 3 while it waited for the banks or ran the load, it printed nothing for 100 s |
+| Benchmark without descriptors | Status 2 with the cause during setup, at three limits. With the limit lowered to 3 during the load, status 2 with the cause after 254 s. Lowered while it waited for the banks, status 2 after 304 s, but the message calls them down |
 | Restart loop | 20 killed starts and 40 with a corrupt manifest left 2 segments of 2,064 KiB in all. The release added one segment per start |
 | Unfreeze of a queued unfreeze | Only the store's own test was run: no panic under rule 1, and a rejection under rule 2 |
 | Console over TLS | Sign-in and a registration worked with a private issuer. An unknown issuer, a wrong name, plain HTTP and TLS 1.1 were refused |
