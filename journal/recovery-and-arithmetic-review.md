@@ -14,6 +14,9 @@ found one way to stall a bank, and two restart loops. The table describes that c
 | 2 | `Store::replay_log` | Replay looks up the keys of every operation but payments, and runs before the repair. If a deposit after the local snapshot needs a damaged page, every start fails, with a message that promises a repair. | Repair before the replay |
 | 3 | `Reader::repair_tags`, `Reader::answer` | A damaged tag page is not repaired while its notes are in an unreachable archive. Each wallet query that reads it stops the validator again. | Answer `unavailable`, since the run is marked |
 
+All three were fixed after the review, with tests of the store and of the choice among chunks. A short chunk now wins only once
+three peers have sent blocks, one of which is honest. No test runs the stall on a network.
+
 Three more cases each need an unlikely coincidence:
 
 - `Tables::commit_changes` sets the snapshot in memory before the manifest is durable. If that write fails while a bank

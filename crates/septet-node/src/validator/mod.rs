@@ -142,9 +142,8 @@ async fn open_components<E: Environment>(
         progress: Arc::default(),
         config: Arc::new(config),
     };
-    let genesis = Genesis::clone(&services.config.genesis);
     transfer::install_base(context, &services, &disk).await?;
-    let store = septet_link::run_blocking(context, move || Store::open_on(disk, genesis, options)).await?;
+    let store = transfer::open_store(context, &services, disk, options).await?;
 
     let results = Arc::new(RecentResults::new(&services.config));
     let head = Arc::new(ChainHead::default());

@@ -1,15 +1,16 @@
 //! The background scan of both indexes. Tags are repaired from the notes, and keys from other banks' indexes.
 
 use crate::{
-    Reader,
+    Disk, Reader, StoreOptions,
     archive::run_with_access,
+    disk::Directory,
     error::{Result, StoreError},
     index::{DamagedRun, IndexEntry, IndexScan},
     snapshot::split_key_range,
     tables::Tables,
 };
 use septet_crypto::decode;
-use septet_ledger::view::GetSnapshotPart;
+use septet_ledger::{Genesis, view::GetSnapshotPart};
 use std::sync::Arc;
 
 /// One pass over the files of both indexes.
@@ -26,6 +27,11 @@ pub struct KeyRepair {
 }
 
 impl Reader {
+    /// Opens the indexes on `disk` without replaying the log, which may need their damaged pages. It answers no query.
+    pub fn open_for_repair(disk: Arc<dyn Disk>, genesis: Genesis, options: StoreOptions) -> Result<Self> {
+        Ok(Self::new(Arc::new(Tables::open(Directory::new(disk), genesis, &options, None)?)))
+    }
+
     /// Starts a pass that marks the damaged files of the indexes.
     pub fn start_index_check(&self) -> IndexCheck {
         let tables = self.get_tables();

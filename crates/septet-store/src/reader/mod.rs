@@ -97,9 +97,12 @@ impl Reader {
         };
         result.map_err(|error| match error {
             ReadError::Query(error) => error,
-            ReadError::Store(StoreError::HistoryUnavailable { .. } | StoreError::DamagedHistory { .. }) => {
-                QueryError::HistoryUnavailable
-            }
+            // Damage is marked, and a background task repairs it.
+            ReadError::Store(
+                StoreError::HistoryUnavailable { .. }
+                | StoreError::DamagedHistory { .. }
+                | StoreError::DamagedIndex { .. },
+            ) => QueryError::HistoryUnavailable,
             ReadError::Store(error) => {
                 self.get_tables().record_failure(&error);
                 QueryError::StorageFailure

@@ -6,8 +6,12 @@ use crate::{
     test_bank::*,
 };
 use rayon::prelude::*;
-use septet_ledger::{Operation, Rejection};
-use septet_store::{Disk, MemoryDisk, StoreError};
+use septet_ledger::{
+    Operation, Rejection,
+    view::{GetBucket, QueryError},
+};
+use septet_store::{Disk, MemoryDisk, Reader, StoreError, StoreOptions};
+use std::sync::Arc;
 
 fn read_file(disk: &MemoryDisk, name: &str) -> Vec<u8> {
     let file = disk.open_file(name).unwrap();
@@ -27,8 +31,7 @@ fn list_runs(disk: &MemoryDisk) -> Vec<String> {
     disk.list_files().unwrap().into_iter().filter(is_run).collect()
 }
 
-fn repair_indexes(bank: &TestBank, peer: &TestBank) {
-    let reader = bank.store.get_reader();
+fn repair_indexes(reader: &Reader, peer: &TestBank) {
     reader.repair_tags().unwrap();
     while let Some(mut repair) = reader.start_key_repair() {
         while let queries = repair.list_queries()
@@ -67,7 +70,7 @@ fn finds_and_repairs_damage_in_every_part_of_every_run() {
             offsets.iter().for_each(|&offset| flip_bit(&bank.disk, name, offset));
             let mut check = bank.store.get_reader().start_index_check();
             while check.run_step().unwrap() {}
-            repair_indexes(&bank, &peer);
+            repair_indexes(&bank.store.get_reader(), &peer);
             let repaired = read_file(&bank.disk.copy_after_power_loss(), name);
             assert!(repaired[..page_bytes] == expected[..page_bytes], "{name} at offsets {offsets:?}");
             assert_eq!(repaired.last(), expected.last(), "{name} at offsets {offsets:?}");
@@ -92,7 +95,44 @@ fn stops_at_a_damaged_page_and_repairs_it_after_the_restart() {
     assert!(bank.store.get_reader().has_damaged_index());
     let mut check = bank.store.get_reader().start_index_check();
     while check.run_step().unwrap() {}
-    repair_indexes(&bank, &peer);
+    repair_indexes(&bank.store.get_reader(), &peer);
     assert!(read_all_tables(&bank) == read_all_tables(&peer));
     bank.assert_rejected(&bank.create_payment(1_000), Rejection::SpentNullifier);
+}
+
+fn damage_all_pages(disk: &MemoryDisk, prefix: &str) {
+    for name in list_runs(disk).iter().filter(|name| name.starts_with(prefix)) {
+        (0..read_file(disk, name).len() / 4_096).for_each(|page| flip_bit(disk, name, page * 4_096 + 5));
+    }
+}
+
+#[test]
+fn repairs_a_page_that_the_replay_needs() {
+    let mut peer = TestBank::with_escrow_key();
+    peer.assert_accepted(&peer.create_registration(0));
+    peer.commit_block(1, peer.create_payments(0..400));
+    peer.assert_accepted(&peer.create_deposit(0, 1));
+    let disk = peer.disk.copy_after_process_crash();
+    damage_all_pages(&disk, "keys");
+    let mut repair_count = 0;
+    while let Err(error) = TestBank::open(disk.clone(), &peer.genesis) {
+        assert!(matches!(error, StoreError::DamagedIndex { .. }) && repair_count < 10, "{error}");
+        let reader =
+            Reader::open_for_repair(Arc::new(disk.clone()), peer.genesis.clone(), StoreOptions::deterministic());
+        repair_indexes(&reader.unwrap(), &peer);
+        repair_count += 1;
+    }
+    assert!(repair_count > 0);
+    assert_eq!(TestBank::open(disk, &peer.genesis).unwrap().store.get_checkpoint(), peer.store.get_checkpoint());
+}
+
+#[test]
+fn keeps_executing_after_a_query_meets_a_damaged_page() {
+    let mut bank = TestBank::with_escrow_key();
+    bank.commit_block(1, bank.create_payments(0..400));
+    damage_all_pages(&bank.disk, "tags");
+    let query = GetBucket { prefix: 1, prefix_bits: 1, positions: 0..800 };
+    assert_eq!(bank.store.get_reader().run_query(query), Err(QueryError::HistoryUnavailable));
+    assert!(bank.store.get_reader().has_damaged_index());
+    bank.assert_accepted(&bank.create_payment(400));
 }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use septet_link::{Environment, run_blocking};
 use septet_store::{Backfill, ImportError, Reader};
 
-use super::{HEDGE_DELAY, RETRY_DELAY, fetch_chunk};
+use super::{HEDGE_DELAY, RETRY_DELAY, chunks::fetch_chunk};
 use crate::validator::Services;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,7 +34,7 @@ async fn fill_gap<E: Environment>(context: &E, services: &Services<E>, mut backf
     tracing::info!(start_height = %heights.start, end_height = %heights.end, "restoring skipped blocks");
     let mut faulty_banks = Vec::new();
     while let Some(query) = backfill.get_query() {
-        let Some((bank, chunk)) = fetch_chunk(context, &services.peers, query, HEDGE_DELAY, &faulty_banks).await else {
+        let Some((bank, chunk)) = fetch_chunk(context, services, query, HEDGE_DELAY, &faulty_banks).await else {
             continue;
         };
         if chunk.blocks.is_empty() {

@@ -1,11 +1,11 @@
 //! Checks the store's indexes in the background, and repairs their damaged pages.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use anyhow::Result;
-use septet_ledger::view::GetSnapshotPart;
+use anyhow::{Result, ensure};
+use septet_ledger::{Genesis, view::GetSnapshotPart};
 use septet_link::{Environment, run_blocking};
-use septet_store::Reader;
+use septet_store::{Disk, Reader, Store, StoreError, StoreOptions};
 
 use super::parts::{MIN_EQUAL_ANSWER_COUNT, fetch_equal_parts};
 use crate::validator::Services;
@@ -16,6 +16,28 @@ const FIRST_PASS_DELAY: Duration = Duration::from_secs(60);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const PASS_INTERVAL: Duration = Duration::from_secs(3_600);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Opens the store. If the replay of its log meets a damaged page of the key index, that page is repaired first.
+pub async fn open_store<E: Environment>(
+    context: &E,
+    services: &Services<E>,
+    disk: Arc<dyn Disk>,
+    options: StoreOptions,
+) -> Result<Store> {
+    let get_arguments = || (disk.clone(), Genesis::clone(&services.config.genesis));
+    loop {
+        let (disk, genesis) = get_arguments();
+        match run_blocking(context, move || Store::open_on(disk, genesis, options)).await {
+            Err(error @ StoreError::DamagedIndex { .. }) => {
+                let (disk, genesis) = get_arguments();
+                let reader = run_blocking(context, move || Reader::open_for_repair(disk, genesis, options)).await?;
+                ensure!(reader.has_damaged_index(), error);
+                repair_indexes(context, services, &reader).await?;
+            }
+            result => return Ok(result?),
+        }
+    }
+}
 
 pub(super) async fn check_indexes<E: Environment>(
     context: &E,

@@ -3,6 +3,7 @@
 //! The store verifies every answer of a peer against five banks' signatures.
 
 mod backfill;
+mod chunks;
 mod dealings;
 mod index_repair;
 mod install;
@@ -23,13 +24,15 @@ use septet_link::{Environment, run_blocking};
 use septet_messages::validator::{Request, Response};
 use septet_store::{ImportError, Reader, Store};
 
+use self::chunks::fetch_chunk;
 pub(super) use self::{
     dealings::fetch_dealings,
+    index_repair::open_store,
     install::{install_base, resume_install},
     parts::{fetch_equal_parts, fetch_part},
     snapshots::certify_snapshots,
 };
-use super::{Services, certifier::Certifier, ordering::FinalizedChain, peers::Peers};
+use super::{Services, certifier::Certifier, ordering::FinalizedChain};
 
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -69,28 +72,6 @@ fn poll_snapshot_statuses<'a, E: Environment>(
             _ => None,
         })
     })
-}
-
-/// Returns an unverified answer from a peer outside `faulty_banks`, or `None` after a delay if there is none.
-///
-/// Successive chunks come from different peers, so a peer that sends small chunks slows only its own share.
-async fn fetch_chunk<Q: TypedQuery>(
-    context: &impl Environment,
-    peers: &Peers,
-    query: Q,
-    hedge_delay: Duration,
-    faulty_banks: &[BankId],
-) -> Option<(BankId, Q::Output)> {
-    let accept_response = |bank, response| match response {
-        Response::Query(Ok(result)) if !faulty_banks.contains(&bank) => Some((bank, Q::extract_output(result).ok()?)),
-        _ => None,
-    };
-    let chunk =
-        peers.find_response(context, Request::Query(Box::new(query.into())), hedge_delay, accept_response).await;
-    if chunk.is_none() {
-        context.sleep(RETRY_DELAY).await;
-    }
-    chunk
 }
 
 /// Returns the first heights of the chunks to download after one of `block_count` blocks from `first_height`.
@@ -183,11 +164,11 @@ impl<E: Environment> StateTransfer<'_, E> {
 
     /// The download shares the link with `queue_index` earlier ones, so it is hedged that much later.
     fn start_download(&self, first_height: Height, queue_index: u32, faulty_banks: &[BankId]) -> ChunkDownload {
-        let peers = self.services.peers.clone();
+        let services = self.services.clone();
         let faulty_banks = faulty_banks.to_vec();
         let (query, hedge_delay) = (GetBlocks { first_height }, HEDGE_DELAY * (queue_index + 1));
         let download =
-            move |context: E| async move { fetch_chunk(&context, &peers, query, hedge_delay, &faulty_banks).await };
+            move |context: E| async move { fetch_chunk(&context, &services, query, hedge_delay, &faulty_banks).await };
         self.context.child("download").spawn(download).abort_on_drop()
     }
 
