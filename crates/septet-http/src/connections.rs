@@ -17,6 +17,10 @@ use tokio::sync::Notify;
 /// handshake through a proxy, so that new connections cannot displace each other before their first request.
 const MIN_IDLE_TIME: Duration = Duration::from_secs(2);
 
+/// HTTP/2 keeps its tables of streams and frames at their largest size until the connection closes. Each request of a
+/// connection's highest number of concurrent ones therefore stays counted with this size.
+const RETAINED_BYTES_PER_REQUEST: usize = 1 << 10;
+
 #[derive(Default)]
 pub(crate) struct Signals {
     /// The connection must close at once.
@@ -29,6 +33,7 @@ struct Entry {
     signals: Arc<Signals>,
     reserved_size: usize,
     request_count: usize,
+    max_request_count: usize,
     /// When the connection was accepted or its last request ended.
     idle_since: Instant,
 }
@@ -74,7 +79,13 @@ impl ConnectionTable {
     pub fn register_connection(self: &Arc<Self>) -> (ConnectionHandle, Arc<Signals>) {
         let mut state = self.state.lock();
         let id = state.next_id;
-        let entry = Entry { signals: Arc::default(), reserved_size: 0, request_count: 0, idle_since: Instant::now() };
+        let entry = Entry {
+            signals: Arc::default(),
+            reserved_size: 0,
+            request_count: 0,
+            max_request_count: 0,
+            idle_since: Instant::now(),
+        };
         let signals = entry.signals.clone();
         state.next_id += 1;
         state.idle_connections.insert((entry.idle_since, id));
@@ -149,6 +160,8 @@ impl ConnectionHandle {
             state.idle_connections.remove(&(entry.idle_since, self.id));
         }
         entry.request_count += request_count;
+        let size = size + entry.request_count.saturating_sub(entry.max_request_count) * RETAINED_BYTES_PER_REQUEST;
+        entry.max_request_count = entry.max_request_count.max(entry.request_count);
         entry.reserved_size += size;
         state.reserved_size += size;
         while state.reserved_size > self.table.max_reserved_size {
@@ -193,14 +206,26 @@ mod tests {
 
     #[test]
     fn closes_only_the_largest_connection() {
-        let table = ConnectionTable::new(10, 0);
+        const UNIT: usize = 1 << 20;
+        let table = ConnectionTable::new(10 * UNIT + 3 * RETAINED_BYTES_PER_REQUEST, 0);
         let connections = [(); 3].map(|()| table.register_connection().0);
         let reservations = [(0, 4), (1, 3), (1, 3), (2, 2), (1, 9)]
-            .map(|(index, size): (usize, _)| connections[index].start_request(size));
+            .map(|(index, size): (usize, _)| connections[index].start_request(size * UNIT));
         assert_eq!(Vec::from_iter(table.state.lock().entries.keys().copied()), [0, 2]);
-        assert_eq!(table.state.lock().reserved_size, 6);
+        assert_eq!(table.state.lock().reserved_size, 6 * UNIT + 2 * RETAINED_BYTES_PER_REQUEST);
         drop(reservations);
         let state = table.state.lock();
-        assert_eq!((state.reserved_size, state.idle_connections.len()), (0, 2));
+        assert_eq!((state.reserved_size, state.idle_connections.len()), (2 * RETAINED_BYTES_PER_REQUEST, 2));
+    }
+
+    #[test]
+    fn counts_the_tables_that_finished_requests_leave_behind() {
+        let table = ConnectionTable::new(250 * RETAINED_BYTES_PER_REQUEST, 0);
+        for connection in [(); 5].map(|()| table.register_connection().0) {
+            for _ in 0..3 {
+                drop([(); 100].map(|()| connection.start_request(0)));
+            }
+        }
+        assert_eq!(table.state.lock().entries.len(), 2);
     }
 }

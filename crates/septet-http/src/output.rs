@@ -20,7 +20,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use crate::{BufferReservation, ConnectionHandle};
 
 /// After reading this much, a connection tries to write before it reads more.
-const MAX_READ_SIZE_PER_POLL: usize = 64 << 10;
+const MAX_READ_SIZE_PER_POLL: usize = 16 << 10;
 /// A request of 13 bytes that the library refuses by itself holds about 1.1 KiB until the refusal is written.
 const MEMORY_PER_READ_BYTE: usize = 96;
 
