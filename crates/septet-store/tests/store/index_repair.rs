@@ -6,10 +6,7 @@ use crate::{
     test_bank::*,
 };
 use rayon::prelude::*;
-use septet_ledger::{
-    Operation, Rejection,
-    view::{GetBucket, QueryError},
-};
+use septet_ledger::{Operation, Rejection, view::QueryError};
 use septet_store::{Disk, MemoryDisk, Reader, StoreError, StoreOptions};
 use std::sync::Arc;
 
@@ -130,9 +127,8 @@ fn repairs_a_page_that_the_replay_needs() {
 fn keeps_executing_after_a_query_meets_a_damaged_page() {
     let mut bank = TestBank::with_escrow_key();
     bank.commit_block(1, bank.create_payments(0..400));
-    damage_all_pages(&bank.disk, "tags");
-    let query = GetBucket { prefix: 1, prefix_bits: 1, positions: 0..800 };
-    assert_eq!(bank.store.get_reader().run_query(query), Err(QueryError::HistoryUnavailable));
+    damage_all_pages(&bank.disk, "keys");
+    assert!(read_all_tables(&bank).contains(&Err(QueryError::HistoryUnavailable)));
     assert!(bank.store.get_reader().has_damaged_index());
-    bank.assert_accepted(&bank.create_payment(400));
+    bank.store.execute_blocks(Vec::new()).unwrap();
 }

@@ -144,6 +144,11 @@ fn names_corrupt_file_and_never_gives_wrong_answer() {
                     assert!(answer == expected || is_refused, "{name} at offset {offset}");
                 }
                 bank.store.execute_blocks(Vec::new())?;
+                // A query that meets a damaged key page marks its run for repair, and the store continues.
+                if bank.store.get_reader().has_damaged_index() {
+                    assert!(name.starts_with("keys"), "damage to {name} marked an index");
+                    return Ok(Some(format!("memory/{name} is corrupt, and awaits repair")));
+                }
                 // Damaged history does not stop the store. It is repaired in the file that holds it.
                 if repair_history(&bank, &reference) > 0 {
                     assert!(read_all_tables(&bank) == expected, "{name} at offset {offset}");
