@@ -27,3 +27,9 @@ closed another, and no request finished. Refusing new connections instead would 
 
 A new client now waits in the listen queue. A connection that has been idle for 2 s is closed for it. If there is none, 1/128
 of the connections are drained every 10 ms, oldest first: each still serves its first request and those in progress, for up to 5 s.
+
+## Memory that a connection keeps
+
+Clients that never read took a worker's peak resident memory to 989 MiB with 20 connections, 2,835 MiB with 200 and 5,175 MiB with 2,000, against a
+budget of 512 MiB (one run each). The likely cause is that a connection's buffers stay at their peak size. A connection is now charged 1 KiB for
+each of its most concurrent requests until it closes, and reads at most 16 KiB in one poll.
