@@ -144,9 +144,11 @@ async fn fetches_withheld_batches_from_other_banks() {
 #[tokio::test(flavor = "multi_thread")]
 async fn settles_payments_whose_batches_reach_one_bank() {
     let run = execute_faulty_run([Behavior::SingleRecipient; 2]).await;
-    let read_metric = async |name| sum_metric(&run, &FAULTY_BANKS, Role::Worker, name, "").await.unwrap();
-    assert!(read_metric("septet_worker_sealed_batches_total").await > 10);
-    assert_eq!(read_metric("septet_worker_committed_payments_total").await, 0);
+    let read_metric = async |banks, name| sum_metric(&run, banks, Role::Worker, name, "").await.unwrap();
+    assert!(read_metric(&FAULTY_BANKS[..], "septet_worker_sealed_batches_total").await > 10);
+    // Such a batch can commit while its origin or recipient leads, because voters fetch the batches that a leader lists.
+    let name = "septet_worker_committed_payments_total";
+    assert!(read_metric(&FAULTY_BANKS[..], name).await < read_metric(&HONEST_BANKS[..], name).await);
     run.check_history().await;
 }
 
