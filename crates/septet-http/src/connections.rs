@@ -44,6 +44,8 @@ struct State {
     /// Every connection with a lower id has been told to drain.
     next_drained_id: u64,
     reserved_size: usize,
+    /// The reservations of closed connections, whose request tasks have yet to end.
+    closing_size: usize,
     entries: BTreeMap<u64, Entry>,
     idle_connections: BTreeSet<(Instant, u64)>,
 }
@@ -52,6 +54,7 @@ impl State {
     fn remove_entry(&mut self, id: u64) -> Option<Entry> {
         let entry = self.entries.remove(&id)?;
         self.reserved_size -= entry.reserved_size;
+        self.closing_size += entry.reserved_size - entry.max_request_count * RETAINED_BYTES_PER_REQUEST;
         self.idle_connections.remove(&(entry.idle_since, id));
         Some(entry)
     }
@@ -144,6 +147,12 @@ impl ConnectionHandle {
         BufferReservation { connection: self.clone(), size, request_count: 1 }
     }
 
+    /// Whether closed connections still hold as much as the budget. Reading more requests then would queue their tasks
+    /// faster than those of the closed connections end.
+    pub(crate) fn has_closing_backlog(&self) -> bool {
+        self.table.state.lock().closing_size > self.table.max_reserved_size
+    }
+
     pub(crate) fn close_stalled(&self) {
         self.table.close_connection(&mut self.table.state.lock(), self.id, "stalled");
     }
@@ -155,7 +164,10 @@ impl ConnectionHandle {
 
     fn add_usage(&self, size: usize, request_count: usize) {
         let state = &mut *self.table.state.lock();
-        let Some(entry) = state.entries.get_mut(&self.id) else { return };
+        let Some(entry) = state.entries.get_mut(&self.id) else {
+            state.closing_size += size;
+            return;
+        };
         if entry.request_count == 0 && request_count > 0 {
             state.idle_connections.remove(&(entry.idle_since, self.id));
         }
@@ -189,7 +201,10 @@ impl BufferReservation {
 impl Drop for BufferReservation {
     fn drop(&mut self) {
         let state = &mut *self.connection.table.state.lock();
-        let Some(entry) = state.entries.get_mut(&self.connection.id) else { return };
+        let Some(entry) = state.entries.get_mut(&self.connection.id) else {
+            state.closing_size -= self.size;
+            return;
+        };
         entry.request_count -= self.request_count;
         entry.reserved_size -= self.size;
         state.reserved_size -= self.size;

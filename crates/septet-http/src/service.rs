@@ -92,8 +92,8 @@ impl Service {
         };
         tokio::select! {
             biased;
-            () = serve => {}
             () = signals.close.notified() => {}
+            () = serve => {}
             () = drain => {}
             () = expire => {}
         }
