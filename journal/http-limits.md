@@ -33,3 +33,15 @@ of the connections are drained every 10 ms, oldest first: each still serves its 
 Clients that never read took a worker's peak resident memory to 989 MiB with 20 connections, 2,835 MiB with 200 and 5,175 MiB with 2,000, against a
 budget of 512 MiB (one run each). The likely cause is that a connection's buffers stay at their peak size. A connection is now charged 1 KiB for
 each of its most concurrent requests until it closes, and reads at most 16 KiB in one poll.
+
+That was not the main cause. An evicted connection's bytes left the budget at once, while its request tasks were still queued, so reading outran their
+cleanup. Those bytes now stay counted, and no connection reads while they exceed the budget. With a zero flow-control window and 30,000 `GET /v1/status`
+requests per connection, a worker's peak resident memory was (one run each; the first row is a release build, the others development builds):
+
+| | 200 connections | Then 2,000 |
+|---|--:|--:|
+| Neither change | 7.4 GiB | 10.6 GiB |
+| Charge for concurrent requests | 4.4 GiB | 8.7 GiB |
+| Both | 1.4 GiB | 1.5 GiB |
+
+The pause has no regression test, and its cost to honest clients during such a flood is not measured.
