@@ -4,7 +4,7 @@ use septet_bench::{
     base_state::get_account,
     simulator::{PaymentDrafter, Roots},
 };
-use septet_crypto::{Digest, EscrowPlaintext, FreezeRoot, LedgerId, NoteRoot, get_escrow_generator};
+use septet_crypto::{Amount, Digest, EscrowPlaintext, FreezeRoot, LedgerId, NoteRoot, get_escrow_generator};
 use septet_ledger::Anchor;
 use std::{hint::black_box, time::Instant};
 
@@ -23,7 +23,8 @@ fn print_minimum_time(label: &str, process_payments: impl Fn()) {
 fn main() -> anyhow::Result<()> {
     rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global()?;
     let drafter = PaymentDrafter::new(LedgerId(Digest::default()), get_escrow_generator().try_into()?);
-    let plaintexts = [EscrowPlaintext { sender: get_account(1), recipient: get_account(2), amount: 3 }; PAYMENT_COUNT];
+    let plaintexts =
+        [EscrowPlaintext { sender: get_account(1), recipient: get_account(2), amount: Amount(3) }; PAYMENT_COUNT];
     print_minimum_time("draft, before the run", || {
         drop(black_box(drafter.draft_payments(&plaintexts, &mut rand::rng())))
     });

@@ -6,7 +6,7 @@ use crate::{progress::start_progress, random::truncate_to_field, workload::Workl
 use anyhow::Result;
 use rand::{Rng, SeedableRng, rngs::Xoshiro256PlusPlus};
 use septet_config::files;
-use septet_crypto::{AccountId, BankId, Digest, FieldElement, Note, NoteCommitment, Nullifier, SpendingKey};
+use septet_crypto::{AccountId, Amount, BankId, Digest, FieldElement, Note, NoteCommitment, Nullifier, SpendingKey};
 use septet_store::BaseSource;
 use std::{
     fs,
@@ -20,7 +20,7 @@ pub const SPENDABLE_NOTE_COUNT: u64 = 1 << 20;
 pub const HOME_BANK: BankId = BankId::ALL[0];
 /// The wallets below this index have spending keys, and own the spendable notes.
 const KEYED_WALLET_COUNT: u64 = 256;
-const NOTE_AMOUNT: u64 = 1 << 40;
+const NOTE_AMOUNT: Amount = Amount(1 << 40);
 
 static KEYED_ACCOUNTS: LazyLock<Vec<AccountId>> = LazyLock::new(|| {
     let derive_account = |index| AccountId::derive(&get_spending_key(index).derive_account_key(), HOME_BANK);

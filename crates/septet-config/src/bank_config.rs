@@ -3,7 +3,7 @@
 use crate::ArchiveConfig;
 use anyhow::{Result, ensure};
 use septet_address::PeerAddress;
-use septet_crypto::{BANK_COUNT, BankId};
+use septet_crypto::{Amount, BANK_COUNT, BankId};
 use septet_ledger::Role;
 use serde::{Deserialize, Serialize};
 use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf};
@@ -67,7 +67,7 @@ pub struct ConsoleConfig {
     /// Number of threads for computation. The default is one per core.
     pub thread_count: Option<NonZeroUsize>,
     /// The sum, in minor units, that each maker may deposit and pay out per UTC day without a checker. The default is 0.
-    pub maker_daily_limit: Option<u64>,
+    pub maker_daily_limit: Option<Amount>,
     /// The web application's certificate.
     pub tls: Option<TlsConfig>,
 }

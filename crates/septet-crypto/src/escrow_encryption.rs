@@ -1,7 +1,7 @@
 //! Hashed ElGamal encryption of a payment's sender, recipient and amount to the escrow key.
 
 use crate::poseidon::{Domain, WIDTH_5, absorb, squeeze_many};
-use crate::{AccountId, DecodeError, EscrowCiphertext, EscrowPoint, FieldElement, Scalar};
+use crate::{AccountId, Amount, DecodeError, EscrowCiphertext, EscrowPoint, FieldElement, Scalar};
 use borsh::{BorshDeserialize, BorshSerialize};
 use group::Group;
 use jubjub::{AffinePoint, ExtendedPoint, Fr, SubgroupPoint};
@@ -23,7 +23,7 @@ pub struct EscrowPlaintext {
     /// The owner of output 1.
     pub recipient: AccountId,
     /// The amount of output 1.
-    pub amount: u64,
+    pub amount: Amount,
 }
 
 /// The nonzero scalar `r` of one payment attempt.
@@ -111,7 +111,7 @@ impl EscrowKeystream {
         if Scalar::from(low_bits) != amount {
             return Err(DecodeError::new("shared point does not decrypt the ciphertext: the amount exceeds 64 bits"));
         }
-        Ok(EscrowPlaintext { sender: sender.into(), recipient: recipient.into(), amount: low_bits })
+        Ok(EscrowPlaintext { sender: sender.into(), recipient: recipient.into(), amount: Amount(low_bits) })
     }
 }
 
@@ -125,7 +125,7 @@ mod tests {
         let secret = Fr::random(&mut rand::rng());
         let escrow_key = AffinePoint::from(get_escrow_generator() * secret).try_into().unwrap();
         let plaintext =
-            EscrowPlaintext { sender: AccountId(1.into()), recipient: AccountId(2.into()), amount: u64::MAX };
+            EscrowPlaintext { sender: AccountId(1.into()), recipient: AccountId(2.into()), amount: Amount::MAX };
         let randomness = EscrowRandomness::generate(&mut rand::rng());
         let ciphertext = EscrowKeystream::derive(&randomness.derive_shared_point(&escrow_key).to_affine())
             .encrypt(randomness.derive_ephemeral_key(), &plaintext);

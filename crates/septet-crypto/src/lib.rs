@@ -1,6 +1,7 @@
 //! Hashes, keys, signatures and notes. This crate does no I/O.
 
 mod address;
+mod amount;
 mod digest;
 pub mod encoding;
 mod escrow_encryption;
@@ -16,6 +17,7 @@ pub mod poseidon;
 mod signature;
 
 pub use address::{Address, decode_bech32, encode_bech32};
+pub use amount::Amount;
 pub use digest::{Digest, Hasher, hash_value};
 pub use encoding::{DecodeError, decode, encode};
 pub use escrow_encryption::{EscrowKeystream, EscrowPlaintext, EscrowRandomness, get_escrow_generator};

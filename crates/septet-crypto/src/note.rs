@@ -2,7 +2,8 @@
 
 use crate::poseidon::{Domain, hash};
 use crate::{
-    AccountId, AccountKey, BankId, FieldElement, NoteCommitment, Nullifier, Scalar, get_freeze_shard_index, hash_value,
+    AccountId, AccountKey, Amount, BankId, FieldElement, NoteCommitment, Nullifier, Scalar, get_freeze_shard_index,
+    hash_value,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use ff::Field;
@@ -70,7 +71,7 @@ pub struct Note {
     /// The account that can spend the note.
     pub owner: AccountId,
     /// The amount in minor currency units.
-    pub amount: u64,
+    pub amount: Amount,
     /// Whether the note descends from its owner's registration. A payment's first input must.
     pub is_registered: bool,
     /// The randomness that hides the other fields. It is zero in notes whose content is public.
@@ -80,11 +81,11 @@ pub struct Note {
 impl Note {
     /// Returns the note that registering `owner` creates.
     pub fn for_registration(owner: AccountId) -> Self {
-        Self { owner, amount: 0, is_registered: true, blinding: FieldElement::ZERO }
+        Self { owner, amount: Amount::ZERO, is_registered: true, blinding: FieldElement::ZERO }
     }
 
     /// Returns the note that a deposit creates.
-    pub fn for_deposit(owner: AccountId, amount: u64) -> Self {
+    pub fn for_deposit(owner: AccountId, amount: Amount) -> Self {
         Self { owner, amount, is_registered: false, blinding: FieldElement::ZERO }
     }
 

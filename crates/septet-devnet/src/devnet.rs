@@ -6,7 +6,7 @@ use rand_chacha::ChaCha20Rng;
 use septet_config::{
     BankAddresses, BankDirectory, BankLayout, DescriptorFile, PeerAddress, create_bank, files, join_consortium,
 };
-use septet_crypto::{BANK_COUNT, BankId};
+use septet_crypto::{Amount, BANK_COUNT, BankId};
 use septet_ledger::{CircuitParameters, Currency, Genesis, GenesisContent, NetworkFile, TestNetwork};
 use septet_proof::ProvingKey;
 use std::{
@@ -15,7 +15,7 @@ use std::{
 };
 
 const NETWORK_FILE: &str = "network.json";
-const ISSUANCE_LIMIT: u64 = 100_000_000_000_000;
+const ISSUANCE_LIMIT: Amount = Amount(100_000_000_000_000);
 
 /// How to create a [`Devnet`].
 pub struct DevnetOptions<'a> {

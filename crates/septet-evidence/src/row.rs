@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{AccountId, BankId, EscrowKeystream, EscrowPoint};
+use septet_crypto::{AccountId, Amount, BankId, EscrowKeystream, EscrowPoint};
 use septet_escrow::IdentityRecord;
 use septet_ledger::view::ProvenEntry;
 use septet_ledger::{BankAction, Currency, Operation, PaymentReference, SignedAction};
@@ -24,9 +24,9 @@ pub enum Row {
         /// The paid account.
         recipient: AccountId,
         /// What `recipient` received, in minor units.
-        amount: u64,
+        amount: Amount,
         /// What the payment took out of the ledger in addition, in minor units.
-        withdrawal_amount: u64,
+        withdrawal_amount: Amount,
     },
     /// A row of an identify order.
     Identity {
@@ -90,7 +90,7 @@ impl Row {
                     sender: plaintext.sender,
                     recipient: plaintext.recipient,
                     amount: plaintext.amount,
-                    withdrawal_amount: body.withdrawal.map_or(0, |withdrawal| withdrawal.amount.get()),
+                    withdrawal_amount: body.withdrawal.map_or(Amount::ZERO, |withdrawal| withdrawal.amount.into()),
                 })
             }
             Operation::Bank(SignedAction { bank, action: BankAction::Register(registration), .. }) => {

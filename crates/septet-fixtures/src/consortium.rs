@@ -1,10 +1,10 @@
 //! Seven banks' secret keys, and their genesis.
 
-use septet_crypto::{BankId, Digest, SigningKey, hash_value};
+use septet_crypto::{Amount, BankId, Digest, SigningKey, hash_value};
 use septet_escrow::{DecryptionKey, ResultSecretKey};
 use septet_ledger::{BankDescriptor, CircuitParameters, Currency, Genesis, GenesisContent, Role, TestNetwork};
 
-pub const ISSUANCE_LIMIT: u64 = 1_000;
+pub const ISSUANCE_LIMIT: Amount = Amount(1_000);
 
 /// The genesis lists the keys whose `purpose` is "approval" or the name of a role.
 pub fn derive_signing_key(purpose: &str, bank: BankId) -> SigningKey {

@@ -1,6 +1,7 @@
 //! Amounts as people read and type them. The ledger itself counts minor units.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use septet_crypto::Amount;
 use serde::{Deserialize, Serialize};
 
 /// The ledger's currency.
@@ -69,7 +70,7 @@ impl Currency {
     /// Parses currency units into minor units: `1234.5`, `1,234.50`, `1.234,50` or `1 234,50 EUR`.
     ///
     /// `1,234` and `1.234` are refused, since their meaning differs between countries.
-    pub fn parse_amount(&self, text: &str) -> Result<u64, AmountError> {
+    pub fn parse_amount(&self, text: &str) -> Result<Amount, AmountError> {
         let uppercase = text.trim().to_uppercase();
         let without_code = uppercase.strip_suffix(&self.code).or_else(|| uppercase.strip_prefix(&self.code));
         let number = without_code.unwrap_or(&uppercase).trim();
@@ -89,7 +90,7 @@ impl Currency {
         if fraction.len() > decimals {
             return Err(AmountError::TooPrecise { text, decimals: self.decimals });
         }
-        format!("0{integer}{fraction:0<decimals$}").parse().map_err(|_| AmountError::TooLarge { text })
+        format!("0{integer}{fraction:0<decimals$}").parse().map(Amount).map_err(|_| AmountError::TooLarge { text })
     }
 }
 
@@ -98,18 +99,18 @@ mod tests {
     use super::*;
     use proptest::prelude::*;
 
-    fn parse_euros(text: &str) -> Result<u64, AmountError> {
+    fn parse_euros(text: &str) -> Result<Amount, AmountError> {
         Currency { code: "EUR".into(), decimals: 2 }.parse_amount(text)
     }
 
     #[test]
     fn parses_national_notations() {
         for text in ["1234.5", "1234,50", "1,234.50", "1.234,50", "1 234,5 eur", "EUR 1'234.50", " 1234.500 "] {
-            assert_eq!(parse_euros(text), Ok(123_450), "{text:?}");
+            assert_eq!(parse_euros(text), Ok(Amount(123_450)), "{text:?}");
         }
-        assert_eq!(parse_euros("1.234.567"), Ok(123_456_700));
-        assert_eq!(parse_euros(".05"), Ok(5));
-        assert_eq!(parse_euros("0.500"), Ok(50));
+        assert_eq!(parse_euros("1.234.567"), Ok(Amount(123_456_700)));
+        assert_eq!(parse_euros(".05"), Ok(Amount(5)));
+        assert_eq!(parse_euros("0.500"), Ok(Amount(50)));
     }
 
     #[test]
@@ -128,7 +129,7 @@ mod tests {
         #[test]
         fn parses_its_own_output(minor_units: u64, shift in 0..64, decimals in prop::sample::select(&[0, 2, 4][..])) {
             let currency = Currency { code: "XTS".into(), decimals };
-            let amount: u64 = minor_units >> shift;
+            let amount = Amount(minor_units >> shift);
             prop_assert_eq!(currency.parse_amount(&currency.format_amount(amount)), Ok(amount));
         }
     }

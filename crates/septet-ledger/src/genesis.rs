@@ -2,7 +2,7 @@
 
 use crate::{Currency, RuleVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{BANK_COUNT, BankId, Digest, LedgerId, PublicKey, encode, hash_value};
+use septet_crypto::{Amount, BANK_COUNT, BankId, Digest, LedgerId, PublicKey, encode, hash_value};
 use septet_escrow::{EncryptionKey, ResultPublicKey};
 use septet_proof::{CIRCUIT_VERSION, ProvingKey};
 use serde::{Deserialize, Serialize};
@@ -133,7 +133,7 @@ pub struct GenesisContent {
     /// Minimum block time between two freezes that change the freeze root.
     pub freeze_interval_ms: u64,
     /// Each bank's initial issuance limit in minor units.
-    pub issuance_limits: [u64; BANK_COUNT],
+    pub issuance_limits: [Amount; BANK_COUNT],
     /// The banks in ascending order.
     pub banks: [BankDescriptor; BANK_COUNT],
     /// Present only on a test network.
@@ -145,7 +145,7 @@ impl GenesisContent {
     pub fn new(
         network_name: String,
         currency: Currency,
-        issuance_limit: u64,
+        issuance_limit: Amount,
         banks: [BankDescriptor; BANK_COUNT],
     ) -> Self {
         Self {

@@ -5,8 +5,8 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
-    AccountId, AccountKey, BANK_COUNT, BankId, Digest, KeyEpoch, LedgerId, OrderId, PublicKey, Signature, SigningKey,
-    hash_value,
+    AccountId, AccountKey, Amount, BANK_COUNT, BankId, Digest, KeyEpoch, LedgerId, OrderId, PublicKey, Signature,
+    SigningKey, hash_value,
 };
 use septet_escrow::{BadShareEvidence, IdentityCiphertext};
 
@@ -31,7 +31,7 @@ pub struct Deposit {
     /// The note's owner.
     pub account_id: AccountId,
     /// The amount in minor units.
-    pub amount: u64,
+    pub amount: Amount,
 }
 
 /// What one bank may do alone.

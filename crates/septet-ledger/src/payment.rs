@@ -3,7 +3,7 @@
 use crate::operation::{OPERATION_DOMAIN, PAYMENT_VARIANT};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
-    BankId, DecodeError, Digest, EscrowCiphertext, EscrowPoint, FreezeRoot, LedgerId, NoteCommitment, NoteRoot,
+    Amount, BankId, DecodeError, Digest, EscrowCiphertext, EscrowPoint, FreezeRoot, LedgerId, NoteCommitment, NoteRoot,
     Nullifier, encoding, hash_value, impl_hex_format,
 };
 use septet_proof::{Proof, PublicInputs};
@@ -104,7 +104,7 @@ impl PaymentBody {
             freeze_root: self.freeze_root,
             nullifiers: self.nullifiers,
             commitments: self.outputs.each_ref().map(|output| output.commitment),
-            withdrawal_amount: self.withdrawal.map_or(0, |withdrawal| withdrawal.amount.get()),
+            withdrawal_amount: self.withdrawal.map_or(Amount::ZERO, |withdrawal| withdrawal.amount.into()),
             escrow_key,
             escrow: self.escrow,
             binding: body_hash,

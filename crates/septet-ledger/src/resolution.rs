@@ -2,7 +2,7 @@
 
 use crate::{Approvable, CircuitParameters, Height, RuleVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{BankId, Digest, LedgerId, PublicKey, Signature, hash_value};
+use septet_crypto::{Amount, BankId, Digest, LedgerId, PublicKey, Signature, hash_value};
 use septet_escrow::{EncryptionKey, ResultPublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 #[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
 pub enum ResolutionAction {
     /// Sets the issuance limit of `bank`, in minor units.
-    SetIssuanceLimit { bank: BankId, limit: u64 },
+    SetIssuanceLimit { bank: BankId, limit: Amount },
     /// Replaces the approval key of `bank`.
     ReplaceApprovalKey { bank: BankId, approval_key: PublicKey },
     /// Replaces the key to which later dealings encrypt the share of `bank`, whose custodian signs the request.

@@ -1,7 +1,8 @@
 //! The statement of a payment proof.
 
 use septet_crypto::{
-    Digest, EscrowCiphertext, EscrowPoint, FieldElement, FreezeRoot, NoteCommitment, NoteRoot, Nullifier, Scalar,
+    Amount, Digest, EscrowCiphertext, EscrowPoint, FieldElement, FreezeRoot, NoteCommitment, NoteRoot, Nullifier,
+    Scalar,
 };
 
 /// Everything that a bank knows when it verifies a payment's proof.
@@ -16,7 +17,7 @@ pub struct PublicInputs {
     /// The change, then the recipient's note.
     pub commitments: [NoteCommitment; 2],
     /// The amount that leaves the ledger.
-    pub withdrawal_amount: u64,
+    pub withdrawal_amount: Amount,
     /// The consortium's escrow key `PK`.
     pub escrow_key: EscrowPoint,
     /// Sender, recipient and amount, encrypted to `escrow_key`.

@@ -4,8 +4,8 @@ use crate::{PublicInputs, SpentNote, Witness};
 use ff::Field;
 use rand_core::CryptoRng;
 use septet_crypto::{
-    AccountId, BankId, Digest, EscrowRandomness, FreezeTree, Note, NoteFrontier, PartialNoteTree, Scalar, SpendingKey,
-    TileId,
+    AccountId, Amount, BankId, Digest, EscrowRandomness, FreezeTree, Note, NoteFrontier, PartialNoteTree, Scalar,
+    SpendingKey, TileId,
 };
 
 /// Returns a payment of 120 from notes of 100 and 50, with a withdrawal of 5.
@@ -14,7 +14,7 @@ pub fn generate_sample_payment(rng: &mut impl CryptoRng) -> (PublicInputs, Witne
     let owner = AccountId::derive(&spending_key.derive_account_key(), home_bank);
     let notes = [(100, true), (50, false)].map(|(amount, is_registered)| Note {
         owner,
-        amount,
+        amount: Amount(amount),
         is_registered,
         blinding: Scalar::random(rng).into(),
     });
@@ -29,10 +29,10 @@ pub fn generate_sample_payment(rng: &mut impl CryptoRng) -> (PublicInputs, Witne
         spending_key,
         home_bank,
         inputs: [0, 1].map(|index| SpentNote { note: notes[index], path: paths[index].clone() }),
-        change_amount: 25,
+        change_amount: Amount(25),
         change_blinding: Scalar::random(rng).into(),
         recipient: Scalar::random(rng).into(),
-        amount: 120,
+        amount: Amount(120),
         is_output_registered: false,
         gap: freeze_tree.find_gap(&owner).expect("no account is frozen"),
         escrow_randomness: EscrowRandomness::generate(rng),
@@ -44,7 +44,7 @@ pub fn generate_sample_payment(rng: &mut impl CryptoRng) -> (PublicInputs, Witne
         freeze_root: freeze_tree.root(),
         nullifiers: effects.nullifiers,
         commitments: effects.outputs.map(|note| note.commit()),
-        withdrawal_amount: 5,
+        withdrawal_amount: Amount(5),
         escrow_key,
         escrow: effects.escrow,
         binding: Digest(Scalar::random(rng).to_bytes_be()),

@@ -4,8 +4,8 @@ use ff::Field;
 use rand_core::CryptoRng;
 use septet_crypto::poseidon::{Domain, hash};
 use septet_crypto::{
-    AccountId, BankId, EscrowCiphertext, EscrowKeystream, EscrowPlaintext, EscrowPoint, EscrowRandomness, FieldElement,
-    GapWitness, Note, NotePath, Nullifier, Scalar, SpendingKey,
+    AccountId, Amount, BankId, EscrowCiphertext, EscrowKeystream, EscrowPlaintext, EscrowPoint, EscrowRandomness,
+    FieldElement, GapWitness, Note, NotePath, Nullifier, Scalar, SpendingKey,
 };
 
 /// An input of a payment.
@@ -25,7 +25,7 @@ impl SpentNote {
 
     /// Like [`Self::generate_dummy`], with a pseudorandom `blinding`.
     pub fn create_dummy(owner: AccountId, blinding: FieldElement) -> Self {
-        let note = Note { owner, amount: 0, is_registered: false, blinding };
+        let note = Note { owner, amount: Amount::ZERO, is_registered: false, blinding };
         let mut node = note.commit().0;
         let levels = std::array::from_fn(|_| {
             let children = [node, FieldElement::ZERO, FieldElement::ZERO, FieldElement::ZERO];
@@ -46,13 +46,13 @@ pub struct Witness {
     /// The spent notes. Input 0 has the registration flag.
     pub inputs: [SpentNote; 2],
     /// The amount of output 0.
-    pub change_amount: u64,
+    pub change_amount: Amount,
     /// The blinding of output 0, which must be random.
     pub change_blinding: FieldElement,
     /// The owner of output 1.
     pub recipient: AccountId,
     /// The amount of output 1.
-    pub amount: u64,
+    pub amount: Amount,
     /// Whether output 1 has the registration flag, which only the sender's own note may.
     pub is_output_registered: bool,
     /// The sender's gap in the freeze list.

@@ -29,7 +29,7 @@ fn rejects_proof_for_any_other_input() {
         |inputs| inputs.nullifiers[1].0 = 1.into(),
         |inputs| inputs.commitments[0].0 = 1.into(),
         |inputs| inputs.commitments[1].0 = 1.into(),
-        |inputs| inputs.withdrawal_amount += 1,
+        |inputs| inputs.withdrawal_amount.0 += 1,
         |inputs| inputs.escrow_key = inputs.escrow.ephemeral_key,
         |inputs| inputs.escrow.ephemeral_key = inputs.escrow_key,
         |inputs| inputs.escrow.elements[0] = 1.into(),
@@ -45,7 +45,7 @@ fn rejects_proof_for_any_other_input() {
 #[test]
 fn refuses_to_prove_a_false_statement() {
     let (mut inputs, witness) = generate_sample_payment(&mut rand::rng());
-    inputs.withdrawal_amount += 1;
+    inputs.withdrawal_amount.0 += 1;
     let error = prove(&KEY, &inputs, &witness, &mut rand::rng()).unwrap_err();
     assert_eq!(error.to_string(), "payment is invalid: the inputs do not equal the outputs plus the withdrawal");
 }

@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use septet_crypto::Amount;
 use septet_wallet::{Memo, ReservedRequest};
 
 use crate::model::{MAX_LIFETIME_SECONDS, NewRequest};
@@ -66,7 +67,7 @@ impl Pool {
         let time_seconds = time_ms.div_ceil(1000);
         self.discard_old_requests(time_seconds);
         let mut reserved = self.requests.pop_front()?;
-        reserved.request.amount = Some(terms.minor_units);
+        reserved.request.amount = Some(Amount(terms.minor_units));
         reserved.request.memo = memo;
         reserved.request.expiry_seconds = time_seconds + terms.expires_in_seconds;
         self.monitor_expiries.push((reserved.index, reserved.request.expiry_seconds));

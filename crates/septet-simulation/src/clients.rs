@@ -10,7 +10,7 @@ use rand::{
     seq::{IndexedRandom as _, IteratorRandom as _},
 };
 use septet_bench::simulator::{Draft, PaymentDrafter, Roots};
-use septet_crypto::{AccountId, BankId, Digest, EscrowPlaintext, QUORUM};
+use septet_crypto::{AccountId, Amount, BankId, Digest, EscrowPlaintext, QUORUM};
 use septet_fixtures::{derive_link_key, derive_signing_key};
 use septet_ledger::{
     Approvable as _, Approved, CaseReference, CommitCertificate, Operation, Order, OrderAction, Payment, Rejection,
@@ -87,7 +87,7 @@ impl Clients {
     async fn draft_payment(&self) -> Draft {
         let mut rng = self.cluster.context.child("rng");
         let [sender, recipient] = rng.random::<[u64; 2]>().map(|value| AccountId(value.into()));
-        let plaintext = EscrowPlaintext { sender, recipient, amount: rng.random() };
+        let plaintext = EscrowPlaintext { sender, recipient, amount: Amount(rng.random()) };
         let mut draft = self.fetch_roots().await.0.draft_payments(&[plaintext], &mut rng).remove(0);
         // A run with seed 0 repeats the random numbers of the run that made its initial state, but not its times.
         let time_ms =

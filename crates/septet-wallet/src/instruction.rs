@@ -2,7 +2,7 @@
 
 use crate::{PaymentRequest, Result, WalletError};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{AccountId, Address, BankId, DecodeError, hash_value};
+use septet_crypto::{AccountId, Address, Amount, BankId, DecodeError, hash_value};
 use serde::Serialize;
 use std::{fmt, io, ops::RangeInclusive, str::FromStr};
 
@@ -119,7 +119,7 @@ pub struct Transfer {
     pub id: PaymentId,
     /// The amount in minor units.
     #[serde(rename = "minor_units")]
-    pub amount: u64,
+    pub amount: Amount,
     /// Where the amount goes.
     #[serde(flatten)]
     pub destination: Destination,
@@ -142,7 +142,7 @@ pub struct Instruction {
 
 impl Instruction {
     /// Pays a bare address. The payee finds the payment through a [`Receipt`](crate::Receipt) or by a scan.
-    pub fn for_address(address: &Address, amount: u64, memo: Memo, id: PaymentId) -> Self {
+    pub fn for_address(address: &Address, amount: Amount, memo: Memo, id: PaymentId) -> Self {
         let destination = Destination::Account { recipient: address.account_id, memo };
         Self {
             transfer: Transfer { id, amount, destination },
@@ -152,7 +152,7 @@ impl Instruction {
     }
 
     /// Pays `request`, at most once. `amount` is needed if the request has none, and must otherwise agree with it.
-    pub fn for_request(request: &PaymentRequest, amount: Option<u64>) -> Result<Self> {
+    pub fn for_request(request: &PaymentRequest, amount: Option<Amount>) -> Result<Self> {
         let amount = match (request.amount, amount) {
             (Some(requested), Some(amount)) if requested != amount => {
                 Err("the amount differs from that of the payment request")
@@ -177,13 +177,13 @@ impl Instruction {
     }
 
     /// Withdraws `amount` through `paying_bank` to `beneficiary`, such as an IBAN.
-    pub fn for_withdrawal(paying_bank: BankId, amount: u64, beneficiary: Memo, id: PaymentId) -> Self {
+    pub fn for_withdrawal(paying_bank: BankId, amount: Amount, beneficiary: Memo, id: PaymentId) -> Self {
         let destination = Destination::Withdrawal { paying_bank, beneficiary };
         Self { transfer: Transfer { id, amount, destination }, encryption_key: None, request: None }
     }
 
     /// Pays the wallet itself. `destination` is not outgoing, and only a split has an `amount`.
-    pub(crate) fn for_self(destination: Destination, amount: u64) -> Self {
+    pub(crate) fn for_self(destination: Destination, amount: Amount) -> Self {
         let transfer = Transfer { id: PaymentId::generate(), amount, destination };
         Self { transfer, encryption_key: None, request: None }
     }

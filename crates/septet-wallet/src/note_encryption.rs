@@ -4,7 +4,7 @@ use crate::keys::{Keys, Salt};
 use crate::{Memo, Transfer};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
-use septet_crypto::{FieldElement, Note, NoteCommitment, encoding::encode_versioned, hash_value};
+use septet_crypto::{Amount, FieldElement, Note, NoteCommitment, encoding::encode_versioned, hash_value};
 use septet_ledger::{NOTE_CIPHERTEXT_SIZE, NoteCiphertext, OutputNote};
 use x25519_dalek::{PublicKey, SharedSecret, StaticSecret};
 use zeroize::Zeroizing;
@@ -31,7 +31,7 @@ fn open_content<T: BorshDeserialize>(key: &[u8; 32], ciphertext: &[u8]) -> Optio
 #[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ChangeRecord {
     pub salt: Salt,
-    pub change_amount: u64,
+    pub change_amount: Amount,
     /// The position of input 1, unless it is a dummy.
     pub second_input: Option<u64>,
     /// The number of payment requests issued so far.
@@ -83,14 +83,14 @@ pub(crate) fn decrypt_note(keys: &Keys, output: &OutputNote) -> Option<(Note, Me
     let (ephemeral_key, ciphertext) = output.ciphertext.0.split_first_chunk::<PUBLIC_KEY_SIZE>()?;
     let shared_secret = keys.decryption_key.diffie_hellman(&PublicKey::from(*ephemeral_key));
     let key = derive_note_key(&shared_secret, [ephemeral_key, &keys.address.encryption_key], &output.commitment);
-    let (amount, blinding, memo): (u64, FieldElement, Memo) = open_content(&key, ciphertext)?;
+    let (amount, blinding, memo): (Amount, FieldElement, Memo) = open_content(&key, ciphertext)?;
     let note = Note { owner: keys.address.account_id, amount, is_registered: false, blinding };
     (note.commit() == output.commitment).then_some((note, memo))
 }
 
 /// Returns the note if `output` is the wallet's registration or one of its deposits, whose amount is in the clear.
 pub(crate) fn read_public_note(keys: &Keys, output: &OutputNote) -> Option<Note> {
-    let (owner, amount) = (keys.address.account_id, u64::from_le_bytes(*output.ciphertext.0.first_chunk()?));
+    let (owner, amount) = (keys.address.account_id, Amount(u64::from_le_bytes(*output.ciphertext.0.first_chunk()?)));
     [Note::for_deposit(owner, amount), Note::for_registration(owner)]
         .into_iter()
         .find(|note| note.commit() == output.commitment)
@@ -111,7 +111,7 @@ mod tests {
     fn decrypts_only_own_committed_notes() {
         let [keys, other_keys] = [1, 2].map(|byte| Keys::derive(&[byte; 64], BankId::ALL[0]));
         let memo: Memo = "m".repeat(Memo::MAX_BYTES).parse().unwrap();
-        let note = Note { owner: keys.address.account_id, amount: 5, is_registered: false, blinding: 6.into() };
+        let note = Note { owner: keys.address.account_id, amount: Amount(5), is_registered: false, blinding: 6.into() };
         let encrypt = |note: &Note| create_output(note, encrypt_note(Some(keys.address.encryption_key), note, &memo));
         assert_eq!(decrypt_note(&keys, &encrypt(&note)), Some((note, memo.clone())));
         assert_eq!(decrypt_note(&other_keys, &encrypt(&note)), None);
@@ -122,16 +122,24 @@ mod tests {
     fn fits_the_largest_change_record() {
         let keys = Keys::derive(&[1; 64], BankId::ALL[0]);
         let memo = "m".repeat(Memo::MAX_BYTES).parse().unwrap();
-        let payment = Instruction::for_address(&keys.address, 1, memo, PaymentId::generate());
+        let payment = Instruction::for_address(&keys.address, Amount(1), memo, PaymentId::generate());
         let page_list = Destination::PageList { pages: vec![u64::MAX; Destination::MAX_PAGE_COUNT] };
-        for Instruction { transfer, .. } in [payment, Instruction::for_self(page_list, 0)] {
-            let record =
-                ChangeRecord { salt: [2; 16], change_amount: 3, second_input: Some(4), request_count: 5, transfer };
+        for Instruction { transfer, .. } in [payment, Instruction::for_self(page_list, Amount::ZERO)] {
+            let record = ChangeRecord {
+                salt: [2; 16],
+                change_amount: Amount(3),
+                second_input: Some(4),
+                request_count: 5,
+                transfer,
+            };
             let blinding = keys.derive_change_blinding(&record.salt);
-            let note = Note { owner: keys.address.account_id, amount: 3, is_registered: true, blinding };
+            let note = Note { owner: keys.address.account_id, amount: Amount(3), is_registered: true, blinding };
             let ciphertext = record.encrypt(&keys, &note.commit());
             assert_eq!(ChangeRecord::decrypt(&keys, &create_output(&note, ciphertext)), Some((record, note)));
-            assert_eq!(ChangeRecord::decrypt(&keys, &create_output(&Note { amount: 4, ..note }, ciphertext)), None);
+            assert_eq!(
+                ChangeRecord::decrypt(&keys, &create_output(&Note { amount: Amount(4), ..note }, ciphertext)),
+                None
+            );
         }
     }
 }

@@ -6,6 +6,7 @@
 //! Every round that pays spends the oldest flagged note. An older copy of the wallet therefore selects a spent note, and
 //! learns of the newer payments from the rejection before it can repeat one.
 
+use septet_crypto::Amount;
 use std::cmp::Reverse;
 
 /// Largest number of payments in one round.
@@ -16,7 +17,7 @@ const MIN_PAYMENTS_PER_SPLIT: usize = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct SpendableNote {
     pub position: u64,
-    pub amount: u64,
+    pub amount: Amount,
     pub is_registered: bool,
 }
 
@@ -25,7 +26,7 @@ pub(crate) enum Action {
     /// Pays the outstanding amount with this index.
     Pay(usize),
     /// Moves this amount to a second flagged note.
-    Split(u64),
+    Split(Amount),
     Merge,
 }
 
@@ -49,13 +50,13 @@ pub(crate) struct Round {
 }
 
 /// Plans a round toward paying all `amounts`, or returns `None` if the notes do not suffice.
-pub(crate) fn plan_round(mut notes: Vec<SpendableNote>, amounts: &[u64]) -> Option<Round> {
+pub(crate) fn plan_round(mut notes: Vec<SpendableNote>, amounts: &[Amount]) -> Option<Round> {
     notes.sort_by_key(|note| Reverse(note.amount));
     let oldest = *notes.iter().filter(|note| note.is_registered).min_by_key(|note| note.position)?;
     let flagged_index = notes.iter().position(|note| note.is_registered)?;
     notes[..=flagged_index].rotate_right(1);
 
-    let mut shortfall: u128 = amounts.iter().copied().map(u128::from).sum();
+    let mut shortfall: u128 = amounts.iter().copied().sum();
     let covers_shortfall = |note: &SpendableNote| {
         shortfall = shortfall.saturating_sub(note.amount.into());
         shortfall == 0
@@ -74,11 +75,12 @@ pub(crate) fn plan_round(mut notes: Vec<SpendableNote>, amounts: &[u64]) -> Opti
 }
 
 /// Adds the smallest sufficient note to `first`, even if none is needed, so that paying reduces fragmentation.
-fn plan_single_payment(first: SpendableNote, notes: &[SpendableNote], amount: u64) -> Option<Step> {
-    let shortfall = amount.saturating_sub(first.amount);
+fn plan_single_payment(first: SpendableNote, notes: &[SpendableNote], amount: Amount) -> Option<Step> {
+    let shortfall = amount.checked_sub(first.amount).unwrap_or_default();
     let sufficient = notes.iter().filter(|note| note.position != first.position && note.amount >= shortfall);
     let second = sufficient.min_by_key(|note| note.amount).map(|note| note.position);
-    (shortfall == 0 || second.is_some()).then_some(Step { inputs: (first.position, second), action: Action::Pay(0) })
+    (shortfall == Amount::ZERO || second.is_some())
+        .then_some(Step { inputs: (first.position, second), action: Action::Pay(0) })
 }
 
 /// Makes nonempty `steps` spend the flagged note at `position`.
@@ -92,7 +94,7 @@ fn include_input(mut steps: Vec<Step>, position: u64) -> Vec<Step> {
 }
 
 /// Assigns each amount to a flagged note that can fund it. Each note then pays one amount, or splits to share its load.
-fn plan_distribution(notes: &[SpendableNote], amounts: &[u64]) -> Vec<Step> {
+fn plan_distribution(notes: &[SpendableNote], amounts: &[Amount]) -> Vec<Step> {
     let flagged_notes = notes.iter().filter(|note| note.is_registered);
     let mut assignments: Vec<_> = flagged_notes.map(|note| (*note, Vec::new())).collect();
     let mut indexes: Vec<_> = (0..amounts.len()).collect();
@@ -112,8 +114,8 @@ fn plan_distribution(notes: &[SpendableNote], amounts: &[u64]) -> Vec<Step> {
     let mut steps = Vec::new();
     for (surplus, assigned) in active.iter().take(MAX_PARALLEL_PAYMENTS) {
         steps.push(if steps.len() < split_count && assigned.len() >= MIN_PAYMENTS_PER_SPLIT {
-            let half: u64 = assigned.iter().step_by(2).map(|&index| amounts[index]).sum();
-            Step { inputs: (surplus.position, None), action: Action::Split(half + surplus.amount / 2) }
+            let half: u64 = assigned.iter().step_by(2).map(|&index| amounts[index].0).sum();
+            Step { inputs: (surplus.position, None), action: Action::Split(Amount(half + surplus.amount.0 / 2)) }
         } else {
             Step { inputs: (surplus.position, idle_positions.next()), action: Action::Pay(assigned[0]) }
         });
@@ -136,7 +138,7 @@ fn plan_merges(required: &[SpendableNote], spare: &[SpendableNote]) -> Vec<Step>
     let pairs = first_inputs.iter().zip(&unflagged).chain(flagged_pairs.iter().map(|[first, second]| (first, second)));
     let create_step = |(index, (&first, &second))| Step {
         inputs: (first, Some(second)),
-        action: if index < split_count { Action::Split(0) } else { Action::Merge },
+        action: if index < split_count { Action::Split(Amount::ZERO) } else { Action::Merge },
     };
     pairs.take(MAX_PARALLEL_PAYMENTS).enumerate().map(create_step).collect()
 }
@@ -155,10 +157,10 @@ mod tests {
         while !amounts.is_empty() {
             let spendable = notes.iter().map(|(&position, &(amount, is_registered))| SpendableNote {
                 position,
-                amount,
+                amount: Amount(amount),
                 is_registered,
             });
-            let steps = plan_round(spendable.collect(), &amounts)?.steps;
+            let steps = plan_round(spendable.collect(), &Vec::from_iter(amounts.iter().copied().map(Amount)))?.steps;
             assert!((1..=MAX_PARALLEL_PAYMENTS).contains(&steps.len()) && round_count < 1000);
             (round_count, payment_count) = (round_count + 1, payment_count + steps.len());
             let oldest = notes.iter().find(|(_, (_, is_registered))| *is_registered).map(|(&position, _)| position);
@@ -173,7 +175,7 @@ mod tests {
                         assert_ne!(amounts[index], 0, "amount {index} is paid twice");
                         vec![total.checked_sub(std::mem::take(&mut amounts[index])).unwrap()]
                     }
-                    Action::Split(amount) => vec![total.checked_sub(amount).unwrap(), amount],
+                    Action::Split(Amount(amount)) => vec![total.checked_sub(amount).unwrap(), amount],
                     Action::Merge => vec![total],
                 };
                 notes.extend(positions.by_ref().zip(outputs.into_iter().map(|amount| (amount, true))));

@@ -2,7 +2,7 @@
 
 use crate::Memo;
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{Address, DecodeError, LedgerId, hash_value};
+use septet_crypto::{Address, Amount, DecodeError, LedgerId, hash_value};
 use septet_ledger::NoteTag;
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr, time::Duration};
@@ -24,7 +24,7 @@ pub struct PaymentRequest {
     /// The ledger time, in Unix seconds, from which wallets refuse to pay.
     pub expiry_seconds: u64,
     /// The amount in minor units, or `None` if the payer chooses it.
-    pub amount: Option<u64>,
+    pub amount: Option<Amount>,
     /// The purpose, which both histories show.
     pub memo: Memo,
 }
@@ -36,7 +36,7 @@ pub(crate) fn get_ledger_prefix(ledger_id: &LedgerId) -> [u8; 4] {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Parameters {
-    minor_units: Option<u64>,
+    minor_units: Option<Amount>,
     memo: Option<Memo>,
     expires: u64,
     tag: NoteTag,
@@ -125,7 +125,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn preserves_any_memo_and_detects_changes(memo in "(?s)(.|[&=?#%+ :]){0,16}", amount: Option<u64>) {
+        fn preserves_any_memo_and_detects_changes(memo in "(?s)(.|[&=?#%+ :]){0,16}", amount in any::<Option<u64>>().prop_map(|amount| amount.map(Amount))) {
             let request = PaymentRequest {
                 address: Address { account_id: AccountId(1.into()), encryption_key: [2; 32] },
                 ledger_prefix: [3; 4],

@@ -5,7 +5,7 @@ use crate::keys::Salt;
 use crate::reads::Cohort;
 use crate::{Instruction, Memo, PaymentId, Transfer};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{BankId, LedgerId, Note, PartialNoteTree, TILE_WIDTH};
+use septet_crypto::{Amount, BankId, LedgerId, Note, PartialNoteTree, TILE_WIDTH};
 use septet_ledger::view::PublicParameters;
 use septet_ledger::{Height, NoteTag, Payment, PaymentReference, Sequence};
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,9 +35,9 @@ pub enum Event {
     /// The home bank registered the account.
     Registration,
     /// A bank deposited `amount`.
-    Deposit { amount: u64 },
+    Deposit { amount: Amount },
     /// Someone paid the account. A payee does not learn who. `tag` is that of the paid request, if there was one.
-    Received { amount: u64, memo: Memo, tag: NoteTag },
+    Received { amount: Amount, memo: Memo, tag: NoteTag },
     /// The account made a payment or a withdrawal.
     Sent(Transfer),
 }

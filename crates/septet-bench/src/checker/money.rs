@@ -6,7 +6,7 @@ use super::{
 };
 use crate::history::History;
 use foldhash::HashMap;
-use septet_crypto::{AccountId, EscrowPlaintext};
+use septet_crypto::{AccountId, Amount, EscrowPlaintext};
 use septet_ledger::{BankAction, Operation, SignedAction};
 
 struct Balance {
@@ -35,7 +35,7 @@ impl MoneyChecker {
                 self.add_amount(&deposit.account_id, deposit.amount.into());
             }
             Operation::Payment(body) => {
-                let withdrawn = i128::from(body.withdrawal.map_or(0, |withdrawal| withdrawal.amount.get()));
+                let withdrawn = i128::from(body.withdrawal.map_or(Amount::ZERO, |withdrawal| withdrawal.amount.into()));
                 self.supply -= withdrawn;
                 require!(violations, self.supply >= 0, NegativeSupply, "supply is {} at {:?}", self.supply, row.0);
                 if let Some(plaintext) = plaintext {

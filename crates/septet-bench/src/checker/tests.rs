@@ -7,8 +7,8 @@ use crate::{
 };
 use jubjub::{AffinePoint, Fr};
 use septet_crypto::{
-    AccountId, Digest, EscrowCiphertext, EscrowPlaintext, FreezeRoot, LedgerId, NoteCommitment, NoteRoot, Nullifier,
-    OrderId, Signature, get_escrow_generator, hash_value,
+    AccountId, Amount, Digest, EscrowCiphertext, EscrowPlaintext, FreezeRoot, LedgerId, NoteCommitment, NoteRoot,
+    Nullifier, OrderId, Signature, get_escrow_generator, hash_value,
 };
 use septet_ledger::{Height, merkle_log::Frontier, *};
 
@@ -43,7 +43,7 @@ impl Scenario {
 
     fn with_dealers(dealers: &[BankId]) -> Self {
         let mut scenario = Self::default();
-        let deposit = Deposit { deposit_id: Digest::default(), account_id: get_account(1), amount: 100 };
+        let deposit = Deposit { deposit_id: Digest::default(), account_id: get_account(1), amount: Amount(100) };
         let dealings =
             dealers.iter().map(|bank| (*bank, BankAction::Deal { epoch: Default::default(), dealing: vec![] }));
         for (bank, action) in dealings.chain([(BANKS[0], BankAction::Deposit(deposit))]) {
@@ -91,7 +91,7 @@ impl Scenario {
     fn commit_payment(&mut self, sender: u8, edit_body: impl FnOnce(&mut PaymentBody)) -> Sequence {
         let mut body = create_body(self.history.payments.len() as u64);
         edit_body(&mut body);
-        let plaintext = EscrowPlaintext { sender: get_account(sender), recipient: get_account(2), amount: 10 };
+        let plaintext = EscrowPlaintext { sender: get_account(sender), recipient: get_account(2), amount: Amount(10) };
         let mut record = PaymentRecord::new(PaymentKind::Valid, ProofSource::Real, plaintext, &body);
         let mut submission = Submission::new(Some(BANKS[0]), body.compute_hash(), self.history.end_us);
         let sequence = self.commit_operation(Operation::Payment(body));
@@ -276,7 +276,7 @@ fn detects_violations_of_p3() {
     assert_breaks(&[Rule::UnauthorizedReveal], |run| {
         run.history.orders[1].revealed_rows.push((Sequence(9), run.history.payments[1].plaintext));
     });
-    assert_breaks(&[Rule::WrongReveal], |run| run.history.orders[1].revealed_rows[0].1.amount += 1);
+    assert_breaks(&[Rule::WrongReveal], |run| run.history.orders[1].revealed_rows[0].1.amount.0 += 1);
     assert_breaks(&[Rule::WrongReveal], |run| run.history.orders[1].revealed_rows.clear());
     assert_breaks(&[Rule::HonestBankBlamed], |run| _ = run.history.orders[1].blamed_banks.insert(BANKS[6]));
     assert_breaks(&[Rule::BadSharesNotBlamed], |run| _ = run.history.orders[1].corrupting_banks.insert(BANKS[6]));

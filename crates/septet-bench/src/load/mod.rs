@@ -20,7 +20,7 @@ use crate::{
 use anyhow::Result;
 
 use parking_lot::Mutex;
-use septet_crypto::EscrowPlaintext;
+use septet_crypto::{Amount, EscrowPlaintext};
 use septet_ledger::{NetworkFile, Payment};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
@@ -133,7 +133,7 @@ impl Generator {
     }
 
     /// Drafts one payment between two preloaded wallets, outside the schedule.
-    pub fn draft_payment(&self, payer_index: u32, payee_index: u32, amount: u64) -> Draft {
+    pub fn draft_payment(&self, payer_index: u32, payee_index: u32, amount: Amount) -> Draft {
         let (sender, recipient) = (base_state::get_account(payer_index), base_state::get_account(payee_index));
         self.drafter.draft_payments(&[EscrowPlaintext { sender, recipient, amount }], &mut rand::rng()).remove(0)
     }

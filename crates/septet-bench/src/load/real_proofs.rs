@@ -10,7 +10,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use futures::future::select_ok;
 use rand::CryptoRng;
-use septet_crypto::{BankId, EscrowPlaintext, EscrowRandomness, FreezeTree, NotePath, PartialNoteTree};
+use septet_crypto::{Amount, BankId, EscrowPlaintext, EscrowRandomness, FreezeTree, NotePath, PartialNoteTree};
 use septet_ledger::{Payment, view::GetTile};
 use septet_proof::{SpentNote, Witness};
 
@@ -62,7 +62,7 @@ impl RealProver {
         let witness = Witness {
             spending_key: base_state::get_spending_key(position),
             home_bank: HOME_BANK,
-            change_amount: note.amount - plaintext.amount,
+            change_amount: Amount(note.amount.0 - plaintext.amount.0),
             change_blinding: sample_field_element(rng),
             recipient: plaintext.recipient,
             amount: plaintext.amount,

@@ -9,7 +9,7 @@ use crate::{
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use septet_console::model::{DepositRequest, RegistrationRequest};
-use septet_crypto::{AccountId, BankId, EscrowPlaintext};
+use septet_crypto::{AccountId, Amount, BankId, EscrowPlaintext};
 use septet_escrow::IdentityRecord;
 use septet_ledger::{NetworkFile, Payment};
 use septet_wallet::{
@@ -19,7 +19,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep_until};
 
 const WALLET_COUNT: usize = 3;
-const DEPOSIT_AMOUNT: u64 = 1_000_000_000;
+const DEPOSIT_AMOUNT: Amount = Amount(1_000_000_000);
 const PASSPHRASE: &str = "benchmark wallet";
 const REQUEST_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3_600);
 /// How long a wallet holds a proved payment before it submits it. A freeze in that time makes the proof stale.
@@ -91,7 +91,7 @@ impl RealWallets {
     pub async fn pay_until(&self, end: Instant) -> Result<()> {
         let pay_repeatedly = async |payer_index| {
             for amount in (1..).take_while(|_| Instant::now() < end) {
-                let transfer = self.request_transfer(payer_index, amount).await?;
+                let transfer = self.request_transfer(payer_index, Amount(amount)).await?;
                 self.settle_transfer(&transfer, end).await?;
             }
             anyhow::Ok(())
@@ -100,7 +100,7 @@ impl RealWallets {
     }
 
     /// Makes the wallet after `payer_index` request `amount`.
-    pub async fn request_transfer(&self, payer_index: usize, amount: u64) -> Result<RealTransfer> {
+    pub async fn request_transfer(&self, payer_index: usize, amount: Amount) -> Result<RealTransfer> {
         let payee_index = (payer_index + 1) % WALLET_COUNT;
         let mut payee = self.wallets[payee_index].lock().await;
         let create_request = async || Ok(payee.create_request(Some(amount), Memo::default(), REQUEST_LIFETIME).await?);

@@ -1,6 +1,6 @@
 use super::*;
 use crate::{history::Submission, workload::tests::SMOKE};
-use septet_crypto::{AccountId, Digest, EscrowPlaintext, Nullifier};
+use septet_crypto::{AccountId, Amount, Digest, EscrowPlaintext, Nullifier};
 use septet_ledger::Sequence;
 
 const START_US: u64 = 5_000_000;
@@ -12,7 +12,7 @@ fn create_record(kind: PaymentKind, arrival_ms: u64, latency_ms: Option<u64>) ->
         source: ProofSource::Simulated,
         anchor_time_ms: 0,
         arrival_us,
-        plaintext: EscrowPlaintext { sender: AccountId(1.into()), recipient: AccountId(2.into()), amount: 3 },
+        plaintext: EscrowPlaintext { sender: AccountId(1.into()), recipient: AccountId(2.into()), amount: Amount(3) },
         nullifiers: [Nullifier(4.into()); 2],
         submissions: vec![Submission {
             bank: None,

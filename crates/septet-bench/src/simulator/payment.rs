@@ -136,7 +136,8 @@ mod tests {
         let escrow_key = AffinePoint::from(get_escrow_generator() * secret_key).try_into().unwrap();
         let drafter = PaymentDrafter::new(LedgerId(Digest([1; 32])), escrow_key);
         let (sender, recipient) = (AccountId(2.into()), AccountId(3.into()));
-        let plaintexts: Vec<_> = (0..11).map(|amount| EscrowPlaintext { sender, recipient, amount }).collect();
+        let plaintexts: Vec<_> =
+            (0..11).map(septet_crypto::Amount).map(|amount| EscrowPlaintext { sender, recipient, amount }).collect();
         let drafts = drafter.draft_payments(&plaintexts, &mut rng);
         let anchor = Anchor { time_ms: 4, root: NoteRoot(5.into()), note_count: 6 };
         let roots = Roots { anchor, freeze_root: FreezeRoot(7.into()) };

@@ -4,7 +4,7 @@ use super::{Arrival, Phase, Traffic, Workload};
 use crate::random::derive_rng;
 use rand::{Rng, RngExt, distr::weighted::WeightedIndex};
 use rand_distr::{Exp1, LogNormal, Zipf};
-use septet_crypto::BankId;
+use septet_crypto::{Amount, BankId};
 
 /// One valid payment of a run.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -13,7 +13,7 @@ pub struct ScheduledPayment {
     pub arrival_us: u64,
     pub payer_index: u32,
     pub payee_index: u32,
-    pub amount: u64,
+    pub amount: Amount,
     pub entry_bank: BankId,
     pub companions: Companions,
 }
@@ -123,7 +123,7 @@ impl PaymentSampler {
             arrival_us,
             payer_index: self.payer_ranking.get_wallet_index(rng.sample(self.payer_ranks) as u32),
             payee_index: self.payee_ranking.get_wallet_index(rng.sample(self.payee_ranks) as u32),
-            amount: (self.traffic.amount_median * rng.sample(self.amount_factors)).ceil() as u64,
+            amount: Amount((self.traffic.amount_median * rng.sample(self.amount_factors)).ceil() as u64),
             entry_bank: BankId::ALL[rng.sample(&self.entry_banks)],
             companions: Companions {
                 has_duplicate: rng.random_bool(self.traffic.duplicate_fraction),
@@ -157,7 +157,7 @@ mod tests {
         let workload = create_workload(&format!("{phase}[[phase]]\n{phase}amount_sigma = 0\namount_median = 7"));
         let payments: Vec<_> = workload.schedule_payments().collect();
         assert!(payments.iter().map(|payment| payment.arrival_us).eq([0, 500_000, 1_000_000, 1_500_000]));
-        assert_eq!(payments[3].amount, 7);
+        assert_eq!(payments[3].amount, Amount(7));
         assert!(workload.schedule_payments().eq(payments));
     }
 
@@ -195,7 +195,7 @@ mod tests {
             let expected = 500_000.0 * f64::from(rank).powf(-0.7) / total_weight;
             assert_near(count_payments(&|payment| payment.payer_index == index), expected);
         }
-        assert_near(count_payments(&|payment| payment.amount <= 2_000), 250_000.0);
+        assert_near(count_payments(&|payment| payment.amount <= Amount(2_000)), 250_000.0);
         assert_near(count_payments(&|payment| payment.entry_bank == BankId::ALL[0]), 150_000.0);
         assert_near(count_payments(&|payment| payment.companions.has_duplicate), 5_000.0);
     }

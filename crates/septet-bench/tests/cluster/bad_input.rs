@@ -4,7 +4,7 @@ use anyhow::ensure;
 use futures::future::{join_all, select_all};
 use septet_api::{ErrorCode, decode_response, endpoint};
 use septet_bench::retry::retry_until;
-use septet_crypto::{BankId, Digest, Scalar, encode};
+use septet_crypto::{Amount, BankId, Digest, Scalar, encode};
 use septet_ledger::{
     BankAction, CommitCertificate, Deposit, Operation, Payment, Role, Sequence, SignedAction, view::GetWalletOperation,
 };
@@ -36,7 +36,7 @@ fn create_http_client() -> reqwest::Client {
 
 /// Returns a valid payment whose anchor each of `banks` has.
 pub async fn create_payment(run: &TestRun, banks: &[BankId]) -> Payment {
-    let payment = run.generator.complete_draft(&run.generator.draft_payment(1, 2, 3));
+    let payment = run.generator.complete_draft(&run.generator.draft_payment(1, 2, Amount(3)));
     wait_for_block_time(run, banks, payment.body.anchor_time_ms).await;
     payment
 }
@@ -183,7 +183,7 @@ async fn assert_deposit_commits_once(run: &TestRun, last_sequence: Sequence) {
         let query = GetWalletOperation(earlier_sequences.next().unwrap());
         let operation = run.generator.client.send_query(BANKS[0], &query).await.unwrap().map(|entry| entry.operation);
         if let Some(Operation::Bank(SignedAction { bank, action: BankAction::Deposit(deposit), .. })) = operation {
-            break (bank, Deposit { deposit_id: Digest([1; 32]), amount: 1, ..deposit });
+            break (bank, Deposit { deposit_id: Digest([1; 32]), amount: Amount(1), ..deposit });
         }
     };
     let (ledger_id, key) =
@@ -203,9 +203,9 @@ async fn assert_deposit_commits_once(run: &TestRun, last_sequence: Sequence) {
 #[tokio::test(flavor = "multi_thread")]
 async fn rejects_duplicate_nullifier() {
     let run = start_run(create_workload(1, 0, &[])).await;
-    let nullifier = run.generator.draft_payment(1, 2, 3).nullifiers[0];
+    let nullifier = run.generator.draft_payment(1, 2, Amount(3)).nullifiers[0];
     let spend_nullifier = async |bank, input_indexes: &[usize]| {
-        let mut draft = run.generator.draft_payment(1, 2, 3);
+        let mut draft = run.generator.draft_payment(1, 2, Amount(3));
         input_indexes.iter().for_each(|&index| draft.nullifiers[index] = nullifier);
         let payment = run.generator.complete_draft(&draft);
         wait_for_block_time(&run, &[bank], payment.body.anchor_time_ms).await;
@@ -235,11 +235,11 @@ async fn sustains_throughput_with_invalid_proofs() {
         approving_banks = [1, 2, 3, 4, 5]"
     );
     let run = start_run(format_workload(2, 100, &tables).parse().unwrap()).await;
-    let draft = run.generator.draft_payment(1, 2, 3);
+    let draft = run.generator.draft_payment(1, 2, Amount(3));
     let payment = run.generator.complete_draft(&draft);
     run.submit_until_final(septet_bench::history::PaymentKind::Valid, &draft, &payment, BANKS[0]).await;
 
-    let mut double_spend = run.generator.draft_payment(1, 3, 3);
+    let mut double_spend = run.generator.draft_payment(1, 3, Amount(3));
     double_spend.nullifiers[0] = draft.nullifiers[1];
     let double_spend = run.generator.complete_draft(&double_spend);
     let metric_name = "septet_worker_verified_proofs_total";

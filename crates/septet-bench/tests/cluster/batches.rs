@@ -3,7 +3,7 @@
 use anyhow::Context as _;
 use septet_api::ErrorCode;
 use septet_bench::retry::retry_until;
-use septet_crypto::{AccountId, BankId, Digest, Scalar, decode};
+use septet_crypto::{AccountId, Amount, BankId, Digest, Scalar, decode};
 use septet_ledger::{
     Approvable as _, Approved, CaseReference, MAX_FREEZE_ACCOUNTS, Operation, Order, OrderAction, Payment, Rejection,
     Role,
@@ -113,7 +113,7 @@ async fn keeps_invalid_batch_as_evidence_and_frames_no_bank() {
 #[tokio::test(flavor = "multi_thread")]
 async fn rejects_cached_payment_after_freeze() {
     let run = start_run(create_workload(1, 0, &[])).await;
-    let (sender, draft) = (MockWorker::start(&run, BANKS[6]).await, run.generator.draft_payment(1, 2, 3));
+    let (sender, draft) = (MockWorker::start(&run, BANKS[6]).await, run.generator.draft_payment(1, 2, Amount(3)));
     let payment = run.generator.complete_draft(&draft);
     // No validator receives the acknowledgements, so only the certificate can have the batch ordered.
     let banks = run.local_banks.as_ref().unwrap();

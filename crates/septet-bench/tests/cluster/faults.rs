@@ -5,6 +5,7 @@ use septet_bench::{
     history::{PaymentKind, Response},
     retry::retry_until,
 };
+use septet_crypto::Amount;
 use septet_ledger::Role;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -26,7 +27,7 @@ async fn keeps_payments_and_nullifiers_after_sigkill_of_all_banks() {
     survivors.retain(|record| record.find_acknowledgement().is_some_and(|(first, _)| first.received_us < kill_us));
     assert!(survivors.len() >= 100);
     for (index, survivor) in survivors.iter().rev().take(98).enumerate() {
-        let mut draft = run.generator.draft_payment(1, 2, 3);
+        let mut draft = run.generator.draft_payment(1, 2, Amount(3));
         draft.nullifiers[0] = survivor.nullifiers[index % 2];
         let payment = run.generator.complete_draft(&draft);
         let response = run.submit_until_final(PaymentKind::Conflicting, &draft, &payment, BANKS[index % 7]).await;
@@ -101,7 +102,7 @@ async fn catches_up_under_load() {
     let run = start_run(create_workload(1, 0, &[])).await;
     let pay_repeatedly = async |bank, is_finished: &dyn Fn() -> bool| {
         while !is_finished() {
-            let draft = run.generator.draft_payment(1, 2, 3);
+            let draft = run.generator.draft_payment(1, 2, Amount(3));
             run.submit_until_final(PaymentKind::Valid, &draft, &run.generator.complete_draft(&draft), bank).await;
         }
     };

@@ -7,7 +7,7 @@ use septet_bench::{
     run::Run,
 };
 use septet_console::model::{OfficerRole, OrderRequest};
-use septet_crypto::{AccountId, FREEZE_SHARD_COUNT, encode};
+use septet_crypto::{AccountId, Amount, FREEZE_SHARD_COUNT, encode};
 use septet_ledger::{
     OrderKind,
     view::{GetFreezeExcerpt, GetFreezeUpdate},
@@ -40,7 +40,7 @@ async fn sequences_no_real_payment_after_the_cutoff_while_a_bank_lags() {
         let order_id = order.order_id.unwrap();
         order.approving_banks.insert(BANKS[4]);
         run.officers.sign_off(OfficerRole::Maker, BANKS[4], order_id, create_deadline()).await.unwrap();
-        let transfer = run.real_wallets.request_transfer(index, 10).await.unwrap();
+        let transfer = run.real_wallets.request_transfer(index, Amount(10)).await.unwrap();
         let payment = run.real_wallets.prove_payment(&transfer).await.unwrap().unwrap();
 
         // Bank 7 admits the payment under the old root, and offers it to the other banks after the cutoff.
@@ -66,7 +66,7 @@ async fn sequences_no_real_payment_after_the_cutoff_while_a_bank_lags() {
         run.orders.records.lock()[index] = order;
     }
     // A later payment through bank 7 makes the checker read the ledger past everything that this bank offered.
-    let draft = run.generator.draft_payment(1, 2, 3);
+    let draft = run.generator.draft_payment(1, 2, Amount(3));
     run.generator.settle_draft(draft, BANKS[6]).await;
     assert!(run.check_history().await.responses["stale_freeze_root"] > 0);
 }
@@ -90,7 +90,7 @@ async fn hides_pending_freeze() {
     let expected = read_public_state().await;
     let mut sequences = Vec::new();
     for approval_count in 1..=4 {
-        let draft = run.generator.draft_payment(1, 2, 3);
+        let draft = run.generator.draft_payment(1, 2, Amount(3));
         order_freeze(&run, draft.plaintext.sender, approval_count).await;
         assert!(read_public_state().await == expected);
         match run.submit_until_final(PaymentKind::Valid, &draft, &run.generator.complete_draft(&draft), BANKS[0]).await

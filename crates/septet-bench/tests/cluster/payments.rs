@@ -2,6 +2,7 @@
 
 use crate::harness::{BANKS, create_workload, format_workload, run_workload, start_run};
 use septet_bench::history::{PaymentKind, Response};
+use septet_crypto::Amount;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn commits_one_payment_of_each_conflicting_pair() {
@@ -15,7 +16,7 @@ async fn commits_one_payment_of_each_conflicting_pair() {
 #[tokio::test(flavor = "multi_thread")]
 async fn returns_the_certificate_of_a_committed_payment_at_every_bank() {
     let run = start_run(create_workload(1, 0, &[])).await;
-    let draft = run.generator.draft_payment(1, 2, 3);
+    let draft = run.generator.draft_payment(1, 2, Amount(3));
     let payment = run.generator.complete_draft(&draft);
     let expected = run.submit_until_final(PaymentKind::Valid, &draft, &payment, BANKS[0]).await;
     assert!(matches!(expected, Response::Certified(_)));

@@ -1,7 +1,7 @@
 //! What an officer has typed into a search field.
 
 use jiff::civil::Date;
-use septet_crypto::AccountId;
+use septet_crypto::{AccountId, Amount};
 use septet_ledger::{AmountError, Currency};
 
 use super::words::{MAX_TERM_LENGTH, Spelling, list_spellings, spell_identity};
@@ -35,7 +35,7 @@ type Prefixes = Vec<String>;
 pub(crate) struct SearchPattern {
     words: Vec<Prefixes>,
     whole_text: Prefixes,
-    amounts: Vec<u64>,
+    amounts: Vec<Amount>,
     is_empty: bool,
 }
 
@@ -51,7 +51,7 @@ fn list_prefixes(text: &str) -> Prefixes {
 }
 
 /// Returns each amount that `text` can mean: `1,250` is 1250.00 in some countries and 1.25 in others.
-fn list_amounts(text: &str, currency: &Currency) -> Vec<u64> {
+fn list_amounts(text: &str, currency: &Currency) -> Vec<Amount> {
     let number = text.trim_matches(CURRENCY_SIGNS);
     match currency.parse_amount(number) {
         Err(AmountError::Ambiguous { separator, .. }) => {
@@ -96,7 +96,7 @@ impl SearchPattern {
     }
 
     /// Returns the amounts, in minor units, that the whole text can mean.
-    pub fn get_amounts(&self) -> &[u64] {
+    pub fn get_amounts(&self) -> &[Amount] {
         &self.amounts
     }
 
@@ -210,7 +210,11 @@ mod tests {
             ("1,250.00\u{a0}EUR", &[125_000]),
             ("Muller", &[]),
         ] {
-            assert_eq!(parse_search(search).get_amounts(), expected, "{search}");
+            assert_eq!(
+                Vec::from_iter(parse_search(search).get_amounts().iter().map(|amount| amount.0)),
+                expected,
+                "{search}"
+            );
         }
     }
 }

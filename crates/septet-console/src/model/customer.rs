@@ -1,6 +1,6 @@
 //! The bank's own customers.
 
-use septet_crypto::{AccountId, AccountKey};
+use septet_crypto::{AccountId, AccountKey, Amount};
 pub use septet_escrow::IdentityRecord;
 use septet_ledger::{PaymentReference, WithdrawalClaim};
 use serde::{Deserialize, Serialize};
@@ -66,7 +66,7 @@ pub struct DepositRequest {
     /// The account to credit.
     pub account_id: AccountId,
     /// The amount.
-    pub amount: u64,
+    pub amount: Amount,
 }
 
 /// A deposit that the bank has signed.
@@ -77,7 +77,7 @@ pub struct DepositRecord {
     /// The credited account.
     pub account_id: AccountId,
     /// The amount.
-    pub amount: u64,
+    pub amount: Amount,
     /// The maker who entered the deposit.
     pub maker: String,
     /// The checker who approved it, unless it was within the maker's daily limit.
@@ -104,7 +104,7 @@ pub struct Payout {
     /// The withdrawal.
     pub reference: PaymentReference,
     /// The amount to pay.
-    pub amount: u64,
+    pub amount: Amount,
     /// The beneficiary to which the withdrawal commits.
     pub beneficiary: String,
     /// The maker who entered the payout.
@@ -133,7 +133,7 @@ pub struct OpenPayout {
     /// The withdrawal.
     pub reference: PaymentReference,
     /// The amount to pay.
-    pub amount: u64,
+    pub amount: Amount,
     /// The beneficiary, once a maker has entered the claim.
     pub beneficiary: Option<String>,
     /// The maker who entered the claim.
@@ -184,7 +184,7 @@ pub struct Transfer {
     /// The account id of a deposit, or the beneficiary of a payout.
     pub payee: String,
     /// The amount.
-    pub amount: u64,
+    pub amount: Amount,
 }
 
 impl From<Payout> for Transfer {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Context as _;
 use rusqlite::{Connection, OptionalExtension as _, Row, params_from_iter};
-use septet_crypto::{AccountId, Digest};
+use septet_crypto::{AccountId, Amount, Digest};
 use septet_ledger::{BankAction, Deposit, view::GetIssuance};
 
 use super::{Console, Officer, Permission, normalize_text, transfers::Authorization};
@@ -215,8 +215,8 @@ impl Console {
     }
 
     /// Refuses a deposit that the ledger would reject, before it is signed and becomes irrevocable.
-    async fn check_deposit(&self, account_id: AccountId, amount: u64) -> Result<()> {
-        require!(amount > 0, InvalidInput, "the amount is zero");
+    async fn check_deposit(&self, account_id: AccountId, amount: Amount) -> Result<()> {
+        require!(amount > Amount::ZERO, InvalidInput, "the amount is zero");
         require!(
             self.load_account(account_id)?.sequence.is_some(),
             Conflict,

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
-use septet_crypto::Digest;
+use septet_crypto::{Amount, Digest};
 use septet_ledger::{BankAction, LedgerEntry, Operation, PaymentReference, Sequence, view::GetWalletOperation};
 
 use super::{
@@ -103,7 +103,7 @@ impl Console {
         let sql = "DELETE FROM transfer_requests WHERE kind = 'payout' AND reference = ? RETURNING payee, maker";
         let request = connection.query_one(sql, [reference.to_string()], |row| <(String, String)>::try_from(row));
         let (beneficiary, maker) = request.optional()?.unzip();
-        let amount = withdrawal.terms.amount.get();
+        let amount = Amount::from(withdrawal.terms.amount);
         connection.execute(
             "INSERT INTO open_payouts
                  (sequence, reference, amount, beneficiary, maker, created_ms, operation_id, is_uncertain)

@@ -102,7 +102,7 @@ impl Console {
             uncertain.map_or(Ok(()), |payout| Err(to_uncertainty_error(&payout)))
         });
         self.log_refused_payout(officer, reference, verdict)?;
-        let amount = withdrawal.terms.amount.get();
+        let amount = withdrawal.terms.amount.into();
         Ok(Transfer { kind: TransferKind::Payout, reference: reference.to_string(), payee, amount })
     }
 

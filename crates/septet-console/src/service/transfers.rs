@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
-use septet_crypto::AccountId;
+use septet_crypto::{AccountId, Amount};
 
 use super::{Console, Officer, Permission};
 use crate::{
@@ -118,27 +118,32 @@ impl Console {
     }
 
     fn get_daily_limit(&self) -> u64 {
-        self.directory.config.console.maker_daily_limit.unwrap_or(0)
+        self.directory.config.console.maker_daily_limit.unwrap_or_default().0
     }
 
     /// Counts a transfer that only the ledger had against every maker's limit, so that a restore renews no limit.
-    pub(super) fn charge_recovered_transfer(&self, connection: &Connection, amount: u64, time_ms: u64) -> Result<()> {
-        if amount <= self.get_daily_limit() {
+    pub(super) fn charge_recovered_transfer(
+        &self,
+        connection: &Connection,
+        amount: Amount,
+        time_ms: u64,
+    ) -> Result<()> {
+        if amount.0 <= self.get_daily_limit() {
             let day = time_ms / DAY_MS;
-            let usage = read_recovered_usage(connection, day)?.saturating_add(amount);
+            let usage = read_recovered_usage(connection, day)?.saturating_add(amount.0);
             connection.execute("REPLACE INTO recovered_usage VALUES (?, ?)", (day, usage.to_string()))?;
         }
         Ok(())
     }
 
     /// Adds `amount` to the maker's usage of the day unless that exceeds the limit, and returns whether it did.
-    fn charge_daily_limit(&self, connection: &Connection, maker: &Officer, amount: u64) -> Result<bool> {
+    fn charge_daily_limit(&self, connection: &Connection, maker: &Officer, amount: Amount) -> Result<bool> {
         let day = get_time_ms() / DAY_MS;
         let limit = self.get_daily_limit().saturating_sub(read_recovered_usage(connection, day)?);
         let sql = "SELECT amount FROM maker_usage WHERE maker = ? AND day = ?";
         let usage: Option<u64> =
             connection.query_one(sql, (&maker.username, day), |row| row.parse_column("amount")).optional()?;
-        let Some(usage) = amount.checked_add(usage.unwrap_or(0)).filter(|&usage| usage <= limit) else {
+        let Some(usage) = amount.0.checked_add(usage.unwrap_or(0)).filter(|&usage| usage <= limit) else {
             return Ok(false);
         };
         connection.execute("REPLACE INTO maker_usage VALUES (?, ?, ?)", (&maker.username, day, usage.to_string()))?;

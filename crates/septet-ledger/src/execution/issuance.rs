@@ -2,13 +2,14 @@
 
 use crate::Rejection;
 use borsh::{BorshDeserialize, BorshSerialize};
+use septet_crypto::Amount;
 use serde::Serialize;
 
 /// One bank's totals, in minor units.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Issuance {
     /// The most by which a deposit may leave `deposited` above `withdrawn`.
-    pub limit: u64,
+    pub limit: Amount,
     /// Sum of the bank's deposits.
     pub deposited: u128,
     /// Sum of the withdrawals that name the bank as the paying bank.
@@ -16,9 +17,9 @@ pub struct Issuance {
 }
 
 impl Issuance {
-    pub(super) fn add_deposit(&mut self, amount: u64) -> Result<(), Rejection> {
+    pub(super) fn add_deposit(&mut self, amount: Amount) -> Result<(), Rejection> {
         // Wallets count a public note of amount 0 as a registration.
-        if amount == 0 {
+        if amount == Amount::ZERO {
             return Err(Rejection::ZeroDeposit);
         }
         let deposited = self.deposited + u128::from(amount);

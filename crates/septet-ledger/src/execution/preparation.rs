@@ -97,7 +97,7 @@ fn build_outputs(operation: &Operation, public_note: Option<Note>) -> SmallVec<[
     }
     let Some(note) = public_note else { return SmallVec::new() };
     let mut ciphertext = NoteCiphertext([0; NOTE_CIPHERTEXT_SIZE]);
-    ciphertext.0[..8].copy_from_slice(&note.amount.to_le_bytes());
+    ciphertext.0[..8].copy_from_slice(&note.amount.0.to_le_bytes());
     smallvec![OutputNote { commitment: note.commit(), tag: NoteTag(derive_account_tag(&note.owner)), ciphertext }]
 }
 

@@ -2,7 +2,7 @@
 
 use crate::network::*;
 use septet_config::{SecretName, SecretStore};
-use septet_crypto::{KeyEpoch, SigningKey};
+use septet_crypto::{Amount, KeyEpoch, SigningKey};
 use septet_escrow::ResultSecretKey;
 use septet_ledger::view::*;
 use septet_ledger::*;
@@ -100,7 +100,9 @@ fn serves_orders_from_before_and_after_approval_key_replacement() {
         let (earlier_order_id, targets) = network.prepare_reveal(3).await;
         // The replacement is not on the first page of resolutions.
         for limit in 0..260 {
-            network.ledger.commit_resolution(ResolutionAction::SetIssuanceLimit { bank: get_bank(1), limit });
+            network
+                .ledger
+                .commit_resolution(ResolutionAction::SetIssuanceLimit { bank: get_bank(1), limit: Amount(limit) });
         }
         let seed = SecretStore::generate_seed(&mut rand::rng());
         let approval_key = SigningKey::from_seed(&seed).get_public_key();

@@ -45,7 +45,7 @@ fn rejects_bundle_with_changed_added_or_dropped_row() {
             (
                 |chunks| {
                     if let Row::Payment { amount, .. } = &mut chunks[1].rows[5] {
-                        *amount ^= 1
+                        amount.0 ^= 1
                     }
                 },
                 "row 1030 is not",

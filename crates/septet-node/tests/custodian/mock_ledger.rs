@@ -4,7 +4,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use septet_config::BankDirectory;
 use septet_crypto::{
-    AccountId, AccountKey, BankId, Digest, EscrowKeystream, EscrowPlaintext, EscrowRandomness, FieldElement,
+    AccountId, AccountKey, Amount, BankId, Digest, EscrowKeystream, EscrowPlaintext, EscrowRandomness, FieldElement,
     NoteCommitment, Nullifier, OrderId, QUORUM,
 };
 use septet_escrow::{IdentityCiphertext, IdentityRecord};
@@ -86,7 +86,7 @@ impl MockLedger {
         let LedgerState { checkpoint, parameters, .. } = self.get_state();
         let generate_payment = |_| {
             let [sender, recipient] = [(); 2].map(|()| AccountId(generate_element()));
-            let plaintext = EscrowPlaintext { sender, recipient, amount: rand::random() };
+            let plaintext = EscrowPlaintext { sender, recipient, amount: Amount(rand::random()) };
             let randomness = EscrowRandomness::generate(&mut rand::rng());
             let keystream =
                 EscrowKeystream::derive(&randomness.derive_shared_point(&parameters.escrow_key.unwrap()).to_affine());
@@ -117,7 +117,7 @@ impl MockLedger {
                 sender,
                 recipient,
                 amount,
-                withdrawal_amount: 0,
+                withdrawal_amount: Amount::ZERO,
             }
         })
     }

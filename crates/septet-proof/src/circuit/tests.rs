@@ -46,7 +46,7 @@ impl Forgery {
             values: (&witness).into(),
             anchor: inputs.anchor.0.to_scalar(),
             freeze_root: inputs.freeze_root.0.to_scalar(),
-            withdrawal_amount: inputs.withdrawal_amount.into(),
+            withdrawal_amount: inputs.withdrawal_amount.0.into(),
             escrow_key: to_scalars(inputs.escrow_key),
             ephemeral_key: to_scalars(inputs.escrow.ephemeral_key),
             shared_point: to_scalars(witness.escrow_randomness.derive_shared_point(&inputs.escrow_key)),
@@ -264,7 +264,7 @@ fn accepts_dummy_input_and_flagged_output_to_self() {
     let (mut inputs, mut witness) = generate_sample_payment(&mut rand::rng());
     witness.recipient = witness.inputs[0].note.owner;
     witness.inputs[1] = SpentNote::generate_dummy(witness.recipient, &mut rand::rng());
-    witness.amount -= 50;
+    witness.amount.0 -= 50;
     witness.is_output_registered = true;
     assert!(synthesize_assignment(&inputs, &witness).is_err());
     let effects = witness.compute_effects(&inputs.escrow_key);

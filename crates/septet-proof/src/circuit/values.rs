@@ -51,7 +51,7 @@ impl<const DEPTH: usize> From<&MerklePath<DEPTH>> for PathValues<DEPTH> {
 impl From<&SpentNote> for InputValues {
     fn from(SpentNote { note, path }: &SpentNote) -> Self {
         Self {
-            amount: note.amount.into(),
+            amount: note.amount.0.into(),
             is_registered: u64::from(note.is_registered).into(),
             blinding: note.blinding.to_scalar(),
             path: path.into(),
@@ -65,10 +65,10 @@ impl From<&Witness> for WitnessValues {
             spending_key: witness.spending_key.expose_secret().to_scalar(),
             home_bank: u64::from(witness.home_bank.get()).into(),
             inputs: witness.inputs.each_ref().map(InputValues::from),
-            change_amount: witness.change_amount.into(),
+            change_amount: witness.change_amount.0.into(),
             change_blinding: witness.change_blinding.to_scalar(),
             recipient: witness.recipient.0.to_scalar(),
-            amount: witness.amount.into(),
+            amount: witness.amount.0.into(),
             is_output_registered: u64::from(witness.is_output_registered).into(),
             gap_bounds: witness.gap.bounds.map(|bound| bound.to_scalar()),
             gap_path: (&witness.gap.path).into(),

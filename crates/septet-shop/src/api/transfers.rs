@@ -1,6 +1,7 @@
 //! Refunds and withdrawals.
 
 use axum::{Json, extract::State};
+use septet_crypto::Amount;
 use septet_wallet::{Instruction, PaymentRequest};
 
 use super::{
@@ -43,7 +44,7 @@ async fn start_transfer(shop: &Shop, transfer: Transfer) -> Result<Json<Transfer
 )]
 pub async fn put_refund(State(shop): ShopState, Id { id }: Id, Body(terms): Body<NewRefund>) -> Result<Json<Transfer>> {
     let payee: PaymentRequest = terms.payee.parse().map_err(create_input_error)?;
-    Instruction::for_request(&payee, Some(terms.minor_units)).map_err(create_input_error)?;
+    Instruction::for_request(&payee, Some(Amount(terms.minor_units))).map_err(create_input_error)?;
     start_transfer(&shop, Transfer::new(id, terms.minor_units, payee.to_string(), Some(terms.request_id))).await
 }
 

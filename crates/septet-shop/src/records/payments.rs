@@ -30,7 +30,7 @@ pub fn insert_payments(connection: &Connection, entries: &[HistoryEntry]) -> Res
         let mut completes_request = false;
         let mut request = None;
         if let Some((id, index, requested_amount, previous_total)) = row {
-            let total = previous_total.saturating_add(*amount).min(i64::MAX as u64);
+            let total = previous_total.saturating_add(amount.0).min(i64::MAX as u64);
             connection
                 .prepare_cached("UPDATE requests SET received_minor_units = ? WHERE id = ?")?
                 .execute((total, &id))?;
@@ -40,7 +40,7 @@ pub fn insert_payments(connection: &Connection, entries: &[HistoryEntry]) -> Res
         let sql = "INSERT INTO payments (reference, time_ms, minor_units, memo, request_id, completes_request)
             VALUES (?, ?, ?, ?, ?, ?)";
         let request_id = request.as_ref().map(|request| &request.id);
-        let values = (reference, time_ms, amount.cast_signed(), memo.as_str(), request_id, completes_request);
+        let values = (reference, time_ms, amount.0.cast_signed(), memo.as_str(), request_id, completes_request);
         connection.prepare_cached(sql)?.execute(values)?;
         requests.push(request);
     }

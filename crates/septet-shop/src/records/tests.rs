@@ -1,5 +1,5 @@
 use rusqlite::Connection;
-use septet_crypto::{AccountId, Address};
+use septet_crypto::{AccountId, Address, Amount};
 use septet_ledger::NoteTag;
 use septet_wallet::{Event, HistoryEntry, Memo, PaymentRequest, ReservedRequest};
 
@@ -17,7 +17,7 @@ fn insert_sale(connection: &Connection, minor_units: u64) -> Result<Option<Reque
         ledger_prefix: [3; 4],
         tag: NoteTag([1; 16]),
         expiry_seconds: 10,
-        amount: Some(minor_units),
+        amount: Some(Amount(minor_units)),
         memo: Memo::default(),
     };
     let terms = NewRequest { minor_units, memo: "secret memo".into(), expires_in_seconds: 10 };
@@ -25,7 +25,7 @@ fn insert_sale(connection: &Connection, minor_units: u64) -> Result<Option<Reque
 }
 
 fn create_payment(sequence: u64, tag_byte: u8, amount: u64) -> HistoryEntry {
-    let event = Event::Received { amount, memo: Memo::default(), tag: NoteTag([tag_byte; 16]) };
+    let event = Event::Received { amount: Amount(amount), memo: Memo::default(), tag: NoteTag([tag_byte; 16]) };
     HistoryEntry { reference: format!("P{sequence}-00000000").parse().unwrap(), time_ms: 1, event }
 }
 

@@ -1,5 +1,6 @@
 //! Pays the pending refunds and withdrawals. The wallet pays each id once, so any of them may be attempted again.
 
+use septet_crypto::Amount;
 use septet_wallet::{Instruction, PaymentId, WalletError};
 
 use super::{Result, Spender};
@@ -35,11 +36,11 @@ impl Spender {
         let to_error = |error| WalletError::InvalidInput(format!("invalid payee: {error}"));
         Ok(match kind {
             TransferKind::Refund => {
-                Instruction::for_request(&payee.parse().map_err(to_error)?, Some(*minor_units))?.with_id(id)
+                Instruction::for_request(&payee.parse().map_err(to_error)?, Some(Amount(*minor_units)))?.with_id(id)
             }
             TransferKind::Withdrawal => Instruction::for_withdrawal(
                 self.wallet.get_home_bank(),
-                *minor_units,
+                Amount(*minor_units),
                 payee.parse().map_err(to_error)?,
                 id,
             ),

@@ -74,7 +74,7 @@ mod tests {
         let genesis = create_genesis(Some(septet_crypto::hash_value("septet/base-state/v1", &base)));
         directory.replace_file(FILE_NAME, &encode_frame(&base))?;
         let mut store = open_store(&disk, &genesis)?;
-        let action = ResolutionAction::SetIssuanceLimit { bank: BankId::ALL[0], limit: 1 };
+        let action = ResolutionAction::SetIssuanceLimit { bank: BankId::ALL[0], limit: septet_crypto::Amount(1) };
         let ledger_id = genesis.get_ledger_id();
         let operation =
             Operation::Resolution(add_approvals(Resolution { ledger_id, approval_deadline_ms: 1_000, action }));

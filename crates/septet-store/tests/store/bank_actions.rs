@@ -1,7 +1,7 @@
 //! Audit anchors, and the query of one bank's actions.
 
 use crate::{rule_versions::create_first_version_bank, test_bank::*};
-use septet_crypto::BankId;
+use septet_crypto::{Amount, BankId};
 use septet_ledger::{
     AuditAnchor, BankAction, Operation, Rejection, Sequence, execution::Outcome, view::ListBankActions,
 };
@@ -28,9 +28,9 @@ fn accepts_one_anchor_per_number_from_second_version() {
 fn lists_every_action_of_one_bank_across_pages() {
     let mut bank = TestBank::with_escrow_key();
     let first_sequence = Sequence(bank.store.get_checkpoint().entry_count);
-    let mut operations = vec![bank.create_registration(1), bank.create_payment(0), bank.create_deposit(1, 5)];
+    let mut operations = vec![bank.create_registration(1), bank.create_payment(0), bank.create_deposit(1, Amount(5))];
     operations.extend((0..1100).map(|number| create_anchor(&bank, number, 0)));
-    operations.extend([bank.create_payment(1), bank.create_deposit(1, 6), bank.create_payment(2)]);
+    operations.extend([bank.create_payment(1), bank.create_deposit(1, Amount(6)), bank.create_payment(2)]);
     bank.commit_block(1, operations.clone());
 
     for (signer, expected_count) in [(BANK_1, 1103), (BankId::ALL[1], 0)] {

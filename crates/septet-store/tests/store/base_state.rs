@@ -1,7 +1,7 @@
 //! Preloaded state: building, sharing and downloading it.
 
 use crate::{consortium::*, queries::assert_tiles_match_anchor, snapshots::run_task_with_false_answers, test_bank::*};
-use septet_crypto::Digest;
+use septet_crypto::{Amount, Digest};
 use septet_ledger::{
     BankAction, Deposit, Genesis, Height, Operation, Rejection,
     view::{FindPayment, GetBucket, GetSnapshotPart, NullifierStatus},
@@ -54,7 +54,7 @@ fn continues_ledger_from_linked_and_downloaded_base_state() {
     let mut double_spend = create_payment_body(bank.store.get_state(), 0);
     double_spend.nullifiers[1] = SOURCE.get_nullifier(7);
     bank.assert_rejected(&Operation::Payment(double_spend), Rejection::SpentNullifier);
-    let deposit = Deposit { deposit_id: Digest::default(), account_id: SOURCE.get_account(699), amount: 1 };
+    let deposit = Deposit { deposit_id: Digest::default(), account_id: SOURCE.get_account(699), amount: Amount(1) };
     bank.assert_accepted(&bank.sign_action(BankAction::Deposit(deposit)));
     bank.commit_block(1_000, bank.create_payments(0..100));
 

@@ -6,6 +6,7 @@ use crate::{
     test_bank::*,
 };
 use rayon::prelude::*;
+use septet_crypto::Amount;
 use septet_ledger::{Operation, Rejection, view::QueryError};
 use septet_store::{Disk, MemoryDisk, Reader, StoreError, StoreOptions};
 use std::sync::Arc;
@@ -108,7 +109,7 @@ fn repairs_a_page_that_the_replay_needs() {
     let mut peer = TestBank::with_escrow_key();
     peer.assert_accepted(&peer.create_registration(0));
     peer.commit_block(1, peer.create_payments(0..400));
-    peer.assert_accepted(&peer.create_deposit(0, 1));
+    peer.assert_accepted(&peer.create_deposit(0, Amount(1)));
     let disk = peer.disk.copy_after_process_crash();
     damage_all_pages(&disk, "keys");
     let mut repair_count = 0;

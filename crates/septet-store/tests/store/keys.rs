@@ -2,7 +2,7 @@
 
 use crate::{consortium::*, test_bank::*};
 use rand::SeedableRng;
-use septet_crypto::{BankId, Digest, KeyEpoch, encode};
+use septet_crypto::{Amount, BankId, Digest, KeyEpoch, encode};
 use septet_escrow::{BadShareEvidence, ChunkTargets, DecryptionKey, KeyShare};
 use septet_evidence::VerifiedOrder;
 use septet_ledger::{
@@ -133,13 +133,13 @@ fn rejects_withheld_issuance_limit_after_a_later_one_of_the_same_bank() {
         approve_resolution(Resolution { ledger_id, approval_deadline_ms, action })
     };
     let deadline_ms = bank.store.get_checkpoint().time_ms + Resolution::APPROVAL_PERIOD_MS;
-    bank.assert_accepted(&create_limit(BANK_1, 0, deadline_ms - 1));
+    bank.assert_accepted(&create_limit(BANK_1, Amount::ZERO, deadline_ms - 1));
     bank = bank.restart_copy();
-    bank.assert_rejected(&create_limit(BANK_1, 500, deadline_ms), Rejection::InvalidResolution);
-    bank.assert_accepted(&create_limit(BANK_2, 500, deadline_ms));
-    assert_eq!([0, 1].map(|index| bank.store.get_state().issuance[index].limit), [0, 500]);
-    bank.assert_accepted(&create_limit(BANK_1, 500, deadline_ms + 60_000));
-    bank.assert_accepted(&create_limit(BANK_1, 499, deadline_ms));
+    bank.assert_rejected(&create_limit(BANK_1, Amount(500), deadline_ms), Rejection::InvalidResolution);
+    bank.assert_accepted(&create_limit(BANK_2, Amount(500), deadline_ms));
+    assert_eq!([0, 1].map(|index| bank.store.get_state().issuance[index].limit.0), [0, 500]);
+    bank.assert_accepted(&create_limit(BANK_1, Amount(500), deadline_ms + 60_000));
+    bank.assert_accepted(&create_limit(BANK_1, Amount(499), deadline_ms));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use crate::{consortium::*, test_bank::*};
 use proptest::{collection::vec, prelude::*};
-use septet_crypto::{AccountId, FreezeRoot, FreezeTree, OrderId};
+use septet_crypto::{AccountId, Amount, FreezeRoot, FreezeTree, OrderId};
 use septet_ledger::{
     BankAction, Height, Operation, OrderAction, Sequence, SignedAction,
     execution::{Executor, LedgerState, Verification},
@@ -43,7 +43,7 @@ fn create_operation(bank: &TestBank, states: &[LedgerState], step: &Step) -> Ope
             Operation::Payment(body)
         }
         Step::Register(account_index) => bank.create_registration(account_index),
-        Step::Deposit(account_index, amount) => bank.create_deposit(account_index, amount),
+        Step::Deposit(account_index, amount) => bank.create_deposit(account_index, Amount(amount)),
         Step::Freeze(mask) => create_freeze(mask),
         Step::Unfreeze(mask) => bank.create_unfreeze(states.len() as u64, &create_freeze(mask)),
     }
@@ -65,11 +65,11 @@ fn check_entries(bank: &TestBank, trees: &BTreeMap<FreezeRoot, &FreezeTree>) {
                 OrderAction::Unfreeze { freeze_order_id } => assert!(freezes.remove(freeze_order_id).is_some()),
                 _ => {}
             },
-            Operation::Bank(SignedAction { action: BankAction::Deposit(deposit), .. }) => deposited += deposit.amount,
+            Operation::Bank(SignedAction { action: BankAction::Deposit(deposit), .. }) => deposited += deposit.amount.0,
             _ => {}
         }
     }
-    assert!(deposited <= ISSUANCE_LIMIT);
+    assert!(deposited <= ISSUANCE_LIMIT.0);
     let frozen_count = BTreeSet::from_iter(freezes.values().flatten()).len() as u64;
     assert_eq!(bank.store.get_state().freezes.get_tree().account_count(), frozen_count);
 }

@@ -1,7 +1,7 @@
 //! The rules for payments, registrations and deposits.
 
 use crate::{consortium::*, test_bank::*};
-use septet_crypto::{AccountKey, Digest, FieldElement, LedgerId, Note, NoteFrontier};
+use septet_crypto::{AccountKey, Amount, Digest, FieldElement, LedgerId, Note, NoteFrontier};
 use septet_ledger::{
     BankAction, Height, Operation, PaymentBody, Registration, Rejection, ResolutionAction, Withdrawal,
     execution::{Block, Outcome, PaymentProbe},
@@ -101,7 +101,7 @@ fn registers_account_once_with_its_own_identity_proof() {
 #[test]
 fn applies_deposit_once_and_computes_its_note() {
     let mut bank = TestBank::with_escrow_key();
-    let deposit = bank.create_deposit(1, 300);
+    let deposit = bank.create_deposit(1, Amount(300));
     let Operation::Bank(mut forged) = deposit.clone() else { unreachable!() };
     forged.bank = BANK_2;
     let operations =
@@ -114,7 +114,7 @@ fn applies_deposit_once_and_computes_its_note() {
     let mut expected = NoteFrontier::default();
     expected.append(&[
         Note::for_registration(derive_account(1)).commit(),
-        Note::for_deposit(derive_account(1), 300).commit(),
+        Note::for_deposit(derive_account(1), Amount(300)).commit(),
     ]);
     assert_eq!(executed.checkpoint.anchor.root, expected.compute_root());
     assert_eq!(bank.run_query(GetIssuance)[0].deposited, 300);
@@ -124,21 +124,21 @@ fn applies_deposit_once_and_computes_its_note() {
 fn limits_deposits_net_of_the_withdrawals_that_the_bank_pays() {
     let mut bank = TestBank::with_escrow_key();
     bank.assert_accepted(&bank.create_registration(1));
-    bank.assert_rejected(&bank.create_deposit(1, 0), Rejection::ZeroDeposit);
+    bank.assert_rejected(&bank.create_deposit(1, Amount::ZERO), Rejection::ZeroDeposit);
     bank.assert_accepted(&bank.create_deposit(1, ISSUANCE_LIMIT));
-    bank.assert_rejected(&bank.create_deposit(1, u64::MAX), Rejection::IssuanceLimitExceeded);
+    bank.assert_rejected(&bank.create_deposit(1, Amount::MAX), Rejection::IssuanceLimitExceeded);
     for (index, paying_bank) in [(0, BANK_2), (1, BANK_1)] {
-        bank.assert_rejected(&bank.create_deposit(1, 1), Rejection::IssuanceLimitExceeded);
+        bank.assert_rejected(&bank.create_deposit(1, Amount(1)), Rejection::IssuanceLimitExceeded);
         let withdrawal =
             Withdrawal { amount: 10.try_into().unwrap(), paying_bank, beneficiary_commitment: Digest::default() };
         let body = PaymentBody { withdrawal: Some(withdrawal), ..create_payment_body(bank.store.get_state(), index) };
         bank.assert_accepted(&Operation::Payment(body));
     }
-    bank.assert_rejected(&bank.create_deposit(1, 11), Rejection::IssuanceLimitExceeded);
-    bank.assert_accepted(&bank.create_deposit(1, 10));
-    let limit = ISSUANCE_LIMIT + 11;
+    bank.assert_rejected(&bank.create_deposit(1, Amount(11)), Rejection::IssuanceLimitExceeded);
+    bank.assert_accepted(&bank.create_deposit(1, Amount(10)));
+    let limit = Amount(ISSUANCE_LIMIT.0 + 11);
     bank.assert_accepted(&bank.create_resolution(ResolutionAction::SetIssuanceLimit { bank: BANK_1, limit }));
-    bank.assert_accepted(&bank.create_deposit(1, 11));
+    bank.assert_accepted(&bank.create_deposit(1, Amount(11)));
 }
 
 #[test]

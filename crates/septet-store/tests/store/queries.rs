@@ -1,7 +1,7 @@
 //! What a reader answers.
 
 use crate::{consortium::*, test_bank::*};
-use septet_crypto::{Nullifier, PartialNoteTree, TREE_ARITY, TileId, derive_account_tag, poseidon::Domain};
+use septet_crypto::{Amount, Nullifier, PartialNoteTree, TREE_ARITY, TileId, derive_account_tag, poseidon::Domain};
 use septet_ledger::{
     Height, NoteTag, Operation, OutputNote, PaymentReference, Sequence, execution::list_outputs, view::*,
 };
@@ -86,7 +86,7 @@ fn answers_only_from_certified_blocks() {
 fn returns_the_same_buckets_as_a_scan_of_all_outputs() {
     let mut bank = TestBank::with_escrow_key();
     let copied_tag = NoteTag(derive_account_tag(&derive_account(0)));
-    let mut operations = vec![bank.create_registration(0), bank.create_deposit(0, 5)];
+    let mut operations = vec![bank.create_registration(0), bank.create_deposit(0, Amount(5))];
     operations.extend((0..10_000).map(|index| {
         let mut body = create_payment_body(bank.store.get_state(), index);
         if index % 15 == 0 {
@@ -124,7 +124,7 @@ fn returns_few_public_notes_in_one_page() {
     for first_index in (0..33_000).step_by(1_500) {
         bank.commit_block(1, bank.create_payments(first_index..first_index + 1_500));
     }
-    bank.commit_block(1, vec![bank.create_deposit(0, 5)]);
+    bank.commit_block(1, vec![bank.create_deposit(0, Amount(5))]);
     let bucket =
         bank.run_query(GetBucket { prefix: 0, prefix_bits: BucketKey::PUBLIC_PREFIX_BITS, positions: 0..66_002 });
     let positions: Vec<_> = bucket.entries.iter().map(|entry| entry.position).collect();

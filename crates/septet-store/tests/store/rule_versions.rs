@@ -1,7 +1,7 @@
 //! The activation of rule versions.
 
 use crate::{consortium::*, test_bank::*};
-use septet_crypto::Digest;
+use septet_crypto::{Amount, Digest};
 use septet_ledger::{
     BankAction, Deposit, GenesisContent, Height, Operation, Rejection, ResolutionAction, RuleActivation, RuleSchedule,
     RuleVersion, Sequence, execution::Outcome, view::GetRules,
@@ -98,11 +98,11 @@ fn accepts_each_deposit_id_of_a_bank_once_from_version_2() {
         let deposit = Deposit { deposit_id: Digest([id_byte; 32]), account_id: derive_account(0), amount };
         bank.sign_action(BankAction::Deposit(deposit))
     };
-    bank.assert_accepted(&create_deposit(&bank, 0, 1));
-    bank.assert_accepted(&create_deposit(&bank, 0, 2));
+    bank.assert_accepted(&create_deposit(&bank, 0, Amount(1)));
+    bank.assert_accepted(&create_deposit(&bank, 0, Amount(2)));
     bank.assert_accepted(&create_activation(&bank, 2, 0));
 
-    let [first, withheld] = [1, 2].map(|amount| create_deposit(&bank, 1, amount));
+    let [first, withheld] = [1, 2].map(|amount| create_deposit(&bank, 1, Amount(amount)));
     let outcomes = bank.commit_block(1, vec![first.clone(), withheld.clone()]).outcomes;
     assert_eq!(outcomes, [to_accepted(9), Outcome::Rejected(Rejection::RepeatedDepositId)]);
     let mut bank = bank.restart_copy();

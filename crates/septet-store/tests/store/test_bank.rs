@@ -2,7 +2,7 @@
 
 use crate::consortium::*;
 use rand::SeedableRng;
-use septet_crypto::{AccountId, AccountKey, BankId, OrderId};
+use septet_crypto::{AccountId, AccountKey, Amount, BankId, OrderId};
 use septet_escrow::{IdentityCiphertext, IdentityRecord};
 use septet_ledger::{
     BankAction, Deposit, Genesis, Operation, Order, OrderAction, Registration, Rejection, Resolution, ResolutionAction,
@@ -121,7 +121,7 @@ impl TestBank {
         self.sign_action(BankAction::Register(Box::new(Registration { account_key, identity })))
     }
 
-    pub fn create_deposit(&self, account_index: u64, amount: u64) -> Operation {
+    pub fn create_deposit(&self, account_index: u64, amount: Amount) -> Operation {
         let account_id = derive_account(account_index);
         let deposit_id = septet_crypto::hash_value("test/deposit", &(account_index, amount));
         self.sign_action(BankAction::Deposit(Deposit { deposit_id, account_id, amount }))

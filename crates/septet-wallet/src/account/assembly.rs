@@ -5,7 +5,7 @@ use crate::keys::Salt;
 use crate::note_encryption::{ChangeRecord, encrypt_note};
 use crate::state::PendingPayment;
 use crate::{Destination, Instruction, Memo, Result, Transfer, WalletError};
-use septet_crypto::{EscrowPoint, FreezeRoot, GapWitness};
+use septet_crypto::{Amount, EscrowPoint, FreezeRoot, GapWitness};
 use septet_ledger::{Anchor, NoteTag, OutputNote, Payment, PaymentBody, Withdrawal, WithdrawalClaim};
 use septet_proof::{CIRCUIT_VERSION, Proof, ProveError, ProvingKey, PublicInputs, SpentNote, Witness};
 
@@ -111,7 +111,7 @@ impl Account {
         let (recipient, amount) = match transfer.destination {
             Destination::Account { recipient, .. } => (recipient, transfer.amount),
             Destination::Split => (owner, transfer.amount),
-            Destination::Withdrawal { .. } | Destination::Merge | Destination::PageList { .. } => (owner, 0),
+            Destination::Withdrawal { .. } | Destination::Merge | Destination::PageList { .. } => (owner, Amount::ZERO),
         };
         Ok(Witness {
             spending_key: self.keys.spending_key.clone(),
@@ -119,6 +119,7 @@ impl Account {
             inputs,
             change_amount: change_amount
                 .try_into()
+                .map(Amount)
                 .map_err(|_| WalletError::Proof("the change exceeds 64 bits".to_owned()))?,
             change_blinding: self.keys.derive_change_blinding(salt),
             recipient,
@@ -133,6 +134,10 @@ impl Account {
         let Destination::Withdrawal { paying_bank, beneficiary } = &transfer.destination else { return None };
         let blinding = self.keys.derive_beneficiary_blinding(salt);
         let beneficiary_commitment = WithdrawalClaim::commit_beneficiary(beneficiary.as_str(), &blinding);
-        Some(Withdrawal { amount: transfer.amount.try_into().ok()?, paying_bank: *paying_bank, beneficiary_commitment })
+        Some(Withdrawal {
+            amount: transfer.amount.0.try_into().ok()?,
+            paying_bank: *paying_bank,
+            beneficiary_commitment,
+        })
     }
 }

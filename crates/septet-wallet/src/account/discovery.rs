@@ -7,7 +7,7 @@ use crate::request::get_ledger_prefix;
 use crate::state::{PAGE_SIZE, PendingPayment, SCANNED_PREFIX_LENGTH, SentPayment, Watch};
 use crate::{Destination, Event, HistoryEntry, MAX_REQUEST_LIFETIME, Memo, PaymentRequest, Transfer};
 use rayon::prelude::*;
-use septet_crypto::{EscrowKeystream, EscrowPoint, Note, derive_account_tag};
+use septet_crypto::{Amount, EscrowKeystream, EscrowPoint, Note, derive_account_tag};
 use septet_ledger::view::BucketEntry;
 use septet_ledger::{NoteTag, PaymentReference};
 use std::{collections::BTreeMap, time::Duration};
@@ -46,7 +46,7 @@ impl Account {
 
     pub(crate) fn issue_request(
         &mut self,
-        amount: Option<u64>,
+        amount: Option<Amount>,
         memo: Memo,
         time_ms: u64,
         lifetime: Duration,
@@ -164,7 +164,8 @@ impl Account {
 
     fn insert_note(&mut self, position: u64, note: Note) {
         self.state.expected_positions.remove(&position);
-        if self.state.unknown_spent_positions.remove(&position) || (note.amount == 0 && !note.is_registered) {
+        if self.state.unknown_spent_positions.remove(&position) || (note.amount == Amount::ZERO && !note.is_registered)
+        {
             return;
         }
         self.state.notes.insert(position, note);

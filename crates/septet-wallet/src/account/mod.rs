@@ -95,14 +95,10 @@ impl Account {
 
     /// Returns the balance.
     pub fn get_balance(&self) -> Balance {
-        let total: u128 = self.state.notes.values().map(|note| u128::from(note.amount)).sum();
+        let total: u128 = self.state.notes.values().map(|note| note.amount).sum();
         let transfers = self.state.pending.iter().map(|pending| &pending.instruction.transfer);
-        let outgoing: u128 =
-            transfers.filter(|transfer| transfer.is_outgoing()).map(|transfer| u128::from(transfer.amount)).sum();
-        Balance {
-            available: total - outgoing,
-            pending: self.list_pending().map(|transfer| u128::from(transfer.amount)).sum(),
-        }
+        let outgoing: u128 = transfers.filter(|transfer| transfer.is_outgoing()).map(|transfer| transfer.amount).sum();
+        Balance { available: total - outgoing, pending: self.list_pending().map(|transfer| transfer.amount).sum() }
     }
 
     /// Returns the ledger time of the last sync, in Unix milliseconds. The balance may lack what has arrived since.

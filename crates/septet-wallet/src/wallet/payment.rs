@@ -9,6 +9,7 @@ use crate::request::get_ledger_prefix;
 use crate::state::SCANNED_PREFIX_LENGTH;
 use crate::{Destination, Instruction, PaymentId, Result, Transfer, WalletError};
 use septet_api::ApiClient;
+use septet_crypto::Amount;
 use septet_ledger::view::{CommittedOperation, GetWalletOperation};
 use septet_ledger::{Checkpoint, CommitCertificate, Operation, Payment, PaymentBody, PaymentReference};
 use std::collections::BTreeSet;
@@ -135,7 +136,7 @@ impl Wallet {
         let instructions = self.resolve_ids(instructions);
         let mut ids = BTreeSet::new();
         for (index, Instruction { transfer, request, .. }) in instructions.iter().enumerate() {
-            if transfer.amount == 0 {
+            if transfer.amount == Amount::ZERO {
                 return Err(WalletError::from_invalid_input("the amount is zero"));
             }
             if request
@@ -179,7 +180,7 @@ impl Wallet {
         let to_instruction = |Step { inputs, action }| match action {
             Action::Pay(index) => (instructions[indexes[index]].clone(), inputs),
             Action::Split(amount) => (Instruction::for_self(Destination::Split, amount), inputs),
-            Action::Merge => (Instruction::for_self(Destination::Merge, 0), inputs),
+            Action::Merge => (Instruction::for_self(Destination::Merge, Amount::ZERO), inputs),
         };
         Ok((steps.into_iter().map(to_instruction).collect(), remaining_count))
     }
@@ -220,14 +221,14 @@ impl Wallet {
         Ok(())
     }
 
-    fn explain_shortfall(&self, amounts: &[u64]) -> WalletError {
+    fn explain_shortfall(&self, amounts: &[Amount]) -> WalletError {
         if !self.is_registered() {
             return WalletError::NotRegistered(self.get_home_bank());
         }
         let currency = &self.get_genesis().currency;
         WalletError::InsufficientFunds {
             available: currency.format_amount(self.get_balance().available),
-            required: currency.format_amount(amounts.iter().copied().map(u128::from).sum::<u128>()),
+            required: currency.format_amount(amounts.iter().copied().sum::<u128>()),
         }
     }
 

@@ -8,6 +8,7 @@ use crate::{
     Destination, Event, HistoryEntry, Instruction, MAX_REQUEST_LIFETIME, Memo, PaymentRequest, Receipt, Result,
     Transfer, WalletError,
 };
+use septet_crypto::Amount;
 use septet_ledger::PaymentReference;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -47,11 +48,11 @@ impl Wallet {
     /// asks for the ledger time if the local clock is far from that of the last sync.
     pub async fn create_request(
         &mut self,
-        amount: Option<u64>,
+        amount: Option<Amount>,
         memo: Memo,
         lifetime: Duration,
     ) -> Result<PaymentRequest> {
-        if amount == Some(0) {
+        if amount == Some(Amount::ZERO) {
             return Err(WalletError::from_invalid_input("the amount is zero"));
         }
         if lifetime.is_zero() || lifetime > MAX_REQUEST_LIFETIME {
@@ -83,7 +84,7 @@ impl Wallet {
     pub fn wait_for_payment(&self, request: &PaymentRequest) -> Result<impl Future<Output = HistoryEntry> + use<>> {
         let (banks, tag) = (self.banks.isolate_connections()?, request.tag);
         let (keys, min_amount) =
-            (Keys::derive(&self.identity.seed, self.identity.home_bank), request.amount.unwrap_or(1));
+            (Keys::derive(&self.identity.seed, self.identity.home_bank), request.amount.unwrap_or(Amount(1)));
         Ok(async move {
             let open_output = |output: &_| decrypt_note(&keys, output).filter(|(note, _)| note.amount >= min_amount);
             let (payment, (note, memo)) = banks.wait_for_tag(tag, open_output).await;
@@ -164,7 +165,7 @@ impl Wallet {
         if position.is_some_and(|position| !notes.iter().any(|note| note.position == position && !note.is_registered)) {
             return self.save_state();
         }
-        let funded = (Instruction::for_self(Destination::Merge, 0), (self.find_flagged_note()?, position));
+        let funded = (Instruction::for_self(Destination::Merge, Amount::ZERO), (self.find_flagged_note()?, position));
         self.prove_payments(vec![funded]).await?;
         self.complete_pending_payments().await?;
         self.locate_change().await

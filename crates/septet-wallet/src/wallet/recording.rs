@@ -3,6 +3,7 @@
 use super::Wallet;
 use crate::state::PAGE_SIZE;
 use crate::{Destination, Instruction, Result};
+use septet_crypto::Amount;
 use std::collections::BTreeSet;
 
 impl Wallet {
@@ -18,7 +19,7 @@ impl Wallet {
                 self.state.unrecorded_positions.iter().map(|position| position / PAGE_SIZE).collect();
             if !pages.is_empty() {
                 let pages = pages.into_iter().take(Destination::MAX_PAGE_COUNT).collect();
-                let instruction = Instruction::for_self(Destination::PageList { pages }, 0);
+                let instruction = Instruction::for_self(Destination::PageList { pages }, Amount::ZERO);
                 self.prove_payments(vec![(instruction, (self.find_flagged_note()?, None))]).await?;
             }
         }

@@ -6,6 +6,7 @@ use crate::planner::SpendableNote;
 use crate::state::{Identity, State, Watch};
 use crate::storage::Storage;
 use crate::{Account, Destination, HistoryEntry, Instruction, Memo, PaymentRequest, Result, WalletError};
+use septet_crypto::Amount;
 use std::cmp::Reverse;
 use std::time::Duration;
 use zeroize::Zeroizing;
@@ -61,7 +62,7 @@ impl Account {
         let (flagged, mut unflagged): (Vec<_>, Vec<_>) =
             self.list_spendable_notes().into_iter().partition(|note| note.is_registered);
         unflagged.sort_by_key(|note| Reverse(note.amount));
-        let mut total: u128 = flagged.iter().map(|note| u128::from(note.amount)).sum();
+        let mut total: u128 = flagged.iter().map(|note| note.amount).sum();
         let insufficient_notes = unflagged.iter().take_while(|note| {
             let is_needed = total < amount;
             total += u128::from(note.amount);
@@ -119,7 +120,10 @@ impl Wallet {
         self.locate_change().await?;
         let max_count = (2 * rayon::current_num_threads()).min(MAX_PARALLEL_MERGES);
         let to_instruction = |Merge { inputs, is_split }| {
-            (Instruction::for_self(if is_split { Destination::Split } else { Destination::Merge }, 0), inputs)
+            (
+                Instruction::for_self(if is_split { Destination::Split } else { Destination::Merge }, Amount::ZERO),
+                inputs,
+            )
         };
         let merges = plan_merges(self.list_spendable_notes(), max_count);
         if merges.is_empty() {
@@ -186,7 +190,7 @@ mod tests {
     #[test]
     fn merges_any_number_of_notes_in_few_rounds() {
         for (received_count, max_round_count) in [(0, 1), (1, 1), (16, 8), (1000, 42)] {
-            let create_note = |position, is_registered| SpendableNote { position, amount: 1, is_registered };
+            let create_note = |position, is_registered| SpendableNote { position, amount: Amount(1), is_registered };
             let mut notes: Vec<_> = (0..=received_count).map(|position| create_note(position, position == 0)).collect();
             let mut positions = received_count + 1..;
             let rounds = (1..=max_round_count).find(|_| {

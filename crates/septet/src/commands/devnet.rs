@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use rustix::process::{Pid, Signal, kill_process};
 use septet_console::{Credentials, model::OfficerRole};
-use septet_crypto::BankId;
+use septet_crypto::{Amount, BankId};
 use septet_devnet::{Cluster, Devnet, DevnetOptions, Program, create_loopback_layouts};
 use septet_process::{probe_banks, wait_for_stop_signal, wait_until_ready};
 use septet_proof::{Trapdoor, generate_test_parameters};
@@ -22,7 +22,7 @@ use std::{
 
 const DEFAULT_BASE_PORT: u16 = 7700;
 /// 10,000.00 EUR, so that a first deposit needs no checker.
-const MAKER_DAILY_LIMIT: u64 = 1_000_000;
+const MAKER_DAILY_LIMIT: Amount = Amount(1_000_000);
 /// Longest wait for seven banks to start and generate their key.
 pub const STARTUP_TIMEOUT: Duration = Duration::from_secs(300);
 /// Holds the supervisor's pid. The supervisor keeps it locked, so an unlocked file is stale.

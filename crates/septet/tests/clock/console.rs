@@ -9,6 +9,7 @@ use septet_console::{
     model::{OfficerRole, SignInRequest},
     time::advance_clock,
 };
+use septet_crypto::Amount;
 use septet_devnet::{Devnet, PortReservation, ProcessId};
 use septet_ledger::Role;
 use septet_process::{Cluster, Program};
@@ -51,7 +52,7 @@ impl TestConsole {
         let devnet = create_devnet(directory.path(), &ports, |options| {
             let config = &mut options.layouts[0].config.console;
             config.tls = Some(TlsConfig { certificate: "console.pem".into(), private_key: "console.key".into() });
-            config.maker_daily_limit = Some(MAKER_DAILY_LIMIT);
+            config.maker_daily_limit = Some(Amount(MAKER_DAILY_LIMIT));
         });
         let bank = devnet.banks[0].clone();
         let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();

@@ -16,7 +16,7 @@ use septet_console::{
     model::{DepositRequest, OfficerRole, RegistrationRequest},
     time::{advance_clock, get_time_ms},
 };
-use septet_crypto::AccountKey;
+use septet_crypto::{AccountKey, Amount};
 
 use crate::console::{DAY, MAKER_DAILY_LIMIT, TestConsole};
 
@@ -30,11 +30,11 @@ async fn check_daily_limit(console: &TestConsole) {
         maker.make_deposit(&request).await.err().map(|error| error.code)
     };
     advance_to_next_day();
-    assert_eq!(make_deposit("D-1", MAKER_DAILY_LIMIT).await, None);
+    assert_eq!(make_deposit("D-1", Amount(MAKER_DAILY_LIMIT)).await, None);
     advance_clock(DAY * 23 / 24);
-    assert_eq!(make_deposit("D-2", 1).await, Some(ErrorCode::CheckerApprovalRequired));
+    assert_eq!(make_deposit("D-2", Amount(1)).await, Some(ErrorCode::CheckerApprovalRequired));
     advance_to_next_day();
-    assert_eq!(make_deposit("D-3", MAKER_DAILY_LIMIT).await, None);
+    assert_eq!(make_deposit("D-3", Amount(MAKER_DAILY_LIMIT)).await, None);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -11,7 +11,7 @@ use septet_console::{
     },
     time::get_time_ms,
 };
-use septet_crypto::{AccountId, Digest, OrderId};
+use septet_crypto::{AccountId, Amount, Digest, OrderId};
 use septet_ledger::WithdrawalClaim;
 
 use crate::consoles::*;
@@ -19,7 +19,7 @@ use crate::consoles::*;
 /// Makes every restricted request, and returns the roles that may make each with its outcome.
 async fn make_all_requests(client: &ConsoleClient) -> Vec<(&'static [OfficerRole], Option<ErrorCode>)> {
     let (order_id, query) = (OrderId(Digest([0; 32])), &PageQuery::default());
-    let deposit = DepositRequest { reference: "1".into(), account_id: AccountId(1.into()), amount: 1 };
+    let deposit = DepositRequest { reference: "1".into(), account_id: AccountId(1.into()), amount: Amount(1) };
     let claim =
         WithdrawalClaim { reference: "P1-00000000".parse().unwrap(), beneficiary: "A".into(), blinding: [0; 32] };
     let download = async |file| get_error_code(client.download_order_file(order_id, file, &mut sink()).await);

@@ -6,7 +6,7 @@ use septet_console::{
     ConsoleClient, ErrorCode,
     model::{AuditEntry, OfficerRole, OrderDetail, OrderRequest, OrderStatus, RegistrationRequest},
 };
-use septet_crypto::{AccountId, AccountKey, BankId, OrderId};
+use septet_crypto::{AccountId, AccountKey, Amount, BankId, OrderId};
 use septet_devnet::{Cluster, Devnet, DevnetOptions, ProcessId};
 use septet_ledger::{OrderKind, Role};
 
@@ -46,7 +46,7 @@ impl Consoles {
 
     pub async fn start_with_options<'a>(edit_options: impl FnOnce(&mut DevnetOptions<'a>)) -> Self {
         let (cluster, devnet, resources) = common::start_devnet(|options| {
-            options.layouts[0].config.console.maker_daily_limit = Some(MAKER_DAILY_LIMIT);
+            options.layouts[0].config.console.maker_daily_limit = Some(Amount(MAKER_DAILY_LIMIT));
             edit_options(options);
         })
         .await;

@@ -1,25 +1,28 @@
 //! Deposits that are interrupted or need a checker.
 
 use septet_console::{ErrorCode, model::*};
-use septet_crypto::AccountId;
+use septet_crypto::{AccountId, Amount};
 
 use crate::consoles::*;
 
 /// Returns the sum of the deposits of bank 1 on the ledger. The refusal of an excessive deposit states the rest.
 async fn get_deposited_amount(consoles: &Consoles, account_id: AccountId) -> u64 {
-    let request = DepositRequest { reference: "excessive".into(), account_id, amount: u64::MAX };
+    let request = DepositRequest { reference: "excessive".into(), account_id, amount: Amount::MAX };
     let message = consoles.get_maker(1).make_deposit(&request).await.unwrap_err().message;
-    let available_amount: u64 = message.replace(|character: char| !character.is_ascii_digit(), "").parse().unwrap();
-    consoles.devnet.network.genesis.issuance_limits[0] - available_amount
+    let available_amount: Amount = message.replace(|character: char| !character.is_ascii_digit(), "").parse().unwrap();
+    consoles.devnet.network.genesis.issuance_limits[0].0 - available_amount.0
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn commits_interrupted_deposit_once() {
     let mut consoles = Consoles::start().await;
-    let request =
-        DepositRequest { reference: "D-1".into(), account_id: consoles.register_customer(1).await, amount: 500 };
+    let request = DepositRequest {
+        reference: "D-1".into(),
+        account_id: consoles.register_customer(1).await,
+        amount: Amount(500),
+    };
     assert_eq!(consoles.register_customer(1).await, request.account_id);
-    let excessive_request = DepositRequest { amount: u64::MAX, ..request.clone() };
+    let excessive_request = DepositRequest { amount: Amount::MAX, ..request.clone() };
     assert_eq!(
         get_error_code(consoles.get_maker(1).make_deposit(&excessive_request).await),
         Some(ErrorCode::LedgerRejected)
@@ -56,28 +59,32 @@ async fn requires_checker_past_daily_limit() {
     let make_deposit = async |reference: &str, amount| {
         maker.make_deposit(&DepositRequest { reference: reference.into(), account_id, amount }).await
     };
-    assert!(!make_deposit("D-1", MAKER_DAILY_LIMIT).await.unwrap().is_repeat);
+    assert!(!make_deposit("D-1", Amount(MAKER_DAILY_LIMIT)).await.unwrap().is_repeat);
     for (reference, expected) in
         [("d-1", ErrorCode::Conflict), ("D 1", ErrorCode::Conflict), ("-", ErrorCode::InvalidInput)]
     {
-        assert_eq!(get_error_code(make_deposit(reference, MAKER_DAILY_LIMIT).await), Some(expected), "{reference}");
+        assert_eq!(
+            get_error_code(make_deposit(reference, Amount(MAKER_DAILY_LIMIT)).await),
+            Some(expected),
+            "{reference}"
+        );
     }
     for (amount, expected) in
         [(1, ErrorCode::CheckerApprovalRequired), (1, ErrorCode::CheckerApprovalRequired), (2, ErrorCode::Conflict)]
     {
-        assert_eq!(get_error_code(make_deposit("D-2", amount).await), Some(expected));
+        assert_eq!(get_error_code(make_deposit("D-2", Amount(amount)).await), Some(expected));
     }
-    assert_eq!(get_error_code(make_deposit("d2", 1).await), Some(ErrorCode::Conflict));
+    assert_eq!(get_error_code(make_deposit("d2", Amount(1)).await), Some(ErrorCode::Conflict));
 
     // The approval of a replaced request must not apply to its replacement.
     maker.reject_transfer(1).await.unwrap();
-    assert_eq!(get_error_code(make_deposit("D-2", 2).await), Some(ErrorCode::CheckerApprovalRequired));
+    assert_eq!(get_error_code(make_deposit("D-2", Amount(2)).await), Some(ErrorCode::CheckerApprovalRequired));
     assert_eq!(get_error_code(checker.approve_transfer(1).await), Some(ErrorCode::NotFound));
 
     let [request] = checker.list_transfer_requests(&PageQuery::default()).await.unwrap().items.try_into().unwrap();
     let approvals = futures::future::join_all((0..4).map(|_| checker.approve_transfer(request.request_number))).await;
     assert!(approvals.contains(&Ok(request.transfer)), "{approvals:?}");
-    let deposit = make_deposit("D-2", 2).await.unwrap();
+    let deposit = make_deposit("D-2", Amount(2)).await.unwrap();
     assert_eq!((deposit.checker.as_deref(), deposit.is_repeat), (Some("checker-1"), true));
     assert_eq!(get_deposited_amount(&consoles, account_id).await, MAKER_DAILY_LIMIT + 2);
     assert_eq!(checker.list_transfer_requests(&PageQuery::default()).await.unwrap().total_count, 0);

@@ -1,7 +1,7 @@
 //! The rules of approval, and recovery from downtime and disk loss.
 
 use septet_console::{ErrorCode, model::*, provision_test_officers, time::get_time_ms};
-use septet_crypto::OrderId;
+use septet_crypto::{Amount, OrderId};
 use septet_ledger::OrderKind;
 
 use crate::consoles::*;
@@ -93,7 +93,7 @@ async fn check_queue_pages(consoles: &Consoles, finished_ids: [OrderId; 3]) {
 async fn completes_order_without_its_proposer_and_after_disk_loss() {
     let mut consoles = Consoles::start().await;
     let account_id = consoles.register_customer(1).await;
-    let deposit = DepositRequest { reference: "Transfer 881".into(), account_id, amount: 987 };
+    let deposit = DepositRequest { reference: "Transfer 881".into(), account_id, amount: Amount(987) };
     consoles.get_maker(1).make_deposit(&deposit).await.unwrap();
     let request = OrderRequest::new_sample(OrderKind::Identify, "CR-2027-0114", [account_id]);
     consoles.kill_console(3);

@@ -4,6 +4,7 @@ use std::process::Command;
 
 use septet_bench::simulator::PROVING_KEY;
 use septet_console::{ErrorCode, model::*};
+use septet_crypto::Amount;
 use septet_ledger::WithdrawalClaim;
 use serde_json::Value;
 
@@ -27,7 +28,7 @@ async fn create_claims<const N: usize>(consoles: &Consoles, amounts: [&str; N]) 
     let account_key = wallet["account_key"].as_str().unwrap().parse().unwrap();
     let registration = RegistrationRequest { account_key, identity: create_identity(1) };
     let account_id = consoles.get_maker(1).register_customer(&registration).await.unwrap().account_id;
-    let deposit = DepositRequest { reference: "D-1".into(), account_id, amount: 200_000 };
+    let deposit = DepositRequest { reference: "D-1".into(), account_id, amount: Amount(200_000) };
     assert_eq!(
         get_error_code(consoles.get_maker(1).make_deposit(&deposit).await),
         Some(ErrorCode::CheckerApprovalRequired)
@@ -77,7 +78,7 @@ async fn completes_each_interrupted_payout_once() {
 
     assert_eq!(get_error_code(maker.pay_out_withdrawal(&approved).await), Some(ErrorCode::CheckerApprovalRequired));
     interrupt_payout(&mut consoles, checker.approve_transfer(2)).await;
-    assert_eq!(checker.approve_transfer(2).await.unwrap().amount, 125_000);
+    assert_eq!(checker.approve_transfer(2).await.unwrap().amount, Amount(125_000));
     assert_eq!(get_error_code(checker.approve_transfer(2).await), Some(ErrorCode::NotFound));
 
     interrupt_payout(&mut consoles, maker.pay_out_withdrawal(&restarted)).await;
@@ -90,7 +91,7 @@ async fn completes_each_interrupted_payout_once() {
     assert_eq!(get_error_code(checker.complete_payout(restarted.reference, None).await), already_paid);
     assert_eq!(get_error_code(maker.complete_payout(restarted.reference, not_sent).await), Some(ErrorCode::Forbidden));
     let payout = checker.complete_payout(restarted.reference, not_sent).await.unwrap();
-    assert_eq!((payout.amount, payout.beneficiary.as_str(), payout.maker.as_str()), (300, "Anna Weiß", "maker-1"));
+    assert_eq!((payout.amount.0, payout.beneficiary.as_str(), payout.maker.as_str()), (300, "Anna Weiß", "maker-1"));
     assert_eq!(get_error_code(checker.complete_payout(restarted.reference, not_sent).await), already_paid);
 
     // The older files have one of these payouts as open, and lack the other.

@@ -4,7 +4,7 @@ use std::{fs, process::Command};
 
 use septet_config::SecretName;
 use septet_console::{ErrorCode, model::*, provision_officer};
-use septet_crypto::{AccountId, hash_value};
+use septet_crypto::{AccountId, Amount, hash_value};
 use septet_ledger::RuleVersion;
 
 use crate::consoles::*;
@@ -22,7 +22,7 @@ async fn make_deposit(
     bank: u8,
     (reference, account_id, amount): (&str, AccountId, u64),
 ) -> Result<bool, ErrorCode> {
-    let request = DepositRequest { reference: reference.into(), account_id, amount };
+    let request = DepositRequest { reference: reference.into(), account_id, amount: Amount(amount) };
     consoles.get_maker(bank).make_deposit(&request).await.map(|deposit| deposit.is_repeat).map_err(|error| error.code)
 }
 

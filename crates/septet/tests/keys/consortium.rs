@@ -7,7 +7,7 @@ use septet_api::{ApiClient, ClientOptions};
 use septet_bench::simulator::{PROVING_KEY, PaymentDrafter, Roots};
 use septet_console::ConsoleClient;
 use septet_console::model::{OfficerRole, OrderFile, OrderRequest};
-use septet_crypto::{AccountId, BankId, EscrowPlaintext, OrderId, QUORUM};
+use septet_crypto::{AccountId, Amount, BankId, EscrowPlaintext, OrderId, QUORUM};
 use septet_devnet::Devnet;
 use septet_ledger::{CommitCertificate, view::GetStatus};
 use septet_process::Cluster;
@@ -76,7 +76,7 @@ impl Consortium {
         let roots = Roots { anchor: checkpoint.anchor, freeze_root: checkpoint.freeze_root };
         let generate_plaintext = |_| {
             let [sender, recipient] = rand::random::<[u64; 2]>().map(|value| AccountId(value.into()));
-            EscrowPlaintext { sender, recipient, amount: rand::random::<u32>().into() }
+            EscrowPlaintext { sender, recipient, amount: Amount(rand::random::<u32>().into()) }
         };
         let plaintexts: Vec<_> = (0..count).map(generate_plaintext).collect();
         let drafts = self.drafter.draft_payments(&plaintexts, &mut rand::rng());

@@ -135,7 +135,7 @@ async fn reveal_to_court(consortium: &Consortium, payments: &[KnownPayment]) -> 
     let format_row =
         |(CommitCertificate { entry, .. }, EscrowPlaintext { sender, recipient, amount }): &KnownPayment| {
             let (reference, time) = (entry.to_reference(), septet_evidence::format_time(entry.time_ms));
-            format!("{reference},{time},{sender},{recipient},{}.{:02},0.00", amount / 100, amount % 100)
+            format!("{reference},{time},{sender},{recipient},{}.{:02},0.00", amount.0 / 100, amount.0 % 100)
         };
     let (mut rows, mut expected) =
         (read_csv_rows(consortium, "payments.csv"), Vec::from_iter(payments.iter().map(format_row)));

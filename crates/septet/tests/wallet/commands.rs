@@ -39,7 +39,7 @@ async fn pays_withdraws_and_proves_a_payment() {
     assert_eq!(payer.get_error_code(&["pay", &address, "--amount", "1", "--id", "a"]).await, "id_conflict");
     let claim = get_text(&withdrawal["withdrawal_claim"]).parse().unwrap();
     let payout = network.sign_in(HOME_BANK, OfficerRole::Maker).pay_out_withdrawal(&claim).await.unwrap();
-    assert_eq!((payout.amount, payout.beneficiary.as_str()), (550, "IBAN 1"));
+    assert_eq!((payout.amount.0, payout.beneficiary.as_str()), (550, "IBAN 1"));
 
     let short_request = payee.run_command(&["request", "--amount", "1", "--expires-in", "1ms"]).await;
     network.wait_for_all_banks().await;

@@ -7,7 +7,7 @@ use crate::user::{User, select_after};
 use septet_api::endpoint::{PAYMENTS, PROVING_KEY, STATUS};
 use septet_api::reads::{ContextAnswer, ContextRead, ReadRequest, Share, Table, TableRead};
 use septet_api::{ErrorCode, encode_response};
-use septet_crypto::{AccountId, BankId, SpendingKey};
+use septet_crypto::{AccountId, Amount, BankId, SpendingKey};
 use septet_ledger::Sequence;
 use septet_ledger::view::{GetBucket, LedgerStatus};
 use septet_wallet::{Instruction, Memo, PaymentId};
@@ -309,7 +309,7 @@ async fn proves_again_after_a_freeze_unless_frozen() {
     let network = Network::start().await;
     let (payer, payee) = tokio::join!(User::create(&network, 1_000), User::create(&network, 0));
     let create_instruction =
-        || Instruction::for_address(&payee.get_address(), 100, Memo::default(), PaymentId::generate());
+        || Instruction::for_address(&payee.get_address(), Amount(100), Memo::default(), PaymentId::generate());
     let mut wallet = payer.open_wallet();
     // The banks keep the changes of a small freeze, and a large one takes an excerpt of the list.
     for (account_count, expects_excerpt) in [(1, false), (20_000, true), (1_000, false)] {

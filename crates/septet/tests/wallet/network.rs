@@ -5,7 +5,7 @@ use septet_api::{ApiClient, ClientOptions};
 use septet_bench::simulator::PROVING_KEY;
 use septet_console::ConsoleClient;
 use septet_console::model::{DepositRequest, OfficerRole, OrderRequest, RegistrationRequest};
-use septet_crypto::{AccountId, AccountKey, BankId, NoteCommitment, Nullifier};
+use septet_crypto::{AccountId, AccountKey, Amount, BankId, NoteCommitment, Nullifier};
 use septet_devnet::Devnet;
 use septet_ledger::view::{GetStatus, LedgerStatus};
 use septet_ledger::{Checkpoint, GenesisContent, OrderKind};
@@ -129,7 +129,8 @@ impl Network {
     }
 
     pub async fn make_deposit(&self, account_id: AccountId, amount: u64) {
-        let request = DepositRequest { reference: rand::random::<u64>().to_string(), account_id, amount };
+        let request =
+            DepositRequest { reference: rand::random::<u64>().to_string(), account_id, amount: Amount(amount) };
         self.sign_in(HOME_BANK, OfficerRole::Maker).make_deposit(&request).await.unwrap();
     }
 

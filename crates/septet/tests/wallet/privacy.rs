@@ -7,7 +7,7 @@ use crate::proxy::{Usernames, relay_connection};
 use crate::user::User;
 use septet_api::endpoint::PROVING_KEY;
 use septet_api::reads::{Share, Table};
-use septet_crypto::{AccountId, BankId, encode};
+use septet_crypto::{AccountId, Amount, BankId, encode};
 use septet_ledger::Payment;
 use septet_wallet::{Instruction, Memo, PaymentId, generate_mnemonic_for_bank};
 use std::collections::{BTreeMap, BTreeSet};
@@ -111,7 +111,7 @@ async fn assert_equal_requests(users: &[User], command: impl AsyncFn(usize, &Use
 }
 
 fn create_withdrawal(amount: u64) -> Instruction {
-    Instruction::for_withdrawal(HOME_BANK, amount, Memo::default(), PaymentId::generate())
+    Instruction::for_withdrawal(HOME_BANK, Amount(amount), Memo::default(), PaymentId::generate())
 }
 
 /// Each registration and each deposit is alone in its tile, and the accounts have two, one and no deposits.

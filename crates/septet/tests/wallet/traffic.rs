@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use septet_bench::simulator::{PaymentDrafter, Roots, SIMULATOR};
 use septet_console::ConsoleClient;
 use septet_console::model::{OfficerRole, RegistrationRequest};
-use septet_crypto::{AccountId, BankId, EscrowPlaintext, Hasher, Note, SpendingKey};
+use septet_crypto::{AccountId, Amount, BankId, EscrowPlaintext, Hasher, Note, SpendingKey};
 use septet_ledger::{NoteCiphertext, OutputNote, Payment};
 use septet_proof::{Proof, PublicInputs};
 use septet_wallet::{Memo, PaymentRequest};
@@ -17,7 +17,8 @@ use x25519_dalek::{X25519_BASEPOINT_BYTES, x25519};
 
 /// Pays `amount` to `request`, while the ciphertext claims `claimed_amount`. Every call reuses the same randomness.
 pub fn create_output(request: &PaymentRequest, amount: u64, claimed_amount: u64) -> OutputNote {
-    let note = Note { owner: request.address.account_id, amount, is_registered: false, blinding: 7.into() };
+    let note =
+        Note { owner: request.address.account_id, amount: Amount(amount), is_registered: false, blinding: 7.into() };
     let [shared_secret, ephemeral_key] =
         [request.address.encryption_key, X25519_BASEPOINT_BYTES].map(|point| x25519([7; 32], point));
     let key_material = [shared_secret, ephemeral_key, request.address.encryption_key, *note.commit().0.as_bytes()];
@@ -87,7 +88,7 @@ pub fn simulate_proof(inputs: PublicInputs) -> Proof {
 }
 
 pub fn simulate_payments(drafter: &PaymentDrafter, roots: Roots, outputs: &[Option<OutputNote>]) -> Vec<Payment> {
-    let plaintext = EscrowPlaintext { sender: AccountId(1.into()), recipient: AccountId(2.into()), amount: 3 };
+    let plaintext = EscrowPlaintext { sender: AccountId(1.into()), recipient: AccountId(2.into()), amount: Amount(3) };
     let drafts = drafter.draft_payments(&vec![plaintext; outputs.len()], &mut rand::rng());
     let mut payments = drafter.complete_drafts(drafts.iter().map(|draft| (draft, roots)));
     for (Payment { body, proof }, output) in payments.iter_mut().zip(outputs) {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use rayon::prelude::*;
-use septet_crypto::AccountId;
+use septet_crypto::{AccountId, Amount};
 use septet_ledger::Currency;
 use tokio::task::block_in_place;
 
@@ -34,7 +34,7 @@ fn matches_row(pattern: &SearchPattern, reference_prefix: &str, row: &ResultRow)
     match row {
         ResultRow::Payment { reference, sender, recipient, amount, withdrawal_amount, .. } => {
             pattern.get_amounts().contains(amount)
-                || (*withdrawal_amount > 0 && pattern.get_amounts().contains(withdrawal_amount))
+                || (*withdrawal_amount > Amount::ZERO && pattern.get_amounts().contains(withdrawal_amount))
                 || [sender, recipient].into_iter().any(|account_id| pattern.matches_account(account_id))
                 || (reference_prefix.starts_with('P') && reference.to_string().starts_with(reference_prefix))
         }
@@ -127,7 +127,7 @@ impl ResultSet {
             let amounts = [total.sent_amount, total.received_amount, total.withdrawn_amount];
             pattern.is_empty()
                 || pattern.matches_account(&total.account_id)
-                || pattern.get_amounts().iter().any(|&amount| amount > 0 && amounts.contains(&amount.into()))
+                || pattern.get_amounts().iter().any(|&amount| amount > Amount::ZERO && amounts.contains(&amount.into()))
         };
         query.select_page(self.get_totals().iter().filter(is_match))
     }
@@ -175,8 +175,8 @@ mod tests {
                 time_ms: 0,
                 sender: create_account(sender),
                 recipient: create_account(recipient),
-                amount,
-                withdrawal_amount,
+                amount: Amount(amount),
+                withdrawal_amount: Amount(withdrawal_amount),
             });
         ResultSet::new(rows.collect())
     }

@@ -1,7 +1,7 @@
 //! The cells of result tables.
 
 use maud::{Markup, html};
-use septet_crypto::AccountId;
+use septet_crypto::{AccountId, Amount};
 use septet_ledger::OrderKind;
 
 use super::selection::render_checkbox;
@@ -64,7 +64,7 @@ impl ResultTable<'_> {
                 td.number {
                     (format_money(currency, amount))
                     @if sender == recipient { small { "to itself, not in the totals" } }
-                    @if withdrawal_amount > 0 { small { (format_money(currency, withdrawal_amount)) " withdrawn" } }
+                    @if withdrawal_amount > Amount::ZERO { small { (format_money(currency, withdrawal_amount)) " withdrawn" } }
                 }
             },
             ResultRow::Identity { account, home_bank, record } => html! {

@@ -7,7 +7,7 @@ use super::devnet::STARTUP_TIMEOUT;
 use crate::output::Output;
 use anyhow::{Context, Result, anyhow};
 use septet_console::{ConsoleClient, model::OfficerRole};
-use septet_crypto::BankId;
+use septet_crypto::{Amount, BankId};
 use septet_devnet::{Cluster, Devnet, DevnetOptions, PortReservation, Program};
 use septet_process::wait_for_stop_signal;
 use septet_proof::{Trapdoor, generate_test_parameters};
@@ -18,7 +18,7 @@ use std::{
 };
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(120);
-const PAYMENT_AMOUNT: u64 = 4250;
+const PAYMENT_AMOUNT: Amount = Amount(4250);
 
 /// Runs the demonstration in a temporary directory, which it deletes even after a failure or a signal.
 pub async fn run_demo(output: Output) -> Result<()> {

@@ -4,14 +4,14 @@ use super::{PAYMENT_AMOUNT, STEP_TIMEOUT, format_amount, sign_in};
 use anyhow::{Context, Result, bail, ensure};
 use septet_api::{ApiClient, ClientError, ClientOptions, ErrorCode};
 use septet_console::model::{DepositRequest, OfficerRole, RegistrationRequest};
-use septet_crypto::BankId;
+use septet_crypto::{Amount, BankId};
 use septet_devnet::Devnet;
 use septet_escrow::IdentityRecord;
 use septet_ledger::{CommitCertificate, Operation, Payment, view::GetWalletOperation};
 use septet_wallet::{ConnectionSettings, Instruction, Memo, SettledPayment, SyncOptions, Wallet, generate_mnemonic};
 use std::time::Duration;
 
-const DEPOSIT_AMOUNT: u64 = 25_000;
+const DEPOSIT_AMOUNT: Amount = Amount(25_000);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 async fn open_wallet(devnet: &Devnet, bank: BankId) -> Result<Wallet> {
@@ -30,7 +30,7 @@ async fn open_wallet(devnet: &Devnet, bank: BankId) -> Result<Wallet> {
     Ok(wallet)
 }
 
-async fn wait_for_balance(wallet: &mut Wallet, expected: u64) -> Result<()> {
+async fn wait_for_balance(wallet: &mut Wallet, expected: Amount) -> Result<()> {
     let synchronize = async {
         while wallet.get_balance().available != expected.into() {
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -121,6 +121,6 @@ pub async fn submit_double_spend(devnet: &Devnet, conflict: &Payment) -> Result<
 
 pub async fn pay_again(devnet: &Devnet, payer: &mut Wallet, payee: &mut Wallet) -> Result<((), Vec<String>)> {
     let payment = payer.pay(&request_payment(payee).await?).await?;
-    wait_for_balance(payee, 2 * PAYMENT_AMOUNT).await?;
+    wait_for_balance(payee, Amount(2 * PAYMENT_AMOUNT.0)).await?;
     verify_certificate(devnet, &payment)
 }

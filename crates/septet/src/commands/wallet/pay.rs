@@ -4,7 +4,7 @@ use super::report::{BalanceReport, HistoryRow};
 use super::{Context, batch, create_input_error, receipt};
 use anyhow::{Context as _, Result, ensure};
 use clap::{Args, builder::NonEmptyStringValueParser};
-use septet_crypto::BankId;
+use septet_crypto::{Amount, BankId};
 use septet_wallet::{Instruction, Memo, Payee, PaymentId, Wallet};
 use serde_json::json;
 use std::fmt::Write;
@@ -33,8 +33,13 @@ pub struct Pay {
 }
 
 /// Builds the instruction for `payee`. Only an address uses `id`, since a request determines its own.
-pub(super) fn create_instruction(payee: &Payee, amount: Option<u64>, memo: Memo, id: PaymentId) -> Result<Instruction> {
-    ensure!(amount != Some(0), "the amount is zero");
+pub(super) fn create_instruction(
+    payee: &Payee,
+    amount: Option<Amount>,
+    memo: Memo,
+    id: PaymentId,
+) -> Result<Instruction> {
+    ensure!(amount != Some(Amount::ZERO), "the amount is zero");
     match payee {
         Payee::Address(address) => {
             Ok(Instruction::for_address(address, amount.context("a payment to an address needs an amount")?, memo, id))

@@ -3,7 +3,7 @@
 use super::Context;
 use anyhow::Result;
 use septet_config::files;
-use septet_crypto::AccountId;
+use septet_crypto::{AccountId, Amount};
 use septet_evidence::format_time;
 use septet_ledger::{NoteTag, PaymentReference, WithdrawalClaim};
 use septet_table::{Cell, write_csv};
@@ -132,7 +132,7 @@ impl<'a> HistoryRow<'a> {
 
     pub fn new(account: &'a Account, entry: &'a HistoryEntry) -> Self {
         let (kind, amount, recipient, memo) = match &entry.event {
-            Event::Registration => ("registration", 0, None, None),
+            Event::Registration => ("registration", Amount::ZERO, None, None),
             Event::Deposit { amount } => ("deposit", *amount, None, None),
             Event::Received { amount, memo, .. } => ("received", *amount, None, Some(memo)),
             Event::Sent(transfer) => match &transfer.destination {

@@ -1,6 +1,7 @@
 //! Reads the amount that a cell displays.
 
 use anyhow::{Context as _, Result, bail, ensure};
+use septet_crypto::Amount;
 use septet_ledger::{AmountError, Currency};
 use septet_table::Field;
 
@@ -32,15 +33,15 @@ pub(super) fn check_heading(heading: &str, currency: &Currency) -> Result<()> {
 }
 
 /// Returns the minor units of `number`, if it differs from a whole number of them by a rounding error at most.
-fn round_to_minor_units(number: f64, currency: &Currency) -> Option<u64> {
+fn round_to_minor_units(number: f64, currency: &Currency) -> Option<Amount> {
     let scaled_number = number * 10f64.powi(currency.decimals.into());
     let minor_units = scaled_number.round();
     let is_whole = (scaled_number - minor_units).abs() <= MAX_ROUNDING_ERROR.max(minor_units * f64::EPSILON);
-    (is_whole && minor_units < MAX_MINOR_UNITS).then_some(minor_units as u64)
+    (is_whole && minor_units < MAX_MINOR_UNITS).then_some(Amount(minor_units as u64))
 }
 
 /// Returns the minor units of `field`. A number must be displayed as it is stored, and in no other unit.
-pub(super) fn parse_amount(field: Field<'_>, currency: &Currency) -> Result<u64> {
+pub(super) fn parse_amount(field: Field<'_>, currency: &Currency) -> Result<Amount> {
     let symbol = get_symbol(currency);
     let text = field.text.strip_prefix(symbol).or_else(|| field.text.strip_suffix(symbol)).unwrap_or(field.text);
     let Some(number) = field.number else {

@@ -91,7 +91,7 @@ struct RowReader<'a> {
 
 impl RowReader<'_> {
     fn sum_amounts(&self, start_index: usize) -> u128 {
-        self.payments[start_index..].iter().map(|row| u128::from(row.instruction.transfer().amount)).sum()
+        self.payments[start_index..].iter().map(|row| row.instruction.transfer().amount).sum()
     }
 
     /// Checks a row that has an amount and no payee against the payments above it.
