@@ -9,6 +9,7 @@ mod layout;
 mod readiness;
 mod secrets;
 mod setup;
+mod staged_keys;
 mod template;
 
 pub use archive_config::{ArchiveConfig, S3Config, S3Credentials};

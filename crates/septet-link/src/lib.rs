@@ -17,6 +17,7 @@ mod hedge;
 mod limits;
 mod outbox;
 mod pacing;
+mod public_list;
 mod resolution;
 mod runtime;
 mod server;
@@ -31,9 +32,10 @@ pub use handshake::{convert_public_key, convert_signing_key};
 pub use hedge::find_first_success;
 pub use limits::{AllowedCaller, CallerLimits, ResponseLimit};
 pub use pacing::ReadLimiter;
+pub use public_list::{PublicList, wait_for_public_item};
 pub use runtime::{Environment, TokioContext, run_blocking, run_process, run_with_timeout};
 pub use septet_address::PeerAddress;
-pub use server::{ConnectedCallers, Server, serve};
+pub use server::{ConnectedCallers, Server, serve, serve_with_public_list};
 pub use watched::Watched;
 
 /// The messages and limits of one server role.

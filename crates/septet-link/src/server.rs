@@ -11,7 +11,7 @@ use std::{
 use anyhow::Context as _;
 use bytes::Bytes;
 use commonware_cryptography::ed25519;
-use commonware_runtime::{Handle, Listener as _, SinkOf, StreamOf};
+use commonware_runtime::{Handle, Listener as _, SinkOf, Stream as _, StreamOf};
 use commonware_stream::Upgrader as _;
 use futures::{FutureExt as _, future::BoxFuture};
 use septet_crypto::{PublicKey, SigningKey};
@@ -25,6 +25,7 @@ use crate::{
     handshake::{HANDSHAKE_TIMEOUT, Handshake, create_handshake, format_namespace},
     outbox::{ByteBudget, Outbox},
     pacing::RateLimiter,
+    public_list::{InspectedStream, PublicList, REQUEST_MARKER},
 };
 
 /// Beyond this many unauthenticated connections the oldest is closed, so idle sockets cannot exclude a peer.
@@ -69,6 +70,21 @@ pub async fn serve<P: Protocol, Fut>(
 where
     Fut: Future<Output = P::Response> + Send + 'static,
 {
+    serve_with_public_list::<P, Fut>(context, address, signing_key, allowed_callers, Arc::default(), handler).await
+}
+
+/// Like [`serve`], and gives the items of `public_list` to anyone who asks.
+pub async fn serve_with_public_list<P: Protocol, Fut>(
+    context: impl Environment,
+    address: SocketAddr,
+    signing_key: SigningKey,
+    allowed_callers: impl IntoIterator<Item: Into<AllowedCaller>>,
+    public_list: Arc<PublicList>,
+    handler: impl Fn(PublicKey, P::Request) -> Fut + Send + Sync + 'static,
+) -> Result<Server, LinkError>
+where
+    Fut: Future<Output = P::Response> + Send + 'static,
+{
     let service = Arc::new(Service::<P> {
         handshake: create_handshake(&signing_key),
         callers: allowed_callers
@@ -76,6 +92,7 @@ where
             .map(|allowed| Arc::new(Caller::new::<P>(allowed.into())))
             .map(|caller| (convert_public_key(&caller.key), caller))
             .collect(),
+        public_list,
         handler: Box::new(move |key, request| handler(key, request).boxed()),
     });
     let listener = context.bind(address).await.map_err(|_| LinkError::Bind(address))?;
@@ -132,6 +149,7 @@ type Handler<P> =
 struct Service<P: Protocol> {
     handshake: Handshake,
     callers: BTreeMap<ed25519::PublicKey, Arc<Caller>>,
+    public_list: Arc<PublicList>,
     handler: Box<Handler<P>>,
 }
 
@@ -165,19 +183,21 @@ impl<P: Protocol> Service<P> {
         self: Arc<Self>,
         context: E,
         sink: SinkOf<E>,
-        stream: StreamOf<E>,
+        mut stream: StreamOf<E>,
         cancellation: oneshot::Receiver<()>,
     ) -> anyhow::Result<std::convert::Infallible> {
         let namespace = format_namespace::<P>();
         let is_allowed = |key| std::future::ready(self.callers.contains_key(&key));
-        let handshake = self.handshake.clone().listen(
-            context.child("listen"),
-            &namespace,
-            MAX_RECORD_SIZE,
-            is_allowed,
-            stream,
-            sink,
-        );
+        let handshake = async {
+            let first_byte = stream.recv(1).await?.coalesce();
+            if first_byte.as_ref() == [REQUEST_MARKER] {
+                self.public_list.answer_request(&context, sink, stream).await?;
+                anyhow::bail!("the caller has read the public list");
+            }
+            let stream = InspectedStream::new(first_byte, stream);
+            let handshake = self.handshake.clone();
+            Ok(handshake.listen(context.child("listen"), &namespace, MAX_RECORD_SIZE, is_allowed, stream, sink).await?)
+        };
         let (key, sender, receiver) = tokio::select! {
             biased;
             result = handshake => result?,

@@ -13,7 +13,8 @@ use commonware_runtime::{Clock, Runner as _, Supervisor as _, deterministic, det
 use futures::future::join_all;
 use septet_crypto::SigningKey;
 use septet_link::{
-    AllowedCaller, CallerLimits, Client, LinkError, PeerAddress, Protocol, ResponseLimit, Server, serve,
+    AllowedCaller, CallerLimits, Client, LinkError, PeerAddress, Protocol, PublicList, ResponseLimit, Server, serve,
+    serve_with_public_list, wait_for_public_item,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -207,5 +208,35 @@ fn resolves_the_name_again_after_each_disconnection() {
             server.task.abort();
             client.wait_until_disconnected().await;
         }
+    });
+}
+
+#[test]
+fn gives_public_item_to_a_caller_without_keys_as_soon_as_it_exists() {
+    deterministic::Runner::default().start(|context| async move {
+        let list = Arc::new(PublicList::default());
+        list.extend_to(["first".into()]);
+        let callers = [create_key(1).get_public_key()];
+        let handler = |_, (_, bytes)| async { bytes };
+        let server = context.child("server");
+        serve_with_public_list::<Echo, _>(server, get_address(), create_key(0), callers, list.clone(), handler)
+            .await
+            .unwrap();
+        let wait_for_item = |index| {
+            wait_for_public_item(&context, get_address().into(), index, |item| {
+                (!item.is_empty()).then(|| item.to_vec())
+            })
+        };
+        assert_eq!(wait_for_item(0).await, b"first");
+
+        let publish_item = async {
+            context.sleep(Duration::from_secs(5)).await;
+            list.extend_to(["ignored".into(), "second".into()]);
+            context.current()
+        };
+        let (item, publication_time) = futures::join!(wait_for_item(1), publish_item);
+        assert_eq!(item, b"second");
+        assert!(context.current() < publication_time + Duration::from_millis(20));
+        assert_eq!(wait_for_item(0).await, b"first");
     });
 }
