@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use septet_crypto::{BANK_COUNT, OrderId, PublicKey};
 use septet_escrow::{EncryptionKey, ResultPublicKey};
 use septet_ledger::view::{ProvenEntries, ProvenEntry};
-use septet_ledger::{ApprovedOrder, Disclosure, Genesis, LedgerEntry, Operation, ResolutionAction};
+use septet_ledger::{ApprovedOrder, Committee, Disclosure, Genesis, LedgerEntry, Operation, ResolutionAction};
 use std::collections::BTreeMap;
 
 /// Checks that the ledger of `genesis` committed every one of `proven.entries`.
@@ -24,6 +24,8 @@ pub struct ApprovedKeys {
     approval_keys_by_time: BTreeMap<u64, [PublicKey; BANK_COUNT]>,
     /// The receivers of the dealings of each key epoch, indexed by epoch.
     pub encryption_keys_by_epoch: Vec<[EncryptionKey; BANK_COUNT]>,
+    /// The committee after the last resolution.
+    pub committee: Committee,
 }
 
 impl ApprovedKeys {
@@ -34,6 +36,7 @@ impl ApprovedKeys {
         let mut keys = Self {
             approval_keys_by_time: [(0, approval_keys)].into(),
             encryption_keys_by_epoch: vec![encryption_keys],
+            committee: Committee::from_genesis(genesis),
         };
         for ProvenEntry { entry, operation, .. } in resolutions {
             let sequence = entry.sequence;
@@ -46,6 +49,14 @@ impl ApprovedKeys {
                 "resolution {sequence} is of another ledger"
             );
             match resolution.content.action {
+                ResolutionAction::ReplaceMember(ref replacement) => {
+                    let index = replacement.bank.to_index();
+                    approval_keys[index] = replacement.keys.approval_key.unwrap_or(approval_keys[index]);
+                    encryption_keys[index] = replacement.keys.encryption_key.unwrap_or(encryption_keys[index]);
+                    keys.approval_keys_by_time.insert(entry.time_ms.saturating_add(1), approval_keys);
+                    keys.encryption_keys_by_epoch.extend(replacement.keys.needs_resharing().then_some(encryption_keys));
+                    keys.committee = keys.committee.replace_member(replacement).context("too many replacements")?;
+                }
                 ResolutionAction::ReplaceApprovalKey { bank, approval_key } => {
                     approval_keys[bank.to_index()] = approval_key;
                     keys.approval_keys_by_time.insert(entry.time_ms.saturating_add(1), approval_keys);

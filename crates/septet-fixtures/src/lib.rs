@@ -2,6 +2,8 @@
 
 mod consortium;
 mod operations;
+mod replacement;
 
 pub use consortium::*;
 pub use operations::*;
+pub use replacement::*;

@@ -1,6 +1,8 @@
 //! Commit certificates: offline proof that an operation is in the ledger.
 
-use crate::{CertifiedCheckpoint, Checkpoint, Genesis, PaymentReference, QuorumError, merkle_log};
+use crate::{
+    CertifiedCheckpoint, Checkpoint, CommitteeEpoch, CommitteeSource, Height, PaymentReference, QuorumError, merkle_log,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{DecodeError, Digest, LedgerId, encoding, hash_value};
 use serde::{Deserialize, Serialize};
@@ -25,6 +27,17 @@ pub enum CertificateError {
     /// The checkpoint belongs to another genesis.
     #[error("the checkpoint is of ledger {actual}, expected {expected}")]
     WrongLedger { actual: LedgerId, expected: LedgerId },
+    /// The verifier lacks the changes that lead to the checkpoint's committee.
+    #[error("the checkpoint is of committee epoch {epoch}, but the known committee is that of epoch {known_epoch}")]
+    UnknownEpoch { epoch: CommitteeEpoch, known_epoch: CommitteeEpoch },
+    /// A replaced committee has signed a state that its epoch did not reach.
+    #[error(
+        "the checkpoint at height {height} is not part of committee epoch {epoch}, which ended at height {last_height}"
+    )]
+    EndedEpoch { epoch: CommitteeEpoch, height: Height, last_height: Height },
+    /// A committee change certifies another operation, or another block than the replacement's.
+    #[error("the certificate is not that of the replacement that ended committee epoch {0}")]
+    NotEndOfEpoch(CommitteeEpoch),
     /// The checkpoint lacks five valid signatures.
     #[error(transparent)]
     Signatures(#[from] QuorumError),
@@ -77,10 +90,10 @@ pub struct CommitCertificate {
 }
 
 impl CommitCertificate {
-    /// Checks that the ledger of `genesis` committed the operation whose hash is `operation_hash`.
-    pub fn verify(&self, genesis: &Genesis, operation_hash: &Digest) -> Result<(), CertificateError> {
+    /// Checks that the ledger of `committees` committed the operation whose hash is `operation_hash`.
+    pub fn verify(&self, committees: &impl CommitteeSource, operation_hash: &Digest) -> Result<(), CertificateError> {
         self.verify_inclusion(operation_hash)?;
-        self.certified_checkpoint.verify(genesis)
+        self.certified_checkpoint.verify(committees)
     }
 
     /// The part of [`Self::verify`] that remains for a caller that has already verified `certified_checkpoint`.

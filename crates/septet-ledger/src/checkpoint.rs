@@ -1,9 +1,14 @@
 //! The state commitment that validators sign after each block.
 
-use crate::{BankSignatures, CertificateError, Genesis, Height};
+use crate::{BankSignatures, CertificateError, CommitteeEpoch, CommitteeSource, Height};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Digest, FreezeRoot, LedgerId, NoteRoot, hash_value};
 use serde::{Deserialize, Serialize};
+use std::io;
+
+/// The height and the epoch share eight bytes, so a checkpoint of epoch 0 has the encoding of the first release.
+const HEIGHT_BITS: u32 = 48;
+const MAX_HEIGHT: u64 = (1 << HEIGHT_BITS) - 1;
 
 /// The note tree at a regular boundary of block time. Payments prove that their inputs are under an anchor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -17,12 +22,15 @@ pub struct Anchor {
 }
 
 /// The ledger's state after one block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     /// The ledger that the checkpoint describes.
     pub ledger_id: LedgerId,
     /// Height of the block.
     pub height: Height,
+    /// The epoch whose committee signs the checkpoint.
+    #[serde(default)]
+    pub committee_epoch: CommitteeEpoch,
     /// Block time in Unix milliseconds.
     pub time_ms: u64,
     /// Hash of the checkpoint at `height - 1`.
@@ -49,18 +57,49 @@ impl Checkpoint {
         hash_value("septet/checkpoint/v1", self)
     }
 
-    /// Checks that this checkpoint is of the ledger of `genesis`, and that five of its validators signed `digest`.
+    /// Checks that this checkpoint is of the ledger of `committees`, and that five validators of its epoch signed `digest`.
     pub(crate) fn verify_signatures(
         &self,
         digest: &Digest,
         signatures: &BankSignatures,
-        genesis: &Genesis,
+        committees: &impl CommitteeSource,
     ) -> Result<(), CertificateError> {
-        let (actual, expected) = (self.ledger_id, genesis.get_ledger_id());
-        if actual != expected {
-            return Err(CertificateError::WrongLedger { actual, expected });
-        }
-        Ok(signatures.verify_quorum(digest, |bank| &genesis.get_bank(bank).consensus_key)?)
+        let committee = committees.find_signers(self)?;
+        Ok(signatures.verify_quorum(digest, |bank| &committee.get_bank(bank).consensus_key)?)
+    }
+}
+
+impl BorshSerialize for Checkpoint {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        // No ledger reaches `MAX_HEIGHT`, so a larger height from JSON encodes as a checkpoint that nobody has signed.
+        let epoch_and_height = u64::from(self.committee_epoch.0) << HEIGHT_BITS | self.height.0.min(MAX_HEIGHT);
+        let header = (self.ledger_id, epoch_and_height, self.time_ms, self.previous_hash);
+        let logs = (self.entry_count, self.ledger_root, self.history_root);
+        let state = (self.anchor, self.note_count, self.freeze_root, self.parameters_hash);
+        BorshSerialize::serialize(&(header, logs, state), writer)
+    }
+}
+
+impl BorshDeserialize for Checkpoint {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (ledger_id, epoch_and_height, time_ms, previous_hash): (_, u64, _, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (entry_count, ledger_root, history_root) = BorshDeserialize::deserialize_reader(reader)?;
+        let (anchor, note_count, freeze_root, parameters_hash) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            ledger_id,
+            height: Height(epoch_and_height & MAX_HEIGHT),
+            committee_epoch: CommitteeEpoch((epoch_and_height >> HEIGHT_BITS) as u16),
+            time_ms,
+            previous_hash,
+            entry_count,
+            ledger_root,
+            history_root,
+            anchor,
+            note_count,
+            freeze_root,
+            parameters_hash,
+        })
     }
 }
 
@@ -74,8 +113,8 @@ pub struct CertifiedCheckpoint {
 }
 
 impl CertifiedCheckpoint {
-    /// Checks that five banks of `genesis` signed this checkpoint for that ledger.
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), CertificateError> {
-        self.checkpoint.verify_signatures(&self.checkpoint.compute_hash(), &self.signatures, genesis)
+    /// Checks that five banks of the checkpoint's epoch signed it.
+    pub fn verify(&self, committees: &impl CommitteeSource) -> Result<(), CertificateError> {
+        self.checkpoint.verify_signatures(&self.checkpoint.compute_hash(), &self.signatures, committees)
     }
 }

@@ -1,6 +1,6 @@
 //! The courts' keys that five banks have registered, from rule version 2.
 
-use crate::{Genesis, MAX_CASE_TEXT_BYTES, Order, Rejection, execution::require};
+use crate::{KeyId, MAX_CASE_TEXT_BYTES, Order, Rejection, execution::require};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_escrow::ResultPublicKey;
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,15 +34,20 @@ impl CourtKeys {
         require(court_key.is_none_or(is_registered), Rejection::UnknownCourtKey)
     }
 
+    /// Lists the registered and the removed keys.
+    pub(crate) fn list_key_ids(&self) -> impl Iterator<Item = KeyId> {
+        self.courts_by_key.keys().chain(&self.removed_keys).map(KeyId::new)
+    }
+
     pub(crate) fn register_key(
         &mut self,
-        genesis: &Genesis,
+        bank_keys: &BTreeSet<KeyId>,
         court: &str,
         key: ResultPublicKey,
     ) -> Result<(), Rejection> {
         let is_in_use = self.courts_by_key.contains_key(&key)
             || self.removed_keys.contains(&key)
-            || genesis.banks.iter().any(|bank| bank.result_key == key);
+            || bank_keys.contains(&KeyId::new(&key));
         require(Self::is_valid_name(court) && !is_in_use, Rejection::InvalidResolution)?;
         self.courts_by_key.insert(key, court.to_owned());
         Ok(())

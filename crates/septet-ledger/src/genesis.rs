@@ -1,14 +1,11 @@
 //! The genesis file: the seven banks' public keys and the ledger's settings.
 
-use crate::{Currency, RuleVersion};
+use crate::{BankDescriptor, Committee, Currency, RuleVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Amount, BANK_COUNT, BankId, Digest, LedgerId, PublicKey, encode, hash_value};
-use septet_escrow::{EncryptionKey, ResultPublicKey};
 use septet_proof::{CIRCUIT_VERSION, ProvingKey};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt, ops::Deref, sync::Arc};
-
-const MAX_NAME_BYTES: usize = 100;
 
 /// One of a bank's four kinds of process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -40,47 +37,6 @@ impl std::str::FromStr for Role {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         Self::deserialize(serde::de::value::StrDeserializer::new(text))
-    }
-}
-
-/// A bank's name and public keys: all that it shares to join a consortium.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct BankDescriptor {
-    /// The bank's number.
-    pub bank: BankId,
-    /// The name that consoles and reports show.
-    pub name: String,
-    /// The validator's key: votes, checkpoints and connections.
-    pub consensus_key: PublicKey,
-    /// The workers' key: batches, acknowledgements and connections.
-    pub worker_key: PublicKey,
-    /// The custodian's key: dealings, share chunks and connections.
-    pub custodian_key: PublicKey,
-    /// The console's key for connections.
-    pub console_key: PublicKey,
-    /// The initial key for approvals, registrations, deposits and blame. A resolution can replace it.
-    pub approval_key: PublicKey,
-    /// The initial key to which dealers encrypt this bank's share. A resolution can replace it.
-    pub encryption_key: EncryptionKey,
-    /// The key to which custodians encrypt decryption shares for this bank.
-    pub result_key: ResultPublicKey,
-}
-
-impl BankDescriptor {
-    /// Returns the key with which the process of `role` authenticates its connections.
-    pub fn get_link_key(&self, role: Role) -> &PublicKey {
-        match role {
-            Role::Validator => &self.consensus_key,
-            Role::Worker => &self.worker_key,
-            Role::Custodian => &self.custodian_key,
-            Role::Console => &self.console_key,
-        }
-    }
-
-    fn encode_keys(&self) -> impl Iterator<Item = Vec<u8>> {
-        let other_keys = [encode(&self.approval_key), encode(&self.encryption_key), encode(&self.result_key)];
-        Role::ALL.map(|role| encode(self.get_link_key(role))).into_iter().chain(other_keys)
     }
 }
 
@@ -134,7 +90,7 @@ pub struct GenesisContent {
     pub freeze_interval_ms: u64,
     /// Each bank's initial issuance limit in minor units.
     pub issuance_limits: [Amount; BANK_COUNT],
-    /// The banks in ascending order.
+    /// The founding banks in ascending order. A [`Committee`] has the keys of a later time.
     pub banks: [BankDescriptor; BANK_COUNT],
     /// Present only on a test network.
     pub test_network: Option<TestNetwork>,
@@ -172,8 +128,7 @@ impl GenesisContent {
         check(self.format_version.is_supported(), "format_version", &self.format_version.0, "1 or 2")?;
         let bank_names = self.banks.iter().map(|descriptor| ("bank name", &descriptor.name));
         for (field, name) in bank_names.chain([("network_name", &self.network_name)]) {
-            let is_valid = !name.trim().is_empty() && name.len() <= MAX_NAME_BYTES && !name.contains(char::is_control);
-            check(is_valid, field, name, "1 to 100 bytes of printable text")?;
+            check(BankDescriptor::is_valid_name(name), field, name, "1 to 100 bytes of printable text")?;
         }
         let Currency { code, decimals } = &self.currency;
         let is_code_valid = code.len() == 3 && code.bytes().all(|byte| byte.is_ascii_uppercase());
@@ -191,7 +146,7 @@ impl GenesisContent {
             if descriptor.bank != expected {
                 return Err(GenesisError::WrongBankNumber { actual: descriptor.bank, expected });
             }
-            if let Some(first) = descriptor.encode_keys().find_map(|key| owners.insert(key, expected)) {
+            if let Some(first) = descriptor.list_key_ids().into_iter().find_map(|key| owners.insert(key, expected)) {
                 return Err(GenesisError::RepeatedKey { first, second: expected });
             }
         }
@@ -219,12 +174,17 @@ pub enum GenesisError {
 pub struct Genesis {
     ledger_id: LedgerId,
     content: Arc<GenesisContent>,
+    first_committee: Committee,
 }
 
 impl Genesis {
     /// Returns the hash of the content, which operators compare as its fingerprint.
     pub fn get_ledger_id(&self) -> LedgerId {
         self.ledger_id
+    }
+
+    pub(crate) fn get_first_committee(&self) -> &Committee {
+        &self.first_committee
     }
 
     /// Returns the descriptor of `bank`.
@@ -245,7 +205,8 @@ impl TryFrom<GenesisContent> for Genesis {
     fn try_from(content: GenesisContent) -> Result<Self, GenesisError> {
         content.validate_settings()?;
         content.validate_banks()?;
-        Ok(Self { ledger_id: LedgerId(hash_value("septet/genesis/v1", &content)), content: Arc::new(content) })
+        let ledger_id = LedgerId(hash_value("septet/genesis/v1", &content));
+        Ok(Self { ledger_id, first_committee: Committee::new(ledger_id, &content.banks), content: Arc::new(content) })
     }
 }
 

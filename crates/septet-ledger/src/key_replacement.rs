@@ -1,6 +1,6 @@
 //! A bank's consent to the replacement of its encryption key.
 
-use crate::{Genesis, Resolution, ResolutionAction};
+use crate::{Committee, Resolution, ResolutionAction};
 use septet_crypto::{BankId, Digest, LedgerId, hash_value};
 use septet_escrow::EncryptionKey;
 
@@ -20,11 +20,11 @@ impl Resolution {
 
     /// Returns false if the resolution replaces an encryption key without its owner's valid signature.
     #[must_use]
-    pub fn verify_owner_signature(&self, genesis: &Genesis) -> bool {
+    pub fn verify_owner_signature(&self, committee: &Committee) -> bool {
         let ResolutionAction::ReplaceEncryptionKey { bank, encryption_key, owner_signature } = &self.action else {
             return true;
         };
         let digest = Self::compute_owner_digest(&self.ledger_id, self.approval_deadline_ms, *bank, encryption_key);
-        genesis.get_bank(*bank).custodian_key.verify(&digest, owner_signature)
+        committee.get_bank(*bank).custodian_key.verify(&digest, owner_signature)
     }
 }

@@ -4,8 +4,10 @@ mod audit_anchor;
 pub mod batch;
 mod certificate;
 mod checkpoint;
+mod committee;
 mod court_keys;
 mod currency;
+mod descriptor;
 mod disclosure;
 pub mod execution;
 mod genesis;
@@ -29,12 +31,15 @@ mod withdrawal_claim;
 pub use audit_anchor::AuditAnchor;
 pub use certificate::{CertificateError, CommitCertificate, LedgerEntry, Sequence};
 pub use checkpoint::{Anchor, CertifiedCheckpoint, Checkpoint};
+pub use committee::{
+    Committee, CommitteeChain, CommitteeChange, CommitteeEpoch, CommitteeSource, Endpoints, Member, MemberReplacement,
+    NewKeys,
+};
 pub use court_keys::CourtKeys;
 pub use currency::{AmountError, Currency};
+pub use descriptor::{BankDescriptor, KeyId};
 pub use disclosure::{DisclosureTarget, TargetLabel};
-pub use genesis::{
-    BankDescriptor, CircuitParameters, Genesis, GenesisContent, GenesisError, NetworkFile, Role, TestNetwork,
-};
+pub use genesis::{CircuitParameters, Genesis, GenesisContent, GenesisError, NetworkFile, Role, TestNetwork};
 pub use height::Height;
 pub use operation::{BankAction, Deposit, Operation, Registration, SignedAction};
 pub use order::{

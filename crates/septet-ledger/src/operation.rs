@@ -1,7 +1,7 @@
 //! The operations that the ledger orders.
 
 use crate::{
-    ApprovedOrder, ApprovedResolution, AuditAnchor, Genesis, PaymentBody, ResolutionAction, RuleVersion, Sequence,
+    ApprovedOrder, ApprovedResolution, AuditAnchor, Committee, PaymentBody, ResolutionAction, RuleVersion, Sequence,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
@@ -93,9 +93,9 @@ impl SignedAction {
 
     /// Returns whether the signature is valid, given each bank's current key in `approval_keys`.
     #[must_use]
-    pub fn verify_signature(&self, genesis: &Genesis, approval_keys: &[PublicKey; BANK_COUNT]) -> bool {
+    pub fn verify_signature(&self, committee: &Committee, approval_keys: &[PublicKey; BANK_COUNT]) -> bool {
         let key = match self.action {
-            BankAction::Deal { .. } => &genesis.get_bank(self.bank).custodian_key,
+            BankAction::Deal { .. } => &committee.get_bank(self.bank).custodian_key,
             BankAction::Register(_)
             | BankAction::Deposit(_)
             | BankAction::Blame(_)
@@ -104,7 +104,7 @@ impl SignedAction {
             | BankAction::RevokeOrder(_)
             | BankAction::AnchorAuditLog(_) => &approval_keys[self.bank.to_index()],
         };
-        key.verify(&self.compute_signed_digest(&genesis.get_ledger_id()), &self.signature)
+        key.verify(&self.compute_signed_digest(&committee.get_ledger_id()), &self.signature)
     }
 }
 
@@ -148,7 +148,9 @@ impl Operation {
                 | ResolutionAction::Reshare
                 | ResolutionAction::AddCircuit { .. }
                 | ResolutionAction::ActivateRules { .. } => RuleVersion::V1,
-                ResolutionAction::RegisterCourtKey { .. } | ResolutionAction::RemoveCourtKey { .. } => RuleVersion::V2,
+                ResolutionAction::RegisterCourtKey { .. }
+                | ResolutionAction::RemoveCourtKey { .. }
+                | ResolutionAction::ReplaceMember(_) => RuleVersion::V2,
             },
         }
     }

@@ -72,4 +72,14 @@ pub enum Rejection {
     UnknownCourtKey,
     #[error("the bank has made another deposit with this deposit_id")]
     RepeatedDepositId,
+    #[error("the replacement changes nothing, or its name or addresses are empty, too long or not printable")]
+    InvalidMember,
+    #[error("a new key has not signed the replacement")]
+    InvalidPossession,
+    #[error("another replacement has changed this bank since replaced_epoch")]
+    StaleMember,
+    #[error("a new key is, or once was, in use by a bank or a court")]
+    KeyInUse,
+    #[error("the same block has replaced another member; submit the resolution again")]
+    EpochEnded,
 }

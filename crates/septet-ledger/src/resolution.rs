@@ -1,6 +1,6 @@
 //! Changes to the consortium's settings, which take five banks.
 
-use crate::{Approvable, CircuitParameters, Height, RuleVersion};
+use crate::{Approvable, CircuitParameters, Height, MemberReplacement, RuleVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Amount, BankId, Digest, LedgerId, PublicKey, Signature, hash_value};
 use septet_escrow::{EncryptionKey, ResultPublicKey};
@@ -26,6 +26,8 @@ pub enum ResolutionAction {
     RegisterCourtKey { court: String, court_key: ResultPublicKey },
     /// Lets no later order name `court_key`.
     RemoveCourtKey { court_key: ResultPublicKey },
+    /// Replaces any of a bank's keys, its name and its addresses, and ends the committee's epoch with this block.
+    ReplaceMember(Box<MemberReplacement>),
 }
 
 /// A proposed change. It applies at most once.
@@ -43,6 +45,11 @@ pub struct Resolution {
 impl Resolution {
     /// The time from a proposal to its `approval_deadline_ms`. It is constant, so deadlines order the proposals.
     pub const APPROVAL_PERIOD_MS: u64 = 7 * 24 * 3_600_000;
+
+    /// Returns the replacement of a member, if that is the action.
+    pub fn get_replacement(&self) -> Option<&MemberReplacement> {
+        if let ResolutionAction::ReplaceMember(replacement) = &self.action { Some(replacement) } else { None }
+    }
 }
 
 impl Approvable for Resolution {

@@ -1,6 +1,6 @@
 //! The commitment to a snapshot, from which a bank can resume without the blocks before it.
 
-use crate::{BankSignatures, CertificateError, Checkpoint, Genesis};
+use crate::{BankSignatures, CertificateError, Checkpoint, CommitteeSource};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Digest, hash_value};
 
@@ -42,8 +42,8 @@ pub struct CertifiedSnapshot {
 }
 
 impl CertifiedSnapshot {
-    /// Checks that five banks of `genesis` signed this snapshot for that ledger.
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), CertificateError> {
-        self.id.checkpoint.verify_signatures(&self.id.compute_hash(), &self.signatures, genesis)
+    /// Checks that five banks of `committees` signed this snapshot for that ledger.
+    pub fn verify(&self, committees: &impl CommitteeSource) -> Result<(), CertificateError> {
+        self.id.checkpoint.verify_signatures(&self.id.compute_hash(), &self.signatures, committees)
     }
 }

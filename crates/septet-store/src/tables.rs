@@ -5,6 +5,7 @@ use crate::{
     archive::Archive,
     base::{Base, get_base_digest},
     certificates::Certificates,
+    committees::Committees,
     disk::Directory,
     error::{Result, StoreError},
     frame::compute_checksum,
@@ -93,6 +94,7 @@ pub(crate) struct Tables {
     pub tags: Index,
     pub archive: Arc<Archive>,
     pub certificates: Certificates,
+    pub committees: Arc<Committees>,
     pub snapshots: Arc<Catalog>,
     /// Whether a [`Gap`] is not yet filled.
     pub has_gap: AtomicBool,
@@ -147,6 +149,7 @@ impl Tables {
             archive,
             keys: open_index("keys", KeyKind::Unique, &manifest.key_runs)?,
             certificates: Certificates::open(&directory)?,
+            committees: Arc::new(Committees::open(&directory, &genesis)?),
             snapshots: Arc::new(Catalog::open(&directory)?),
             has_gap: gap.is_some().into(),
             manifest: Mutex::new(manifest),

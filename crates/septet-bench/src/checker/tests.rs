@@ -83,6 +83,7 @@ impl Scenario {
             note_count: 0,
             freeze_root: FreezeRoot(0.into()),
             parameters_hash: Digest::default(),
+            committee_epoch: Default::default(),
         });
         Sequence(index)
     }

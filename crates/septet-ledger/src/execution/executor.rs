@@ -123,7 +123,7 @@ impl Executor {
     ) -> PreparedOperation {
         PreparedOperation::new(
             operation,
-            &self.genesis,
+            self.state.get_committee(&self.genesis),
             &self.state.parameters.approval_keys,
             rule_version,
             verification,
@@ -133,8 +133,10 @@ impl Executor {
     /// Advances height and time, and sequences the queued orders if their interval has ended.
     fn begin_block(&mut self, block: Block, operation_count: usize) -> BlockResult {
         self.state.extension.rules.advance_to(block.height);
+        let committee_epoch = self.state.get_next_epoch();
         let checkpoint = &mut self.state.checkpoint;
         checkpoint.previous_hash = checkpoint.compute_hash();
+        checkpoint.committee_epoch = committee_epoch;
         (checkpoint.height, checkpoint.time_ms) = (block.height, block.time_ms);
         self.new_keys.clear();
         let mut result = BlockResult {
@@ -212,6 +214,7 @@ impl Executor {
         self.update_anchor();
         let state = &mut self.state;
         state.update_freeze_interval(&self.genesis);
+        state.complete_epoch_end(&result.ledger_nodes);
         if state.freezes.needs_root() {
             Arc::make_mut(&mut state.freezes).update_root();
         }

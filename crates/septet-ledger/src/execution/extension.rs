@@ -1,6 +1,6 @@
 //! The part of the ledger's state that the first release lacks.
 
-use super::freeze_run::FreezeRun;
+use super::{freeze_run::FreezeRun, members::Membership};
 use crate::{CourtKeys, RuleSchedule, RuleVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
@@ -14,6 +14,7 @@ pub struct StateExtension {
     /// The keys to which orders may send their results.
     pub court_keys: Arc<CourtKeys>,
     pub(super) freeze_run: Option<FreezeRun>,
+    pub(super) membership: Arc<Membership>,
 }
 
 impl StateExtension {
@@ -23,6 +24,7 @@ impl StateExtension {
             rules: RuleSchedule { current: rule_version, pending: None },
             court_keys: Arc::default(),
             freeze_run: None,
+            membership: Arc::default(),
         }
     }
 }

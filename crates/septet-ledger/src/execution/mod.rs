@@ -12,6 +12,7 @@ mod freezes;
 mod index;
 mod issuance;
 mod keys;
+mod members;
 mod note_tree;
 mod preparation;
 mod rules;

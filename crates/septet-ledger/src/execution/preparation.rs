@@ -2,8 +2,8 @@
 
 use super::IndexKey;
 use crate::{
-    BankAction, Genesis, NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag, Operation, OutputNote, Rejection, RuleVersion,
-    SignedAction, execution::state::require,
+    BankAction, Committee, NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag, Operation, OutputNote, Rejection,
+    RuleVersion, SignedAction, execution::state::require,
 };
 use septet_crypto::{AccountId, BANK_COUNT, Digest, Note, NoteCommitment, PublicKey, derive_account_tag};
 use smallvec::{SmallVec, smallvec};
@@ -30,10 +30,10 @@ pub(super) struct PreparedOperation {
 }
 
 impl PreparedOperation {
-    /// `approval_keys` are those at the start of the block.
+    /// `committee` and `approval_keys` are those at the start of the block.
     pub fn new(
         operation: &Operation,
-        genesis: &Genesis,
+        committee: &Committee,
         approval_keys: &[PublicKey; BANK_COUNT],
         rule_version: RuleVersion,
         verification: Verification,
@@ -44,7 +44,7 @@ impl PreparedOperation {
         let (id, mut keys): (_, SmallVec<_>) = if let Operation::Payment(body) = operation {
             (hash, body.nullifiers.each_ref().map(IndexKey::from_nullifier).into())
         } else {
-            let id = operation.compute_id(&genesis.get_ledger_id());
+            let id = operation.compute_id(&committee.get_ledger_id());
             let account_key = account.as_ref().map(IndexKey::from_account);
             (id, [IndexKey::from_operation_id(&id)].into_iter().chain(account_key).collect())
         };
@@ -53,10 +53,10 @@ impl PreparedOperation {
         {
             keys.push(IndexKey::from_deposit_id(*bank, &deposit.deposit_id));
         }
-        let conflicting_id = operation.compute_conflicting_id(&genesis.get_ledger_id(), id);
+        let conflicting_id = operation.compute_conflicting_id(&committee.get_ledger_id(), id);
         keys.extend(conflicting_id.as_ref().map(IndexKey::from_operation_id));
         let authorization = match verification {
-            Verification::Full => verify_authorization(operation, account, genesis, approval_keys),
+            Verification::Full => verify_authorization(operation, account, committee, approval_keys),
             Verification::Recorded => Ok(()),
         };
         let outputs = build_outputs(operation, public_note).iter().map(|note| (note.commitment, note.tag)).collect();
@@ -117,10 +117,10 @@ fn get_public_note(operation: &Operation) -> Option<Note> {
     }
 }
 
-fn verify_authorization(
+pub(super) fn verify_authorization(
     operation: &Operation,
     account: Option<AccountId>,
-    genesis: &Genesis,
+    committee: &Committee,
     approval_keys: &[PublicKey; BANK_COUNT],
 ) -> Result<(), Rejection> {
     let to_rejection = |_| Rejection::InsufficientApprovals;
@@ -129,9 +129,9 @@ fn verify_authorization(
         Operation::Order(order) => order.verify_approvals(approval_keys).map_err(to_rejection),
         Operation::Resolution(resolution) => resolution.verify_approvals(approval_keys).map_err(to_rejection),
         Operation::Bank(signed_action) => {
-            require(signed_action.verify_signature(genesis, approval_keys), Rejection::InvalidSignature)?;
+            require(signed_action.verify_signature(committee, approval_keys), Rejection::InvalidSignature)?;
             if let (BankAction::Register(registration), Some(account)) = (&signed_action.action, account) {
-                require(registration.identity.verify(genesis.get_ledger_id(), account), Rejection::InvalidIdentity)?;
+                require(registration.identity.verify(committee.get_ledger_id(), account), Rejection::InvalidIdentity)?;
             }
             Ok(())
         }

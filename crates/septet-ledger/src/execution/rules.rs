@@ -2,12 +2,14 @@
 //! invalid evidence is recorded against its bank.
 
 use super::{
-    Blame, KeyOrigin, KeyState, LedgerState, OrderSummary, Outcome, PaymentProbe, freeze_run::FreezeRun,
-    preparation::PreparedOperation, state::require,
+    Blame, KeyOrigin, KeyState, LedgerState, OrderSummary, Outcome, PaymentProbe,
+    freeze_run::FreezeRun,
+    preparation::{PreparedOperation, verify_authorization},
+    state::require,
 };
 use crate::{
-    ApprovedOrder, BankAction, CircuitParameters, Genesis, Operation, Order, OrderAction, PaymentBody, Rejection,
-    Resolution, ResolutionAction, RuleActivation, RuleVersion, SignedAction,
+    ApprovedOrder, ApprovedResolution, BankAction, CircuitParameters, Genesis, Operation, Order, OrderAction,
+    PaymentBody, Rejection, Resolution, ResolutionAction, RuleActivation, RuleVersion, SignedAction,
 };
 use septet_crypto::{BankId, Digest, LedgerId, OrderId, PublicKey};
 use septet_escrow::BadShareEvidence;
@@ -38,6 +40,10 @@ impl LedgerState {
         }
         require(operation.get_min_rule_version() <= self.get_rule_version(), Rejection::InactiveRule)?;
         prepared.authorization?;
+        if self.is_epoch_ended() {
+            // `prepared` was verified under the keys at the start of the block, some of which are now replaced.
+            verify_authorization(operation, None, self.get_committee(genesis), &self.parameters.approval_keys)?;
+        }
         // A console that was restored from a backup can sign a second deposit for a reference that it has used.
         require(origins.get(2).is_none_or(Option::is_none), Rejection::RepeatedDepositId)?;
         let has_present_key = origins.iter().any(Option::is_some);
@@ -45,7 +51,7 @@ impl LedgerState {
             Operation::Payment(body) => self.apply_payment(body, prepared.hash, has_present_key),
             Operation::Bank(signed_action) => self.apply_bank_action(genesis, signed_action, has_present_key),
             Operation::Order(order) => self.submit_order(OrderId(prepared.id), order, has_present_key),
-            Operation::Resolution(resolution) => self.apply_resolution(genesis, &resolution.content),
+            Operation::Resolution(resolution) => self.apply_resolution(genesis, resolution),
         }
     }
 
@@ -131,7 +137,7 @@ impl LedgerState {
         }
         let time_ms = self.checkpoint.time_ms;
         require(time_ms >= self.blame_resume_times_ms[accuser.to_index()], Rejection::BlameSuspended)?;
-        let signer = &genesis.get_bank(bank).custodian_key;
+        let signer = &self.get_committee(genesis).get_bank(bank).custodian_key;
         let is_valid = self.orders.iter().any(|order| order.order_id == order_id)
             && self
                 .keys
@@ -166,9 +172,10 @@ impl LedgerState {
         Ok(self.accept_operation())
     }
 
-    fn apply_resolution(&mut self, genesis: &Genesis, resolution: &Resolution) -> Result<Outcome, Rejection> {
+    fn apply_resolution(&mut self, genesis: &Genesis, approved: &ApprovedResolution) -> Result<Outcome, Rejection> {
+        let resolution = &approved.content;
         self.check_approval_scope(resolution.ledger_id, resolution.approval_deadline_ms)?;
-        require(resolution.verify_owner_signature(genesis), Rejection::InvalidSignature)?;
+        require(resolution.verify_owner_signature(self.get_committee(genesis)), Rejection::InvalidSignature)?;
         let deadline_ms = resolution.approval_deadline_ms;
         // A faulty bank could withhold an approved key or limit until a later one has superseded it.
         let require_newest = |min_deadline_ms| require(deadline_ms >= min_deadline_ms, Rejection::InvalidResolution);
@@ -196,11 +203,13 @@ impl LedgerState {
             ResolutionAction::Reshare => self.update_keys(KeyState::start_resharing)?,
             ResolutionAction::AddCircuit { circuit, .. } => self.add_circuit(circuit)?,
             ResolutionAction::RegisterCourtKey { court, court_key } => {
-                Arc::make_mut(&mut self.extension.court_keys).register_key(genesis, court, *court_key)?;
+                let bank_keys = self.list_bank_keys(genesis);
+                Arc::make_mut(&mut self.extension.court_keys).register_key(&bank_keys, court, *court_key)?;
             }
             ResolutionAction::RemoveCourtKey { court_key } => {
                 Arc::make_mut(&mut self.extension.court_keys).remove_key(*court_key);
             }
+            ResolutionAction::ReplaceMember(replacement) => self.replace_member(genesis, approved, replacement)?,
             &ResolutionAction::ActivateRules { rule_version, height } => {
                 self.extension.rules.schedule(RuleActivation { rule_version, height }, self.checkpoint.height + 1)?;
             }
@@ -212,7 +221,8 @@ impl LedgerState {
 
     /// No key may have two uses, or one signer could count twice.
     fn replace_approval_key(&mut self, genesis: &Genesis, bank: BankId, key: &PublicKey) -> Result<(), Rejection> {
-        let is_in_use = self.parameters.approval_keys.contains(key) || genesis.identify_key(key).is_some();
+        let is_in_use =
+            self.parameters.approval_keys.contains(key) || self.get_committee(genesis).identify_key(key).is_some();
         require(!is_in_use, Rejection::InvalidResolution)?;
         Arc::make_mut(&mut self.parameters).approval_keys[bank.to_index()] = *key;
         Ok(())
@@ -227,7 +237,10 @@ impl LedgerState {
     }
 
     /// Changes the key state, and the public parameters that depend on it.
-    fn update_keys(&mut self, update: impl FnOnce(&mut KeyState) -> Result<(), Rejection>) -> Result<(), Rejection> {
+    pub(super) fn update_keys(
+        &mut self,
+        update: impl FnOnce(&mut KeyState) -> Result<(), Rejection>,
+    ) -> Result<(), Rejection> {
         let result = update(Arc::make_mut(&mut self.keys));
         let parameters = Arc::make_mut(&mut self.parameters);
         parameters.escrow_key = self.keys.get_current().map(|current| current.key_set.public_key);

@@ -2,8 +2,8 @@
 
 use super::{Block, BlockError, FreezeState, Issuance, KeyState, StateExtension, anchors::Anchors};
 use crate::{
-    Anchor, Checkpoint, CircuitParameters, Genesis, Height, OrderKind, PaymentBody, Rejection, RuleVersion, Sequence,
-    merkle_log::Frontier,
+    Anchor, Checkpoint, CircuitParameters, CommitteeEpoch, Genesis, Height, OrderKind, PaymentBody, Rejection,
+    RuleVersion, Sequence, merkle_log::Frontier,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
@@ -140,6 +140,7 @@ impl LedgerState {
         let checkpoint = Checkpoint {
             ledger_id: genesis.get_ledger_id(),
             height: Height::ZERO,
+            committee_epoch: CommitteeEpoch::default(),
             time_ms: 0,
             previous_hash: Digest::default(),
             entry_count: 0,

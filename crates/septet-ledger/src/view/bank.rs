@@ -2,7 +2,8 @@
 
 use super::{AnswerError, KeyState, LedgerStatus, PaymentProbe};
 use crate::{
-    ApprovedOrder, CertificateError, CommitCertificate, Genesis, Operation, PaymentReference, Rejection, Sequence,
+    ApprovedOrder, CertificateError, CommitCertificate, CommitteeSource, Operation, PaymentReference, Rejection,
+    Sequence,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{AccountId, Digest, EscrowPoint, OrderId};
@@ -53,9 +54,9 @@ pub struct CommittedOrder {
 }
 
 impl CommittedOrder {
-    /// Checks that the ledger of `genesis` committed the order.
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), CertificateError> {
-        self.certificate.verify(genesis, &Operation::Order(self.order.clone()).compute_hash())
+    /// Checks that the ledger of `committees` committed the order.
+    pub fn verify(&self, committees: &impl CommitteeSource) -> Result<(), CertificateError> {
+        self.certificate.verify(committees, &Operation::Order(self.order.clone()).compute_hash())
     }
 }
 
@@ -73,12 +74,12 @@ pub struct CertifiedKeyState {
 }
 
 impl CertifiedKeyState {
-    /// Checks that five banks of `genesis` certified the key state and the parameters.
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), AnswerError> {
+    /// Checks that five banks of `committees` certified the key state and the parameters.
+    pub fn verify(&self, committees: &impl CommitteeSource) -> Result<(), AnswerError> {
         if self.key_state.compute_hash() != self.status.parameters.key_state_hash {
             return Err(AnswerError::NotCommitted("key state"));
         }
-        self.status.verify(genesis)
+        self.status.verify(committees)
     }
 }
 

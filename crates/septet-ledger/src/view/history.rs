@@ -2,8 +2,8 @@
 
 use super::{AnswerError, MAX_QUERY_ITEMS, RESULT_SIZE_TARGET};
 use crate::{
-    CertificateError, CertifiedCheckpoint, CertifiedSnapshot, Checkpoint, Genesis, Height, LedgerEntry, Operation,
-    Sequence, SnapshotId,
+    CertificateError, CertifiedCheckpoint, CertifiedSnapshot, Checkpoint, CommitteeChain, CommitteeChange,
+    CommitteeEpoch, CommitteeSource, Height, LedgerEntry, Operation, Sequence, SnapshotId,
     execution::{Block, LedgerState},
     merkle_log::compute_path_root,
 };
@@ -71,6 +71,23 @@ pub struct ListCheckpoints {
     pub max_count: u32,
 }
 
+/// Asks for consecutive committee changes. The result is empty only if the bank knows no end of `first_epoch`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GetCommitteeChanges {
+    /// The newest epoch that the caller knows.
+    pub first_epoch: CommitteeEpoch,
+}
+
+impl GetCommitteeChanges {
+    /// Most changes in one result. A change has about 2 kB, and at most 32 kB.
+    pub const MAX_COUNT: usize = 32;
+
+    /// Returns the result of a bank that has `chain`.
+    pub fn select_changes(self, chain: &CommitteeChain) -> Vec<CommitteeChange> {
+        chain.get_changes().iter().skip(self.first_epoch.0.into()).take(Self::MAX_COUNT).cloned().collect()
+    }
+}
+
 /// Asks for consecutive recorded blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GetBlocks {
@@ -110,11 +127,11 @@ fn deserialize_blocks(reader: &mut impl io::Read) -> io::Result<Vec<Block>> {
 }
 
 impl BlockChunk {
-    /// Checks that five banks of `genesis` certified these blocks as the ones that follow `state`.
+    /// Checks that five banks of `committees` certified these blocks as the ones that follow `state`.
     ///
     /// Block hashes form a chain, so the path of the last block authenticates every byte of all of them.
-    pub fn verify(&self, genesis: &Genesis, state: &LedgerState) -> Result<(), AnswerError> {
-        self.certified_checkpoint.verify(genesis)?;
+    pub fn verify(&self, committees: &impl CommitteeSource, state: &LedgerState) -> Result<(), AnswerError> {
+        self.certified_checkpoint.verify(committees)?;
         let Checkpoint { height, history_root, .. } = self.certified_checkpoint.checkpoint;
         let is_committed = match self.blocks.len() as u64 {
             0 => height <= state.checkpoint.height,

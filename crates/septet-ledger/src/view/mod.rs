@@ -17,7 +17,7 @@ pub use bank::*;
 pub use history::*;
 pub use wallet::*;
 
-use crate::{Checkpoint, CourtKeys, LedgerEntry, Operation, RuleSchedule, Sequence};
+use crate::{Checkpoint, CommitteeChange, CourtKeys, LedgerEntry, Operation, RuleSchedule, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BANK_COUNT, EscrowPoint, FieldElement, FreezeExcerpt, FreezeUpdate};
 
@@ -122,12 +122,20 @@ define_queries! {
     GetBlocks -> BlockChunk,
     GetSnapshotStatus -> SnapshotStatus,
     GetSnapshotPart -> Vec<u8>,
+    GetCommitteeChanges -> Vec<CommitteeChange>,
 }
 
 impl Query {
     /// Returns whether another bank's validator may ask.
     pub fn is_for_state_transfer(&self) -> bool {
-        matches!(self, Self::GetBlocks(_) | Self::GetEntries(_) | Self::GetSnapshotStatus(_) | Self::GetSnapshotPart(_))
+        matches!(
+            self,
+            Self::GetBlocks(_)
+                | Self::GetEntries(_)
+                | Self::GetSnapshotStatus(_)
+                | Self::GetSnapshotPart(_)
+                | Self::GetCommitteeChanges(_)
+        )
     }
 
     /// Returns whether anyone may ask: the cost is small and bounded, and the result tells nothing of any order
@@ -144,6 +152,7 @@ impl Query {
                 | Self::GetFreezeExcerpt(_)
                 | Self::FindPayment(_)
                 | Self::GetWalletOperation(_)
+                | Self::GetCommitteeChanges(_)
         )
     }
 }

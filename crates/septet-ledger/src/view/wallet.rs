@@ -2,7 +2,7 @@
 
 use super::{AnswerError, PublicParameters};
 use crate::{
-    CertificateError, CertifiedCheckpoint, CommitCertificate, Genesis, NoteTag, Operation, OutputNote,
+    CertificateError, CertifiedCheckpoint, CommitCertificate, CommitteeSource, NoteTag, Operation, OutputNote,
     PaymentReference, Sequence, execution::BlockResult,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -67,12 +67,12 @@ pub struct LedgerStatus {
 }
 
 impl LedgerStatus {
-    /// Checks that five banks of `genesis` certified the checkpoint and the parameters.
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), AnswerError> {
+    /// Checks that five banks of `committees` certified the checkpoint and the parameters.
+    pub fn verify(&self, committees: &impl CommitteeSource) -> Result<(), AnswerError> {
         if self.parameters.compute_hash() != self.certified_checkpoint.checkpoint.parameters_hash {
             return Err(AnswerError::NotCommitted("parameters"));
         }
-        Ok(self.certified_checkpoint.verify(genesis)?)
+        Ok(self.certified_checkpoint.verify(committees)?)
     }
 }
 
@@ -187,8 +187,8 @@ pub struct CommittedOperation {
 }
 
 impl CommittedOperation {
-    /// Checks that the ledger of `genesis` committed the operation.
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), CertificateError> {
-        self.certificate.verify(genesis, &self.operation.compute_hash())
+    /// Checks that the ledger of `committees` committed the operation.
+    pub fn verify(&self, committees: &impl CommitteeSource) -> Result<(), CertificateError> {
+        self.certificate.verify(committees, &self.operation.compute_hash())
     }
 }

@@ -166,7 +166,7 @@ fn refuses_resharing_that_only_validators_signed() {
         let key_state = KeyState { open, ..(*state.keys).clone() };
         let parameters = PublicParameters { key_state_hash: key_state.compute_hash(), ..(*state.parameters).clone() };
         let checkpoint =
-            Checkpoint { height: Height(u64::MAX), parameters_hash: parameters.compute_hash(), ..state.checkpoint };
+            Checkpoint { height: Height(1 << 40), parameters_hash: parameters.compute_hash(), ..state.checkpoint };
         let status = LedgerStatus { certified_checkpoint: network.ledger.certify_checkpoint(checkpoint), parameters };
         let forged = CertifiedKeyState { key_state, status };
         forged.verify(&network.ledger.genesis).unwrap();

@@ -12,8 +12,8 @@ use septet_ledger::{
     Height, Sequence,
     merkle_log::Frontier,
     view::{
-        BlockChunk, GetBlocks, GetEntries, ListCheckpoints, ListEntries, MAX_QUERY_ITEMS, ProvenEntries, ProvenEntry,
-        QueryError, RESULT_SIZE_TARGET,
+        BlockChunk, GetBlocks, GetCommitteeChanges, GetEntries, ListCheckpoints, ListEntries, MAX_QUERY_ITEMS,
+        ProvenEntries, ProvenEntry, QueryError, RESULT_SIZE_TARGET,
     },
 };
 use std::ops::Range;
@@ -100,4 +100,10 @@ fn truncate_to_result_size<T>(items: &mut Vec<T>, get_size: impl Fn(&T) -> u64) 
         preceding_size += get_size(item);
         is_within_target
     });
+}
+
+impl Answer for GetCommitteeChanges {
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<Self::Output> {
+        Ok(self.select_changes(&view.tables.committees.get_chain()))
+    }
 }

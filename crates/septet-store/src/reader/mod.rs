@@ -12,14 +12,14 @@ pub use index_repair::{IndexCheck, KeyRepair};
 
 use crate::{
     archive::run_with_access,
-    error::{Result, StoreError},
+    error::{ImportError, Result, StoreError},
     tables::Tables,
 };
 use parking_lot::{Mutex, RwLock};
 use septet_ledger::{
-    CertifiedCheckpoint, Checkpoint, Height,
+    CertifiedCheckpoint, Checkpoint, CommitteeChain, CommitteeChange, Height,
     execution::LedgerState,
-    view::{GetBlocks, Query, QueryError, QueryResult, TypedQuery},
+    view::{GetBlocks, GetCommitteeChanges, Query, QueryError, QueryResult, TypedQuery},
 };
 use std::{collections::VecDeque, sync::Arc};
 use view::{CertifiedView, ReadError};
@@ -90,6 +90,9 @@ impl Reader {
         let result = match query {
             // The saved certificate can be older than every state in memory, and other banks may depend on it.
             Query::GetBlocks(query) => history::read_block_chunk(&self.get_tables(), query).map(GetBlocks::wrap_output),
+            Query::GetCommitteeChanges(query) => {
+                Ok(GetCommitteeChanges::wrap_output(query.select_changes(&self.get_committees())))
+            }
             query => {
                 let view = self.0.certified.read().clone();
                 view.ok_or(QueryError::NotCertified)?.answer_query(query)
@@ -146,9 +149,20 @@ impl Reader {
         self.get_tables().certificates.get_durable_time_ms()
     }
 
+    /// Returns the durable chain of committees, which can be ahead of the executed blocks.
+    pub fn get_committees(&self) -> CommitteeChain {
+        self.get_tables().committees.get_chain()
+    }
+
+    /// Verifies `changes` from another bank, makes the new ones durable, and returns whether there were any.
+    pub fn add_committee_changes(&self, changes: Vec<CommitteeChange>) -> Result<bool, ImportError> {
+        self.get_tables().committees.add_changes(changes)
+    }
+
     /// Compares `certified_checkpoint` with this bank's own, and answers queries from it unless a newer one is known.
     ///
-    /// The caller must have verified its signatures and executed its block.
+    /// The caller must have verified its signatures and executed its block. If that block ends an epoch, the change
+    /// becomes durable first.
     pub fn record_certified(&self, certified_checkpoint: CertifiedCheckpoint) -> Result<()> {
         self.publish_view(certified_checkpoint).inspect_err(|error| self.get_tables().record_failure(error))
     }
@@ -164,6 +178,7 @@ impl Reader {
         if own_checkpoint != certified_checkpoint.checkpoint {
             return Err(StoreError::ConflictingCheckpoint { height });
         }
+        self.save_committee_change(&certified_checkpoint)?;
         if height <= *self.0.synced_height.lock() {
             self.get_tables().certificates.save_newest(&certified_checkpoint)?;
         }
@@ -173,6 +188,15 @@ impl Reader {
         let _replaced = self.0.certified.write().replace(Arc::new(view));
         drop(executed);
         Ok(())
+    }
+
+    fn save_committee_change(&self, certified: &CertifiedCheckpoint) -> Result<()> {
+        let change = self.0.executed.lock().0.back().and_then(|state| state.build_committee_change(certified));
+        match change.map(|change| self.add_committee_changes(vec![change])) {
+            None | Some(Ok(_)) => Ok(()),
+            Some(Err(ImportError::Store(error))) => Err(error),
+            Some(Err(ImportError::InvalidChunk(error))) => Err(StoreError::InvalidInput(error.to_string())),
+        }
     }
 
     /// Makes the committed blocks durable, saves their newest certificate, and returns the last one's checkpoint.

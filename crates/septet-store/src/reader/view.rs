@@ -63,6 +63,7 @@ impl CertifiedView {
             Query::GetBlocks(query) => self.wrap_answer(query),
             Query::GetSnapshotStatus(query) => self.wrap_answer(query),
             Query::GetSnapshotPart(query) => self.wrap_answer(query),
+            Query::GetCommitteeChanges(query) => self.wrap_answer(query),
         }
     }
 

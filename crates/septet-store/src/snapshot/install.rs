@@ -111,7 +111,7 @@ impl Store {
 
     /// Starts to install `certified`. `frame` is a bank's description of it. No block may be executed meanwhile.
     pub fn start_install(&mut self, certified: CertifiedSnapshot, frame: &[u8]) -> Result<Install, ImportError> {
-        certified.verify(&self.tables.genesis).map_err(AnswerError::from)?;
+        certified.verify(&self.tables.committees.get_chain()).map_err(AnswerError::from)?;
         let height = certified.id.checkpoint.height;
         if !self.should_install(&certified.id.checkpoint) {
             return Err(StoreError::InvalidInput(format!("the store cannot install the snapshot at {height}")).into());
@@ -151,6 +151,7 @@ impl Store {
         let archive = Some(old_tables.archive.clone());
         let mut tables = Tables::open(old_tables.directory.clone(), old_tables.genesis.clone(), &options, archive)?;
         tables.snapshots = old_tables.snapshots.clone();
+        tables.committees = old_tables.committees.clone();
         let tables = Arc::new(tables);
         reader.replace_tables(tables.clone());
         Self::from_tables(tables, reader, options)

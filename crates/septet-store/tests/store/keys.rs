@@ -14,7 +14,7 @@ use septet_ledger::{
 use septet_proof::{Trapdoor, generate_test_parameters};
 
 /// Recovers the share of `owner` in the current epoch from the ledger, as a custodian does.
-fn recover_share(bank: &TestBank, owner: BankId, key: &DecryptionKey) -> KeyShare {
+pub fn recover_share(bank: &TestBank, owner: BankId, key: &DecryptionKey) -> KeyShare {
     let epoch = bank.run_query(GetKeyState).key_state.completed.pop().unwrap();
     let entries = bank.run_query(GetEntries { sequences: epoch.dealing_sequences, certified_checkpoint: None }).entries;
     let dealings = entries.into_iter().map(|proven| match proven.operation {

@@ -7,6 +7,7 @@ mod consortium;
 mod freezes;
 mod index_repair;
 mod keys;
+mod members;
 mod model;
 mod orders;
 mod payments;

@@ -10,8 +10,8 @@ use septet_console::is_control_character;
 use septet_crypto::{BankId, Digest, PublicKey, QUORUM, Signature, SigningKey, hash_value};
 use septet_escrow::ResultPublicKey;
 use septet_ledger::{
-    Approvable, Approved, ApprovedResolution, BankSignatures, CourtKeys, Genesis, Height, MAX_CASE_TEXT_BYTES,
-    Operation, Resolution, ResolutionAction, Role, RuleVersion,
+    Approvable, Approved, ApprovedResolution, BankSignatures, Committee, CourtKeys, Genesis, Height,
+    MAX_CASE_TEXT_BYTES, Operation, Resolution, ResolutionAction, Role, RuleVersion,
     view::{GetCourtKeys, GetRules, GetStatus, PublicParameters, TypedQuery},
 };
 use septet_process::BankConnection;
@@ -150,9 +150,14 @@ impl ResolutionFile {
             | ResolutionAction::Reshare
             | ResolutionAction::AddCircuit { .. }
             | ResolutionAction::RemoveCourtKey { .. } => return Ok(()),
+            ResolutionAction::ReplaceMember(ref replacement) => {
+                (replacement.bank, replacement.verify_possession(&content.ledger_id, content.approval_deadline_ms))
+            }
             ResolutionAction::RegisterCourtKey { ref court, .. } => return check_court_name(court),
             ResolutionAction::ActivateRules { rule_version, .. } => return check_rule_version(rule_version),
-            ResolutionAction::ReplaceEncryptionKey { bank, .. } => (bank, content.verify_owner_signature(genesis)),
+            ResolutionAction::ReplaceEncryptionKey { bank, .. } => {
+                (bank, content.verify_owner_signature(&Committee::from_genesis(genesis)))
+            }
             ResolutionAction::ReplaceApprovalKey { bank, .. } => {
                 let (key, digest) = (genesis.get_bank(bank).console_key, compute_request_digest(content));
                 (bank, self.request_signature.is_some_and(|signature| key.verify(&digest, &signature)))
@@ -206,6 +211,7 @@ fn print_resolution(directory: &BankDirectory, resolution: &ApprovedResolution, 
              orders, so approve only a key that this bank has received from the court itself"
         ),
         ResolutionAction::RemoveCourtKey { court_key } => format!("Remove the court key {court_key}"),
+        ResolutionAction::ReplaceMember(replacement) => format!("Replace bank {}", replacement.bank),
         ResolutionAction::Reshare => "Refresh the shares of the escrow key".into(),
         ResolutionAction::AddCircuit { transcript_hash, .. } => format!("Add the parameters of {transcript_hash}"),
         ResolutionAction::ActivateRules { rule_version, height: Height::ZERO } => {

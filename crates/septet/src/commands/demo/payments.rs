@@ -105,7 +105,7 @@ pub async fn show_bank_view(devnet: &Devnet, payment: &SettledPayment) -> Result
 
 pub fn verify_certificate(devnet: &Devnet, payment: &SettledPayment) -> Result<((), Vec<String>)> {
     let bytes = payment.certificate.to_bytes();
-    let genesis = septet_config::files::read_json(&devnet.path.join("genesis.json"))?;
+    let genesis: septet_ledger::Genesis = septet_config::files::read_json(&devnet.path.join("genesis.json"))?;
     CommitCertificate::from_bytes(&bytes)?.verify(&genesis, &payment.body.compute_hash())?;
     let signers = payment.certificate.certified_checkpoint.signatures.list_banks();
     let signers: Vec<_> = signers.into_iter().map(BankId::get).collect();

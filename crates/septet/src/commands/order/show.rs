@@ -150,7 +150,7 @@ impl VerifyOptions {
         let bytes = read_bounded_file(&self.certificate, MAX_CERTIFICATE_BYTES)?;
         let committed: CommittedOrder =
             decode_versioned(ORDER_CERTIFICATE_VERSION, &bytes).with_context(describe_failure)?;
-        committed.verify(&files::read_json(&self.genesis)?).with_context(describe_failure)?;
+        committed.verify(&files::read_json::<septet_ledger::Genesis>(&self.genesis)?).with_context(describe_failure)?;
 
         let (order, approvers) = (&committed.order.content, committed.order.approvals.list_banks());
         let (order_id, LedgerEntry { sequence, time_ms, .. }) = (order.compute_id(), committed.certificate.entry);
