@@ -1,6 +1,6 @@
 //! Seven banks as child processes.
 
-use super::{create_network, fault_state::FaultState, network_emulator::NetworkEmulator};
+use super::{create_network, fault_state::FaultState, impairment::impair_program, network_emulator::NetworkEmulator};
 use crate::{
     base_state::BaseState,
     faulty,
@@ -9,9 +9,11 @@ use crate::{
     workload::{Action, Workload},
 };
 use anyhow::{Result, ensure};
+use itertools::iproduct;
 use parking_lot::Mutex;
 use septet_crypto::BankId;
 use septet_devnet::{Devnet, PortReservation};
+use septet_ledger::Role;
 use septet_process::{Cluster, Program};
 use std::{
     collections::BTreeSet,
@@ -66,18 +68,31 @@ impl LocalBanks {
             config.workers.iter_mut().for_each(|worker| worker.thread_count = thread_count);
         }
 
-        let mut network = NetworkEmulator::new(workload.get_round_trip());
+        let mut network = NetworkEmulator::default();
         let has_partition = workload.events.iter().any(|event| matches!(event.action, Action::Partition { .. }));
         let mut proxy_result = Ok(());
         let devnet = create_network(path, workload.seed, layouts, base, |source, destination, address| {
-            if workload.round_trip_ms == 0.0 && !has_partition {
+            let round_trip = workload.get_round_trip(source, destination);
+            if round_trip.is_zero() && !has_partition {
                 return address;
             }
-            network.add_link(source, destination, address).map_err(|error| proxy_result = Err(error)).unwrap_or(address)
+            network
+                .add_link([source, destination], round_trip, address)
+                .map_err(|error| proxy_result = Err(error))
+                .unwrap_or(address)
         })?;
         proxy_result?;
 
-        let mut cluster = Cluster::new(&devnet.banks, Program::from_septet(septet_binary));
+        let honest_program = Program::from_septet(septet_binary);
+        let mut cluster = Cluster::new(&devnet.banks, honest_program.clone());
+        for (index, impairment) in workload.impairments.iter().enumerate() {
+            let library_path = path.join(format!("impairment-{index}.so"));
+            let program = impair_program(honest_program.clone(), impairment, &library_path)?;
+            // A console keeps its clock, because the officers' one-time codes depend on it.
+            for (bank, role) in iproduct!(&impairment.banks, [Role::Validator, Role::Worker, Role::Custodian]) {
+                cluster.set_program(*bank, role, program.clone());
+            }
+        }
         let mut state = FaultState::default();
         for (bank, behavior) in workload.list_faulty_behaviors() {
             cluster.set_program(bank, behavior.get_role(), behavior.to_program(&bench_binary));

@@ -2,6 +2,7 @@
 
 mod fault_log;
 mod fault_state;
+mod impairment;
 mod local;
 mod network_emulator;
 

@@ -41,8 +41,8 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 type Groups = [Option<usize>; BANK_COUNT];
 
 /// A set of proxies, which stop when it is dropped.
+#[derive(Default)]
 pub struct NetworkEmulator {
-    one_way_delay: Duration,
     groups: watch::Sender<Groups>,
     /// Set when a link fails.
     pub failure: HarnessFailure,
@@ -50,29 +50,25 @@ pub struct NetworkEmulator {
 }
 
 impl NetworkEmulator {
+    /// Starts a proxy through which the first of `banks` reaches the second's process at `target`, and returns its address.
+    ///
     /// Timers round up, so a round trip is never shorter than `round_trip`.
-    pub fn new(round_trip: Duration) -> Self {
-        let groups = watch::Sender::default();
-        Self { one_way_delay: round_trip / 2, groups, failure: HarnessFailure::default(), proxies: JoinSet::new() }
-    }
-
-    /// Starts a proxy through which `source` reaches the process of `destination` at `target`, and returns its address.
-    pub fn add_link(&mut self, source: BankId, destination: BankId, target: SocketAddr) -> io::Result<SocketAddr> {
+    pub fn add_link(&mut self, banks: [BankId; 2], round_trip: Duration, target: SocketAddr) -> io::Result<SocketAddr> {
         let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
-        self.start_proxy(listener, source, destination, target);
+        self.start_proxy(listener, banks, round_trip, target);
         Ok(address)
     }
 
     fn start_proxy(
         &mut self,
         listener: std::net::TcpListener,
-        source: BankId,
-        destination: BankId,
+        banks @ [source, destination]: [BankId; 2],
+        round_trip: Duration,
         target: SocketAddr,
     ) {
-        let link = Link { banks: [source, destination], delay: self.one_way_delay, groups: self.groups.subscribe() };
+        let link = Link { banks, delay: round_trip / 2, groups: self.groups.subscribe() };
         let failure = self.failure.clone();
         let proxy = AssertUnwindSafe(link.accept_connections(listener, target));
         let record_failure = async move {
@@ -182,8 +178,12 @@ mod tests {
     const BANKS: [BankId; BANK_COUNT] = BankId::ALL;
 
     async fn connect_to_echo_server(emulator: &mut NetworkEmulator, source: BankId, destination: BankId) -> TcpStream {
+        connect_with_delay(emulator, [source, destination], Duration::ZERO).await
+    }
+
+    async fn connect_with_delay(emulator: &mut NetworkEmulator, banks: [BankId; 2], round_trip: Duration) -> TcpStream {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
-        let address = emulator.add_link(source, destination, listener.local_addr().unwrap()).unwrap();
+        let address = emulator.add_link(banks, round_trip, listener.local_addr().unwrap()).unwrap();
         tokio::spawn(async move {
             let (mut reader, mut writer) = listener.accept().await.unwrap().0.into_split();
             tokio::io::copy(&mut reader, &mut writer).await
@@ -199,8 +199,8 @@ mod tests {
     #[tokio::test]
     async fn delays_each_round_trip_and_preserves_the_stream() {
         let round_trip = Duration::from_millis(60);
-        let mut emulator = NetworkEmulator::new(round_trip);
-        let mut stream = connect_to_echo_server(&mut emulator, BANKS[0], BANKS[1]).await;
+        let mut emulator = NetworkEmulator::default();
+        let mut stream = connect_with_delay(&mut emulator, [BANKS[0], BANKS[1]], round_trip).await;
         exchange_byte(&mut stream).await;
         let start = Instant::now();
         exchange_byte(&mut stream).await;
@@ -216,7 +216,7 @@ mod tests {
 
     #[tokio::test]
     async fn holds_traffic_between_groups_until_the_partition_ends() {
-        let mut emulator = NetworkEmulator::new(Duration::ZERO);
+        let mut emulator = NetworkEmulator::default();
         let mut crossing = connect_to_echo_server(&mut emulator, BANKS[0], BANKS[2]).await;
         exchange_byte(&mut crossing).await;
         emulator.set_partition(&[vec![BANKS[0], BANKS[1]], vec![BANKS[2]]]);
@@ -231,7 +231,7 @@ mod tests {
 
     #[tokio::test]
     async fn closes_an_attempt_that_is_abandoned_during_a_partition() {
-        let mut emulator = NetworkEmulator::new(Duration::ZERO);
+        let mut emulator = NetworkEmulator::default();
         emulator.set_partition(&[vec![BANKS[0]], vec![BANKS[1]]]);
         let mut abandoned = connect_to_echo_server(&mut emulator, BANKS[0], BANKS[1]).await;
         let mut waiting = connect_to_echo_server(&mut emulator, BANKS[0], BANKS[1]).await;
@@ -245,10 +245,10 @@ mod tests {
 
     #[tokio::test]
     async fn reports_a_listener_that_stops_accepting() {
-        let mut emulator = NetworkEmulator::new(Duration::ZERO);
+        let mut emulator = NetworkEmulator::default();
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap().into_std().unwrap();
         let socket = std::net::TcpStream::from(std::os::fd::OwnedFd::from(listener.try_clone().unwrap()));
-        emulator.start_proxy(listener, BANKS[0], BANKS[1], socket.local_addr().unwrap());
+        emulator.start_proxy(listener, [BANKS[0], BANKS[1]], Duration::ZERO, socket.local_addr().unwrap());
         socket.shutdown(std::net::Shutdown::Both).unwrap();
         let error = timeout(Duration::from_secs(60), emulator.failure.wait_for_cause()).await.unwrap();
         assert!(error.to_string().contains("the emulated link from bank 1 to bank 2: "), "{error}");

@@ -67,7 +67,7 @@ pub struct WorkloadArguments {
     workload: PathBuf,
     #[command(flatten)]
     scale: Scale,
-    /// Replace the workload's round_trip_ms
+    /// Replace the workload's round_trip_ms and round_trip_matrix_ms
     #[arg(long, value_name = "MS")]
     round_trip_ms: Option<u16>,
 }
@@ -75,7 +75,10 @@ pub struct WorkloadArguments {
 impl WorkloadArguments {
     fn load_workload(&self) -> Result<Workload> {
         let mut workload = Workload::load(&self.workload)?;
-        workload.round_trip_ms = self.round_trip_ms.map_or(workload.round_trip_ms, f64::from);
+        if let Some(round_trip_ms) = self.round_trip_ms {
+            workload.round_trip_ms = round_trip_ms.into();
+            workload.round_trip_matrix_ms = None;
+        }
         workload.apply_scale(self.scale).context("the scaled workload is invalid")
     }
 }

@@ -127,10 +127,11 @@ fn create_run_directory(options: &RunOptions) -> Result<tempfile::TempDir> {
 }
 
 fn open_network(path: &Path, workload: &Workload) -> Result<Devnet> {
-    let has_fault = workload
-        .events
-        .iter()
-        .any(|event| !event.action.is_order() && !matches!(event.action, Action::SendBadShares { .. }));
+    let has_fault = !workload.impairments.is_empty()
+        || workload
+            .events
+            .iter()
+            .any(|event| !event.action.is_order() && !matches!(event.action, Action::SendBadShares { .. }));
     ensure!(!has_fault, "the workload injects faults, which needs banks on this machine; --network cannot be used");
     Devnet::open(path)
 }

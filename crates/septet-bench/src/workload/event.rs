@@ -121,7 +121,7 @@ impl Workload {
     }
 }
 
-fn check_banks(name: &str, banks: &[BankId]) -> Result<()> {
+pub(super) fn check_banks(name: &str, banks: &[BankId]) -> Result<()> {
     ensure!(!banks.is_empty(), "{name} is empty");
     let mut distinct_banks = BTreeSet::new();
     for bank in banks {

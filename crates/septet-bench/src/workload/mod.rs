@@ -1,10 +1,12 @@
 //! The workload file: an open-loop run against banks 1 to 7.
 
 mod event;
+mod impairment;
 mod schedule;
 mod traffic;
 
 pub use event::{Action, Event};
+pub use impairment::Impairment;
 pub use schedule::{Companions, Ranking, ScheduledPayment};
 pub use traffic::{Arrival, Phase, Traffic};
 
@@ -28,6 +30,8 @@ pub struct Workload {
     pub preloaded_nullifier_count: u64,
     pub preloaded_payment_count: u32,
     pub round_trip_ms: f64,
+    #[serde(default)]
+    pub round_trip_matrix_ms: Option<[[f64; BANK_COUNT]; BANK_COUNT]>,
     pub retry_timeout_ms: f64,
     pub deadline_ms: f64,
     #[serde(default)]
@@ -39,6 +43,8 @@ pub struct Workload {
     pub events: Vec<Event>,
     #[serde(default)]
     pub byzantine: Vec<ByzantineBanks>,
+    #[serde(rename = "impairment", default)]
+    pub impairments: Vec<Impairment>,
 }
 
 /// Banks that deviate from the protocol from their start.
@@ -104,9 +110,10 @@ impl Workload {
         Duration::from_secs_f64(self.deadline_ms / 1e3)
     }
 
-    /// Returns the round-trip time between any two banks.
-    pub fn get_round_trip(&self) -> Duration {
-        Duration::from_secs_f64(self.round_trip_ms / 1e3)
+    /// Returns the round-trip time of a connection that `source` opens to `destination`.
+    pub fn get_round_trip(&self, source: BankId, destination: BankId) -> Duration {
+        let entry_ms = self.round_trip_matrix_ms.map(|matrix| matrix[source.to_index()][destination.to_index()]);
+        Duration::from_secs_f64(entry_ms.unwrap_or(self.round_trip_ms) / 1e3)
     }
 
     /// Lists each faulty process as its bank and behavior.
@@ -133,6 +140,10 @@ impl Workload {
     fn validate(&self) -> Result<()> {
         ensure!(self.wallet_count >= 2, "wallet_count is {}, expected at least 2", self.wallet_count);
         check_range("round_trip_ms", self.round_trip_ms, 0.0, MAX_DURATION_S * 1e3)?;
+        for round_trip_ms in self.round_trip_matrix_ms.iter().flatten().flatten() {
+            check_range("an entry of round_trip_matrix_ms", *round_trip_ms, 0.0, MAX_DURATION_S * 1e3)?;
+        }
+        self.validate_impairments().context("[[impairment]]")?;
         check_range("retry_timeout_ms", self.retry_timeout_ms, 1.0, MAX_DURATION_S * 1e3)?;
         check_range("deadline_ms", self.deadline_ms, 1.0, MAX_DURATION_S * 1e3)?;
         self.traffic.validate().context("[traffic]")?;
@@ -195,6 +206,11 @@ pub(crate) mod tests {
     fn names_the_invalid_key() {
         for (valid, invalid, expected) in [
             ("seed = 1", "seed = 1\nsede = 2", "unknown field `sede`"),
+            (
+                "[traffic]",
+                "[[impairment]]\nbanks = [2]\nsync_delay_ms = 1\n[[impairment]]\nbanks = [2]\n[traffic]",
+                "bank 2 twice",
+            ),
             ("seed = 1", "", "missing field `seed`"),
             ("duration_s = 20", "duration_s = nan", "phase 1: duration_s is NaN"),
             ("duration_s = 20", "duration_s = 20\nduplicate_fraction = 2", "phase 1: duplicate_fraction is 2"),
