@@ -14,7 +14,7 @@ pub const JSON_MEDIA_TYPE: &str = "application/json";
 const MAX_RESPONSE_BYTES: usize = 4 << 20;
 /// A shard is never split, and one shard can hold every frozen account with its slot.
 const MAX_EXCERPT_BYTES: usize = MAX_RESPONSE_BYTES + FREEZE_TREE_CAPACITY * size_of::<(AccountId, u32)>();
-const MAX_PROVING_KEY_BYTES: usize = 256 << 20;
+const MAX_PROVING_KEY_BYTES: usize = septet_proof::ProvingKey::MAX_ENCODED_SIZE;
 
 /// One path of the API.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

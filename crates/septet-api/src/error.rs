@@ -41,6 +41,7 @@ define_error_codes! {
     StaleFreezeRoot = 409, "the bank does not accept the payment's freeze root";
     UnknownAnchor = 409, "the bank has no anchor with this time and root";
     ExpiredAnchor = 409, "the payment's anchor has expired";
+    RetiredCircuit = 409, "five banks have retired the payment's circuit version";
     RequestTooLarge = 413, "the request body is larger than a payment";
     WrongLedger = 422, "the payment is for another ledger";
     UnknownCircuit = 422, "the ledger has no parameters for the payment's circuit version";
@@ -95,6 +96,7 @@ impl From<Rejection> for ApiError {
             Rejection::WrongLedger => ErrorCode::WrongLedger,
             Rejection::KeyNotReady => ErrorCode::KeyNotReady,
             Rejection::UnknownCircuit => ErrorCode::UnknownCircuit,
+            Rejection::RetiredCircuit => ErrorCode::RetiredCircuit,
             Rejection::UnknownAnchor => ErrorCode::UnknownAnchor,
             Rejection::ExpiredAnchor => ErrorCode::ExpiredAnchor,
             Rejection::StaleFreezeRoot => ErrorCode::StaleFreezeRoot,

@@ -1,14 +1,12 @@
 //! The chain of signed contributions.
 
-use crate::{circuit_key::CircuitKey, powers::Powers, update_proof::UpdateProof};
+use crate::{Transcript, circuit_key::CircuitKey, powers::Powers, update_proof::UpdateProof};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand_core::CryptoRng;
-use septet_crypto::{BankId, DecodeError, Digest, QUORUM, Signature, SigningKey, decode, encode, encoding, hash_value};
+use septet_crypto::{BankId, DecodeError, Digest, QUORUM, Signature, SigningKey, decode, encode, hash_value};
 use septet_ledger::{CircuitParameters, Genesis, Resolution, ResolutionAction};
-use septet_proof::{ProvingKey, circuit::ConstraintSystem};
+use septet_proof::{CIRCUIT_VERSION, ProvingKey, circuit::ConstraintSystem};
 use std::sync::Arc;
-
-const FORMAT_VERSION: u8 = 1;
 
 /// The reason why a contribution or a transcript is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -80,27 +78,6 @@ impl Contribution {
     }
 }
 
-/// The accepted contributions in order.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Transcript(pub Vec<Contribution>);
-
-impl Transcript {
-    /// Returns the versioned encoding.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        encoding::encode_versioned(FORMAT_VERSION, self)
-    }
-
-    /// Decodes the output of [`Self::to_bytes`].
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        encoding::decode_versioned(FORMAT_VERSION, bytes)
-    }
-
-    /// Returns the contributors of each phase.
-    pub fn list_contributors(&self) -> [Vec<BankId>; 2] {
-        [0, QUORUM].map(|start| self.0.iter().skip(start).take(QUORUM).map(|contribution| contribution.bank).collect())
-    }
-}
-
 /// The output of a complete ceremony.
 pub struct CeremonyResult {
     /// The encoded proving key.
@@ -133,12 +110,18 @@ impl Ceremony {
     /// Number of contributions in a complete ceremony.
     pub const CONTRIBUTION_COUNT: usize = 2 * QUORUM;
 
-    /// Starts the ceremony of one ledger for one circuit.
-    pub fn new(genesis: Genesis, system: ConstraintSystem) -> Self {
+    /// Starts the ceremony that gives one ledger its `circuit_version`, for the constraints of `system`.
+    pub fn new(genesis: Genesis, circuit_version: u8, system: ConstraintSystem) -> Self {
+        let circuit_hash = system.compute_hash();
+        let head_hash = if circuit_version == CIRCUIT_VERSION {
+            hash_value("septet/ceremony/v1", &(genesis.get_ledger_id(), circuit_hash))
+        } else {
+            hash_value("septet/later-ceremony/v1", &(genesis.get_ledger_id(), circuit_hash, circuit_version))
+        };
         Self {
-            head_hash: hash_value("septet/ceremony/v1", &(genesis.get_ledger_id(), system.compute_hash())),
-            state: State::Powers(Box::new(Powers::new(system.rows.len().next_power_of_two()))),
-            transcript: Transcript::default(),
+            head_hash,
+            state: State::Powers(Box::new(Powers::new(system.get_domain_size()))),
+            transcript: Transcript { circuit_version, circuit_hash, contributions: Vec::new() },
             system: Arc::new(system),
             genesis,
         }
@@ -151,12 +134,12 @@ impl Ceremony {
 
     /// Returns the phase of the next contribution.
     pub fn get_phase(&self) -> Phase {
-        [Phase::Powers, Phase::Circuit, Phase::Complete][self.transcript.0.len() / QUORUM]
+        [Phase::Powers, Phase::Circuit, Phase::Complete][self.transcript.contributions.len() / QUORUM]
     }
 
     /// Returns whether `bank` may make the next contribution.
     pub fn is_eligible(&self, bank: BankId) -> bool {
-        let (_, current_phase) = self.transcript.0.as_chunks::<QUORUM>();
+        let (_, current_phase) = self.transcript.contributions.as_chunks::<QUORUM>();
         self.get_phase() != Phase::Complete && current_phase.iter().all(|contribution| contribution.bank != bank)
     }
 
@@ -203,7 +186,7 @@ impl Ceremony {
             }
         }
         self.head_hash = hash;
-        self.transcript.0.push(contribution);
+        self.transcript.contributions.push(contribution);
         if let (State::Powers(powers), Phase::Circuit) = (&self.state, self.get_phase()) {
             self.state = State::Circuit(Box::new(CircuitKey::new(powers, &self.system)));
         }
@@ -213,9 +196,11 @@ impl Ceremony {
     /// Returns the parameters of a complete ceremony.
     pub fn finish(&self) -> Result<CeremonyResult, CeremonyError> {
         let (State::Circuit(key), Phase::Complete) = (&self.state, self.get_phase()) else {
-            return Err(CeremonyError::Incomplete(self.transcript.0.len()));
+            return Err(CeremonyError::Incomplete(self.transcript.contributions.len()));
         };
-        let (circuit, proving_key) = CircuitParameters::encode_proving_key(&ProvingKey::try_from(key.to_parameters())?);
+        let (circuit, proving_key) =
+            CircuitParameters::encode_proving_key(&ProvingKey::new(&self.system, key.to_parameters())?);
+        let circuit = CircuitParameters { circuit_version: self.transcript.circuit_version, ..circuit };
         let action = ResolutionAction::AddCircuit { circuit: circuit.clone(), transcript_hash: self.head_hash };
         let resolution = Resolution { ledger_id: self.genesis.get_ledger_id(), approval_deadline_ms: u64::MAX, action };
         Ok(CeremonyResult { proving_key, circuit, transcript_hash: self.head_hash, resolution })

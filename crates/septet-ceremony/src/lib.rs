@@ -10,7 +10,9 @@ mod points;
 mod powers;
 #[cfg(test)]
 mod tests;
+mod transcript;
 mod update_proof;
 
 pub use board::{Board, BoardEvent, Message};
-pub use ceremony::{Ceremony, CeremonyError, CeremonyResult, Contribution, Phase, Transcript};
+pub use ceremony::{Ceremony, CeremonyError, CeremonyResult, Contribution, Phase};
+pub use transcript::Transcript;

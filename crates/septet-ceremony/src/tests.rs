@@ -27,6 +27,8 @@ fn create_system() -> ConstraintSystem {
     ConstraintSystem { variable_count: y + 1, rows: rows.into_iter().map(|row| row.map(LinearCombination)).collect() }
 }
 
+const CIRCUIT_VERSION: u8 = 3;
+
 fn get_bank(number: u8) -> (BankId, SigningKey) {
     let bank = number.try_into().unwrap();
     (bank, derive_link_key(bank, Role::Console))
@@ -42,7 +44,7 @@ fn contribute(ceremony: &Ceremony, number: u8) -> Contribution {
 }
 
 fn run_ceremony(contributors: &[u8]) -> Ceremony {
-    let mut ceremony = Ceremony::new(create_genesis(), create_system());
+    let mut ceremony = Ceremony::new(create_genesis(), CIRCUIT_VERSION, create_system());
     for number in contributors {
         ceremony.append(contribute(&ceremony, *number), &mut rng()).unwrap();
     }
@@ -64,7 +66,7 @@ fn append_modified<T: BorshSerialize + BorshDeserialize>(
 }
 
 fn post_contribution(board: &mut Board, contribution: Contribution) -> Option<BoardEvent> {
-    let (bank, parts) = (contribution.bank, Message::Contribution(contribution).encode_parts());
+    let (bank, parts) = (contribution.bank, Message::Contribution(contribution).encode_parts(CIRCUIT_VERSION));
     parts.iter().fold(None, |_, part| board.apply_part(bank, part, &mut rng()))
 }
 
@@ -165,7 +167,8 @@ fn completes_with_one_silent_and_one_cheating_bank() {
     assert_eq!(*board.get_cheating_banks(), [get_bank(2).0].into());
 
     let mut auditor = run_ceremony(&[]);
-    for contribution in Transcript::from_bytes(&board.get_ceremony().get_transcript().to_bytes()).unwrap().0 {
+    for contribution in Transcript::from_bytes(&board.get_ceremony().get_transcript().to_bytes()).unwrap().contributions
+    {
         auditor.append(contribution, &mut rng()).unwrap();
     }
     assert_eq!(auditor.finish().unwrap().resolution, board.get_ceremony().finish().unwrap().resolution);
@@ -190,10 +193,36 @@ fn rejects_degenerate_parameters() {
 
     let powers = Powers::new(32).contribute(&Digest::default(), &mut rng()).1;
     let mut key = CircuitKey::new(&powers, &create_system());
-    assert!(ProvingKey::try_from(key.to_parameters()).is_err(), "gamma equals delta");
+    assert!(ProvingKey::new(&create_system(), key.to_parameters()).is_err(), "gamma equals delta");
     key.delta_points = key.delta_points.scale(&Scalar::random(&mut rng()));
     let mut parameters = key.to_parameters();
-    assert!(ProvingKey::try_from(parameters.clone()).is_ok());
+    assert!(ProvingKey::new(&create_system(), parameters.clone()).is_ok());
     parameters.vk.alpha_g1 = G1Projective::identity().into();
-    assert!(ProvingKey::try_from(parameters).is_err(), "alpha is the identity");
+    assert!(ProvingKey::new(&create_system(), parameters).is_err(), "alpha is the identity");
+}
+
+#[test]
+fn ignores_the_messages_of_earlier_ceremonies() {
+    let mut board = Board::new(run_ceremony(&[]));
+    for circuit_version in [1, 2] {
+        let contribution = contribute(&Ceremony::new(create_genesis(), circuit_version, create_system()), 1);
+        assert_eq!(
+            board.get_ceremony().clone().append(contribution.clone(), &mut rng()),
+            Err(CeremonyError::StaleParent)
+        );
+        // Without its first part, this message would be malformed.
+        let oversized = Contribution { payload: vec![7; 3 << 19], ..contribution };
+        let last_part = Message::Contribution(oversized).encode_parts(circuit_version).pop().unwrap();
+        assert_eq!(board.apply_part(get_bank(1).0, &last_part, &mut rng()), None);
+    }
+    let contribution = contribute(board.get_ceremony(), 1);
+    assert_eq!(post_contribution(&mut board, contribution), Some(BoardEvent::Extended));
+}
+
+#[test]
+fn reads_a_transcript_of_the_first_format() {
+    let contributions = run_ceremony(&[1, 2]).get_transcript().contributions.clone();
+    let transcript = Transcript::from_bytes(&encode(&(1_u8, &contributions))).unwrap();
+    assert_eq!((transcript.circuit_version, transcript.circuit_hash), (1, septet_proof::circuit::Circuit::FIRST.hash));
+    assert_eq!(transcript.contributions, contributions);
 }

@@ -1,11 +1,8 @@
 //! The activation of this software's rules on a test network that an earlier release created.
 
-use crate::Devnet;
+use crate::{Devnet, commit_resolution};
 use anyhow::{Context, Result};
-use septet_ledger::{
-    Approvable, Approved, Height, Operation, Resolution, ResolutionAction, Role, RuleVersion,
-    view::{GetRules, GetStatus},
-};
+use septet_ledger::{Height, ResolutionAction, Role, RuleVersion, view::GetRules};
 use septet_process::BankConnection;
 use std::time::Duration;
 
@@ -29,19 +26,8 @@ impl Devnet {
     }
 
     async fn activate_rules(&self, connection: &BankConnection, rule_version: RuleVersion) -> Result<()> {
-        let checkpoint = connection.validator.run_query(GetStatus, TIMEOUT).await?.certified_checkpoint.checkpoint;
-        let content = Resolution {
-            ledger_id: checkpoint.ledger_id,
-            approval_deadline_ms: checkpoint.time_ms + Resolution::APPROVAL_PERIOD_MS,
-            action: ResolutionAction::ActivateRules { rule_version, height: Height::ZERO },
-        };
-        let approvals = self
-            .banks
-            .iter()
-            .map(|bank| Ok((bank.get_bank(), content.sign_approval(&bank.secrets.read_approval_key()?))))
-            .collect::<Result<_>>()?;
-        let operation = Operation::Resolution(Approved { content, approvals });
-        let result = connection.workers.submit_operation(operation, TIMEOUT).await;
+        let create_action = |_| ResolutionAction::ActivateRules { rule_version, height: Height::ZERO };
+        let result = commit_resolution(connection, &self.banks, create_action).await;
         result.with_context(|| format!("cannot activate rule version {rule_version}"))?;
         while connection.validator.run_query(GetRules, TIMEOUT).await?.current < rule_version {
             tokio::time::sleep(POLL_INTERVAL).await;

@@ -67,6 +67,8 @@ impl ApprovedKeys {
                 ResolutionAction::Reshare => keys.encryption_keys_by_epoch.push(encryption_keys),
                 ResolutionAction::SetIssuanceLimit { .. }
                 | ResolutionAction::AddCircuit { .. }
+                | ResolutionAction::OpenCeremony { .. }
+                | ResolutionAction::RetireCircuit { .. }
                 | ResolutionAction::ActivateRules { .. }
                 | ResolutionAction::RegisterCourtKey { .. }
                 | ResolutionAction::RemoveCourtKey { .. } => {}

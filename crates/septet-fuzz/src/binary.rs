@@ -111,5 +111,8 @@ fn generate_verifying_key(rng: &mut ChaCha8Rng) -> Vec<u8> {
     let ic = [(); PublicInputs::COUNT + 1].map(|()| G1Projective::random(&mut *rng).into());
     let points =
         groth16::VerifyingKey::<Bls12> { alpha_g1, beta_g1, beta_g2, gamma_g2, delta_g1, delta_g2, ic: ic.into() };
-    encode(&VerifyingKey::try_from(points).expect("random points are not degenerate"))
+    encode(
+        &VerifyingKey::new(septet_proof::circuit::Circuit::FIRST.hash, points)
+            .expect("random points are not degenerate"),
+    )
 }

@@ -3,7 +3,7 @@
 use crate::{BankDescriptor, Committee, Currency, RuleVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Amount, BANK_COUNT, BankId, Digest, LedgerId, PublicKey, encode, hash_value};
-use septet_proof::{CIRCUIT_VERSION, ProvingKey};
+use septet_proof::{CIRCUIT_VERSION, ProvingKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt, ops::Deref, sync::Arc};
 
@@ -54,11 +54,16 @@ pub struct CircuitParameters {
 }
 
 impl CircuitParameters {
-    /// Returns the parameters of `key`, and the encoding whose hash they name.
+    /// Returns the parameters of `key` as a ledger's first version, and the encoding whose hash they name.
     pub fn encode_proving_key(key: &ProvingKey) -> (Self, Vec<u8>) {
         let bytes = key.to_bytes();
         let (verifying_key, proving_key_hash) = (encode(key.verifying_key()), ProvingKey::hash_bytes(&bytes));
         (Self { circuit_version: CIRCUIT_VERSION, verifying_key, proving_key_hash }, bytes)
+    }
+
+    /// Returns the hash of the constraint system, or `None` if the verifying key has an unknown format.
+    pub fn get_circuit_hash(&self) -> Option<Digest> {
+        VerifyingKey::read_circuit_hash(&self.verifying_key).ok()
     }
 }
 

@@ -150,7 +150,9 @@ impl Operation {
                 | ResolutionAction::ActivateRules { .. } => RuleVersion::V1,
                 ResolutionAction::RegisterCourtKey { .. }
                 | ResolutionAction::RemoveCourtKey { .. }
-                | ResolutionAction::ReplaceMember(_) => RuleVersion::V2,
+                | ResolutionAction::ReplaceMember(_)
+                | ResolutionAction::OpenCeremony { .. }
+                | ResolutionAction::RetireCircuit { .. } => RuleVersion::V2,
             },
         }
     }

@@ -54,7 +54,7 @@ pub enum Rejection {
     InvalidResolution,
     #[error("the note tree is full")]
     NoteTreeFull,
-    #[error("the ledger has a circuit already, or the bank has posted its limit of ceremony bytes")]
+    #[error("no ceremony is open, or the bank has posted its limit of ceremony bytes")]
     CeremonyClosed,
     #[error("the bank submitted invalid evidence less than a minute ago")]
     BlameSuspended,
@@ -82,4 +82,12 @@ pub enum Rejection {
     KeyInUse,
     #[error("the same block has replaced another member; submit the resolution again")]
     EpochEnded,
+    #[error("five banks have retired circuit_version")]
+    RetiredCircuit,
+    #[error("circuit_version is the only accepted circuit, so no payment would be valid without it")]
+    LastCircuit,
+    #[error("circuit_version is not the one that follows the ledger's newest ceremony")]
+    WrongCircuitVersion,
+    #[error("no ceremony is open for this circuit_version and the circuit of its verifying key")]
+    NoSuchCeremony,
 }

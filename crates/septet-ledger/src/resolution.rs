@@ -28,6 +28,10 @@ pub enum ResolutionAction {
     RemoveCourtKey { court_key: ResultPublicKey },
     /// Replaces any of a bank's keys, its name and its addresses, and ends the committee's epoch with this block.
     ReplaceMember(Box<MemberReplacement>),
+    /// Starts the ceremony that produces `circuit_version` for the constraint system with `circuit_hash`.
+    OpenCeremony { circuit_version: u8, circuit_hash: Digest },
+    /// Rejects every later payment with `circuit_version`. Notes belong to no circuit, so all stay spendable.
+    RetireCircuit { circuit_version: u8 },
 }
 
 /// A proposed change. It applies at most once.

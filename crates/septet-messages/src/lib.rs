@@ -4,6 +4,7 @@ mod block;
 mod consensus;
 pub mod console;
 pub mod custodian;
+pub mod proving_key;
 pub mod validator;
 pub mod worker;
 mod worker_pool;

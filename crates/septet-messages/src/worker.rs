@@ -7,6 +7,7 @@ use septet_ledger::{
     batch::{Batch, BatchError, BatchHeader, MAX_BATCH_BYTES},
 };
 
+use super::proving_key::ProvingKeyPart;
 pub use super::worker_pool::{SubmitError, WorkerPool, select_worker_index};
 use septet_link::{CallerLimits, Protocol};
 
@@ -53,6 +54,10 @@ pub enum WorkerRequest {
     },
     /// From any worker: return the batch with this digest and its proofs, if it is acknowledged and not yet executed.
     GetBatch(Digest),
+    /// From any worker: return the part at `offset` of the proving key with `hash`.
+    GetProvingKeyPart { hash: Digest, offset: u64 },
+    /// From the same bank: store a proving key, whose parts arrive in order. [`WorkerResponse::Pending`] asks for the next.
+    StoreProvingKeyPart(ProvingKeyPart),
 }
 
 /// A worker's response.
@@ -85,4 +90,8 @@ pub enum WorkerResponse {
     BodiesList(Vec<Vec<u8>>),
     /// The order waits for the end of the freeze interval, and can no longer fail. Submit it again for its certificate.
     Queued,
+    /// Answers [`WorkerRequest::GetProvingKeyPart`].
+    ProvingKeyPart(ProvingKeyPart),
+    /// The worker has the whole proving key on its disk.
+    ProvingKeyStored,
 }

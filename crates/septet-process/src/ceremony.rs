@@ -1,22 +1,53 @@
 //! One bank's part in the ceremony. All of its state derives from the ledger, so it can stop and start at any point.
 
 use crate::BankConnection;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use septet_ceremony::{Board, BoardEvent, Ceremony, CeremonyResult, Message, Phase};
 use septet_config::{BankDirectory, files};
 use septet_crypto::{BankId, QUORUM, SigningKey};
 use septet_ledger::{
     Approvable, Approved, BankAction, Operation, Rejection, Role, Sequence, SignedAction,
-    view::{GetStatus, ListEntries, PublicParameters, TypedQuery},
+    view::{CeremonyOpening, GetCircuitHistory, GetStatus, ListCeremonyEntries, PublicParameters, TypedQuery},
 };
-use septet_messages::worker::SubmitError;
-use septet_proof::circuit::ConstraintSystem;
+use septet_messages::{proving_key::upload_proving_key, worker::SubmitError};
+use septet_proof::{
+    CIRCUIT_VERSION,
+    circuit::{Circuit, UnsupportedCircuit},
+};
 use std::time::{Duration, Instant};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the bank may be unable to answer or commit before the command fails.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(120);
+
+async fn run_query<Q: TypedQuery + Clone>(connection: &BankConnection, query: Q) -> Result<Q::Output> {
+    let deadline = Instant::now() + OUTAGE_TIMEOUT;
+    loop {
+        match connection.validator.run_query(query.clone(), QUERY_TIMEOUT).await {
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
+            result => return result.context("this bank's validator does not answer; see `septet bank status`"),
+        }
+    }
+}
+
+async fn find_ceremony(
+    directory: &BankDirectory,
+    connection: &BankConnection,
+    circuit_version: Option<u8>,
+) -> Result<CeremonyOpening> {
+    let history = run_query(connection, GetCircuitHistory).await?;
+    let circuit_version = circuit_version.unwrap_or(history.get_newest_ceremony().circuit_version);
+    if circuit_version == CIRCUIT_VERSION {
+        ensure!(
+            directory.genesis.test_network.is_none(),
+            "a test network has circuit version 1 in genesis; open a ceremony with `septet resolution propose ceremony`"
+        );
+        return Ok(CeremonyOpening::FIRST);
+    }
+    let opening = history.ceremonies.into_iter().find(|opening| opening.circuit_version == circuit_version);
+    opening.with_context(|| format!("the ledger has no ceremony for circuit version {circuit_version}"))
+}
 
 /// A bank's reader and writer of the ceremony's messages.
 pub struct Participant<'a> {
@@ -30,21 +61,27 @@ pub struct Participant<'a> {
 }
 
 impl<'a> Participant<'a> {
-    /// Joins the ceremony for `system`. `report_progress` gets one line of text for each step.
-    pub fn new(
+    /// Joins the ceremony of `circuit_version`, or the newest one, whose circuit must be among `circuits`.
+    ///
+    /// `report_progress` gets one line of text for each step.
+    pub async fn join_ceremony(
         directory: &'a BankDirectory,
         connection: BankConnection,
-        system: ConstraintSystem,
+        circuit_version: Option<u8>,
+        circuits: &[Circuit],
         report_progress: &'a dyn Fn(&str),
     ) -> Result<Self> {
-        ensure!(directory.genesis.test_network.is_none(), "a test network has its parameters in genesis");
         files::create_private_directory(&directory.get_parameters_directory())?;
+        let approval_key = directory.secrets.read_approval_key()?;
+        let opening = find_ceremony(directory, &connection, circuit_version).await?;
+        let circuit = circuits.iter().find(|circuit| circuit.hash == opening.circuit_hash);
+        let system = (circuit.ok_or(UnsupportedCircuit(opening.circuit_hash))?.synthesize_system)();
         Ok(Self {
             directory,
             connection,
-            approval_key: directory.secrets.read_approval_key()?,
-            board: Board::new(Ceremony::new(directory.genesis.clone(), system)),
-            next_sequence: Sequence(0),
+            approval_key,
+            board: Board::new(Ceremony::new(directory.genesis.clone(), opening.circuit_version, system)),
+            next_sequence: opening.first_sequence,
             turn_started_at: Instant::now(),
             report_progress,
         })
@@ -57,13 +94,18 @@ impl<'a> Participant<'a> {
 
     /// Contributes in this bank's turns, installs the parameters, and returns once the ledger has them.
     pub async fn complete_ceremony(&mut self, turn_timeout: Duration) -> Result<CeremonyResult> {
-        (self.report_progress)(&format!("Reading the ceremony from the ledger.{}", self.describe_turn()));
+        let circuit_version = self.board.get_circuit_version();
+        let turn = self.describe_turn();
+        (self.report_progress)(&format!("Reading the ceremony of circuit version {circuit_version}.{turn}"));
         loop {
             self.poll_ledger().await?;
             if self.board.get_ceremony().get_phase() == Phase::Complete {
                 break;
             }
-            ensure!(!self.board.is_closed(), "the ledger has parameters, but its ceremony is incomplete");
+            ensure!(
+                !self.board.is_closed(),
+                "the ledger has closed this ceremony before it was complete; see `septet ceremony status`"
+            );
             let turn_count = self.board.count_earlier_turns(self.directory.get_bank());
             if turn_count.is_some_and(|count| self.turn_started_at.elapsed() >= turn_timeout * count as u32) {
                 self.post_contribution().await?;
@@ -73,23 +115,15 @@ impl<'a> Participant<'a> {
         let (result, transcript) = (ceremony.finish()?, ceremony.get_transcript().to_bytes());
         let key_path = self.directory.get_proving_key_path(&result.circuit.proving_key_hash);
         files::write_public_file(&key_path, &result.proving_key)?;
-        files::write_public_file(&key_path.with_file_name("ceremony.transcript"), &transcript)?;
+        let suffix = if circuit_version == CIRCUIT_VERSION { String::new() } else { format!("-{circuit_version}") };
+        files::write_public_file(&key_path.with_file_name(format!("ceremony{suffix}.transcript")), &transcript)?;
+        self.upload_proving_key(&result.proving_key).await?;
         self.commit_parameters(&result).await?;
         Ok(result)
     }
 
-    async fn run_query<Q: TypedQuery + Clone>(&self, query: Q) -> Result<Q::Output> {
-        let deadline = Instant::now() + OUTAGE_TIMEOUT;
-        loop {
-            match self.connection.validator.run_query(query.clone(), QUERY_TIMEOUT).await {
-                Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
-                result => return result.context("this bank's validator does not answer; see `septet bank status`"),
-            }
-        }
-    }
-
     async fn fetch_parameters(&self) -> Result<PublicParameters> {
-        let status = self.run_query(GetStatus).await?;
+        let status = run_query(&self.connection, GetStatus).await?;
         status.verify(&self.directory.genesis)?;
         Ok(status.parameters)
     }
@@ -100,7 +134,7 @@ impl<'a> Participant<'a> {
     }
 
     fn report_event(&self, posting_bank: BankId, event: &BoardEvent) {
-        let contributions = &self.board.get_ceremony().get_transcript().0;
+        let contributions = &self.board.get_ceremony().get_transcript().contributions;
         let (number, count) = (contributions.len(), Ceremony::CONTRIBUTION_COUNT);
         let description = match event {
             BoardEvent::Extended => {
@@ -123,13 +157,12 @@ impl<'a> Participant<'a> {
     /// Applies the ledger's new parts, and returns whether they extend the transcript.
     async fn read_new_parts(&mut self) -> Result<bool> {
         let mut is_extended = false;
-        while !self.board.is_closed() {
-            let entries = self.run_query(ListEntries { first_sequence: self.next_sequence, max_count: 1024 }).await?;
-            if entries.is_empty() {
-                break;
-            }
-            self.next_sequence.0 += entries.len() as u64;
-            for (_, operation) in entries {
+        // Under load the ledger grows faster than an empty page could be reached.
+        let end = run_query(&self.connection, GetStatus).await?.certified_checkpoint.checkpoint.entry_count;
+        while !self.board.is_closed() && self.next_sequence.0 < end {
+            let page = run_query(&self.connection, ListCeremonyEntries { first_sequence: self.next_sequence }).await?;
+            self.next_sequence = page.next_sequence;
+            for (_, operation) in page.entries {
                 let Some(event) = self.board.apply_operation(&operation, &mut rand::rng()) else { continue };
                 if let Operation::Bank(SignedAction { bank, .. }) = operation {
                     self.report_event(bank, &event);
@@ -148,39 +181,66 @@ impl<'a> Participant<'a> {
         let mut rng = rand::rand_core::UnwrapErr(rand::rngs::SysRng);
         let contribution = self.board.get_ceremony().contribute(self.directory.get_bank(), &key, &mut rng);
         let is_stale = self.read_new_parts().await?;
-        if is_stale { Ok(()) } else { self.post_parts(Message::Contribution(contribution).encode_parts()).await }
+        let parts = Message::Contribution(contribution).encode_parts(self.board.get_circuit_version());
+        if is_stale { Ok(()) } else { self.post_parts(parts).await }
     }
 
-    /// Posts `parts`, and returns once the board has applied them or the ledger has its parameters.
+    /// Posts `parts`, and returns once the board has applied them or is closed.
     pub async fn post_parts(&mut self, parts: Vec<Vec<u8>>) -> Result<()> {
         let (ledger_id, bank) = (self.directory.genesis.get_ledger_id(), self.directory.get_bank());
         for part in parts {
+            if self.board.is_closed() {
+                break;
+            }
             let action = SignedAction::sign(&ledger_id, bank, BankAction::PostCeremonyPart(part), &self.approval_key);
             let result = self.connection.workers.submit_operation(Operation::Bank(action), OUTAGE_TIMEOUT).await;
             let is_closed = matches!(result, Err(SubmitError::Rejected(Rejection::CeremonyClosed)));
-            if is_closed && !self.fetch_parameters().await?.circuits.is_empty() {
-                return Ok(());
+            if is_closed {
+                self.read_new_parts().await?;
+                if self.board.is_closed() {
+                    break;
+                }
             }
             result.context("cannot post to the ledger")?;
         }
         self.read_new_parts().await.map(drop)
     }
 
-    async fn commit_parameters(&mut self, result: &CeremonyResult) -> Result<()> {
-        (self.report_progress)("The parameters are installed. Waiting until five banks have approved them.");
-        self.post_parts(Message::Approval(result.resolution.sign_approval(&self.approval_key)).encode_parts()).await?;
-        loop {
-            let parameters = self.fetch_parameters().await?;
-            if let Some(circuit) = parameters.circuits.first() {
-                ensure!(*circuit == result.circuit, "the ledger's parameters are not those of its ceremony");
+    /// Precedes the approval, so that wallets can download the key from three honest banks once the ledger has it.
+    async fn upload_proving_key(&self, key: &[u8]) -> Result<()> {
+        let deadline = Instant::now() + OUTAGE_TIMEOUT;
+        while Instant::now() < deadline {
+            let mut is_stored = false;
+            for worker in self.connection.workers.get_clients() {
+                is_stored |= upload_proving_key(worker, key).await;
+            }
+            if is_stored {
                 return Ok(());
             }
-            self.poll_ledger().await?;
-            let approvals = self.board.collect_approvals(&result.resolution, &parameters.approval_keys);
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        bail!("no worker of this bank has stored the proving key; see `septet bank status`")
+    }
+
+    async fn commit_parameters(&mut self, result: &CeremonyResult) -> Result<()> {
+        (self.report_progress)("The parameters are installed. Waiting until five banks have approved them.");
+        let approval = Message::Approval(result.resolution.sign_approval(&self.approval_key));
+        self.post_parts(approval.encode_parts(self.board.get_circuit_version())).await?;
+        loop {
+            match self.board.get_closing_resolution() {
+                Some(resolution) if resolution.action == result.resolution.action => return Ok(()),
+                Some(_) => {
+                    bail!("the ledger has closed this ceremony without its parameters; see `septet ceremony status`")
+                }
+                None => {}
+            }
+            let approval_keys = self.fetch_parameters().await?.approval_keys;
+            let approvals = self.board.collect_approvals(&result.resolution, &approval_keys);
             if approvals.has_quorum() {
                 let operation = Operation::Resolution(Approved { content: result.resolution.clone(), approvals });
                 self.connection.workers.submit_operation(operation, OUTAGE_TIMEOUT).await?;
             }
+            self.poll_ledger().await?;
         }
     }
 }

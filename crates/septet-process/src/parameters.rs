@@ -18,7 +18,7 @@ pub(crate) fn verify_proof_parameters(directory: &BankDirectory) -> Result<()> {
         if path.extension().is_some_and(|extension| extension == "proving-key") {
             let hash = ProvingKey::hash_bytes(&files::read_file(&path)?);
             let is_intact = path == directory.get_proving_key_path(&hash);
-            ensure!(is_intact, "{} has hash {hash}; copy the file again from another bank", path.display());
+            ensure!(is_intact, "{} has hash {hash}; delete it, and a worker downloads it again", path.display());
         }
     }
     Ok(())

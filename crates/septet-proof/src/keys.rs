@@ -1,6 +1,9 @@
 //! Groth16 parameters and their encodings.
 
-use crate::{PublicInputs, circuit::ConstraintSystem};
+use crate::{
+    PublicInputs,
+    circuit::{Circuit, ConstraintSystem},
+};
 use blstrs::{Bls12, G1Affine, G2Affine, pairing};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ff::Field;
@@ -13,25 +16,44 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-const FORMAT_VERSION: u8 = 1;
+/// The format of the keys of [`Circuit::FIRST`].
+const FIRST_CIRCUIT_FORMAT: u8 = 1;
+/// The format of all other keys, in which the circuit's hash follows this byte.
+const NAMED_CIRCUIT_FORMAT: u8 = 2;
 
-fn read_version(reader: &mut impl io::Read) -> io::Result<()> {
+fn encode_header(circuit_hash: &Digest) -> Vec<u8> {
+    if *circuit_hash == Circuit::FIRST.hash {
+        vec![FIRST_CIRCUIT_FORMAT]
+    } else {
+        septet_crypto::encode(&(NAMED_CIRCUIT_FORMAT, circuit_hash))
+    }
+}
+
+/// Returns the hash of the key's circuit.
+fn read_header(reader: &mut impl io::Read) -> io::Result<Digest> {
     match u8::deserialize_reader(reader)? {
-        FORMAT_VERSION => Ok(()),
-        version => Err(DecodeError::new(format!("key format version is {version}, expected {FORMAT_VERSION}")).into()),
+        FIRST_CIRCUIT_FORMAT => Ok(Circuit::FIRST.hash),
+        NAMED_CIRCUIT_FORMAT => match Digest::deserialize_reader(reader)? {
+            hash if hash == Circuit::FIRST.hash => {
+                Err(DecodeError::new("key format version is 2, expected 1 for the first circuit").into())
+            }
+            hash => Ok(hash),
+        },
+        version => Err(DecodeError::new(format!("key format version is {version}, expected 1 or 2")).into()),
     }
 }
 
 /// The parameters that verify payment proofs. Every point is in its subgroup, and the key is not degenerate.
 #[derive(Clone)]
 pub struct VerifyingKey {
+    circuit_hash: Digest,
     points: Arc<groth16::VerifyingKey<Bls12>>,
     batch_verifier: Arc<OnceLock<BatchVerifier>>,
 }
 
 impl PartialEq for VerifyingKey {
     fn eq(&self, other: &Self) -> bool {
-        self.points == other.points
+        self.circuit_hash == other.circuit_hash && self.points == other.points
     }
 }
 
@@ -40,6 +62,16 @@ impl Eq for VerifyingKey {}
 septet_crypto::impl_hex_format!(VerifyingKey);
 
 impl VerifyingKey {
+    /// Returns the [hash](Circuit::hash) of the key's circuit.
+    pub fn get_circuit_hash(&self) -> Digest {
+        self.circuit_hash
+    }
+
+    /// Returns [`Self::get_circuit_hash`] of the key that `bytes` encodes, without decoding its points.
+    pub fn read_circuit_hash(mut bytes: &[u8]) -> Result<Digest, DecodeError> {
+        read_header(&mut bytes).map_err(DecodeError::new)
+    }
+
     /// Returns the key's points.
     pub fn points(&self) -> &groth16::VerifyingKey<Bls12> {
         &self.points
@@ -50,13 +82,9 @@ impl VerifyingKey {
     pub fn get_batch_verifier(&self) -> &BatchVerifier {
         self.batch_verifier.get_or_init(|| BatchVerifier::new(BackendKind::detect(), &self.points))
     }
-}
-
-impl TryFrom<groth16::VerifyingKey<Bls12>> for VerifyingKey {
-    type Error = DecodeError;
 
     /// Rejects the keys that a skipped or misapplied contribution leaves, under which anyone can forge a proof.
-    fn try_from(key: groth16::VerifyingKey<Bls12>) -> Result<Self, DecodeError> {
+    pub fn new(circuit_hash: Digest, key: groth16::VerifyingKey<Bls12>) -> Result<Self, DecodeError> {
         let expected_count = PublicInputs::COUNT + 1;
         if key.ic.len() != expected_count {
             return Err(DecodeError::new(format!(
@@ -75,7 +103,7 @@ impl TryFrom<groth16::VerifyingKey<Bls12>> for VerifyingKey {
         if !has_same_exponent(&key.beta_g1, &key.beta_g2) || !has_same_exponent(&key.delta_g1, &key.delta_g2) {
             return Err(DecodeError::new("verifying key is inconsistent: beta or delta differs between G1 and G2"));
         }
-        Ok(Self { points: Arc::new(key), batch_verifier: Arc::default() })
+        Ok(Self { circuit_hash, points: Arc::new(key), batch_verifier: Arc::default() })
     }
 }
 
@@ -87,7 +115,7 @@ fn has_trivial_relation<P: CurveAffine>(points: &[P]) -> bool {
 
 impl BorshSerialize for VerifyingKey {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(&[FORMAT_VERSION])?;
+        writer.write_all(&encode_header(&self.circuit_hash))?;
         self.points.write(writer)
     }
 }
@@ -96,8 +124,8 @@ impl BorshDeserialize for VerifyingKey {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         /// Uncompressed points and one length. The limit bounds the work that a false length can cause.
         const ENCODED_SIZE: usize = (PublicInputs::COUNT + 4) * 96 + 3 * 192 + 4;
-        read_version(reader)?;
-        Ok(groth16::VerifyingKey::read(io::Read::take(reader, ENCODED_SIZE as u64))?.try_into()?)
+        let circuit_hash = read_header(reader)?;
+        Ok(Self::new(circuit_hash, groth16::VerifyingKey::read(io::Read::take(reader, ENCODED_SIZE as u64))?)?)
     }
 }
 
@@ -111,8 +139,20 @@ pub struct ProvingKey {
 }
 
 impl ProvingKey {
-    fn new(parameters: groth16::Parameters<Bls12>, density: Density) -> Result<Self, DecodeError> {
-        Ok(Self { verifying_key: parameters.vk.clone().try_into()?, parameters, density })
+    /// The largest encoding that a wallet or a bank downloads.
+    pub const MAX_ENCODED_SIZE: usize = 256 << 20;
+
+    /// Returns the key of `system` with `parameters`, unless they are degenerate.
+    pub fn new(system: &ConstraintSystem, parameters: groth16::Parameters<Bls12>) -> Result<Self, DecodeError> {
+        Self::from_parts(system.compute_hash(), parameters, compute_density(system))
+    }
+
+    fn from_parts(
+        circuit_hash: Digest,
+        parameters: groth16::Parameters<Bls12>,
+        density: Density,
+    ) -> Result<Self, DecodeError> {
+        Ok(Self { verifying_key: VerifyingKey::new(circuit_hash, parameters.vk.clone())?, parameters, density })
     }
 
     /// Returns the key's points.
@@ -132,8 +172,8 @@ impl ProvingKey {
 
     /// Returns the versioned encoding, with uncompressed points.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes =
-            borsh::to_vec(&(FORMAT_VERSION, &self.density.a, &self.density.b)).expect("lengths fit 32 bits");
+        let mut bytes = encode_header(&self.verifying_key.circuit_hash);
+        (&self.density.a, &self.density.b).serialize(&mut bytes).expect("lengths fit 32 bits");
         self.parameters.write(&mut bytes).expect("writing to a vector succeeds");
         bytes
     }
@@ -150,16 +190,9 @@ impl ProvingKey {
         if hash != *expected_hash {
             return Err(DecodeError::new(format!("proving key has hash {hash}, expected {expected_hash}")));
         }
-        let (a, b) = read_version(&mut bytes).and_then(|()| <_>::deserialize(&mut bytes)).map_err(DecodeError::new)?;
-        Self::new(read_parameters(&mut bytes).map_err(DecodeError::new)?, Density { a, b })
-    }
-}
-
-impl TryFrom<groth16::Parameters<Bls12>> for ProvingKey {
-    type Error = DecodeError;
-
-    fn try_from(parameters: groth16::Parameters<Bls12>) -> Result<Self, DecodeError> {
-        Self::new(parameters, compute_density(&ConstraintSystem::synthesize()))
+        let circuit_hash = read_header(&mut bytes).map_err(DecodeError::new)?;
+        let (a, b) = <_>::deserialize(&mut bytes).map_err(DecodeError::new)?;
+        Self::from_parts(circuit_hash, read_parameters(&mut bytes).map_err(DecodeError::new)?, Density { a, b })
     }
 }
 

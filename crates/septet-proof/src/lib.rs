@@ -12,12 +12,12 @@ mod witness;
 
 pub use keys::{ProvingKey, VerifyingKey};
 pub use proof::Proof;
-pub use prover::{ProveError, prove};
+pub use prover::{ProveError, prove, prove_circuit};
 pub use public_inputs::PublicInputs;
 pub use sample::generate_sample_payment;
-pub use setup::{Trapdoor, evaluate_polynomials, generate_test_parameters};
+pub use setup::{Trapdoor, evaluate_polynomials, generate_circuit_test_parameters, generate_test_parameters};
 pub use verifier::{find_invalid_proofs, verify_batch};
 pub use witness::{PaymentEffects, SpentNote, Witness};
 
-/// The `circuit_version` of payments that use this circuit.
+/// The `circuit_version` of a ledger's first parameters. Each later ceremony takes the next number.
 pub const CIRCUIT_VERSION: u8 = 1;

@@ -1,7 +1,7 @@
 //! Parameter generation by one process, for test networks only: whoever knows the trapdoor can forge proofs.
 
 use crate::ProvingKey;
-use crate::circuit::{ConstraintSystem, DOMAIN_SIZE, INPUT_VARIABLE_COUNT};
+use crate::circuit::{Circuit, ConstraintSystem, INPUT_VARIABLE_COUNT};
 use ff::{BatchInvert, Field, PrimeField};
 use group::CurveAffine;
 use rand_core::CryptoRng;
@@ -34,17 +34,23 @@ impl Trapdoor {
     }
 }
 
-/// Computes the parameters of `trapdoor` over the standard generators, in variable time.
+/// Calls [`generate_circuit_test_parameters`] for [`Circuit::FIRST`].
+pub fn generate_test_parameters(trapdoor: &Trapdoor) -> ProvingKey {
+    generate_circuit_test_parameters(&(Circuit::FIRST.synthesize_system)(), trapdoor)
+}
+
+/// Computes the parameters of `system` and `trapdoor` over the standard generators, in variable time.
 ///
 /// # Panics
 ///
 /// If the trapdoor is degenerate, which a random one is not.
-pub fn generate_test_parameters(trapdoor: &Trapdoor) -> ProvingKey {
+pub fn generate_circuit_test_parameters(system: &ConstraintSystem, trapdoor: &Trapdoor) -> ProvingKey {
+    let domain_size = system.get_domain_size();
     let Trapdoor { tau, alpha, beta, gamma, delta } = *trapdoor;
     let [inverse_gamma, inverse_delta] = [gamma, delta].map(|scalar| scalar.invert().expect("trapdoor has no zero"));
     let backend = BackendKind::detect();
     let ([a, b, c], (g1, g2)) = rayon::join(
-        || evaluate_polynomials(&ConstraintSystem::synthesize(), tau),
+        || evaluate_polynomials(system, tau),
         || (Generator::new(get_g1_arithmetic(backend)), Generator::new(get_g2_arithmetic(backend))),
     );
     let combine_terms = |index: usize| beta * a[index] + alpha * b[index] + c[index];
@@ -60,19 +66,21 @@ pub fn generate_test_parameters(trapdoor: &Trapdoor) -> ProvingKey {
     };
     let parameters = groth16::Parameters {
         vk,
-        h: g1.multiply_all(list_powers(evaluate_vanishing(tau) * inverse_delta, tau).take(DOMAIN_SIZE - 1).collect()),
+        h: g1.multiply_all(
+            list_powers(evaluate_vanishing(tau, domain_size) * inverse_delta, tau).take(domain_size - 1).collect(),
+        ),
         l: g1.multiply_all((INPUT_VARIABLE_COUNT..a.len()).map(|index| combine_terms(index) * inverse_delta).collect()),
         a: g1.multiply_all(list_nonzero(&a)),
         b_g1: g1.multiply_all(list_nonzero(&b)),
         b_g2: g2.multiply_all(list_nonzero(&b)),
     };
-    parameters.try_into().expect("trapdoor is not degenerate")
+    ProvingKey::new(system, parameters).expect("trapdoor is not degenerate")
 }
 
 /// Returns, for each of the three matrices, every variable's polynomial at `tau`.
 pub fn evaluate_polynomials(system: &ConstraintSystem, tau: Scalar) -> [Vec<Scalar>; 3] {
     let mut evaluations = std::array::from_fn(|_| vec![Scalar::ZERO; system.variable_count]);
-    for (row, basis) in system.rows.iter().zip(evaluate_lagrange_basis(tau)) {
+    for (row, basis) in system.rows.iter().zip(evaluate_lagrange_basis(tau, system.get_domain_size())) {
         for (combination, values) in row.iter().zip(&mut evaluations) {
             for &(index, coefficient) in &combination.0 {
                 values[index] += coefficient * basis;
@@ -83,17 +91,19 @@ pub fn evaluate_polynomials(system: &ConstraintSystem, tau: Scalar) -> [Vec<Scal
 }
 
 /// Returns `L_i(tau) = (tau^n - 1) * w^i / (n * (tau - w^i))` for each element `w^i` of the domain.
-fn evaluate_lagrange_basis(tau: Scalar) -> impl Iterator<Item = Scalar> {
-    let root = Scalar::ROOT_OF_UNITY.pow_vartime([(1 << Scalar::S) / DOMAIN_SIZE as u64]);
-    let size = Scalar::from(DOMAIN_SIZE as u64);
+fn evaluate_lagrange_basis(tau: Scalar, domain_size: usize) -> impl Iterator<Item = Scalar> {
+    let root = Scalar::ROOT_OF_UNITY.pow_vartime([(1 << Scalar::S) / domain_size as u64]);
+    let size = Scalar::from(domain_size as u64);
     let mut denominators: Vec<_> =
-        list_powers(Scalar::ONE, root).take(DOMAIN_SIZE).map(|power| size * (tau - power)).collect();
+        list_powers(Scalar::ONE, root).take(domain_size).map(|power| size * (tau - power)).collect();
     denominators.iter_mut().batch_invert();
-    list_powers(evaluate_vanishing(tau), root).zip(denominators).map(|(numerator, inverse)| numerator * inverse)
+    list_powers(evaluate_vanishing(tau, domain_size), root)
+        .zip(denominators)
+        .map(|(numerator, inverse)| numerator * inverse)
 }
 
-fn evaluate_vanishing(tau: Scalar) -> Scalar {
-    tau.pow_vartime([DOMAIN_SIZE as u64]) - Scalar::ONE
+fn evaluate_vanishing(tau: Scalar, domain_size: usize) -> Scalar {
+    tau.pow_vartime([domain_size as u64]) - Scalar::ONE
 }
 
 fn list_powers(first: Scalar, ratio: Scalar) -> impl Iterator<Item = Scalar> {

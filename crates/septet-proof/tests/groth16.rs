@@ -4,8 +4,8 @@ use blstrs::{Bls12, G1Affine, G2Affine};
 use group::CurveAffine;
 use septet_crypto::{Digest, decode, encode};
 use septet_proof::{
-    Proof, ProvingKey, PublicInputs, Trapdoor, VerifyingKey, find_invalid_proofs, generate_sample_payment,
-    generate_test_parameters, prove, verify_batch,
+    Proof, ProvingKey, PublicInputs, Trapdoor, VerifyingKey, circuit::Circuit, find_invalid_proofs,
+    generate_sample_payment, generate_test_parameters, prove, verify_batch,
 };
 use sha2::{Digest as _, Sha256};
 use std::sync::LazyLock;
@@ -74,7 +74,7 @@ fn rejects_degenerate_parameters() {
     for (index, apply_change) in changes.iter().enumerate() {
         let mut points = KEY.verifying_key().points().clone();
         apply_change(&mut points);
-        assert!(VerifyingKey::try_from(points).is_err(), "change {index}");
+        assert!(VerifyingKey::new(Circuit::FIRST.hash, points).is_err(), "change {index}");
     }
     assert!(ProvingKey::from_bytes(&KEY.to_bytes(), &Digest::default()).is_err());
 }

@@ -45,6 +45,11 @@ pub enum WalletError {
     Rejected(ApiError),
     #[error("cannot create the proof: {0}")]
     Proof(String),
+    #[error(
+        "the ledger requires circuit version {circuit_version}, which this software lacks; upgrade it, and repeat the \
+         command. The wallet's funds are not affected"
+    )]
+    UnsupportedCircuit { circuit_version: u8 },
 }
 
 impl From<anyhow::Error> for WalletError {
@@ -77,6 +82,7 @@ impl WalletError {
             Self::Pending(_) => "pending",
             Self::Rejected(_) => "rejected",
             Self::Proof(_) => "proof_failure",
+            Self::UnsupportedCircuit { .. } => "unsupported_circuit",
         }
     }
 }

@@ -11,7 +11,7 @@ use septet_bench::{
 };
 use septet_config::BankDirectory;
 use septet_process::ProcessOptions;
-use septet_proof::circuit::ConstraintSystem;
+use septet_proof::circuit::Circuit;
 use std::{fs::File, io::Write, path::PathBuf, process::ExitCode};
 
 /// Threads that send payments. More would only add wake-ups; use more generators instead.
@@ -95,7 +95,7 @@ impl Command {
             Self::FaultyBank { behavior, role, options } => behavior.run_process(&role, &options),
             Self::FaultyCeremony { phase_1_fault, phase_2_fault, directory } => {
                 let directory = BankDirectory::open(&directory)?;
-                cheat_in_ceremony(&directory, ConstraintSystem::synthesize(), [phase_1_fault, phase_2_fault])
+                cheat_in_ceremony(&directory, Circuit::SUPPORTED, [phase_1_fault, phase_2_fault])
             }
         }?;
         Ok(ExitCode::SUCCESS)

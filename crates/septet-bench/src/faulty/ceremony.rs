@@ -7,7 +7,7 @@ use septet_config::BankDirectory;
 use septet_crypto::{BANK_COUNT, BankId, Digest, SigningKey};
 use septet_ledger::{Approvable, ResolutionAction, Role};
 use septet_process::{BankConnection, Participant};
-use septet_proof::circuit::ConstraintSystem;
+use septet_proof::circuit::Circuit;
 
 const G1_SIZE: usize = blstrs::G1Affine::compressed_size();
 const G2_SIZE: usize = blstrs::G2Affine::compressed_size();
@@ -41,21 +41,19 @@ impl CeremonyFault {
         }
         let mut contribution = Contribution::sign(bank, parent_hash, payload, console_key);
         contribution.payload[0] ^= u8::from(self == Self::AlteredBytes);
-        let mut parts = Message::Contribution(contribution).encode_parts();
+        let mut parts = Message::Contribution(contribution).encode_parts(ceremony.get_transcript().circuit_version);
         parts.pop_if(|_| self == Self::WithheldPart);
         parts
     }
 }
 
-/// Posts one of `faults` in each phase of the ceremony for `system`, then approves other parameters than its result.
-pub fn cheat_in_ceremony(
-    directory: &BankDirectory,
-    system: ConstraintSystem,
-    faults: [CeremonyFault; 2],
-) -> Result<()> {
+/// Posts one of `faults` in each phase of the newest ceremony, whose circuit is among `circuits`, then approves other
+/// parameters than its result.
+pub fn cheat_in_ceremony(directory: &BankDirectory, circuits: &[Circuit], faults: [CeremonyFault; 2]) -> Result<()> {
     let (bank, console_key) = (directory.get_bank(), directory.read_signing_key(Role::Console)?);
     BankConnection::run(directory, Role::Console, async |connection| {
-        let mut participant = Participant::new(directory, connection, system, &|line| eprintln!("{line}"))?;
+        let mut participant =
+            Participant::join_ceremony(directory, connection, None, circuits, &|line| eprintln!("{line}")).await?;
         let mut pending_faults = faults.map(Some);
         loop {
             participant.poll_ledger().await?;
@@ -72,6 +70,8 @@ pub fn cheat_in_ceremony(
         result.resolution.action =
             ResolutionAction::AddCircuit { circuit: result.circuit, transcript_hash: result.transcript_hash };
         let approval = result.resolution.sign_approval(&directory.secrets.read_approval_key()?);
-        participant.post_parts(Message::Approval(approval).encode_parts()).await
+        participant
+            .post_parts(Message::Approval(approval).encode_parts(participant.get_board().get_circuit_version()))
+            .await
     })
 }

@@ -1,6 +1,6 @@
 //! The part of the ledger's state that the first release lacks.
 
-use super::{freeze_run::FreezeRun, members::Membership};
+use super::{CircuitHistory, freeze_run::FreezeRun, members::Membership};
 use crate::{CourtKeys, RuleSchedule, RuleVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
@@ -13,6 +13,8 @@ pub struct StateExtension {
     pub rules: RuleSchedule,
     /// The keys to which orders may send their results.
     pub court_keys: Arc<CourtKeys>,
+    /// The later ceremonies and the retired circuits.
+    pub circuits: Arc<CircuitHistory>,
     pub(super) freeze_run: Option<FreezeRun>,
     pub(super) membership: Arc<Membership>,
 }
@@ -23,6 +25,7 @@ impl StateExtension {
         Self {
             rules: RuleSchedule { current: rule_version, pending: None },
             court_keys: Arc::default(),
+            circuits: Arc::default(),
             freeze_run: None,
             membership: Arc::default(),
         }

@@ -5,6 +5,7 @@
 
 mod anchors;
 mod block;
+mod circuits;
 mod executor;
 mod extension;
 mod freeze_run;
@@ -20,6 +21,7 @@ mod state;
 
 pub use anchors::{ANCHOR_INTERVAL_MS, MIN_ANCHOR_INTERVAL_MS};
 pub use block::{Block, BlockError, BlockResult, OperationSource, Outcome, SequencedOperation};
+pub use circuits::{CeremonyOpening, CircuitHistory};
 pub use executor::{Executor, ExecutorSnapshot};
 pub use extension::StateExtension;
 pub use freezes::{ActiveFreeze, FreezeState};

@@ -8,18 +8,12 @@ use super::{
     state::require,
 };
 use crate::{
-    ApprovedOrder, ApprovedResolution, BankAction, CircuitParameters, Genesis, Operation, Order, OrderAction,
-    PaymentBody, Rejection, Resolution, ResolutionAction, RuleActivation, RuleVersion, SignedAction,
+    ApprovedOrder, ApprovedResolution, BankAction, Genesis, Operation, Order, OrderAction, PaymentBody, Rejection,
+    Resolution, ResolutionAction, RuleActivation, RuleVersion, SignedAction,
 };
 use septet_crypto::{BankId, Digest, LedgerId, OrderId, PublicKey};
 use septet_escrow::BadShareEvidence;
-use septet_proof::VerifyingKey;
 use std::sync::Arc;
-
-/// The most that one bank may post for the proof ceremony.
-const MAX_CEREMONY_BYTES: u64 = 128 << 20;
-/// The least that a part counts toward [`MAX_CEREMONY_BYTES`], which bounds the number of parts.
-const MIN_CEREMONY_PART_BYTES: u64 = 4 << 10;
 
 /// Evidence is slow to verify, so a bank can make execution verify invalid evidence only once in this period.
 const BLAME_SUSPENSION_MS: u64 = 60_000;
@@ -117,13 +111,6 @@ impl LedgerState {
         Ok(self.accept_operation())
     }
 
-    fn count_ceremony_part(&mut self, bank: BankId, part: &[u8]) -> Result<(), Rejection> {
-        let byte_count = self.ceremony_byte_counts[bank.to_index()] + MIN_CEREMONY_PART_BYTES.max(part.len() as u64);
-        require(self.parameters.circuits.is_empty() && byte_count <= MAX_CEREMONY_BYTES, Rejection::CeremonyClosed)?;
-        self.ceremony_byte_counts[bank.to_index()] = byte_count;
-        Ok(())
-    }
-
     /// The ledger holds one piece of evidence for each pair of a bank and a committed order.
     fn apply_blame(
         &mut self,
@@ -202,6 +189,10 @@ impl LedgerState {
             }
             ResolutionAction::Reshare => self.update_keys(KeyState::start_resharing)?,
             ResolutionAction::AddCircuit { circuit, .. } => self.add_circuit(circuit)?,
+            &ResolutionAction::OpenCeremony { circuit_version, circuit_hash } => {
+                self.open_ceremony(circuit_version, circuit_hash)?;
+            }
+            &ResolutionAction::RetireCircuit { circuit_version } => self.retire_circuit(circuit_version)?,
             ResolutionAction::RegisterCourtKey { court, court_key } => {
                 let bank_keys = self.list_bank_keys(genesis);
                 Arc::make_mut(&mut self.extension.court_keys).register_key(&bank_keys, court, *court_key)?;
@@ -225,14 +216,6 @@ impl LedgerState {
             self.parameters.approval_keys.contains(key) || self.get_committee(genesis).identify_key(key).is_some();
         require(!is_in_use, Rejection::InvalidResolution)?;
         Arc::make_mut(&mut self.parameters).approval_keys[bank.to_index()] = *key;
-        Ok(())
-    }
-
-    /// A circuit version never changes its parameters, so a verified proof stays valid.
-    fn add_circuit(&mut self, circuit: &CircuitParameters) -> Result<(), Rejection> {
-        require(self.parameters.get_circuit(circuit.circuit_version).is_none(), Rejection::InvalidResolution)?;
-        septet_crypto::decode::<VerifyingKey>(&circuit.verifying_key).map_err(|_| Rejection::InvalidResolution)?;
-        Arc::make_mut(&mut self.parameters).circuits.push(circuit.clone());
         Ok(())
     }
 

@@ -183,7 +183,7 @@ impl LedgerState {
     pub fn check_payment(&self, payment: &PaymentProbe) -> Result<(), Rejection> {
         require(payment.ledger_id == self.checkpoint.ledger_id, Rejection::WrongLedger)?;
         require(self.parameters.escrow_key.is_some(), Rejection::KeyNotReady)?;
-        require(self.parameters.get_circuit(payment.circuit_version).is_some(), Rejection::UnknownCircuit)?;
+        self.check_circuit(payment.circuit_version)?;
         let [first_key, second_key] = payment.nullifiers.each_ref().map(super::IndexKey::from_nullifier);
         require(first_key != second_key, Rejection::DuplicateNullifier)?;
         self.anchors.check_anchor(payment.anchor_time_ms, payment.anchor, self.checkpoint.time_ms)?;

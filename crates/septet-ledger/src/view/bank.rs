@@ -144,3 +144,7 @@ pub struct GetRules;
 /// Asks for the registered court keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GetCourtKeys;
+
+/// Asks for the later ceremonies and the retired circuits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GetCircuitHistory;

@@ -9,8 +9,8 @@ mod history;
 mod wallet;
 
 pub use crate::execution::{
-    ActiveFreeze, BadDealer, Blame, CompletedEpoch, Issuance, KeyState, OpenEpoch, OrderSummary, PaymentProbe,
-    PublicParameters,
+    ActiveFreeze, BadDealer, Blame, CeremonyOpening, CircuitHistory, CompletedEpoch, Issuance, KeyState, OpenEpoch,
+    OrderSummary, PaymentProbe, PublicParameters,
 };
 pub use actions::*;
 pub use bank::*;
@@ -116,6 +116,8 @@ define_queries! {
     GetIssuance -> [Issuance; BANK_COUNT],
     GetRules -> RuleSchedule,
     GetCourtKeys -> CourtKeys,
+    GetCircuitHistory -> CircuitHistory,
+    ListCeremonyEntries -> CeremonyPage,
     GetEntries -> ProvenEntries,
     ListEntries -> Vec<(LedgerEntry, Operation)>,
     ListCheckpoints -> Vec<Checkpoint>,

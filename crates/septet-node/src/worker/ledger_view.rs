@@ -66,6 +66,7 @@ impl LedgerView {
                 let known_roots = [Some(self.get_checkpoint().freeze_root), self.previous_freeze_root];
                 body.anchor_time_ms >= own_anchor_ms && !known_roots.contains(&Some(body.freeze_root))
             }
+            Rejection::UnknownCircuit => (own_anchor_ms..=latest_time_ms).contains(&body.anchor_time_ms),
             _ => false,
         }
     }

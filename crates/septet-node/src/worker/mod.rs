@@ -21,6 +21,7 @@ mod peer_payments;
 mod process;
 mod proof_keys;
 mod proposed_batches;
+mod proving_keys;
 mod queries;
 mod readiness;
 mod reads;
@@ -86,6 +87,7 @@ pub struct Worker<E: Environment> {
     peer_health: health::PeerHealth,
     metrics: metrics::WorkerMetrics,
     slowness: readiness::SlownessRecord,
+    proving_keys: proving_keys::ProvingKeyFiles,
     queries: queries::QueryQueue,
     reads: reads::ReadService,
     read_limits: fetch::ReadLimits,
@@ -119,6 +121,7 @@ impl<E: Environment> Worker<E> {
             peer_health: Default::default(),
             metrics: metrics::WorkerMetrics::register(),
             slowness: Default::default(),
+            proving_keys: Default::default(),
             queries: Default::default(),
             reads: reads::ReadService::new(config.thread_count),
             read_limits: Default::default(),
@@ -189,6 +192,10 @@ impl<E: Environment> Worker<E> {
             WorkerRequest::GetEvidence(origin) if is_own_bank => {
                 self.evidence.read_batch(origin).await.ok().map(WorkerResponse::Evidence)
             }
+            WorkerRequest::GetProvingKeyPart { hash, offset } if is_worker => {
+                self.serve_proving_key(bank, hash, offset).await.map(WorkerResponse::ProvingKeyPart)
+            }
+            WorkerRequest::StoreProvingKeyPart(part) if is_own_bank => self.receive_proving_key(part).await,
             _ => Some(WorkerResponse::Forbidden),
         };
         response.unwrap_or(WorkerResponse::Unavailable)

@@ -66,11 +66,13 @@ pub fn run_with_services<Fut: Future<Output = Result<Infallible>>>(
     run_process(&data_directory, config.thread_count.min(MAX_RUNTIME_THREAD_COUNT), |context| async move {
         let worker = Worker::open(context.child("worker"), config).await?;
         settings.read_cache_mib.into_iter().for_each(|size_mib| worker.reads.resize_caches(size_mib));
+        worker.proving_keys.directory.get_or_init(|| directory.clone());
         let server = HttpServer::bind(settings.wallet_listen, tls, HTTP_LIMITS)?;
         let (router, services) = create_services(context, worker.clone());
         tokio::select! {
             Err(error) = services => Err(error),
             never = server.serve(router) => match never {},
+            never = worker.fetch_proving_keys() => match never {},
             never = worker.report_readiness() => match never {},
         }
     })

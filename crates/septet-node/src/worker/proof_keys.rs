@@ -35,6 +35,15 @@ impl ProofKeys {
         Self { escrow_key: parameters.escrow_key, verifying_keys: keys.collect() }
     }
 
+    /// Adds the verifying keys of `previous`, which keeps their tables.
+    ///
+    /// A batch that is in flight at a retirement is thus still verified and acknowledged, so that its other payments
+    /// commit. Execution rejects those of the retired circuit.
+    pub fn inherit_keys(mut self, previous: Option<&Self>) -> Self {
+        self.verifying_keys.extend(previous.into_iter().flat_map(|previous| previous.verifying_keys.clone()));
+        self
+    }
+
     /// Returns `None` if a key for `body` is missing.
     pub fn create_item(&self, body: &PaymentBody, body_hash: Digest, proof: Proof) -> Option<ProofItem> {
         let escrow_key = self.escrow_key.filter(|_| self.verifying_keys.contains_key(&body.circuit_version))?;

@@ -146,7 +146,9 @@ impl<E: Environment> Worker<E> {
             _ => {
                 let status = self.get_own_validator().run_query(GetStatus, QUERY_TIMEOUT).await?;
                 let parameters = status.parameters.clone();
-                (status, run_blocking(&self.context, move || Arc::new(ProofKeys::new(&parameters))).await)
+                let previous = self.ledger.get_last_view().map(|view| view.keys.clone());
+                let decode_keys = move || Arc::new(ProofKeys::new(&parameters).inherit_keys(previous.as_deref()));
+                (status, run_blocking(&self.context, decode_keys).await)
             }
         };
         let previous_freeze_root = self.ledger.get_last_view().and_then(|view| {

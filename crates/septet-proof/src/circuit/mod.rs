@@ -6,6 +6,7 @@
 mod builder;
 mod curve;
 mod payment;
+mod registry;
 mod system;
 #[cfg(test)]
 mod tests;
@@ -14,6 +15,7 @@ mod uniqueness_tests;
 mod values;
 mod wire;
 
+pub use registry::{Circuit, UnsupportedCircuit};
 pub use system::{BellmanCircuit, ConstraintSystem};
 pub use wire::LinearCombination;
 

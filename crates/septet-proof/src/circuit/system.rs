@@ -24,6 +24,11 @@ impl ConstraintSystem {
         Self { variable_count: builder.assignment.variables.len(), rows: builder.rows }
     }
 
+    /// Returns the size of the evaluation domain.
+    pub fn get_domain_size(&self) -> usize {
+        self.rows.len().next_power_of_two()
+    }
+
     /// Returns a hash of every coefficient. Parameters belong to the circuit with this hash only.
     pub fn compute_hash(&self) -> Digest {
         let mut hasher = Hasher::new("septet/circuit/v1");

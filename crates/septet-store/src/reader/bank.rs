@@ -9,9 +9,9 @@ use septet_ledger::{
     execution::{IndexKey, KeyOrigin},
     view::{
         AccountStatus, CertifiedKeyState, CheckPayments, CommittedOperation, CommittedOrder, FindAccounts,
-        FindOperations, GetCourtKeys, GetIssuance, GetKeyState, GetOrder, GetRules, GetStatus, ListBlames, ListFreezes,
-        ListOrders, ListResolutions, MAX_QUERY_ITEMS, OperationStatus, PaymentCheck, PaymentProbe, ReferenceError,
-        ResolveReferences,
+        FindOperations, GetCircuitHistory, GetCourtKeys, GetIssuance, GetKeyState, GetOrder, GetRules, GetStatus,
+        ListBlames, ListFreezes, ListOrders, ListResolutions, MAX_QUERY_ITEMS, OperationStatus, PaymentCheck,
+        PaymentProbe, ReferenceError, ResolveReferences,
     },
 };
 
@@ -108,6 +108,12 @@ impl Answer for ListResolutions {
 impl Answer for ListBlames {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<Self::Output> {
         Ok(view.state.blames.to_vec())
+    }
+}
+
+impl Answer for GetCircuitHistory {
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<Self::Output> {
+        Ok((*view.state.extension.circuits).clone())
     }
 }
 

@@ -57,6 +57,8 @@ impl CertifiedView {
             Query::GetIssuance(query) => self.wrap_answer(query),
             Query::GetRules(query) => self.wrap_answer(query),
             Query::GetCourtKeys(query) => self.wrap_answer(query),
+            Query::GetCircuitHistory(query) => self.wrap_answer(query),
+            Query::ListCeremonyEntries(query) => self.wrap_answer(query),
             Query::GetEntries(query) => self.wrap_answer(query),
             Query::ListEntries(query) => self.wrap_answer(query),
             Query::ListCheckpoints(query) => self.wrap_answer(query),

@@ -1,17 +1,15 @@
 //! The rules for dealings, resolutions and blame.
 
 use crate::{consortium::*, test_bank::*};
-use rand::SeedableRng;
-use septet_crypto::{Amount, BankId, Digest, KeyEpoch, encode};
+use septet_crypto::{Amount, BankId, Digest, KeyEpoch};
 use septet_escrow::{BadShareEvidence, ChunkTargets, DecryptionKey, KeyShare};
 use septet_evidence::VerifiedOrder;
 use septet_ledger::{
-    Approvable, BankAction, CircuitParameters, Disclosure, GenesisContent, Height, Operation, OrderAction, Recipients,
-    Rejection, Resolution, ResolutionAction, SignedAction,
+    Approvable, BankAction, Disclosure, Height, Operation, OrderAction, Recipients, Rejection, Resolution,
+    ResolutionAction, SignedAction,
     execution::Outcome,
     view::{BadDealer, Blame, GetEntries, GetKeyState, ListBlames, ListResolutions},
 };
-use septet_proof::{Trapdoor, generate_test_parameters};
 
 /// Recovers the share of `owner` in the current epoch from the ledger, as a custodian does.
 pub fn recover_share(bank: &TestBank, owner: BankId, key: &DecryptionKey) -> KeyShare {
@@ -184,38 +182,6 @@ fn verifies_orders_approved_in_the_block_of_a_key_replacement() {
         let proof = bank.run_query(GetEntries { sequences, certified_checkpoint: None });
         assert_eq!(VerifiedOrder::verify(&bank.genesis, &proof).unwrap().get_entry(), &order_entry);
     }
-}
-
-#[test]
-fn adds_circuit_only_with_new_version_and_valid_key() {
-    let mut bank = TestBank::with_escrow_key();
-    let trapdoor = Trapdoor::generate(&mut rand_chacha::ChaCha20Rng::seed_from_u64(1));
-    let valid_key = encode(&generate_test_parameters(&trapdoor).verifying_key());
-    let create_action = |circuit_version, key: &[u8]| ResolutionAction::AddCircuit {
-        circuit: CircuitParameters {
-            circuit_version,
-            verifying_key: key.to_vec(),
-            proving_key_hash: Digest::default(),
-        },
-        transcript_hash: Digest::default(),
-    };
-    bank.assert_rejected(&bank.create_resolution(create_action(1, &valid_key)), Rejection::InvalidResolution);
-    bank.assert_rejected(&bank.create_resolution(create_action(2, &valid_key[1..])), Rejection::InvalidResolution);
-    bank.assert_accepted(&bank.create_resolution(create_action(2, &valid_key)));
-    assert_eq!(bank.store.get_state().parameters.get_circuit(2).unwrap().verifying_key, valid_key);
-}
-
-#[test]
-fn accepts_bounded_ceremony_parts_only_without_a_circuit() {
-    let create_part = |bank: &TestBank, size| bank.sign_action(BankAction::PostCeremonyPart(vec![0; size]));
-    let mut bank = TestBank::at_genesis();
-    bank.assert_rejected(&create_part(&bank, 1), Rejection::CeremonyClosed);
-
-    let genesis = GenesisContent { test_network: None, ..(*bank.genesis).clone() }.try_into().unwrap();
-    let mut bank = TestBank::open(Default::default(), &genesis).unwrap();
-    bank.assert_accepted(&create_part(&bank, (128 << 20) - 4_096));
-    bank.assert_accepted(&create_part(&bank, 1));
-    bank.assert_rejected(&create_part(&bank, 2), Rejection::CeremonyClosed);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod archive;
 mod bank_actions;
 mod base_state;
+mod circuits;
 mod consortium;
 mod freezes;
 mod index_repair;

@@ -7,13 +7,14 @@ use crate::state::PendingPayment;
 use crate::{Destination, Instruction, Memo, Result, Transfer, WalletError};
 use septet_crypto::{Amount, EscrowPoint, FreezeRoot, GapWitness};
 use septet_ledger::{Anchor, NoteTag, OutputNote, Payment, PaymentBody, Withdrawal, WithdrawalClaim};
-use septet_proof::{CIRCUIT_VERSION, Proof, ProveError, ProvingKey, PublicInputs, SpentNote, Witness};
+use septet_proof::{Proof, ProveError, ProvingKey, PublicInputs, SpentNote, Witness};
 
 /// A function that creates payment proofs. The witness contains the spending key.
 pub type Prover = fn(&ProvingKey, &PublicInputs, &Witness) -> Result<Proof, ProveError>;
 
 /// The ledger state against which payments are proved.
 pub(crate) struct PaymentContext {
+    pub circuit_version: u8,
     pub anchor: Anchor,
     pub escrow_key: EscrowPoint,
     pub freeze_root: FreezeRoot,
@@ -76,7 +77,7 @@ impl Account {
         };
         let body = PaymentBody {
             ledger_id: self.identity.ledger_id,
-            circuit_version: CIRCUIT_VERSION,
+            circuit_version: context.circuit_version,
             anchor_time_ms: context.anchor.time_ms,
             anchor: context.anchor.root,
             freeze_root: context.freeze_root,

@@ -67,12 +67,15 @@ impl Wallet {
 
     /// Drops the payments that the ledger shows as committed, superseded or expired, and proves the stale ones again.
     pub(super) async fn recover_from_rejection(&mut self, code: ErrorCode) -> Result<()> {
-        if code == ErrorCode::StaleFreezeRoot {
-            let Checkpoint { freeze_root, time_ms, .. } = self.start_round().await?.certified_checkpoint.checkpoint;
+        if matches!(code, ErrorCode::StaleFreezeRoot | ErrorCode::RetiredCircuit) {
+            let status = self.start_round().await?;
+            let Checkpoint { freeze_root, time_ms, .. } = status.certified_checkpoint.checkpoint;
             let lifetime_ms = self.get_genesis().anchor_lifetime_ms;
             let stale = self.state.pending.iter().filter(|pending| {
+                let body = &pending.payment.body;
                 !pending.is_committed
-                    && pending.payment.body.freeze_root != freeze_root
+                    && (body.freeze_root != freeze_root
+                        || status.parameters.get_circuit(body.circuit_version).is_none())
                     && !pending.is_expired(time_ms, lifetime_ms)
             });
             // No more than can be proved at once, or the next freeze could overtake all of them again.

@@ -63,7 +63,7 @@ impl Wallet {
             let cached_key = self.read_proving_key();
             let status = self.update_context(&self.banks.clone(), 0).await?;
             let arrival_time = Instant::now();
-            self.proving_key = cached_key.await;
+            self.proving_key = cached_key.await.filter(|key| self.is_current_key(key));
             if self.proving_key.is_some() {
                 self.round_status = Some((status.clone(), arrival_time));
                 return Ok(status);

@@ -21,10 +21,10 @@ use crate::state::{Identity, State, Watch};
 use crate::storage::Storage;
 use crate::{Account, ConnectionSettings, DelayHandler, Mnemonic, PaymentId, Prover, Result};
 use septet_config::files;
-use septet_crypto::BankId;
+use septet_crypto::{BankId, Digest};
 use septet_ledger::view::LedgerStatus;
 use septet_ledger::{Anchor, NetworkFile};
-use septet_proof::ProvingKey;
+use septet_proof::{ProvingKey, circuit::Circuit};
 use std::{collections::BTreeMap, time::Instant};
 use std::{ops::Deref, path::Path, sync::Arc};
 
@@ -61,6 +61,8 @@ pub struct Wallet {
     recent_payments: BTreeMap<PaymentId, SettledPayment>,
     proving_key: Option<Arc<ProvingKey>>,
     prover: Prover,
+    /// The circuits that `prover` has.
+    circuit_hashes: Vec<Digest>,
     delivers_receipts: bool,
     progress_handler: ProgressHandler,
 }
@@ -143,6 +145,11 @@ impl Wallet {
         self.prover = prover;
     }
 
+    /// Declares the circuits of the function given to [`Self::set_prover`], if they are not [`Circuit::SUPPORTED`].
+    pub fn set_circuit_hashes(&mut self, circuit_hashes: Vec<Digest>) {
+        self.circuit_hashes = circuit_hashes;
+    }
+
     fn from_parts(account: Account, storage: Storage, banks: Banks) -> Result<Self> {
         let prover: Prover = |key, inputs, witness| septet_proof::prove(key, inputs, witness, &mut rand::rng());
         Ok(Self {
@@ -155,6 +162,7 @@ impl Wallet {
             recent_payments: BTreeMap::new(),
             proving_key: None,
             prover,
+            circuit_hashes: Circuit::SUPPORTED.iter().map(|circuit| circuit.hash).collect(),
             delivers_receipts: false,
             progress_handler: Box::new(drop),
         })

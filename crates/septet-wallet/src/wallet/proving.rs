@@ -10,8 +10,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use septet_api::ApiClient;
 use septet_config::files;
-use septet_crypto::Digest;
-use septet_proof::{CIRCUIT_VERSION, ProvingKey};
+use septet_crypto::{Digest, encode};
+use septet_ledger::CircuitParameters;
+use septet_proof::ProvingKey;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{path::PathBuf, sync::Arc};
 
@@ -67,7 +68,8 @@ impl Wallet {
         let anchor = *self.last_anchor.insert(status.certified_checkpoint.checkpoint.anchor);
         let escrow_key =
             status.parameters.escrow_key.expect("a registration is under the anchor, so the escrow key exists");
-        let context = PaymentContext { anchor, escrow_key, freeze_root: root, gap };
+        let circuit_version = self.select_circuit()?.circuit_version;
+        let context = PaymentContext { circuit_version, anchor, escrow_key, freeze_root: root, gap };
         let assemble = |(instruction, inputs)| self.assemble_payment(&context, instruction, inputs);
         let payments = instructions.into_par_iter().map(assemble).collect::<Result<Vec<_>>>()?;
         Ok((payments, self.load_proving_key().await?))
@@ -85,7 +87,9 @@ impl Wallet {
     ///
     /// The work starts at once, and does not borrow the wallet.
     pub(super) fn read_proving_key(&self) -> impl Future<Output = Option<Arc<ProvingKey>>> + use<> {
-        let (key, hash, path) = (self.proving_key.clone(), self.get_proving_key_hash(), self.get_proving_key_path());
+        let key = self.proving_key.clone().filter(|key| self.is_current_key(key));
+        let hash = self.get_proving_key_hash();
+        let path = self.get_proving_key_path();
         let read_key = move || ProvingKey::from_bytes(&std::fs::read(path).ok()?, &hash?).ok().map(Arc::new);
         let task = tokio::task::spawn_blocking(|| key.or_else(read_key));
         async { task.await.expect("the task does not panic") }
@@ -93,17 +97,37 @@ impl Wallet {
 
     /// Returns the proving key, which it downloads if [`Self::read_proving_key`] has none.
     pub(super) async fn load_proving_key(&mut self) -> Result<Arc<ProvingKey>> {
-        let hash = self.get_proving_key_hash();
-        let hash = hash.ok_or_else(|| WalletError::Unavailable("the ledger has no proof parameters yet".to_owned()))?;
+        let hash = self.select_circuit()?.proving_key_hash;
         let key = match self.read_proving_key().await {
             Some(key) => key,
             None => Arc::new(self.download_proving_key(&hash).await?),
         };
+        if !self.is_current_key(&key) {
+            return Err(WalletError::Proof("the certified proving key has another verifying key".to_owned()));
+        }
         Ok(self.proving_key.insert(key).clone())
     }
 
     pub(super) fn get_proving_key_hash(&self) -> Option<Digest> {
-        Some(self.state.parameters.as_ref()?.get_circuit(CIRCUIT_VERSION)?.proving_key_hash)
+        Some(self.select_circuit().ok()?.proving_key_hash)
+    }
+
+    /// Returns whether `key` is that of the circuit which the wallet's latest parameters select.
+    pub(super) fn is_current_key(&self, key: &ProvingKey) -> bool {
+        self.select_circuit().is_ok_and(|circuit| circuit.verifying_key == encode(key.verifying_key()))
+    }
+
+    /// Returns the newest accepted circuit that the prover has.
+    fn select_circuit(&self) -> Result<&CircuitParameters> {
+        let circuits = self.state.parameters.as_ref().map_or(&[][..], |parameters| &parameters.circuits);
+        let newest = circuits.last();
+        let newest =
+            newest.ok_or_else(|| WalletError::Unavailable("the ledger has no proof parameters yet".to_owned()))?;
+        let is_supported = |circuit: &&CircuitParameters| {
+            circuit.get_circuit_hash().is_some_and(|hash| self.circuit_hashes.contains(&hash))
+        };
+        let selected = circuits.iter().rfind(is_supported);
+        selected.ok_or(WalletError::UnsupportedCircuit { circuit_version: newest.circuit_version })
     }
 
     async fn download_proving_key(&self, hash: &Digest) -> Result<ProvingKey> {

@@ -12,8 +12,9 @@ use tokio::time::Instant;
 const FREEZE_TIMEOUT_FACTOR: u32 = 15;
 
 impl Wallet {
-    /// Submits the pending payments, and proves them again if a freeze has invalidated their proofs. On success, each
-    /// has either committed or been released. Returns the certificates that the submissions produced.
+    /// Submits the pending payments, and proves them again if a freeze or the retirement of a circuit has invalidated
+    /// their proofs. On success, each has either committed or been released. Returns the certificates that the
+    /// submissions produced.
     pub async fn submit_pending_payments(&mut self) -> Result<BTreeMap<PaymentId, SettledPayment>> {
         let mut settled = BTreeMap::new();
         match self.submit_until_final(&mut settled).await {
@@ -26,11 +27,15 @@ impl Wallet {
         // The deadline restarts whenever a payment commits.
         let mut first_rejection_times = BTreeMap::new();
         while let Some(rejection) = self.submit_once(settled).await? {
-            use ErrorCode::{ExpiredAnchor, SpentNullifier, StaleFreezeRoot, UnknownAnchor};
-            if !matches!(rejection.code, StaleFreezeRoot | SpentNullifier | ExpiredAnchor | UnknownAnchor) {
+            use ErrorCode::{ExpiredAnchor, RetiredCircuit, SpentNullifier, StaleFreezeRoot, UnknownAnchor};
+            if !matches!(
+                rejection.code,
+                StaleFreezeRoot | RetiredCircuit | SpentNullifier | ExpiredAnchor | UnknownAnchor
+            ) {
                 return Err(WalletError::Rejected(rejection));
             }
-            let factor = if rejection.code == StaleFreezeRoot { FREEZE_TIMEOUT_FACTOR } else { 1 };
+            let factor =
+                if matches!(rejection.code, StaleFreezeRoot | RetiredCircuit) { FREEZE_TIMEOUT_FACTOR } else { 1 };
             let elapsed = first_rejection_times.entry(settled.len()).or_insert_with(Instant::now).elapsed();
             if elapsed > self.banks.get_timeout() * factor {
                 return Err(WalletError::Pending(rejection.message));

@@ -1,15 +1,19 @@
 //! `septet ceremony`: produce and verify the proof parameters.
 
-use super::{bank::DirectoryOption, block_on};
+use super::{bank::DirectoryOption, block_on, circuits::CircuitReport};
 use crate::output::Output;
 use anyhow::{Context, Result, bail};
 use clap::Subcommand;
 use septet_ceremony::{Ceremony, CeremonyResult, Transcript};
 use septet_config::{BankDirectory, files};
 use septet_crypto::BankId;
-use septet_ledger::Role;
+use septet_evidence::LedgerSource;
+use septet_ledger::{
+    Role,
+    view::{GetCircuitHistory, GetStatus},
+};
 use septet_process::{BankConnection, Participant};
-use septet_proof::circuit::ConstraintSystem;
+use septet_proof::circuit::Circuit;
 use std::{
     path::{Path, PathBuf},
     time::Duration,
@@ -18,20 +22,25 @@ use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(Subcommand)]
 pub enum CeremonyCommand {
-    /// Take part until the ledger has its parameters, then install them. Run it on the console's machine
+    /// Take part in a ceremony, verify and install its parameters, and approve them. Run it on the console's machine
     Run {
         #[command(flatten)]
         bank: DirectoryOption,
         /// Seconds to wait for each bank whose turn comes first
         #[arg(long, default_value_t = 60)]
         turn_timeout_s: u32,
+        /// The ceremony's circuit version [default: the newest]
+        #[arg(long)]
+        circuit_version: Option<u8>,
     },
+    /// Print the ledger's circuits and its open ceremony. Run it on the console's machine
+    Status(DirectoryOption),
     /// Check every contribution of a transcript, and derive the parameters from it
     Verify {
         /// The genesis file
         #[arg(long, default_value = "genesis.json")]
         genesis: PathBuf,
-        /// A bank's parameters/ceremony.transcript
+        /// A bank's parameters/ceremony.transcript, or ceremony-N.transcript for circuit version N
         transcript: PathBuf,
     },
 }
@@ -39,14 +48,15 @@ pub enum CeremonyCommand {
 impl CeremonyCommand {
     pub fn run(self, output: Output) -> Result<()> {
         match self {
-            Self::Run { bank, turn_timeout_s } => {
+            Self::Run { bank, turn_timeout_s, circuit_version } => {
                 // Linux ignores the limit on core size for a piped core dump, and no file may hold a contribution's secret.
                 #[cfg(target_os = "linux")]
                 rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
                 let directory = bank.open()?;
                 let turn_timeout = Duration::from_secs(turn_timeout_s.into());
-                block_on(run_until_signal(move || run_participant(&directory, turn_timeout, output)))
+                block_on(run_until_signal(move || run_participant(&directory, circuit_version, turn_timeout, output)))
             }
+            Self::Status(bank) => print_status(&bank.open()?, output),
             Self::Verify { genesis, transcript } => verify_transcript(&genesis, &transcript, output),
         }
     }
@@ -65,10 +75,26 @@ async fn run_until_signal(work: impl FnOnce() -> Result<()> + Send + 'static) ->
     bail!("interrupted by a signal")
 }
 
-fn run_participant(directory: &BankDirectory, turn_timeout: Duration, output: Output) -> Result<()> {
+fn print_status(directory: &BankDirectory, output: Output) -> Result<()> {
+    let report = BankConnection::run(directory, Role::Console, async |BankConnection { ref validator, .. }| {
+        let status = validator.query(GetStatus).await?;
+        status.verify(&directory.genesis)?;
+        Ok(CircuitReport::new(&status.parameters, &validator.query(GetCircuitHistory).await?))
+    })?;
+    output.print(&report, &report)
+}
+
+fn run_participant(
+    directory: &BankDirectory,
+    circuit_version: Option<u8>,
+    turn_timeout: Duration,
+    output: Output,
+) -> Result<()> {
     BankConnection::run(directory, Role::Console, async |connection| {
-        let (system, report_progress) = (ConstraintSystem::synthesize(), output.start_progress_log());
-        let mut participant = Participant::new(directory, connection, system, &report_progress)?;
+        let report_progress = output.start_progress_log();
+        let mut participant =
+            Participant::join_ceremony(directory, connection, circuit_version, Circuit::SUPPORTED, &report_progress)
+                .await?;
         let result = participant.complete_ceremony(turn_timeout).await?;
         let board = participant.get_board();
         let cheating_banks = Vec::from_iter(board.get_cheating_banks().clone());
@@ -77,11 +103,13 @@ fn run_participant(directory: &BankDirectory, turn_timeout: Duration, output: Ou
 }
 
 fn verify_transcript(genesis_path: &Path, path: &Path, output: Output) -> Result<()> {
-    let mut ceremony = Ceremony::new(files::read_json(genesis_path)?, ConstraintSystem::synthesize());
+    let genesis = files::read_json(genesis_path)?;
     let transcript = Transcript::from_bytes(&files::read_file(path)?);
     let transcript = transcript.with_context(|| format!("{} is not a ceremony transcript", path.display()))?;
-    let (count, report_progress) = (transcript.0.len(), output.start_progress_log());
-    for (number, contribution) in (1..).zip(transcript.0) {
+    let system = (Circuit::find_supported(&transcript.circuit_hash)?.synthesize_system)();
+    let mut ceremony = Ceremony::new(genesis, transcript.circuit_version, system);
+    let (count, report_progress) = (transcript.contributions.len(), output.start_progress_log());
+    for (number, contribution) in (1..).zip(transcript.contributions) {
         report_progress(&format!("Verifying contribution {number} of {count}, of bank {}", contribution.bank));
         let context = format!("contribution {number}, of bank {}, is invalid", contribution.bank);
         ceremony.append(contribution, &mut rand::rng()).context(context)?;
@@ -94,12 +122,16 @@ fn print_result(ceremony: &Ceremony, result: &CeremonyResult, cheating_banks: &[
     let contributors = ceremony.get_transcript().list_contributors();
     let (transcript_hash, proving_key_hash) = (result.transcript_hash, result.circuit.proving_key_hash);
     let [first, second] = contributors.each_ref().map(|banks| format_banks(banks));
-    let mut text = format!("The transcript is valid.\nPhase 1 banks  {first}\nPhase 2 banks  {second}\n");
+    let circuit_version = result.circuit.circuit_version;
+    let mut text = format!(
+        "The transcript of circuit version {circuit_version} is valid.\nPhase 1 banks  {first}\nPhase 2 banks  {second}\n"
+    );
     text += &format!("Transcript     {transcript_hash}\nProving key    {proving_key_hash}\n");
     if !cheating_banks.is_empty() {
         text += &format!("Banks that posted an invalid message: {}", format_banks(cheating_banks));
     }
     let summary = serde_json::json!({
+        "circuit_version": circuit_version,
         "contributors": contributors,
         "cheating_banks": cheating_banks,
         "transcript_hash": transcript_hash,

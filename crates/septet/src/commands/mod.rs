@@ -3,6 +3,7 @@
 mod audit;
 mod bank;
 mod ceremony;
+mod circuits;
 mod console;
 mod console_access;
 mod customer;

@@ -15,6 +15,7 @@ use septet_ledger::{
     view::{GetCourtKeys, GetRules, GetStatus, PublicParameters, TypedQuery},
 };
 use septet_process::BankConnection;
+use septet_proof::circuit::Circuit;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::{
@@ -102,6 +103,22 @@ pub enum Proposal {
         #[arg(long)]
         court_key: ResultPublicKey,
     },
+    /// Open a ceremony for this software's newest circuit. It supersedes a ceremony that is still open
+    Ceremony {
+        #[command(flatten)]
+        options: ProposalOptions,
+        /// The next version, which `septet ceremony status` prints
+        #[arg(long)]
+        circuit_version: u8,
+    },
+    /// Reject all later payments that use a circuit version. It cannot be added again
+    CircuitRetirement {
+        #[command(flatten)]
+        options: ProposalOptions,
+        /// The version to retire
+        #[arg(long)]
+        circuit_version: u8,
+    },
     /// Activate the next rule version. A bank whose software lacks it stops at its height
     Rules {
         #[command(flatten)]
@@ -149,9 +166,13 @@ impl ResolutionFile {
             ResolutionAction::SetIssuanceLimit { .. }
             | ResolutionAction::Reshare
             | ResolutionAction::AddCircuit { .. }
+            | ResolutionAction::RetireCircuit { .. }
             | ResolutionAction::RemoveCourtKey { .. } => return Ok(()),
             ResolutionAction::ReplaceMember(ref replacement) => {
                 (replacement.bank, replacement.verify_possession(&content.ledger_id, content.approval_deadline_ms))
+            }
+            ResolutionAction::OpenCeremony { circuit_hash, .. } => {
+                return Ok(Circuit::find_supported(&circuit_hash).map(drop)?);
             }
             ResolutionAction::RegisterCourtKey { ref court, .. } => return check_court_name(court),
             ResolutionAction::ActivateRules { rule_version, .. } => return check_rule_version(rule_version),
@@ -214,6 +235,13 @@ fn print_resolution(directory: &BankDirectory, resolution: &ApprovedResolution, 
         ResolutionAction::ReplaceMember(replacement) => format!("Replace bank {}", replacement.bank),
         ResolutionAction::Reshare => "Refresh the shares of the escrow key".into(),
         ResolutionAction::AddCircuit { transcript_hash, .. } => format!("Add the parameters of {transcript_hash}"),
+        ResolutionAction::OpenCeremony { circuit_version, circuit_hash } => {
+            format!("Open the ceremony of circuit version {circuit_version}, for the circuit with hash {circuit_hash}")
+        }
+        ResolutionAction::RetireCircuit { circuit_version } => format!(
+            "Retire circuit version {circuit_version}.\nA wallet whose software has none of the remaining circuits \
+             cannot pay until it is upgraded"
+        ),
         ResolutionAction::ActivateRules { rule_version, height: Height::ZERO } => {
             format!("Activate rule version {rule_version} with the next block")
         }
@@ -267,6 +295,8 @@ impl Proposal {
         | Self::ApprovalKey(options)
         | Self::CourtKey { options, .. }
         | Self::CourtKeyRemoval { options, .. }
+        | Self::Ceremony { options, .. }
+        | Self::CircuitRetirement { options, .. }
         | Self::Rules { options, .. }) = self;
         let directory = options.bank.open()?;
         let action = match self {
@@ -285,6 +315,10 @@ impl Proposal {
                 ResolutionAction::RegisterCourtKey { court: court.clone(), court_key: *court_key }
             }
             &Self::CourtKeyRemoval { court_key, .. } => ResolutionAction::RemoveCourtKey { court_key },
+            &Self::Ceremony { circuit_version, .. } => {
+                ResolutionAction::OpenCeremony { circuit_version, circuit_hash: Circuit::LATEST.hash }
+            }
+            &Self::CircuitRetirement { circuit_version, .. } => ResolutionAction::RetireCircuit { circuit_version },
             Self::ApprovalKey(_) => {
                 let seed = SecretStore::generate_seed(&mut rand::rng());
                 let approval_key = SigningKey::from_seed(&seed).get_public_key();

@@ -1,19 +1,21 @@
-use crate::{assert_fails, consortium::create_consortium, create_command, run_successfully};
+use crate::{assert_fails, consortium::create_consortium, create_command, modify_json, run_successfully};
 use rustix::process::{Pid, Signal, kill_process};
 use septet_bench::faulty::{CeremonyFault, cheat_in_ceremony};
 use septet_ceremony::{CeremonyError, Transcript};
 use septet_config::BankDirectory;
-use septet_crypto::Scalar;
-use septet_ledger::Role;
+use septet_crypto::{Digest, Scalar};
+use septet_devnet::commit_resolution;
+use septet_ledger::{ResolutionAction, Role};
 use septet_process::{BankConnection, Participant};
-use septet_proof::circuit::{ConstraintSystem, INPUT_VARIABLE_COUNT, LinearCombination};
+use septet_proof::circuit::{Circuit, ConstraintSystem, INPUT_VARIABLE_COUNT, LinearCombination};
 use serde_json::json;
 use std::{
     cell::RefCell,
     fs,
+    path::Path,
     process::{Command, Stdio},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 /// Bounds the small ceremony. As its turn timeout, it makes the order of contributions deterministic.
@@ -26,37 +28,67 @@ fn create_small_system() -> ConstraintSystem {
     ConstraintSystem { variable_count, rows: (0..variable_count).map(create_row).collect() }
 }
 
+fn create_small_circuit() -> Circuit {
+    Circuit { hash: create_small_system().compute_hash(), synthesize_system: create_small_system, ..Circuit::FIRST }
+}
+
 /// Returns the transcript and the progress lines, once the ledger has the transcript's parameters.
-fn run_honest_participant(directory: &BankDirectory) -> anyhow::Result<(Transcript, Vec<String>)> {
+fn run_honest_participant(directory: &BankDirectory, circuit_version: u8) -> anyhow::Result<(Transcript, Vec<String>)> {
     BankConnection::run(directory, Role::Console, async |connection| {
         let lines = RefCell::new(Vec::new());
         let report_progress = |line: &str| lines.borrow_mut().push(line.to_owned());
-        let mut participant = Participant::new(directory, connection, create_small_system(), &report_progress)?;
+        let circuits = [create_small_circuit()];
+        let mut participant =
+            Participant::join_ceremony(directory, connection, Some(circuit_version), &circuits, &report_progress)
+                .await?;
         tokio::time::timeout(CEREMONY_TIMEOUT, participant.complete_ceremony(CEREMONY_TIMEOUT)).await??;
         Ok((participant.get_board().get_ceremony().get_transcript().clone(), lines.take()))
     })
 }
 
-#[tokio::test]
-async fn commits_the_parameters_and_names_two_cheating_banks() {
-    let consortium = create_consortium();
-    let (directories, _cluster) = consortium.start_banks([1, 2, 3, 4, 5, 6, 7]).await;
-    let get_directory = |bank: usize| &directories[bank - 1];
+fn wait_until(condition: impl Fn() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < CEREMONY_TIMEOUT, "the condition does not hold");
+        thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// Waits until every bank's status has `expected` at `pointer`.
+fn wait_for_status(path: &Path, pointer: &str, expected: serde_json::Value) {
+    for bank in 1..=7 {
+        let arguments = format!("ceremony status --directory {bank}");
+        wait_until(|| run_successfully(path, &arguments).pointer(pointer) == Some(&expected));
+    }
+}
+
+/// `resolution approve` refuses the small circuit, which the `septet` binary lacks.
+fn open_small_ceremony(path: &Path, directories: &[BankDirectory], circuit_version: u8) {
+    let action = ResolutionAction::OpenCeremony { circuit_version, circuit_hash: create_small_circuit().hash };
+    let commit = async |connection| commit_resolution(&connection, directories, |_| action).await;
+    thread::scope(|scope| scope.spawn(|| BankConnection::run(&directories[0], Role::Console, commit)).join().unwrap())
+        .unwrap();
+    wait_for_status(path, "/open_ceremony/circuit_version", json!(circuit_version));
+}
+
+/// Runs the ceremony of `circuit_version` while banks 2 and 5 cheat. Returns its transcript.
+fn run_with_cheating_banks(directories: &[BankDirectory], circuit_version: u8) -> Transcript {
     for (bank, faults) in [
-        ("2", [CeremonyFault::WrongProof, CeremonyFault::None]),
-        ("5", [CeremonyFault::None, CeremonyFault::InconsistentPoint]),
+        (2, [CeremonyFault::WrongProof, CeremonyFault::None]),
+        (5, [CeremonyFault::None, CeremonyFault::InconsistentPoint]),
     ] {
         // Detached, because a cheating bank has no timeout.
-        let directory = BankDirectory::open(&consortium.get_path().join(bank)).unwrap();
-        thread::spawn(move || cheat_in_ceremony(&directory, create_small_system(), faults));
+        let directory = directories[bank - 1].clone();
+        thread::spawn(move || cheat_in_ceremony(&directory, &[create_small_circuit()], faults));
     }
     let results = thread::scope(|scope| {
-        let participants = [1, 3, 4, 6, 7].map(|bank| scope.spawn(move || run_honest_participant(get_directory(bank))));
+        let participants = [1, 3, 4, 6, 7]
+            .map(|bank| scope.spawn(move || run_honest_participant(&directories[bank - 1], circuit_version)));
         participants.map(|participant| participant.join().unwrap().unwrap())
     });
     for (transcript, lines) in &results {
         assert!(*transcript == results[0].0);
-        let contributors = Vec::from_iter(transcript.0.iter().map(|contribution| contribution.bank.get()));
+        let contributors = Vec::from_iter(transcript.contributions.iter().map(|contribution| contribution.bank.get()));
         assert_eq!(contributors, [1, 3, 4, 5, 6, 7, 1, 3, 4, 6]);
         let expected = [(2, CeremonyError::InvalidUpdateProof, 3), (5, CeremonyError::InconsistentPoints, 6)].map(
             |(bank, error, next_bank)| {
@@ -65,6 +97,52 @@ async fn commits_the_parameters_and_names_two_cheating_banks() {
         );
         assert_eq!(Vec::from_iter(lines.iter().filter(|line| line.contains("cheated"))), expected.each_ref());
     }
+    results[0].0.clone()
+}
+
+/// Writes the resolution `file` with five approvals, and returns the arguments that submit it.
+fn approve_proposal(path: &Path, proposal: &str, file: &str) -> String {
+    run_successfully(path, &format!("resolution propose {proposal} --output {file} --directory 1"));
+    for bank in 1..=5 {
+        run_successfully(path, &format!("resolution approve {file} --directory {bank}"));
+    }
+    format!("resolution submit {file} --directory 1")
+}
+
+#[tokio::test]
+async fn replaces_a_circuit_while_two_banks_cheat_in_each_ceremony() {
+    let consortium = create_consortium();
+    let path = consortium.get_path();
+    let (directories, _cluster) = consortium.start_banks([1, 2, 3, 4, 5, 6, 7]).await;
+    let skipped_version = approve_proposal(path, "ceremony --circuit-version 3", "skipped.json");
+    assert_fails(path, &skipped_version, "is not the one that follows");
+    run_successfully(path, &approve_proposal(path, "ceremony --circuit-version 2", "superseded.json"));
+    open_small_ceremony(path, &directories, 3);
+    assert_fails(path, "ceremony run --circuit-version 2 --directory 1", "closed this ceremony before it was complete");
+    assert_fails(path, "ceremony run --circuit-version 4 --directory 1", "no ceremony for circuit version 4");
+    assert_fails(path, "ceremony run --directory 1", "this software lacks the circuit");
+    modify_json(&path.join("skipped.json"), |file| {
+        file["resolution"]["content"]["action"]["circuit_hash"] = json!(create_small_circuit().hash);
+    });
+    assert_fails(path, "resolution approve skipped.json --directory 6", "this software lacks the circuit");
+
+    let expected_transcript = run_with_cheating_banks(&directories, 3);
+    let retirement = approve_proposal(path, "circuit-retirement --circuit-version 3", "retirement.json");
+    assert_fails(path, &retirement, "is the only accepted circuit");
+    open_small_ceremony(path, &directories, 4);
+    run_with_cheating_banks(&directories, 4);
+    let cutoff = run_successfully(path, &retirement)["sequence"].clone();
+    wait_for_status(path, "/retired", json!({ "3": cutoff }));
+
+    // Banks 2 and 5 have installed nothing, so their workers download the key.
+    let circuits = run_successfully(path, "audit ledger --directory 2")["circuits"].clone();
+    assert_eq!(circuits, run_successfully(path, "ceremony status --directory 1"));
+    let hash: Digest = serde_json::from_value(circuits["accepted"][0]["proving_key_hash"].clone()).unwrap();
+    let expected_key = fs::read(directories[0].get_proving_key_path(&hash)).unwrap();
+    wait_until(|| fs::read(directories[4].get_proving_key_path(&hash)).is_ok_and(|key| key == expected_key));
+    let late_result = thread::scope(|scope| scope.spawn(|| run_honest_participant(&directories[1], 3)).join().unwrap());
+    assert!(late_result.unwrap().0 == expected_transcript);
+    assert_fails(path, "ceremony verify 2/parameters/ceremony-3.transcript", "this software lacks the circuit");
 }
 
 #[test]

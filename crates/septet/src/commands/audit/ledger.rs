@@ -1,7 +1,7 @@
 //! `septet audit ledger`.
 
 use super::format_banks;
-use crate::commands::bank::DirectoryOption;
+use crate::commands::{bank::DirectoryOption, circuits::CircuitReport};
 use crate::output::Output;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -94,9 +94,11 @@ async fn replay_blocks(
 fn print_report(store: &Store, output: Output) -> Result<()> {
     let state = store.get_state();
     let (height, entry_count) = (state.checkpoint.height, state.checkpoint.entry_count);
+    let circuits = CircuitReport::new(&state.parameters, &state.extension.circuits);
     let mut text = format!(
         "The ledger is valid up to certified checkpoint {height}, with {entry_count} entries.\n\
          Payment proofs are not stored, so they were not checked again.\n\
+         {circuits}\n\
          Committed orders: {}\n",
         state.orders.len()
     );
@@ -140,7 +142,11 @@ fn print_report(store: &Store, output: Output) -> Result<()> {
     for dealer in &state.keys.bad_dealers {
         writeln!(text, "\nBank {} signed an invalid dealing in key epoch {}.", dealer.bank, dealer.epoch)?;
     }
-    let value =
-        serde_json::json!({ "checkpoint": state.checkpoint, "orders": orders, "bad_dealers": state.keys.bad_dealers });
+    let value = serde_json::json!({
+        "checkpoint": state.checkpoint,
+        "circuits": circuits,
+        "orders": orders,
+        "bad_dealers": state.keys.bad_dealers,
+    });
     output.print(&value, text)
 }
