@@ -149,6 +149,13 @@ fn run_load(store: &mut Store, base: &SyntheticBase, arguments: &Arguments) -> R
     Ok(payment_count)
 }
 
+/// Returns the number of this process's read calls, and the bytes that they have read from a device.
+fn read_io_counts() -> Result<Vec<u64>> {
+    let text = std::fs::read_to_string("/proc/self/io")?;
+    let values = text.lines().filter_map(|line| line.strip_prefix("syscr: ").or(line.strip_prefix("read_bytes: ")));
+    Ok(values.map(str::parse).collect::<Result<_, _>>()?)
+}
+
 fn measure_queries(store: &Store, payment_count: u64) -> Result<()> {
     let (reader, state) = (store.get_reader(), store.get_state());
     let note_count = state.checkpoint.note_count;
@@ -163,7 +170,11 @@ fn measure_queries(store: &Store, payment_count: u64) -> Result<()> {
 
     let new_bodies = indexes.iter().map(|index| create_body(&(payment_count + index)));
     let probes: Vec<_> = new_bodies.map(|body| PaymentProbe::new(&body, body.compute_hash())).collect();
+    let initial_counts = read_io_counts()?;
     measure("CheckPayments, 100 new", probes.chunks(100).map(|chunk| CheckPayments(chunk.to_vec()).into()).collect())?;
+    let counts = read_io_counts()?;
+    let [reads, bytes] = [0, 1].map(|index| (counts[index] - initial_counts[index]) as f64 / (2 * probes.len()) as f64);
+    println!("per lookup of an unspent nullifier: {reads:.3} page reads, {bytes:.0} bytes from the device");
     let bodies: Vec<_> = indexes[..5_000].iter().map(create_body).collect();
     measure("FindPayment, spent", bodies.iter().map(|body| FindPayment(body.nullifiers[0]).into()).collect())?;
     let create_tile = |index| TileId { level: 0, index: index % (note_count / 256), width: 256 };

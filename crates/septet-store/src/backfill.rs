@@ -15,10 +15,7 @@ use septet_ledger::{
     execution::{Block, ExecutorSnapshot, Verification},
     view::{BlockChunk, GetBlocks},
 };
-use std::{
-    ops::Range,
-    sync::{Arc, atomic::Ordering},
-};
+use std::{ops::Range, sync::Arc};
 
 /// The start of the gap is saved after this many bytes of log. A restart downloads at most this much again.
 const SAVE_INTERVAL_BYTES: u64 = 64 << 20;
@@ -39,10 +36,6 @@ pub struct Backfill {
 
 impl Backfill {
     pub(crate) fn open(tables: Arc<Tables>) -> Result<Option<Self>> {
-        // The file of a gap exists before the tables that have it.
-        if !tables.has_gap.load(Ordering::Acquire) {
-            return Ok(None);
-        }
         let Some(gap) = Gap::read_file(&tables.directory)? else { return Ok(None) };
         let streams = Streams::open(&tables.directory, tables.base.get_note_count())?;
         streams.list_files().zip(gap.list_ranges(&streams)).for_each(|(file, range)| file.append_within(range));
@@ -109,7 +102,7 @@ impl Backfill {
         metrics::gauge!("septet_store_missing_blocks").set((self.gap.end.checkpoint.height - checkpoint.height) as f64);
         if has_all_blocks {
             Gap::remove_file(&self.tables.directory)?;
-            self.tables.has_gap.store(false, Ordering::Release);
+            *self.tables.gap_end_height.lock() = None;
             self.is_complete = true;
         } else if log_size >= self.gap.start.log_size + SAVE_INTERVAL_BYTES {
             self.gap.start = Snapshot { executor: self.executor.clone(), log_size };

@@ -31,7 +31,9 @@ mod tables;
 mod tiles;
 mod write_batch;
 
-pub use archive::{ArchiveError, ArchiveOptions, Archiver, HistoryRepair, HistoryScan, ObjectStorage};
+pub use archive::{
+    ArchiveError, ArchiveOptions, ArchivedSnapshot, Archiver, HistoryRepair, HistoryScan, ObjectStorage,
+};
 pub use backfill::Backfill;
 pub use base::{BaseSource, build_base, link_base};
 pub use disk::{Disk, DiskFile, LocalDisk, MemoryDisk};

@@ -21,14 +21,14 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use septet_crypto::Digest;
 use septet_ledger::{
-    Checkpoint, Genesis, LedgerEntry, Operation, Sequence,
+    Checkpoint, Genesis, Height, LedgerEntry, Operation, Sequence,
     execution::{BlockResult, IndexKey, KeyOrigin, LedgerIndex},
     merkle_log::get_post_order_index,
     view::BucketKey,
 };
 use std::{
     ops::{Deref, Range},
-    sync::{Arc, OnceLock, atomic::AtomicBool},
+    sync::{Arc, OnceLock},
 };
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -96,8 +96,8 @@ pub(crate) struct Tables {
     pub certificates: Certificates,
     pub committees: Arc<Committees>,
     pub snapshots: Arc<Catalog>,
-    /// Whether a [`Gap`] is not yet filled.
-    pub has_gap: AtomicBool,
+    /// The last block of the [`Gap`], until it is filled.
+    pub gap_end_height: Mutex<Option<Height>>,
     /// The set of runs changes only under this lock.
     manifest: Mutex<Manifest>,
     log_sync_lock: Mutex<()>,
@@ -151,7 +151,7 @@ impl Tables {
             certificates: Certificates::open(&directory)?,
             committees: Arc::new(Committees::open(&directory, &genesis)?),
             snapshots: Arc::new(Catalog::open(&directory)?),
-            has_gap: gap.is_some().into(),
+            gap_end_height: Mutex::new(gap.map(|gap| gap.end.checkpoint.height)),
             manifest: Mutex::new(manifest),
             log_sync_lock: Mutex::default(),
             first_failure: OnceLock::new(),

@@ -18,6 +18,8 @@ use super::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A step copies 5 MB of a snapshot's keys, so a year's index takes about two days.
+const UPLOAD_STEP_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_secs(60);
 const FIRST_SCAN_DELAY: Duration = Duration::from_secs(600);
 /// A step reads one local and one archived segment, which is 8 MiB/s of each at the default size.
@@ -65,10 +67,13 @@ pub(super) async fn run_archive<E: Environment>(
     loop {
         let repair_result = task.repair_damage().await;
         let archive_result = task.archive_segment().await;
+        let upload_result = task.run_step(Archiver::upload_snapshot_part).await;
         let scan_result = task.scan_segments().await;
         let has_archived = archive_result.as_ref().is_ok_and(|&has_archived| has_archived);
+        let is_uploading = upload_result.as_ref().is_ok_and(|&is_uploading| is_uploading);
         let message = repair_result
             .and(archive_result.map_err(Into::into))
+            .and(upload_result.map_err(Into::into))
             .and(scan_result)
             .err()
             .map(|error| format!("{error:#}"));
@@ -80,7 +85,7 @@ pub(super) async fn run_archive<E: Environment>(
         }
         last_message = message;
         if !has_archived {
-            task.context.sleep(POLL_INTERVAL).await;
+            task.context.sleep(if is_uploading { UPLOAD_STEP_INTERVAL } else { POLL_INTERVAL }).await;
         }
     }
 }

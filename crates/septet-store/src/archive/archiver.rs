@@ -3,6 +3,7 @@
 use super::{
     ObjectStorage,
     segment::{Segment, hash_pages},
+    snapshot::SnapshotUpload,
     verification::{VerifiedSegment, find_stable_checkpoint, plan_segment, read_segment},
 };
 use crate::{Reader, StoreError, tables::Tables};
@@ -36,16 +37,26 @@ pub enum ArchiveError {
 pub struct Archiver {
     pub(super) reader: Reader,
     pub(super) options: ArchiveOptions,
-    storage: Arc<dyn ObjectStorage>,
+    pub(super) storage: Arc<dyn ObjectStorage>,
     /// The archived bytes of each stream from this offset on may still take local space.
     discarded_sizes: super::PerStream<u64>,
+    pub(super) snapshot_upload: Option<SnapshotUpload>,
+    /// The entry count of the newest snapshot that the storage is known to have.
+    pub(super) snapshot_entry_count: u64,
 }
 
 impl Archiver {
     /// Lets [`Reader::answer_from_archive`] read `storage`. It does not block.
     pub fn new(reader: Reader, storage: Arc<dyn ObjectStorage>, options: ArchiveOptions) -> Self {
         let storage = reader.get_tables().archive.storage.get_or_init(|| storage).clone();
-        Self { reader, options, storage, discarded_sizes: Default::default() }
+        Self {
+            reader,
+            options,
+            storage,
+            discarded_sizes: Default::default(),
+            snapshot_upload: None,
+            snapshot_entry_count: 0,
+        }
     }
 
     /// Checks that the storage accepts an object and returns it.

@@ -10,12 +10,14 @@ mod reading;
 mod repair;
 mod scan;
 mod segment;
+mod snapshot;
 mod verification;
 
 pub(crate) use access::{map_reads, map_reads_with, run_with_access};
 pub use archiver::{ArchiveError, ArchiveOptions, Archiver};
 pub use repair::HistoryRepair;
 pub use scan::HistoryScan;
+pub use snapshot::ArchivedSnapshot;
 
 use crate::{disk::Directory, error::Result, streams::STREAM_COUNT};
 use bytes::Bytes;

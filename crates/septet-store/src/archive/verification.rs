@@ -97,8 +97,8 @@ impl Verifier<'_> {
     fn hash_blocks(&self, mut block_hash: Digest) -> Result<Vec<Digest>> {
         let records = self.decode_records::<BlockRecord>(BLOCKS_INDEX)?;
         let hash_block = |BlockRecord { checkpoint, log_range }| {
-            let path = self.tables.log.file.get_path(log_range.start);
-            let logged: LoggedBlock = decode_frame(self.get_log_bytes(log_range)?, &path)?;
+            let logged: LoggedBlock = decode_frame(self.get_log_bytes(log_range)?, "")
+                .map_err(|_| self.create_error("a frame of the log fails its checksum"))?;
             self.require(logged.checkpoint_hash == checkpoint.compute_hash(), "a checkpoint differs from its frame")?;
             let operation_hashes = Vec::from_iter(logged.block.operations.iter().map(Operation::compute_hash));
             block_hash = logged.block.compute_hash(&block_hash, &operation_hashes);

@@ -13,10 +13,7 @@ use septet_ledger::{
     CertifiedSnapshot, SnapshotId,
     view::{GetSnapshotPart, GetSnapshotStatus, QueryError, RESULT_SIZE_TARGET, SnapshotStatus},
 };
-use std::{
-    ops::{Range, RangeInclusive},
-    sync::atomic::Ordering,
-};
+use std::ops::{Range, RangeInclusive};
 
 impl Reader {
     /// Returns whether [`Self::start_snapshot`] has a snapshot to hash. It does not block.
@@ -46,12 +43,18 @@ impl Reader {
 
     /// Returns whether blocks that an install has skipped are missing. It does not block.
     pub fn has_gap(&self) -> bool {
-        self.get_tables().has_gap.load(Ordering::Acquire)
+        self.get_tables().gap_end_height.lock().is_some()
     }
 
     /// Returns the backfill of the blocks that an install has skipped, if any are missing. Only one may run at a time.
+    ///
+    /// There is none until a block follows the gap, since another install may extend it.
     pub fn start_backfill(&self) -> Result<Option<Backfill>> {
-        Backfill::open(self.get_tables())
+        // An install replaces the tables first, so in this order the height is never of newer ones.
+        let executed_height = self.get_executed_height();
+        let tables = self.get_tables();
+        let is_gap_final = tables.gap_end_height.lock().is_some_and(|height| height < executed_height);
+        if is_gap_final { Backfill::open(tables) } else { Ok(None) }
     }
 }
 

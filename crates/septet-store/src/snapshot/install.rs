@@ -3,8 +3,7 @@
 use super::{
     Description, InstallRecord, InstallTask, KeyDigests, format_file_name,
     key_digests::KeyHasher,
-    key_page::MIN_QUERY_PREFIX_BITS,
-    task::{TaskContext, TaskKind},
+    task::{KeyDownload, TaskContext, TaskKind},
 };
 use crate::{
     Disk, ImportError, Store,
@@ -12,15 +11,11 @@ use crate::{
     disk::Directory,
     error::{Result, StoreError},
     frame::decode_frame,
-    index::Partition,
     tables::Tables,
 };
 use parking_lot::Mutex;
 use septet_ledger::{CertifiedSnapshot, Checkpoint, Genesis, Height, view::AnswerError};
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, atomic::Ordering},
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 /// The parts of a snapshot that the store lacks. Its tasks can run in any order, on any threads.
 ///
@@ -64,13 +59,7 @@ impl Install {
             let cause = format!("its keys differ from those of the certified snapshot at height {height}");
             return Err(StoreError::Corrupt { file: directory.get_path("keys"), cause });
         }
-        let level = Partition::find_level(
-            Partition::get_min_level(MIN_QUERY_PREFIX_BITS),
-            keys.count_keys() - own_keys.count_keys(),
-        );
-        let partitions =
-            (0..1 << Partition { level, prefix: 0 }.get_prefix_bits()).map(|prefix| Partition { level, prefix });
-        kinds.extend(partitions.filter_map(|partition| TaskKind::plan_keys(partition, &own_keys, &keys)));
+        kinds.extend(KeyDownload::plan_all(&own_keys, &keys).map(|download| TaskKind::Keys(Box::new(download))));
 
         let task_count = kinds.len() as u32;
         let is_same = |record: &InstallRecord| (record.start_height, record.height) == (start_height, height);
@@ -103,10 +92,11 @@ fn save_description(
 impl Store {
     /// Returns whether installing a snapshot at `checkpoint` saves more work than it takes.
     ///
-    /// A store has at most one gap, so it executes blocks instead until its backfill is complete.
+    /// A store has at most one gap. An install extends it if no block follows it, and else must wait for its backfill.
     pub fn should_install(&self, checkpoint: &Checkpoint) -> bool {
-        let min_entry_count = self.get_checkpoint().entry_count + self.options.certified_snapshot_interval;
-        checkpoint.entry_count >= min_entry_count && !self.tables.has_gap.load(Ordering::Acquire)
+        let own = self.get_checkpoint();
+        checkpoint.entry_count >= own.entry_count + self.options.certified_snapshot_interval
+            && self.tables.gap_end_height.lock().is_none_or(|height| height == own.height)
     }
 
     /// Starts to install `certified`. `frame` is a bank's description of it. No block may be executed meanwhile.

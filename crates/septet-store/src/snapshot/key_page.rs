@@ -2,16 +2,22 @@
 //!
 //! A page is `value size: u8`, then a row for each entry in ascending order: the key without its bucket, and the value
 //! less the first of the requested range, both in little endian. The receiver knows the size of each bucket.
+//! In the archive, those sizes precede the page.
 
-use super::key_digests::{KEY_SUFFIX_SIZE, get_key_range};
+use super::key_digests::{KEY_SUFFIX_SIZE, get_bucket, get_key_range};
 use crate::{
     error::Result,
     index::{Index, IndexEntry, Key},
 };
-use std::ops::{Range, RangeInclusive};
+use borsh::BorshDeserialize;
+use septet_crypto::encode;
+use std::{
+    iter::repeat_n,
+    ops::{Range, RangeInclusive},
+};
 
 /// A page has this many entries unless the requested keys end. It takes about 4 MiB.
-pub(super) const PAGE_ENTRY_COUNT: usize = 1 << 18;
+pub(crate) const PAGE_ENTRY_COUNT: usize = 1 << 18;
 /// A query covers at most this part of the key space, since its part of the overlay is copied under a lock.
 pub(super) const MIN_QUERY_PREFIX_BITS: u32 = 4;
 /// Bounds the work for a query whose values are rare in the runs that it reads. It is over twice a bucket at ten years.
@@ -75,4 +81,17 @@ pub(super) fn decode_key_page(page: &[u8], buckets: &[u16], values: &Range<u64>)
         }
     };
     Some(rows.chunks_exact(KEY_SUFFIX_SIZE + value_size).zip(buckets).map(decode_row).collect())
+}
+
+pub(crate) fn encode_key_object(entries: Vec<IndexEntry>, values: &Range<u64>) -> Vec<u8> {
+    let buckets = entries.chunk_by(|left, right| get_bucket(left.key) == get_bucket(right.key));
+    let bucket_sizes = Vec::from_iter(buckets.map(|entries| (get_bucket(entries[0].key), entries.len() as u32)));
+    [encode(&bucket_sizes), encode_key_page(entries, values)].concat()
+}
+
+/// Decodes the result of [`encode_key_object`], or returns `None`. It verifies no entry.
+pub(crate) fn decode_key_object(mut object: &[u8], values: &Range<u64>) -> Option<Vec<IndexEntry>> {
+    let bucket_sizes = Vec::<(u16, u32)>::deserialize(&mut object).ok()?;
+    let buckets = bucket_sizes.into_iter().flat_map(|(bucket, size)| repeat_n(bucket, size as usize));
+    decode_key_page(object, &Vec::from_iter(buckets.take(PAGE_ENTRY_COUNT)), values)
 }

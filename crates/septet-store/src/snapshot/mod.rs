@@ -15,9 +15,12 @@ pub use builder::SnapshotBuilder;
 pub(crate) use catalog::Catalog;
 pub use install::Install;
 pub(crate) use key_digests::KeyDigests;
-pub(crate) use key_page::{encode_key_page, read_key_entries, split_key_range};
+pub(crate) use key_page::{
+    PAGE_ENTRY_COUNT, decode_key_object, encode_key_object, encode_key_page, read_key_entries, split_key_range,
+};
 pub(crate) use record::{InstallRecord, format_installed_run_name, open_manifest};
 pub use task::InstallTask;
+pub(crate) use task::list_query_ranges;
 
 use crate::{
     disk::Directory,
@@ -77,7 +80,7 @@ impl Description {
     }
 
     /// Returns the key digests of the highest intact description up to `height`. All others follow from the index.
-    fn read_newest_keys(directory: &Directory, height: Height) -> Result<KeyDigests> {
+    pub fn read_newest_keys(directory: &Directory, height: Height) -> Result<KeyDigests> {
         for stored_height in Self::list_heights(directory)?.into_iter().rev().filter(|&stored| stored <= height) {
             match Self::read_file(directory, stored_height) {
                 Err(StoreError::Corrupt { .. }) => {}

@@ -3,21 +3,21 @@
 use super::{
     InstallRecord, KeyDigests, format_installed_run_name,
     key_digests::{get_bucket, get_key_range},
-    key_page::{PAGE_ENTRY_COUNT, decode_key_page},
+    key_page::{MIN_QUERY_PREFIX_BITS, PAGE_ENTRY_COUNT, decode_key_page},
 };
 use crate::{
     ImportError,
     base::Chunk,
     disk::Directory,
     error::Result,
-    index::{IndexEntry, KeyKind, Partition, RunDescriptor, RunWriter},
+    index::{IndexEntry, Key, KeyKind, Partition, RunDescriptor, RunWriter},
 };
 use parking_lot::Mutex;
 use septet_ledger::{
     Height,
     view::{AnswerError, GetSnapshotPart},
 };
-use std::{collections::VecDeque, iter::repeat_n, sync::Arc};
+use std::{collections::VecDeque, iter::repeat_n, ops::RangeInclusive, sync::Arc};
 
 /// A part's buckets have at most this many keys, including those that the store has, which the sender may read too.
 const MAX_PART_TOTAL_KEY_COUNT: u64 = 1 << 22;
@@ -48,9 +48,28 @@ pub(super) struct KeyDownload {
     writer: Option<RunWriter>,
 }
 
-impl TaskKind {
-    /// Returns the task for the keys of `partition` that `keys` has and `own_keys` lacks, if there are any.
-    pub fn plan_keys(partition: Partition, own_keys: &KeyDigests, keys: &KeyDigests) -> Option<Self> {
+/// Returns the key ranges in which a store with `own_keys` asks for the rest of `keys`.
+pub(crate) fn list_query_ranges(own_keys: &KeyDigests, keys: &KeyDigests) -> VecDeque<RangeInclusive<Key>> {
+    KeyDownload::plan_all(own_keys, keys)
+        .flat_map(|download| download.parts)
+        .filter_map(|part| get_part_keys(&part))
+        .collect()
+}
+
+fn get_part_keys(part: &Part) -> Option<RangeInclusive<Key>> {
+    Some(get_key_range(part.first()?.0..=part.last()?.0))
+}
+
+impl KeyDownload {
+    /// Returns one download for each run of the keys that `keys` has and `own_keys`, a prefix of it, lacks.
+    pub fn plan_all(own_keys: &KeyDigests, keys: &KeyDigests) -> impl Iterator<Item = Self> {
+        let min_level = Partition::get_min_level(MIN_QUERY_PREFIX_BITS);
+        let level = Partition::find_level(min_level, keys.count_keys() - own_keys.count_keys());
+        let prefixes = 0..1 << Partition { level, prefix: 0 }.get_prefix_bits();
+        prefixes.filter_map(move |prefix| Self::plan_partition(Partition { level, prefix }, own_keys, keys))
+    }
+
+    fn plan_partition(partition: Partition, own_keys: &KeyDigests, keys: &KeyDigests) -> Option<Self> {
         let key_range = partition.get_key_range();
         let mut parts = VecDeque::<Part>::new();
         let (mut part_missing_count, mut part_total_count) = (0, 0);
@@ -68,8 +87,7 @@ impl TaskKind {
             }
             parts.back_mut()?.push((bucket, missing_count));
         }
-        let download = KeyDownload { partition, parts, entries: Vec::new(), writer: None };
-        (!download.parts.is_empty()).then(|| Self::Keys(Box::new(download)))
+        (!parts.is_empty()).then(|| Self { partition, parts, entries: Vec::new(), writer: None })
     }
 }
 
@@ -91,8 +109,7 @@ impl InstallTask {
         Some(match self.kind.as_ref()? {
             TaskKind::BaseChunk { index, .. } => GetSnapshotPart::BaseChunk { index: *index },
             TaskKind::Keys(download) => {
-                let part = download.parts.front()?;
-                let (first_key, last_key) = get_key_range(part.first()?.0..=part.last()?.0).into_inner();
+                let (first_key, last_key) = get_part_keys(download.parts.front()?)?.into_inner();
                 let first_key = download.entries.last().map_or(first_key, |entry| entry.key.saturating_add(1));
                 let values = self.context.own_keys.value_count..self.context.keys.value_count;
                 GetSnapshotPart::Keys { first_key, last_key, values }

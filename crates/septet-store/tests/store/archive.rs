@@ -28,10 +28,10 @@ enum Fault {
 }
 
 #[derive(Default)]
-struct MemoryStorage {
-    objects: Mutex<BTreeMap<String, Bytes>>,
+pub struct MemoryStorage {
+    pub objects: Mutex<BTreeMap<String, Bytes>>,
     fault: Mutex<Option<Fault>>,
-    read_count: Mutex<usize>,
+    pub read_count: Mutex<usize>,
 }
 
 impl ObjectStorage for MemoryStorage {
@@ -64,17 +64,17 @@ impl MemoryStorage {
     }
 }
 
-fn flip_bit(bytes: &[u8], index: usize) -> Bytes {
+pub fn flip_bit(bytes: &[u8], index: usize) -> Bytes {
     let mut bytes = bytes.to_vec();
     bytes[index] ^= 1;
     bytes.into()
 }
 
-fn create_archiver(bank: &TestBank, storage: &Arc<MemoryStorage>) -> Archiver {
+pub fn create_archiver(bank: &TestBank, storage: &Arc<MemoryStorage>) -> Archiver {
     Archiver::new(bank.store.get_reader(), storage.clone(), OPTIONS)
 }
 
-fn archive_all(archiver: &mut Archiver) -> Result<(), ArchiveError> {
+pub fn archive_all(archiver: &mut Archiver) -> Result<(), ArchiveError> {
     while archiver.archive_segment()? {}
     Ok(())
 }
@@ -132,6 +132,7 @@ fn scan_and_repair(archiver: &Archiver, peer: &TestBank) -> usize {
     let mut repair_count = 0;
     loop {
         let result = archiver.run_scan_step(&mut scan);
+        assert!(!result.as_ref().is_err_and(|error| error.to_string().contains("remove the store")), "{result:?}");
         repair_count += run_repairs(archiver, peer);
         assert!(repair_count < 20, "{result:?}");
         if matches!(result, Ok(false)) {

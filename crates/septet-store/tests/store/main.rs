@@ -1,6 +1,7 @@
 //! The execution rules, queries, recovery and state transfer, through the store's public interface.
 
 mod archive;
+mod archived_snapshots;
 mod bank_actions;
 mod base_state;
 mod circuits;
@@ -9,6 +10,7 @@ mod freezes;
 mod index_repair;
 mod keys;
 mod members;
+mod migration;
 mod model;
 mod orders;
 mod payments;

@@ -1,6 +1,8 @@
 //! Certified snapshots: their digests, their install from banks that may lie, and the backfill of skipped blocks.
 
 use crate::{
+    archive::{MemoryStorage, create_archiver},
+    archived_snapshots::{install_archived, open_snapshot, upload_snapshot},
     consortium::*,
     recovery::{create_history, read_all_tables},
     test_bank::*,
@@ -54,8 +56,12 @@ fn run_tasks(install: Install, peer: &TestBank) -> Result<(), ImportError> {
     Ok(())
 }
 
-/// Does what is left of the install of `certified` and of the blocks after it.
-pub fn catch_up(mut bank: TestBank, peer: &TestBank, certified: &CertifiedSnapshot) -> Result<TestBank, ImportError> {
+/// Does what is left of the install of `certified`.
+fn install_snapshot(
+    mut bank: TestBank,
+    peer: &TestBank,
+    certified: &CertifiedSnapshot,
+) -> Result<TestBank, ImportError> {
     if bank.store.should_install(&certified.id.checkpoint) {
         let install = match bank.store.resume_install()? {
             Some(install) => install,
@@ -64,6 +70,12 @@ pub fn catch_up(mut bank: TestBank, peer: &TestBank, certified: &CertifiedSnapsh
         run_tasks(install, peer)?;
         bank.store = bank.store.finish_install()?;
     }
+    Ok(bank)
+}
+
+/// Does what is left of the install of `certified` and of the blocks after it.
+pub fn catch_up(bank: TestBank, peer: &TestBank, certified: &CertifiedSnapshot) -> Result<TestBank, ImportError> {
+    let mut bank = install_snapshot(bank, peer, certified)?;
     while !bank.store.import_chunk(peer.run_query(bank.store.get_transfer_query()))?.is_complete {}
     Ok(bank)
 }
@@ -174,12 +186,18 @@ fn executes_and_certifies_before_the_backfill_and_never_answers_from_the_gap() {
 }
 
 #[test]
-fn recovers_from_power_loss_at_every_write_of_install_and_backfill() {
-    let (peer, certified) = create_peer();
+fn recovers_from_power_loss_at_every_write_of_two_installs_and_backfill() {
+    let (mut peer, first_snapshot) = create_peer();
+    peer.commit_block(1, peer.create_payments(200..216));
+    let second_snapshot = certify_snapshot(&peer);
+    peer.commit_block(1, peer.create_payments(216..217));
     let expected = read_all_tables(&peer);
     let mut outdated = TestBank::with_escrow_key();
     outdated.commit_block(400, create_history().0.remove(0).operations);
-    let recover = |bank| catch_up(bank, &peer, &certified).and_then(|bank| fill_gap(&bank, &peer).map(|()| bank));
+    let recover = |bank| {
+        let bank = catch_up(install_snapshot(bank, &peer, &first_snapshot)?, &peer, &second_snapshot)?;
+        fill_gap(&bank, &peer).map(|()| bank)
+    };
     let first_write = outdated.restart_copy().disk.get_write_count();
     let last_write = recover(outdated.restart_copy()).unwrap().disk.get_write_count();
     (first_write..last_write).into_par_iter().for_each(|write_count| {
@@ -236,8 +254,21 @@ fn installs_a_description_and_a_bucket_of_several_pages_and_restores_the_tag_ind
     let prefix = BucketKey::for_payment(&template.outputs[0].tag).0;
     let bucket = GetBucket { prefix, prefix_bits: 32, positions: 100_000..200_000 };
     assert_eq!(bank.store.get_reader().run_query(bucket.clone()), Err(QueryError::HistoryUnavailable));
+    peer.commit_block(2_000, Vec::new());
+    bank.commit_block(2_000, Vec::new());
     fill_gap(&bank, &peer).unwrap();
     let expected = peer.run_query(bucket.clone());
     assert_eq!(expected.entries.len(), MAX_BUCKET_ENTRIES);
     assert_eq!(bank.run_query(bucket), expected);
+
+    let storage = Arc::<MemoryStorage>::default();
+    peer.store.get_reader().record_certified_snapshot(certified).unwrap();
+    let mut archiver = create_archiver(&peer, &storage);
+    assert!(archiver.archive_segment().unwrap());
+    upload_snapshot(&mut archiver);
+    let snapshot = open_snapshot(&peer, &storage).unwrap();
+    *storage.read_count.lock() = 0;
+    let (mut restored, query_count) = install_archived(TestBank::at_genesis(), &snapshot).unwrap();
+    assert_eq!(*storage.read_count.lock(), 1 + query_count);
+    restored.assert_rejected(&create_payment(134_999), Rejection::SpentNullifier);
 }

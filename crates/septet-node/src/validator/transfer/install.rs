@@ -1,4 +1,4 @@
-//! Downloads a snapshot from all peers at once. The store verifies each part before it writes it.
+//! Downloads a snapshot from the archive, or from all peers at once. The store verifies each part before it writes it.
 
 use std::{sync::Arc, time::Duration};
 
@@ -12,7 +12,12 @@ use septet_ledger::{
 use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_store::{Disk, ImportError, Install, InstallTask, Store};
 
-use super::{index_repair::repair_indexes, poll_snapshot_statuses, sources::Sources};
+use super::{
+    archived::{ArchiveSource, lacks_most_entries},
+    index_repair::repair_indexes,
+    poll_snapshot_statuses,
+    sources::Sources,
+};
 use crate::validator::Services;
 
 /// Three requests for each peer keep a connection busy while the answers are verified.
@@ -38,7 +43,7 @@ pub(in crate::validator) async fn install_base<E: Environment>(
         let disk = disk.clone();
         let genesis = Genesis::clone(&services.config.genesis);
         match run_blocking(context, move || Install::start_base(disk, &genesis, &frame)).await {
-            Ok(install) => return run_tasks(context, &sources, install).await,
+            Ok(install) => return run_tasks(context, &sources, None, install).await,
             Err(ImportError::Store(error)) => return Err(error.into()),
             Err(error) => sources.exclude_bank(bank, &error)?,
         }
@@ -56,23 +61,37 @@ pub(in crate::validator) async fn resume_install<E: Environment>(
     repair_indexes(context, services, &store.get_reader()).await?;
     let (install, store) =
         run_blocking(context, move || store.resume_install().map(|install| (install, store))).await?;
-    finish_install(context, &Sources::new(services), store, install).await
+    let archive = if install.is_some() { ArchiveSource::open(context, services).await } else { None };
+    finish_install(context, &Sources::new(services), archive.as_ref(), store, install).await
 }
 
-/// Installs the peers' newest snapshot if that is faster than executing its blocks.
-pub(super) async fn install_snapshot<E: Environment>(
+/// Installs the archive's snapshot and then the peers' newest ones, as long as that is faster than executing blocks.
+pub(super) async fn install_snapshots<E: Environment>(
     context: &E,
     services: &Services<E>,
-    store: Store,
+    mut store: Store,
 ) -> Result<Store> {
-    let peer_certified = services.progress.read().peer_certified.clone();
-    if peer_certified.is_some_and(|certified| store.should_install(&certified.checkpoint))
+    let get_peer_checkpoint = || services.progress.read().peer_certified.as_ref().map(|certified| certified.checkpoint);
+    let sources = Sources::new(services);
+    if get_peer_checkpoint().is_some_and(|checkpoint| lacks_most_entries(&store, &checkpoint))
+        && let Some(archive) = ArchiveSource::open(context, services).await
+    {
+        let install;
+        (install, store) = archive.start_install(context, store).await?;
+        store = finish_install(context, &sources, Some(&archive), store, install).await?;
+    }
+    // The ledger grows during an install. Each further one must halve the lag, or this would never end.
+    let mut max_skipped_count = u64::MAX;
+    while get_peer_checkpoint().is_some_and(|checkpoint| store.should_install(&checkpoint))
         && let Some(certified) = find_newest_snapshot(context, services).await
         && store.should_install(&certified.id.checkpoint)
+        && let skipped_count = certified.id.checkpoint.entry_count - store.get_checkpoint().entry_count
+        && skipped_count <= max_skipped_count
     {
-        let sources = Sources::new(services);
-        let (install, store) = start_install(context, &sources, store, certified).await?;
-        return finish_install(context, &sources, store, install).await;
+        max_skipped_count = skipped_count / 2;
+        let install;
+        (install, store) = start_install(context, &sources, store, certified).await?;
+        store = finish_install(context, &sources, None, store, install).await?;
     }
     Ok(store)
 }
@@ -80,11 +99,12 @@ pub(super) async fn install_snapshot<E: Environment>(
 async fn finish_install<E: Environment>(
     context: &E,
     sources: &Sources<E>,
+    archive: Option<&ArchiveSource>,
     store: Store,
     install: Option<Install>,
 ) -> Result<Store> {
     let Some(install) = install else { return Ok(store) };
-    run_tasks(context, sources, install).await?;
+    run_tasks(context, sources, archive.filter(|archive| archive.get_height() == install.height), install).await?;
     Ok(run_blocking(context, move || store.finish_install()).await?)
 }
 
@@ -140,18 +160,28 @@ async fn fetch_description<E: Environment>(
 async fn run_tasks<E: Environment>(
     context: &E,
     sources: &Sources<E>,
+    archive: Option<&ArchiveSource>,
     Install { height, tasks }: Install,
 ) -> Result<()> {
-    tracing::info!(%height, task_count = tasks.len(), "installing a snapshot");
+    tracing::info!(%height, task_count = tasks.len(), is_archived = archive.is_some(), "installing a snapshot");
     let remaining_tasks = metrics::gauge!("septet_snapshot_install_remaining_tasks");
     remaining_tasks.set(tasks.len() as f64);
-    let results = stream::iter(tasks).map(|task| run_task(context, sources, task)).buffer_unordered(TASK_CONCURRENCY);
+    let results =
+        stream::iter(tasks).map(|task| run_task(context, sources, archive, task)).buffer_unordered(TASK_CONCURRENCY);
     results.map_ok(|()| remaining_tasks.decrement(1)).try_collect::<()>().await?;
     tracing::info!(%height, "installed a snapshot");
     Ok(())
 }
 
-async fn run_task<E: Environment>(context: &E, sources: &Sources<E>, mut task: InstallTask) -> Result<()> {
+async fn run_task<E: Environment>(
+    context: &E,
+    sources: &Sources<E>,
+    archive: Option<&ArchiveSource>,
+    mut task: InstallTask,
+) -> Result<()> {
+    if let Some(archive) = archive {
+        task = archive.run_task(context, task).await?;
+    }
     let mut last_bank = None;
     while let Some(query) = task.get_query() {
         let required_bank = last_bank.filter(|_| task.has_unverified_answers());

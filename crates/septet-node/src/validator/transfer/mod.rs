@@ -2,6 +2,7 @@
 //!
 //! The store verifies every answer of a peer against five banks' signatures.
 
+mod archived;
 mod backfill;
 mod chunks;
 mod dealings;
@@ -103,7 +104,7 @@ impl<E: Environment> StateTransfer<'_, E> {
         for chunk_index in 0.. {
             if chunk_index % CHUNKS_PER_SNAPSHOT_SEARCH == 0 {
                 let height = store.get_checkpoint().height;
-                store = install::install_snapshot(self.context, self.services, store).await?;
+                store = install::install_snapshots(self.context, self.services, store).await?;
                 if store.get_checkpoint().height != height {
                     downloads.clear();
                     self.certifier.publish_store_state(&store);

@@ -1,0 +1,220 @@
+//! A copy of a certified snapshot and of its keys in the archive, from which a bank that has lost its disk installs.
+//!
+//! Two slots are overwritten in turn, and a slot's header is written last. Nothing here is trusted: an install verifies
+//! these answers as it does a peer's, and peers can replace every one of them.
+
+use super::{ArchiveError, Archiver, ObjectStorage};
+use crate::{
+    StoreError,
+    frame::{decode_frame, encode_frame},
+    index::{IndexEntry, Key},
+    snapshot::{
+        Description, PAGE_ENTRY_COUNT, decode_key_object, encode_key_object, encode_key_page, list_query_ranges,
+        read_key_entries,
+    },
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use septet_crypto::LedgerId;
+use septet_ledger::{CertifiedSnapshot, Height, view::GetSnapshotPart};
+use std::{
+    collections::VecDeque,
+    io,
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
+
+const MAX_HEADER_SIZE: u64 = 64 << 10;
+/// Bounds what the storage can make a bank read. The page table of ten years has 150 MB.
+const MAX_OBJECT_SIZE: u64 = 1 << 30;
+/// A new copy is due when the ledger has grown by this fraction, so all copies together write five times the index.
+const GROWTH_DIVISOR: u64 = 4;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Header {
+    certified: CertifiedSnapshot,
+    /// The copy has every key with one of these values. Those of a base state are lower.
+    values: Range<u64>,
+    page_table_size: u64,
+}
+
+/// The object with the keys from `first_key` up to the next page's.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Page {
+    first_key: Key,
+    size: u32,
+}
+
+/// The names of one copy's objects.
+struct Slot {
+    prefix: String,
+}
+
+impl Slot {
+    /// Returns both slots with their headers, the one that is empty or older first.
+    fn read_all(storage: &dyn ObjectStorage, ledger_id: &LedgerId) -> [(Self, Option<Header>); 2] {
+        let mut slots = [0, 1].map(|index| {
+            let slot = Self { prefix: format!("{ledger_id}/snapshots/{index}") };
+            let header = slot.read_frame::<Header>(storage, "header", MAX_HEADER_SIZE).ok();
+            (slot, header)
+        });
+        slots.sort_by_key(|(_, header)| header.as_ref().map(|header| header.certified.id.checkpoint.height));
+        slots
+    }
+
+    fn format_name(&self, name: &str) -> String {
+        format!("{}/{name}", self.prefix)
+    }
+
+    fn read_object(&self, storage: &dyn ObjectStorage, name: &str, size: u64) -> io::Result<Bytes> {
+        storage.read_range(&self.format_name(name), 0..size.min(MAX_OBJECT_SIZE))
+    }
+
+    fn read_frame<T: BorshDeserialize>(&self, storage: &dyn ObjectStorage, name: &str, size: u64) -> io::Result<T> {
+        decode_frame(&self.read_object(storage, name, size)?, name)
+            .map_err(|_| io::Error::other(format!("the object {} is damaged", self.format_name(name))))
+    }
+}
+
+fn format_page_name(page_index: usize) -> String {
+    format!("{:04}/{page_index:08}.keys", page_index / 10_000)
+}
+
+/// The progress of writing one copy.
+pub(super) struct SnapshotUpload {
+    slot: Slot,
+    header: Header,
+    /// The keys that are not yet written, cut as the install of an empty store asks for them.
+    key_ranges: VecDeque<RangeInclusive<Key>>,
+    pages: Vec<Page>,
+}
+
+impl Archiver {
+    /// Writes the next object of a copy of the newest certified snapshot, if one is due. Returns whether it did.
+    ///
+    /// A ledger that is younger than the retention period gets no copy.
+    pub fn upload_snapshot_part(&mut self) -> Result<bool, ArchiveError> {
+        let Some(mut upload) = self.snapshot_upload.take() else {
+            self.snapshot_upload = self.start_snapshot_upload()?;
+            return Ok(self.snapshot_upload.is_some());
+        };
+        let is_last = upload.key_ranges.is_empty();
+        let result = if is_last { self.upload_header(&mut upload) } else { self.upload_page(&mut upload) };
+        self.snapshot_upload = (!is_last || result.is_err()).then_some(upload);
+        result.map(|()| true)
+    }
+
+    fn start_snapshot_upload(&mut self) -> Result<Option<SnapshotUpload>, ArchiveError> {
+        let tables = self.reader.get_tables();
+        let Some(certified) = tables.snapshots.get_status().certified else { return Ok(None) };
+        let checkpoint = certified.id.checkpoint;
+        let is_due = |archived_count: u64| checkpoint.entry_count > archived_count + archived_count / GROWTH_DIVISOR;
+        // An install offers its snapshot before the store has its keys.
+        let has_keys = checkpoint.height <= self.reader.get_executed_height();
+        if !tables.archive.has_segments() || !has_keys || !is_due(self.snapshot_entry_count) {
+            return Ok(None);
+        }
+        // An unreachable storage must not look like two empty slots.
+        self.probe_storage()?;
+        let [(slot, _), (_, newest)] = Slot::read_all(&*self.storage, &checkpoint.ledger_id);
+        if let Some(newest) = newest {
+            self.record_archived_snapshot(&newest);
+        }
+        if !is_due(self.snapshot_entry_count) {
+            return Ok(None);
+        }
+        // The next snapshot may have replaced the description.
+        let Some(frame) = Description::read_frame(&tables.directory, checkpoint.height)? else { return Ok(None) };
+        let Ok(Description { keys, .. }) = decode_frame(&frame, "") else { return Ok(None) };
+        self.store_object(slot.format_name("description"), frame.into())?;
+        let base_keys = Description::read_newest_keys(&tables.directory, Height::ZERO)?;
+        let header = Header { certified, values: base_keys.value_count..keys.value_count, page_table_size: 0 };
+        Ok(Some(SnapshotUpload { slot, header, key_ranges: list_query_ranges(&base_keys, &keys), pages: Vec::new() }))
+    }
+
+    fn upload_page(&self, upload: &mut SnapshotUpload) -> Result<(), ArchiveError> {
+        let (keys, values) = (upload.key_ranges[0].clone(), &upload.header.values);
+        let entries = read_key_entries(&self.reader.get_tables().keys, keys.clone(), values.clone())?
+            .ok_or_else(|| StoreError::InvalidInput(format!("the keys {keys:x?} exceed the limits of one query")))?;
+        let next_key = entries.get(PAGE_ENTRY_COUNT - 1).filter(|last| last.key < *keys.end()).map(|last| last.key + 1);
+        let object = encode_key_object(entries, values);
+        let page = Page { first_key: *keys.start(), size: object.len() as u32 };
+        self.store_object(upload.slot.format_name(&format_page_name(upload.pages.len())), object.into())?;
+        upload.pages.push(page);
+        match next_key {
+            Some(next_key) => upload.key_ranges[0] = next_key..=*keys.end(),
+            None => drop(upload.key_ranges.pop_front()),
+        }
+        Ok(())
+    }
+
+    fn upload_header(
+        &mut self,
+        SnapshotUpload { slot, header, pages, .. }: &mut SnapshotUpload,
+    ) -> Result<(), ArchiveError> {
+        let page_table = encode_frame(pages);
+        header.page_table_size = page_table.len() as u64;
+        self.store_object(slot.format_name("pages"), page_table.into())?;
+        self.store_object(slot.format_name("header"), encode_frame(header).into())?;
+        self.record_archived_snapshot(header);
+        Ok(())
+    }
+
+    fn record_archived_snapshot(&mut self, header: &Header) {
+        let checkpoint = &header.certified.id.checkpoint;
+        self.snapshot_entry_count = checkpoint.entry_count;
+        metrics::gauge!("septet_archive_snapshot_height").set(checkpoint.height.0 as f64);
+    }
+}
+
+/// The newest copy of a snapshot in an archive. Every call blocks on the storage, and no result is verified.
+pub struct ArchivedSnapshot {
+    storage: Arc<dyn ObjectStorage>,
+    slot: Slot,
+    header: Header,
+    pages: Vec<Page>,
+}
+
+impl ArchivedSnapshot {
+    /// Returns `None` if `storage` has no complete copy of a snapshot of that ledger, or is unreachable.
+    pub fn open(storage: Arc<dyn ObjectStorage>, ledger_id: &LedgerId) -> Option<Self> {
+        Slot::read_all(&*storage, ledger_id).into_iter().rev().find_map(|(slot, header)| {
+            let header = header?;
+            let pages = slot.read_frame(&*storage, "pages", header.page_table_size).ok()?;
+            Some(Self { storage: storage.clone(), slot, header, pages })
+        })
+    }
+
+    /// Returns the snapshot and its signatures.
+    pub fn get_certified(&self) -> &CertifiedSnapshot {
+        &self.header.certified
+    }
+
+    /// Returns the frame for [`Store::start_install`](crate::Store::start_install).
+    pub fn read_description(&self) -> io::Result<Bytes> {
+        self.slot.read_object(&*self.storage, "description", self.header.certified.id.description_size)
+    }
+
+    /// Answers a query of this snapshot's install as a peer would.
+    pub fn answer_query(&self, query: &GetSnapshotPart) -> io::Result<Vec<u8>> {
+        let GetSnapshotPart::Keys { first_key, last_key, values } = query else {
+            return Err(io::Error::other(format!("the archive cannot answer {query:?}")));
+        };
+        let is_requested =
+            |entry: &IndexEntry| (first_key..=last_key).contains(&&entry.key) && values.contains(&entry.value);
+        let first_index = self.pages.partition_point(|page| page.first_key <= *first_key).saturating_sub(1);
+        let mut entries = Vec::new();
+        for (index, page) in self.pages.iter().enumerate().skip(first_index) {
+            if page.first_key > *last_key || entries.len() >= PAGE_ENTRY_COUNT {
+                break;
+            }
+            let name = format_page_name(index);
+            let object = self.slot.read_object(&*self.storage, &name, page.size.into())?;
+            let page_entries = decode_key_object(&object, &self.header.values)
+                .ok_or_else(|| io::Error::other(format!("the object {} is damaged", self.slot.format_name(&name))))?;
+            entries.extend(page_entries.into_iter().filter(is_requested));
+        }
+        entries.truncate(PAGE_ENTRY_COUNT);
+        Ok(encode_key_page(entries, values))
+    }
+}
