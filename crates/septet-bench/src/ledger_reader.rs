@@ -68,7 +68,7 @@ impl Reader {
             context.child("validator_client"),
             directory.read_signing_key(Role::Console)?,
             directory.config.get_addresses(bank).validator,
-            directory.genesis.get_bank(bank).consensus_key,
+            directory.get_committee().get_bank(bank).consensus_key,
         );
         Ok(Self { bank, client: Some(client), next_sequence: 0, timeout })
     }

@@ -4,7 +4,7 @@ use crate::ArchiveConfig;
 use anyhow::{Result, ensure};
 use septet_address::PeerAddress;
 use septet_crypto::{Amount, BANK_COUNT, BankId};
-use septet_ledger::Role;
+use septet_ledger::{CommitteeEpoch, Endpoints, Role};
 use serde::{Deserialize, Serialize};
 use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf};
 
@@ -86,6 +86,23 @@ pub struct BankAddresses {
     pub custodian: PeerAddress,
     /// Its console.
     pub console: PeerAddress,
+    /// The addresses of another bank yield to those that a resolution publishes for a later epoch than this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub committee_epoch: Option<CommitteeEpoch>,
+}
+
+impl BankAddresses {
+    /// Parses the addresses that a resolution has published for `bank` from `committee_epoch` on.
+    pub fn from_endpoints(bank: BankId, endpoints: &Endpoints, committee_epoch: CommitteeEpoch) -> Result<Self> {
+        Ok(Self {
+            bank,
+            validator: endpoints.validator.parse()?,
+            workers: endpoints.workers.iter().map(|address| address.parse()).collect::<Result<_, _>>()?,
+            custodian: endpoints.custodian.parse()?,
+            console: endpoints.console.parse()?,
+            committee_epoch: Some(committee_epoch),
+        })
+    }
 }
 
 /// One bank's settings, which all of its machines share.

@@ -1,9 +1,13 @@
 //! The layout of a bank's directory.
 
-use crate::{BankConfig, SecretStore, files};
+use crate::{
+    BankConfig, SecretStore,
+    committees::{apply_published_addresses, read_committees},
+    files,
+};
 use anyhow::{Context, Result, ensure};
-use septet_crypto::{BankId, Digest, SigningKey};
-use septet_ledger::{Genesis, Role};
+use septet_crypto::{BankId, Digest};
+use septet_ledger::{CommitteeChain, Genesis, Role};
 use std::path::{Path, PathBuf};
 
 pub(crate) const CONFIG_FILE: &str = "bank.toml";
@@ -14,10 +18,12 @@ pub(crate) const GENESIS_FILE: &str = "genesis.json";
 pub struct BankDirectory {
     /// The directory itself.
     pub path: PathBuf,
-    /// The content of `bank.toml`, with TLS paths resolved against `path`.
+    /// The content of `bank.toml`, with TLS paths resolved against `path`, and the addresses from `committees`.
     pub config: BankConfig,
     /// The content of `genesis.json`.
     pub genesis: Genesis,
+    /// The content of `committees.bin`.
+    pub committees: CommitteeChain,
     /// The secret keys.
     pub secrets: SecretStore,
 }
@@ -40,20 +46,14 @@ impl BankDirectory {
             tls.certificate = path.join(&tls.certificate);
             tls.private_key = path.join(&tls.private_key);
         }
-        Ok(Self { path: path.to_owned(), config, genesis, secrets: SecretStore::new(path) })
+        let committees = read_committees(path, &genesis)?;
+        apply_published_addresses(&mut config, &committees);
+        Ok(Self { path: path.to_owned(), config, genesis, committees, secrets: SecretStore::new(path) })
     }
 
     /// Returns this bank's number.
     pub fn get_bank(&self) -> BankId {
         self.config.bank
-    }
-
-    /// Reads the signing key of `role`, and checks that genesis lists it for this bank.
-    pub fn read_signing_key(&self, role: Role) -> Result<SigningKey> {
-        let (key, bank) = (self.secrets.read_signing_key(role)?, self.get_bank());
-        let is_listed = key.get_public_key() == *self.genesis.get_bank(bank).get_link_key(role);
-        ensure!(is_listed, "the {role} key in {} is not that of bank {bank} in genesis", self.path.display());
-        Ok(key)
     }
 
     /// Returns the directory of everything that the other banks can replace.

@@ -106,6 +106,7 @@ impl BankLayout {
                 workers: workers().map(|(host, offset)| advertise(host, offset)).collect(),
                 custodian: advertise(hosts.custodian, 1),
                 console: advertise(hosts.console, 2),
+                committee_epoch: None,
             },
             tls_certificate: None,
             wallet_urls: workers().map(|(host, offset)| format!("http://{}", advertise(host, offset + 1))).collect(),

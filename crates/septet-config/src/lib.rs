@@ -2,6 +2,7 @@
 
 mod archive_config;
 mod bank_config;
+mod committees;
 mod decryption_keys;
 mod directory;
 pub mod files;
@@ -17,10 +18,11 @@ pub use bank_config::{
     BankAddresses, BankConfig, ConsoleConfig, CustodianConfig, MAX_WORKER_COUNT, TlsConfig, ValidatorConfig,
     WorkerConfig,
 };
+pub use committees::Membership;
 pub use decryption_keys::DecryptionKeyFile;
 pub use directory::BankDirectory;
 pub use layout::{BankHosts, BankLayout};
 pub use readiness::{list_readiness_problems, require_incoming_connections, set_readiness_check, set_ready};
 pub use secrets::{SecretName, SecretStore, Seed};
 pub use septet_address::{Host, PeerAddress};
-pub use setup::{DescriptorFile, create_bank, join_consortium};
+pub use setup::{DescriptorFile, create_bank, join_as_successor, join_consortium};

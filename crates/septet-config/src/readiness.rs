@@ -1,7 +1,7 @@
 //! The conditions behind the process's `/ready` endpoint.
 
 use septet_crypto::{BankId, PublicKey, QUORUM};
-use septet_ledger::{Genesis, Role};
+use septet_ledger::{Committee, Role};
 use std::{
     collections::BTreeMap,
     sync::{
@@ -30,7 +30,7 @@ pub fn set_readiness_check(name: &'static str, find_problem: impl Fn() -> Option
 ///
 /// Its own connections do not show that: a bank that nobody can reach still follows the ledger through them.
 pub fn require_incoming_connections(
-    genesis: &Genesis,
+    committee: &Committee,
     bank: BankId,
     role: Role,
     is_connected: impl Fn(&PublicKey) -> bool + Send + 'static,
@@ -40,7 +40,7 @@ pub fn require_incoming_connections(
         Role::Validator | Role::Worker => (role, QUORUM - 1),
         Role::Custodian | Role::Console => (Role::Console, 1),
     };
-    let peers = genesis.banks.iter().filter(|peer| peer.bank != bank);
+    let peers = committee.get_members().iter().filter(|peer| peer.bank != bank);
     let keys: Vec<_> = peers.map(|peer| *peer.get_link_key(caller_role)).collect();
     set_readiness_check("connections", move || {
         let count = keys.iter().filter(|key| is_connected(key)).count();

@@ -67,13 +67,31 @@ pub fn create_bank(path: &Path, name: &str, layout: BankLayout, rng: &mut impl C
 
 /// Stores `genesis` and the addresses of all `members` in the bank at `path`. A bank joins once.
 pub fn join_consortium(path: &Path, genesis: &Genesis, members: Vec<BankAddresses>) -> Result<BankDirectory> {
+    let own = DescriptorFile::read(&path.join(DescriptorFile::FILE_NAME))?.descriptor;
+    ensure!(
+        own == genesis.banks[own.bank.to_index()],
+        "genesis lists another name or other keys for bank {}",
+        own.bank
+    );
+    store_consortium(path, genesis, members)
+}
+
+/// Like [`join_consortium`], for a new operator of a bank. `peers` are the addresses of the other six.
+pub fn join_as_successor(path: &Path, genesis: &Genesis, mut peers: Vec<BankAddresses>) -> Result<BankDirectory> {
+    let own = DescriptorFile::read(&path.join(DescriptorFile::FILE_NAME))?;
+    let bank = own.descriptor.bank;
+    ensure!(own.descriptor != genesis.banks[bank.to_index()], "genesis lists these keys, so bank {bank} is a founder");
+    peers.retain(|peer| peer.bank != bank);
+    peers.push(own.addresses);
+    peers.sort_by_key(|member| member.bank);
+    store_consortium(path, genesis, peers)
+}
+
+fn store_consortium(path: &Path, genesis: &Genesis, members: Vec<BankAddresses>) -> Result<BankDirectory> {
     let (config_path, config) = (path.join(CONFIG_FILE), read_config(path)?);
     ensure!(config.members.is_empty(), "{} lists members: this bank has already joined", config_path.display());
     let config = BankConfig { members, ..config };
     config.validate(genesis.test_network.is_some())?;
-    let own_file = DescriptorFile::read(&path.join(DescriptorFile::FILE_NAME))?;
-    let is_listed = own_file.descriptor == *genesis.get_bank(config.bank);
-    ensure!(is_listed, "genesis lists another name or other keys for bank {}", config.bank);
     files::write_json(&path.join(GENESIS_FILE), genesis)?;
     files::write_public_file(&config_path, render_config(&config)?.as_bytes())?;
     let directory = BankDirectory::open(path)?;

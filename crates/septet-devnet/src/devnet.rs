@@ -70,6 +70,7 @@ fn map_addresses(addresses: &BankAddresses, mut map_address: impl FnMut(SocketAd
         workers: addresses.workers.iter().copied().map(&mut map_address).collect(),
         custodian: map_address(addresses.custodian),
         console: map_address(addresses.console),
+        committee_epoch: addresses.committee_epoch,
     }
 }
 

@@ -6,7 +6,7 @@ use septet_ledger::view::{
     CertifiedKeyState, FindAccounts, GetEntries, GetKeyState, GetOrder, GetStatus, ListResolutions, MAX_QUERY_ITEMS,
     ProvenEntries, ProvenEntry, ReferenceError, ResolveReferences, TypedQuery,
 };
-use septet_ledger::{DisclosureTarget, Genesis, Operation, ResolutionAction, Sequence, TargetLabel};
+use septet_ledger::{CommitteeSource, DisclosureTarget, Operation, ResolutionAction, Sequence, TargetLabel};
 use septet_messages::validator::ValidatorClient;
 use std::time::Duration;
 
@@ -116,20 +116,23 @@ pub async fn fetch_order_proof(ledger: &impl LedgerSource, order_id: OrderId) ->
 }
 
 /// Fetches and verifies the key state.
-pub async fn fetch_key_state(ledger: &impl LedgerSource, genesis: &Genesis) -> Result<CertifiedKeyState> {
+pub async fn fetch_key_state(
+    ledger: &impl LedgerSource,
+    committees: &(impl CommitteeSource + Sync),
+) -> Result<CertifiedKeyState> {
     let certified = ledger.query(GetKeyState).await?;
-    certified.verify(genesis).context("the validator's key state is not certified")?;
+    certified.verify(committees).context("the validator's key state is not certified")?;
     Ok(certified)
 }
 
 /// Fetches and verifies the key state, unless its hash is still `known_hash`.
 pub async fn fetch_key_state_update(
     ledger: &impl LedgerSource,
-    genesis: &Genesis,
+    committees: &(impl CommitteeSource + Sync),
     known_hash: Digest,
 ) -> Result<Option<CertifiedKeyState>> {
     if ledger.query(GetStatus).await?.parameters.key_state_hash == known_hash {
         return Ok(None);
     }
-    fetch_key_state(ledger, genesis).await.map(Some)
+    fetch_key_state(ledger, committees).await.map(Some)
 }

@@ -1,6 +1,6 @@
 //! Batches of operations, their acknowledgements, and the certificates that blocks list.
 
-use crate::{BankSignatures, Genesis, Operation, QuorumError};
+use crate::{BankSignatures, Committee, Operation, QuorumError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BankId, Digest, Hasher, LedgerId, Signature, SigningKey, hash_value};
 use septet_proof::Proof;
@@ -98,8 +98,8 @@ impl BatchHeader {
 
     /// Returns whether `signature` is the acknowledgement of `bank`.
     #[must_use]
-    pub fn verify_acknowledgement(&self, genesis: &Genesis, bank: BankId, signature: &Signature) -> bool {
-        genesis.get_bank(bank).worker_key.verify(&self.compute_signed_digest(&genesis.get_ledger_id()), signature)
+    pub fn verify_acknowledgement(&self, committee: &Committee, bank: BankId, signature: &Signature) -> bool {
+        committee.get_bank(bank).worker_key.verify(&self.compute_signed_digest(&committee.get_ledger_id()), signature)
     }
 
     fn compute_origin_digest(&self, ledger_id: &LedgerId) -> Digest {
@@ -189,9 +189,9 @@ impl BatchBuilder {
 
 impl Batch {
     /// Checks that the origin signed exactly these bytes. Any other defect is then the origin's fault.
-    pub fn verify_authenticity(&self, genesis: &Genesis) -> Result<(), BatchError> {
-        let digest = self.header.compute_origin_digest(&genesis.get_ledger_id());
-        if !genesis.get_bank(self.header.origin).worker_key.verify(&digest, &self.signature) {
+    pub fn verify_authenticity(&self, committee: &Committee) -> Result<(), BatchError> {
+        let digest = self.header.compute_origin_digest(&committee.get_ledger_id());
+        if !committee.get_bank(self.header.origin).worker_key.verify(&digest, &self.signature) {
             return Err(BatchError::InvalidSignature);
         }
         self.verify_content()
@@ -237,9 +237,9 @@ impl BatchCertificate {
         self.header.compute_digest()
     }
 
-    /// Checks that at least five banks of `genesis` acknowledged the batch.
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), QuorumError> {
-        let digest = self.header.compute_signed_digest(&genesis.get_ledger_id());
-        self.acknowledgements.verify_quorum(&digest, |bank| &genesis.get_bank(bank).worker_key)
+    /// Checks that at least five banks of `committee` acknowledged the batch.
+    pub fn verify(&self, committee: &Committee) -> Result<(), QuorumError> {
+        let digest = self.header.compute_signed_digest(&committee.get_ledger_id());
+        self.acknowledgements.verify_quorum(&digest, |bank| &committee.get_bank(bank).worker_key)
     }
 }

@@ -55,13 +55,7 @@ where
     F: FnOnce(TokioContext) -> Fut,
     Fut: Future<Output = anyhow::Result<()>>,
 {
-    std::fs::create_dir_all(storage_directory)
-        .with_context(|| format!("cannot create the directory {}", storage_directory.display()))?;
-    let config = commonware_runtime::tokio::Config::new()
-        .with_storage_directory(storage_directory)
-        .with_worker_threads(thread_count)
-        .with_tcp_nodelay(Some(true));
-    commonware_runtime::tokio::Runner::new(config).start(|context| async move {
+    run_without_signals(storage_directory, thread_count, |context| async move {
         let mut terminate = signal(SignalKind::terminate()).context("cannot install the SIGTERM handler")?;
         let mut interrupt = signal(SignalKind::interrupt()).context("cannot install the SIGINT handler")?;
         let signal_name = tokio::select! {
@@ -72,4 +66,19 @@ where
         tracing::info!(signal = signal_name, "stopping");
         Ok(())
     })
+}
+
+/// Like [`run_process`], but leaves signals to the rest of the process.
+pub fn run_without_signals<T, Fut: Future<Output = anyhow::Result<T>>>(
+    storage_directory: &Path,
+    thread_count: usize,
+    main: impl FnOnce(TokioContext) -> Fut,
+) -> anyhow::Result<T> {
+    std::fs::create_dir_all(storage_directory)
+        .with_context(|| format!("cannot create the directory {}", storage_directory.display()))?;
+    let config = commonware_runtime::tokio::Config::new()
+        .with_storage_directory(storage_directory)
+        .with_worker_threads(thread_count)
+        .with_tcp_nodelay(Some(true));
+    commonware_runtime::tokio::Runner::new(config).start(main)
 }

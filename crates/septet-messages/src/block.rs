@@ -5,7 +5,7 @@ use std::{fmt, ops::Add};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BankId, Digest, hash_value};
 use septet_ledger::{
-    BankSignatures, Genesis, Height,
+    BankSignatures, CommitteeChain, CommitteeChange, Height,
     batch::{BatchCertificate, BatchHeader},
 };
 
@@ -69,7 +69,7 @@ pub struct Suspension {
 /// The fields of a block that differ between format versions.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum BlockFormat {
-    /// Genesis, and the blocks that were proposed before the upgrade to version 2. No validator votes for one.
+    /// A root, and the blocks that were proposed before the upgrade to version 2. No validator votes for one.
     V1 {
         /// The signatures of each batch, which the block's digest covers.
         acknowledgements: Vec<BankSignatures>,
@@ -103,10 +103,15 @@ pub struct Block {
 }
 
 impl Block {
-    /// Returns the block of height 0.
-    pub fn create_genesis(genesis: &Genesis) -> Self {
-        let parent = genesis.get_ledger_id().0;
-        BlockV1 { height: Height::ZERO, parent, time_ms: 0, nonces: Vec::new(), batches: Vec::new() }.into()
+    /// Returns the block that the first block of the newest committee extends. It is never executed.
+    ///
+    /// It stands for genesis, or for the last block of the previous committee, whose height and time it has.
+    pub fn create_root(committees: &CommitteeChain) -> Self {
+        let (height, parent, time_ms) = match committees.get_changes().last().map(CommitteeChange::get_checkpoint) {
+            Some(checkpoint) => (checkpoint.height, checkpoint.compute_hash(), checkpoint.time_ms),
+            None => (Height::ZERO, committees.get_genesis().get_ledger_id().0, 0),
+        };
+        BlockV1 { height, parent, time_ms, nonces: Vec::new(), batches: Vec::new() }.into()
     }
 
     /// Returns the round of the proposal, unless the block has format version 1.

@@ -5,9 +5,17 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_crypto::{BANK_COUNT, BankId, Digest, Signature, hash_value};
-use septet_ledger::{Genesis, Height, batch::BatchCertificate};
+use septet_ledger::{Committee, CommitteeEpoch, Height, batch::BatchCertificate};
 
 use crate::block::{Block, RestartEpoch};
+
+/// Returns the value that votes and restarts bind, so that none counts under another committee or on another ledger.
+pub fn compute_consensus_id(committee: &Committee) -> Digest {
+    match committee.get_epoch() {
+        CommitteeEpoch(0) => committee.get_ledger_id().0,
+        epoch => hash_value("septet/consensus-id/v1", &(committee.get_ledger_id(), epoch)),
+    }
+}
 
 /// The channels of the consensus engine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -70,8 +78,8 @@ pub struct RestartPlan {
 
 impl RestartPlan {
     /// Returns the digest that the consensus keys sign.
-    pub fn compute_signed_digest(&self, genesis: &Genesis) -> Digest {
-        hash_value("septet/restart/v1", &(genesis.get_ledger_id(), self))
+    pub fn compute_signed_digest(&self, committee: &Committee) -> Digest {
+        hash_value("septet/restart/v1", &(compute_consensus_id(committee), self))
     }
 }
 
@@ -87,11 +95,11 @@ pub struct SignedRestart {
 impl SignedRestart {
     /// Returns whether all seven signatures are valid.
     #[must_use]
-    pub fn verify(&self, genesis: &Genesis) -> bool {
-        let digest = self.plan.compute_signed_digest(genesis);
+    pub fn verify(&self, committee: &Committee) -> bool {
+        let digest = self.plan.compute_signed_digest(committee);
         BankId::ALL
             .iter()
-            .all(|&bank| genesis.get_bank(bank).consensus_key.verify(&digest, &self.signatures[bank.to_index()]))
+            .all(|&bank| committee.get_bank(bank).consensus_key.verify(&digest, &self.signatures[bank.to_index()]))
     }
 }
 
@@ -107,6 +115,8 @@ pub struct RestartConsent {
 /// The durable consensus state of a validator, as another validator needs it before voting.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct VoteReport {
+    /// The committee to which all other fields refer.
+    pub committee_epoch: CommitteeEpoch,
     /// The restart that began its epoch, unless that is epoch 0.
     pub restart: Option<SignedRestart>,
     /// Whether it has no reason to believe that its log lacks records.

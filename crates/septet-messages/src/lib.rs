@@ -1,6 +1,7 @@
 //! The requests and responses of each bank process, and their typed clients. `septet-link` carries them.
 
 mod block;
+pub mod committees;
 mod consensus;
 pub mod console;
 pub mod custodian;

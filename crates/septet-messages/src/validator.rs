@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Digest, PublicKey, SigningKey, encode, encoding::deserialize_bounded_list};
 use septet_ledger::{
-    CertifiedCheckpoint, Height, LedgerEntry,
+    CertifiedCheckpoint, CommitteeEpoch, Height, LedgerEntry,
     batch::{BatchAcknowledgement, BatchCertificate},
     execution::Outcome,
     view::{Query, QueryError, QueryResult, TypedQuery},
@@ -13,7 +13,9 @@ use septet_ledger::{
 
 pub use super::{
     block::{Block, BlockFormat, BlockV1, RestartEpoch, Round, Suspension, View},
-    consensus::{EngineChannel, PeerMessage, RestartConsent, RestartPlan, SignedRestart, VoteReport},
+    consensus::{
+        EngineChannel, PeerMessage, RestartConsent, RestartPlan, SignedRestart, VoteReport, compute_consensus_id,
+    },
 };
 use septet_link::{CallerLimits, Client, EncodedRequest, Environment, LinkError, PeerAddress, Protocol, ResponseLimit};
 
@@ -48,7 +50,7 @@ impl Protocol for ValidatorProtocol {
         match request {
             Request::SubmitBatches(_)
             | Request::SubmitAcknowledgements(_)
-            | Request::Deliver(_)
+            | Request::Deliver(..)
             | Request::GetStatus
             | Request::GetCertifiedCheckpoint => ResponseLimit::from_size(ResponseLimit::UNCONDITIONAL_SIZE),
             Request::GetVoteReport => ResponseLimit::from_size(1 << 20),
@@ -91,8 +93,11 @@ pub enum Request {
     WalletQueries(#[borsh(deserialize_with = "deserialize_bounded_list::<MAX_REQUEST_ITEMS, _>")] Vec<Query>),
     /// Any process of any bank.
     GetStatus,
-    /// Validators: one-way consensus messages.
-    Deliver(#[borsh(deserialize_with = "deserialize_bounded_list::<MAX_REQUEST_ITEMS, _>")] Vec<PeerMessage>),
+    /// Validators: one-way consensus messages, which a recipient in another committee epoch ignores.
+    Deliver(
+        CommitteeEpoch,
+        #[borsh(deserialize_with = "deserialize_bounded_list::<MAX_REQUEST_ITEMS, _>")] Vec<PeerMessage>,
+    ),
     /// Validators: a block and its ancestors, newest first.
     GetBlocks {
         /// Digest of the newest block.

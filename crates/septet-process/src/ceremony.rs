@@ -124,7 +124,7 @@ impl<'a> Participant<'a> {
 
     async fn fetch_parameters(&self) -> Result<PublicParameters> {
         let status = run_query(&self.connection, GetStatus).await?;
-        status.verify(&self.directory.genesis)?;
+        status.verify(&self.directory.committees)?;
         Ok(status.parameters)
     }
 

@@ -43,7 +43,7 @@ pub fn check_configuration(directory: &BankDirectory, process: ProcessId) -> Res
 fn check_process_files(directory: &BankDirectory, process: ProcessId) -> Result<()> {
     let ProcessId { role, worker_index, .. } = process;
     ensure!(ProcessId::list(directory).contains(&process), "bank.toml has no {role} with worker index {worker_index}");
-    directory.read_signing_key(role)?;
+    directory.find_membership(role)?;
     match role {
         Role::Validator | Role::Worker => verify_proof_parameters(directory)?,
         Role::Custodian => ensure!(

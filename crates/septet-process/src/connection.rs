@@ -19,7 +19,7 @@ impl BankConnection {
     /// Runs `command` with a connection that authenticates with the key of `role`.
     pub fn run<T>(directory: &BankDirectory, role: Role, command: impl AsyncFnOnce(Self) -> Result<T>) -> Result<T> {
         let (key, bank) = (directory.read_signing_key(role)?, directory.get_bank());
-        let (addresses, keys) = (directory.config.get_addresses(bank), directory.genesis.get_bank(bank));
+        let (addresses, keys) = (directory.config.get_addresses(bank), directory.get_committee().get_bank(bank));
         let mut result = None;
         run_process(tempfile::tempdir()?.path(), 2, async |context| {
             let validator =

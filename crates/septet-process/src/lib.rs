@@ -3,6 +3,7 @@
 mod ceremony;
 mod certificate;
 mod cluster;
+mod committees;
 mod configuration;
 mod connection;
 mod health;

@@ -1,6 +1,10 @@
 //! What every bank process does before its role starts.
 
-use crate::{ProcessId, check_configuration, load_configuration, lock_directory, telemetry};
+use crate::{
+    ProcessId, check_configuration,
+    committees::{follow_committees, wait_for_membership},
+    load_configuration, lock_directory, telemetry,
+};
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
 use septet_config::BankDirectory;
@@ -40,7 +44,7 @@ fn raise_descriptor_limit() -> io::Result<()> {
 }
 
 /// Checks the configuration of a process of `role`, locks its data directory, and starts its logging, thread pool and
-/// metrics endpoint.
+/// metrics endpoint. It returns only in a member of the committee, which starts again at the next committee change.
 pub fn prepare_process(options: &ProcessOptions, role: Role) -> Result<BankDirectory> {
     telemetry::install_logging()?;
     let directory = load_configuration(&options.directory)?;
@@ -48,6 +52,7 @@ pub fn prepare_process(options: &ProcessOptions, role: Role) -> Result<BankDirec
     check_configuration(&directory, process)?;
     lock_directory(&directory.get_data_directory(role, process.worker_index))?;
     raise_descriptor_limit()?;
+    follow_committees(&directory, process)?;
     if role == Role::Custodian {
         // Every later thread inherits the priority, so that reveals yield the CPU to payments.
         rustix::process::nice(NICENESS_INCREMENT)?;
@@ -68,9 +73,12 @@ pub fn prepare_process(options: &ProcessOptions, role: Role) -> Result<BankDirec
     telemetry::serve_metrics(&directory, process)?;
     crate::certificate::watch_certificate(&directory, process)?;
     let (ledger_id, is_test_network) = (directory.genesis.get_ledger_id(), directory.genesis.test_network.is_some());
-    tracing::info!(%process, %ledger_id, is_test_network, version = env!("CARGO_PKG_VERSION"), "starting");
+    let committee_epoch = directory.get_committee().get_epoch().0;
+    metrics::gauge!("septet_committee_epoch").set(committee_epoch);
+    tracing::info!(%process, %ledger_id, committee_epoch, is_test_network, version = env!("CARGO_PKG_VERSION"), "starting");
     // This precedes `/ready`, which needs a quorum: `systemctl start` must not wait for other banks.
     sd_notify::notify(&[sd_notify::NotifyState::Ready]).context("cannot notify systemd through NOTIFY_SOCKET")?;
+    wait_for_membership(&directory, process)?;
     Ok(directory)
 }
 

@@ -8,7 +8,7 @@ use std::{
 use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId};
 use septet_fixtures::{derive_decryption_key, derive_link_key};
-use septet_ledger::{Genesis, Role};
+use septet_ledger::{CommitteeChain, Genesis, Role};
 use septet_link::PeerAddress;
 use septet_node::{
     custodian::{self, CustodianSettings},
@@ -75,6 +75,7 @@ impl ProcessId {
         worker_slot: WorkerSlot,
     ) -> anyhow::Result<()> {
         let (bank, listen_address, genesis) = (self.get_bank(), self.get_address(), Genesis::clone(&GENESIS));
+        let committees = CommitteeChain::new(genesis.clone());
         let validator_addresses = BankId::ALL.map(|bank| Self::Validator(bank).get_address().into());
         match self {
             Self::Validator(_) | Self::DuplicateValidator(_) => {
@@ -82,6 +83,7 @@ impl ProcessId {
                     (derive_link_key(bank, Role::Validator), list_worker_addresses(bank));
                 let config = ValidatorConfig {
                     genesis: genesis.into(),
+                    committees,
                     bank,
                     signing_key,
                     listen_address,
@@ -97,6 +99,7 @@ impl ProcessId {
                 let worker_addresses: [_; BANK_COUNT] = BankId::ALL.map(list_worker_addresses);
                 let config = WorkerConfig {
                     worker_index: worker_index.into(),
+                    committees,
                     genesis,
                     bank,
                     signing_key,
@@ -110,7 +113,7 @@ impl ProcessId {
             }
             Self::Custodian(_) => {
                 let settings = CustodianSettings {
-                    genesis,
+                    committees,
                     bank,
                     signing_key: derive_link_key(bank, Role::Custodian),
                     listen_address,

@@ -97,7 +97,7 @@ impl BatchOrigin {
     pub fn connect(context: &TokioContext, config: WorkerConfig) -> Self {
         let peers = Vec::from_iter(BankId::ALL.into_iter().filter(|bank| *bank != config.bank));
         let connect_bank = |&bank: &BankId| {
-            let (index, peer, key) = (bank.to_index(), config.genesis.get_bank(bank), &config.signing_key);
+            let (index, peer, key) = (bank.to_index(), config.get_committee().get_bank(bank), &config.signing_key);
             (
                 Client::new(context.child("peer"), key.clone(), config.worker_addresses[index][0], peer.worker_key),
                 Client::new(context.child("peer"), key.clone(), config.validator_addresses[index], peer.consensus_key),

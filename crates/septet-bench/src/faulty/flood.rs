@@ -7,7 +7,7 @@ use futures::future::join_all;
 use septet_config::BankDirectory;
 use septet_crypto::{BankId, Digest, Signature};
 use septet_ledger::{
-    BankAction, Height, Operation, Role, SignedAction,
+    BankAction, CommitteeEpoch, Height, Operation, Role, SignedAction,
     batch::{Batch, BatchBuilder, BatchCertificate, BatchHeader, BatchKind},
     view::GetBlocks,
 };
@@ -36,10 +36,11 @@ pub(super) fn run_validator(directory: &BankDirectory) -> Result<()> {
     start_flood(directory, async |context, directory| {
         let key = directory.read_signing_key(Role::Validator)?;
         let connect = |bank| {
-            let (address, peer) = (directory.config.get_addresses(bank).validator, directory.genesis.get_bank(bank));
+            let (address, peer) =
+                (directory.config.get_addresses(bank).validator, directory.get_committee().get_bank(bank));
             Client::<ValidatorProtocol>::new(context.child("peer"), key.clone(), address, peer.consensus_key)
         };
-        for request in list_validator_requests().iter().cycle() {
+        for request in list_validator_requests(directory.get_committee().get_epoch()).iter().cycle() {
             let peers = BankId::ALL.into_iter().filter(|bank| *bank != directory.get_bank());
             flood_peers(&Vec::from_iter(peers.map(connect)), request).await?;
         }
@@ -96,7 +97,7 @@ async fn flood_peers<P: Protocol>(clients: &[Client<P>], request: &P::Request) -
     Ok(())
 }
 
-fn list_validator_requests() -> Vec<Request> {
+fn list_validator_requests(epoch: CommitteeEpoch) -> Vec<Request> {
     let create_message = |index: u64| match index % 3 {
         0 => PeerMessage::Nonce(Digest(rand::random())),
         1 => PeerMessage::CheckpointSignature {
@@ -110,9 +111,9 @@ fn list_validator_requests() -> Vec<Request> {
             bytes: index.to_le_bytes().to_vec().into(),
         },
     };
-    let deliveries = LIST_LENGTHS.map(|length| Request::Deliver((0..length).map(create_message).collect()));
+    let deliveries = LIST_LENGTHS.map(|length| Request::Deliver(epoch, (0..length).map(create_message).collect()));
     let transfer_query = Request::Query(Box::new(GetBlocks { first_height: Height(1) }.into()));
-    let certificate_requests = Request::Deliver((0..LIST_LENGTHS[0]).map(create_certificate_request).collect());
+    let certificate_requests = Request::Deliver(epoch, (0..LIST_LENGTHS[0]).map(create_certificate_request).collect());
     // The certificate requests come first, because an invalid vote gets this bank's engine messages ignored.
     let other_requests = [transfer_query, Request::GetVoteReport, Request::GetCertifiedCheckpoint];
     [certificate_requests].into_iter().chain(deliveries).chain(other_requests).collect()

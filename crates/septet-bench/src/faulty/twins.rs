@@ -4,7 +4,7 @@ use super::count_faulty_action;
 use anyhow::{Context, Result};
 use septet_config::BankDirectory;
 use septet_crypto::{BANK_COUNT, BankId, decode};
-use septet_ledger::{Genesis, Role};
+use septet_ledger::{Committee, Role};
 use septet_link::run_process;
 use septet_messages::validator::PeerMessage;
 use septet_node::validator::{self, Hooks};
@@ -44,7 +44,7 @@ pub(super) fn run_twins(directory: &BankDirectory) -> Result<()> {
         std::thread::spawn(move || result_sender.blocking_send(validator::run_with_hooks(&twin, hooks)));
     }
     let connection_permits = BankId::ALL.map(|_| Role::ALL.map(|_| Semaphore::new(1)));
-    let proxy = Arc::new(TwinProxy { addresses, genesis: directory.genesis.clone(), connection_permits });
+    let proxy = Arc::new(TwinProxy { addresses, committee: directory.get_committee().clone(), connection_permits });
     run_process(&directory.get_data_root().join("proxy"), 1, async |_| {
         let listener = TcpListener::bind(directory.config.validator.listen).await?;
         loop {
@@ -69,7 +69,7 @@ fn create_twin_directory(directory: &BankDirectory, twin_index: usize) -> Result
 
 struct TwinProxy {
     addresses: [SocketAddr; TWIN_COUNT],
-    genesis: Genesis,
+    committee: Committee,
     /// By bank and role. Each is held by that caller's connection to the twin that has the parity of its bank.
     connection_permits: [[Semaphore; Role::ALL.len()]; BANK_COUNT],
 }
@@ -78,8 +78,13 @@ impl TwinProxy {
     /// A second connection with one key, which comes from another bank's second twin, reaches the other twin.
     async fn forward_connection(self: Arc<Self>, mut caller: TcpStream) -> Result<()> {
         let mut prelude = [0; PRELUDE_SIZE];
+        if caller.peek(&mut prelude[..1]).await? == 1 && usize::from(prelude[0]) != PRELUDE_SIZE - 1 {
+            // A request for a committee change has no key.
+            copy_bidirectional(&mut caller, &mut TcpStream::connect(self.addresses[0]).await?).await?;
+            return Ok(());
+        }
         caller.read_exact(&mut prelude).await?;
-        let (bank, role) = self.genesis.identify_key(&decode(&prelude[1..])?).context("the caller is unknown")?;
+        let (bank, role) = self.committee.identify_key(&decode(&prelude[1..])?).context("the caller is unknown")?;
         let permit = self.connection_permits[bank.to_index()][role as usize].try_acquire();
         let twin_index = (bank.to_index() + usize::from(permit.is_err())) % TWIN_COUNT;
         let mut twin = TcpStream::connect(self.addresses[twin_index]).await?;

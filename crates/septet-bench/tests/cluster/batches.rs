@@ -88,7 +88,7 @@ async fn keeps_invalid_batch_as_evidence_and_frames_no_bank() {
     // Release 0.1.0 signed a batch with its origin's acknowledgement.
     let signature = invalid_batch.header.sign_acknowledgement(&payment.body.ledger_id, &sender.config.signing_key);
     let evidence = BatchEvidence { status, batch: Batch { signature, ..invalid_batch.clone() } };
-    assert_eq!(evidence.verify(&sender.config.genesis, &mut rand::rng()).unwrap(), BatchError::InvalidProof);
+    assert_eq!(evidence.verify(&run.devnet.banks[0].committees, &mut rand::rng()).unwrap(), BatchError::InvalidProof);
 
     let operation = Operation::Payment(payment.body.clone());
     let seal_without_proof = |kind| sender.seal_batch(BatchBuilder::new(kind).add_operation(&operation, None));

@@ -80,7 +80,8 @@ impl Console {
     pub fn open(context: TokioContext, directory: &BankDirectory) -> anyhow::Result<Self> {
         let (own_bank, genesis) = (directory.get_bank(), directory.genesis.clone());
         let key = directory.read_signing_key(Role::Console)?;
-        let members = BankId::ALL.map(|bank| (directory.config.get_addresses(bank), genesis.get_bank(bank)));
+        let committee = directory.get_committee();
+        let members = BankId::ALL.map(|bank| (directory.config.get_addresses(bank), committee.get_bank(bank)));
         let (own_addresses, own_keys) = members[own_bank.to_index()];
         let peers = members.iter().filter(|(_, keys)| keys.bank != own_bank).map(|(addresses, keys)| {
             (keys.bank, Client::new(context.child("peer"), key.clone(), addresses.console, keys.console_key))
@@ -100,7 +101,7 @@ impl Console {
                 own_keys.worker_key,
             ),
             peers: peers.collect(),
-            approval_keys: Mutex::new(members.map(|(_, keys)| keys.approval_key)),
+            approval_keys: Mutex::new(genesis.banks.each_ref().map(|bank| bank.approval_key)),
             feeds_extended: Default::default(),
             order_committed: Notify::new(),
             synchronized_ms: watch::Sender::new(0),
@@ -132,7 +133,7 @@ impl Console {
     }
 
     pub fn get_bank_name(&self, bank: BankId) -> &str {
-        &self.genesis.get_bank(bank).name
+        &self.directory.get_committee().get_bank(bank).name
     }
 
     fn get_validator(&self) -> &ValidatorClient {

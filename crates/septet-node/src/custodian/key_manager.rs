@@ -92,7 +92,7 @@ impl<E: Environment> KeyManager<E> {
         let get_height = |certified: &CertifiedKeyState| certified.status.certified_checkpoint.checkpoint.height;
         let known = self.certified.as_deref();
         let known_hash = known.map(|known| known.status.parameters.key_state_hash).unwrap_or_default();
-        let update = fetch_key_state_update(&self.validator, &self.settings.genesis, known_hash).await?;
+        let update = fetch_key_state_update(&self.validator, &self.settings.committees, known_hash).await?;
         if let Some(update) = update.filter(|update| Some(get_height(update)) > known.map(get_height)) {
             for dealer in
                 update.key_state.bad_dealers.iter().skip(known.map_or(0, |known| known.key_state.bad_dealers.len()))
@@ -124,7 +124,10 @@ impl<E: Environment> KeyManager<E> {
             |key: &DecryptionKey| key.get_encryption_key() == current.context.encryption_keys[bank.to_index()];
         let Some(key) = run_blocking(&self.context, move || keyring.list_keys()).await?.into_iter().find(is_receiver)
         else {
-            bail!("the decryption key of epoch {epoch} is missing; `septet key restore` restores it from a backup");
+            bail!(
+                "the decryption key of epoch {epoch} is missing; `septet key restore` restores it from a backup, and \
+                 a new operator gets its share from the next resharing"
+            );
         };
         let query = GetEntries { sequences: current.dealing_sequences.clone(), certified_checkpoint: None };
         let entries = self.validator.query(query).await?.entries.into_iter();
@@ -157,7 +160,9 @@ impl<E: Environment> KeyManager<E> {
     }
 
     async fn create_dealing(&self, context: DealingContext) -> Result<Operation> {
-        let (CustodianSettings { genesis, bank, signing_key, .. }, epoch) = (&self.settings, context.epoch);
+        let CustodianSettings { committees, bank, signing_key, .. } = &self.settings;
+        let genesis = committees.get_genesis();
+        let epoch = context.epoch;
         // A resharing hands this bank's share to the receivers, so it needs five approvals as an order does.
         let approved = ApprovedKeys::derive(genesis, &fetch_resolutions(&self.validator).await?)?;
         let is_approved = approved.encryption_keys_by_epoch.get(epoch.0 as usize) == Some(&context.encryption_keys);

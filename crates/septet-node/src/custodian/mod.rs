@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use septet_config::BankDirectory;
 use septet_crypto::{BankId, SigningKey};
 use septet_escrow::{KeyShare, ShareChunk};
-use septet_ledger::{Genesis, Role};
+use septet_ledger::{CommitteeChain, Role};
 use septet_link::{Environment, PeerAddress, run_process, serve};
 use septet_messages::{custodian::CustodianProtocol, validator::ValidatorClient, worker::WorkerPool};
 use share_service::ShareService;
@@ -30,8 +30,8 @@ type CurrentShare = Arc<Mutex<Option<Arc<KeyShare>>>>;
 /// The identity and the addresses of a custodian.
 #[derive(Clone, Debug)]
 pub struct CustodianSettings {
-    /// The ledger's genesis.
-    pub genesis: Genesis,
+    /// The known committees. The custodian is a member of the newest.
+    pub committees: CommitteeChain,
     /// The custodian's bank.
     pub bank: BankId,
     /// The bank's custodian key.
@@ -51,7 +51,7 @@ impl CustodianSettings {
     pub fn from_directory(directory: &BankDirectory) -> Result<Self> {
         let addresses = directory.config.get_addresses(directory.get_bank());
         Ok(Self {
-            genesis: directory.genesis.clone(),
+            committees: directory.committees.clone(),
             bank: directory.get_bank(),
             signing_key: directory.read_signing_key(Role::Custodian)?,
             listen_address: directory.config.custodian.listen,
@@ -85,7 +85,9 @@ pub async fn start<E: Environment>(
     keyring: Arc<dyn Keyring>,
     before_signing: impl Fn(&mut ShareChunk) + Send + Sync + 'static,
 ) -> Result<()> {
-    let (descriptor, key) = (settings.genesis.get_bank(settings.bank), &settings.signing_key);
+    let committee = settings.committees.get_newest();
+    let descriptor = committee.get_bank(settings.bank);
+    let key = &settings.signing_key;
     let validator = ValidatorClient::new(
         context.child("validator"),
         key.clone(),
@@ -98,7 +100,8 @@ pub async fn start<E: Environment>(
 
     let service =
         ShareService::new(context.child("shares"), &settings, validator.clone(), share.clone(), before_signing);
-    let (service, console_keys) = (Arc::new(service), settings.genesis.banks.each_ref().map(|bank| bank.console_key));
+    let service = Arc::new(service);
+    let console_keys = committee.get_members().each_ref().map(|bank| bank.console_key);
     let handle_request = move |caller, request| service.clone().handle_request(caller, request);
     let server = serve::<CustodianProtocol, _>(
         context.child("server"),
@@ -109,7 +112,7 @@ pub async fn start<E: Environment>(
     )
     .await?;
     let is_connected = move |key: &_| server.callers.contains(key);
-    septet_config::require_incoming_connections(&settings.genesis, settings.bank, Role::Custodian, is_connected);
+    septet_config::require_incoming_connections(committee, settings.bank, Role::Custodian, is_connected);
 
     match KeyManager::new(context, settings, validator, workers, keyring, share).follow_ledger().await {}
 }

@@ -7,7 +7,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId, KeyEpoch, OrderId, PublicKey};
 use septet_escrow::{KeyShare, ResultPublicKey, SealedChunk, ShareChunk, SignedShareChunk};
-use septet_evidence::{VerifiedOrder, fetch_order_proof};
+use septet_evidence::{ApprovedKeys, VerifiedOrder, fetch_order_proof, fetch_resolutions};
 use septet_link::{Environment, run_blocking};
 use septet_messages::custodian::{ShareRecipient, ShareRefusal, ShareRequest};
 use septet_messages::validator::ValidatorClient;
@@ -34,6 +34,8 @@ pub(super) struct ShareService<E> {
     scheduler: Scheduler,
     /// Limits each calling bank to one order lookup at a time, so that it cannot flood the validator.
     lookup_locks: [tokio::sync::Mutex<()>; BANK_COUNT],
+    /// Set once this process has verified the approvals of its committee.
+    committee_approval: OnceCell<()>,
     orders: Mutex<LruCache<OrderId, Arc<AuthorizedOrder>>>,
     chunks: Mutex<ChunkCache>,
     /// Registered at the start, because a rate omits the increment that creates its series.
@@ -56,6 +58,7 @@ impl<E: Environment> ShareService<E> {
             before_signing: Box::new(before_signing),
             scheduler: Scheduler::new(settings.thread_count),
             lookup_locks: Default::default(),
+            committee_approval: OnceCell::new(),
             orders: Mutex::new(LruCache::new(ORDER_CACHE_CAPACITY)),
             chunks: Mutex::new(LruCache::new(CHUNK_CACHE_CAPACITY)),
             computed_share_counter: metrics::counter!("septet_custodian_shares_computed_total"),
@@ -68,7 +71,8 @@ impl<E: Environment> ShareService<E> {
         caller_key: PublicKey,
         request: ShareRequest,
     ) -> Result<SealedChunk, ShareRefusal> {
-        let (caller, _) = self.settings.genesis.identify_key(&caller_key).ok_or(ShareRefusal::NotRecipient)?;
+        let (caller, _) =
+            self.settings.committees.get_newest().identify_key(&caller_key).ok_or(ShareRefusal::NotRecipient)?;
         let result = self.serve_chunk(caller, request).await;
         let outcome = if result.is_ok() { "served" } else { "refused" };
         metrics::counter!("septet_custodian_share_requests_total", "caller" => caller.to_string(), "outcome" => outcome)
@@ -96,7 +100,7 @@ impl<E: Environment> ShareService<E> {
     }
 
     fn compute_signed_chunk(&self, share: &KeyShare, request: &ShareRequest) -> SignedShareChunk {
-        let ledger_id = self.settings.genesis.get_ledger_id();
+        let ledger_id = self.settings.committees.get_genesis().get_ledger_id();
         let mut chunk = share.compute_chunk(ledger_id, request.order_id, request.chunk_index, &request.targets);
         self.computed_share_counter.increment(chunk.shares.len() as u64);
         (self.before_signing)(&mut chunk);
@@ -109,14 +113,30 @@ impl<E: Environment> ShareService<E> {
         if let Some(authorized) = self.orders.lock().get(&order_id) {
             return Ok(authorized.clone());
         }
+        self.committee_approval.get_or_try_init(|| self.verify_committee()).await?;
         let proof = fetch_order_proof(&self.validator, order_id).await.map_err(|_| ShareRefusal::LedgerUnavailable)?;
-        let order = proof.and_then(|proof| VerifiedOrder::verify(&self.settings.genesis, &proof).ok());
+        let order = proof.and_then(|proof| VerifiedOrder::verify(self.settings.committees.get_genesis(), &proof).ok());
         let order = order.filter(|order| order.get_id() == order_id).ok_or(ShareRefusal::OrderNotCommitted)?;
         let create_entry = || {
             tracing::info!(%order_id, sequence = %order.get_entry().sequence, "serving a committed order");
             Arc::new(AuthorizedOrder { order, queues: CallerQueues::new(self.settings.thread_count) })
         };
         Ok(self.orders.lock().get_or_insert(order_id, create_entry).clone())
+    }
+
+    /// Five consensus keys can certify any committee, but its result keys get shares only if five banks approved it.
+    async fn verify_committee(&self) -> Result<(), ShareRefusal> {
+        let committees = &self.settings.committees;
+        if committees.get_changes().is_empty() {
+            return Ok(());
+        }
+        let resolutions = fetch_resolutions(&self.validator).await.map_err(|_| ShareRefusal::LedgerUnavailable)?;
+        let approved = ApprovedKeys::derive(committees.get_genesis(), &resolutions);
+        if approved.is_ok_and(|approved| approved.committee == *committees.get_newest()) {
+            return Ok(());
+        }
+        tracing::warn!("serving no shares, because the approved resolutions do not lead to this process's committee");
+        Err(ShareRefusal::LedgerUnavailable)
     }
 
     fn find_recipient_key(
@@ -128,9 +148,10 @@ impl<E: Environment> ShareService<E> {
         let recipients = &order.get_disclosure().recipients;
         let key = match recipient {
             ShareRecipient::Court => recipients.court_key,
-            ShareRecipient::CallingBank => {
-                recipients.banks.get(&caller).map(|bank| self.settings.genesis.get_bank(*bank).result_key)
-            }
+            ShareRecipient::CallingBank => recipients
+                .banks
+                .get(&caller)
+                .map(|bank| self.settings.committees.get_newest().get_bank(*bank).result_key),
         };
         key.ok_or(ShareRefusal::NotRecipient)
     }

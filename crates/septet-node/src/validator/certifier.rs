@@ -2,7 +2,8 @@
 //!
 //! A validator signs the checkpoint of a block that it has executed, once its own finalize vote for that block is
 //! durable or it knows the block to be final. A checkpoint's roots are cumulative, so a height whose signatures are
-//! lost is covered by any later one.
+//! lost is covered by any later one. The exception is the last checkpoint of a committee's epoch, whose certificate
+//! is the committee change.
 
 use std::{
     collections::BTreeMap,
@@ -15,8 +16,11 @@ use anyhow::Context as _;
 use futures::StreamExt as _;
 use septet_crypto::{BANK_COUNT, BankId, Digest, QUORUM, Signature, encoding::encode_hex};
 use septet_ledger::{BankSignatures, CertifiedCheckpoint, Checkpoint, Height};
-use septet_link::{Environment, Watched, run_blocking};
-use septet_messages::validator::{PeerMessage, Request, Response};
+use septet_link::{Environment, PublicList, Watched, run_blocking};
+use septet_messages::{
+    committees::publish_changes,
+    validator::{PeerMessage, Request, Response},
+};
 use septet_store::{Reader, Store};
 
 use super::{
@@ -93,11 +97,34 @@ pub(super) struct Certifier<E> {
     services: Services<E>,
     reader: Reader,
     pending: Watched<PendingSignatures>,
+    published_changes: Arc<PublicList>,
 }
 
 impl<E: Environment> Certifier<E> {
     pub fn new(context: E, services: Services<E>, reader: Reader) -> Self {
-        Self { context, services, reader, pending: Default::default() }
+        Self { context, services, reader, pending: Default::default(), published_changes: Arc::default() }
+    }
+
+    /// Returns the committee changes, including the one that ends this validator's epoch once it is certified.
+    pub fn get_published_changes(&self) -> Arc<PublicList> {
+        self.published_changes.clone()
+    }
+
+    /// Gives `store` the configured committee changes, and makes the last one's checkpoint known as certified.
+    pub fn load_committees(&self, store: &Store) -> anyhow::Result<()> {
+        let changes = self.services.config.committees.get_changes();
+        self.reader.add_committee_changes(changes.to_vec())?;
+        publish_changes(&self.published_changes, &self.reader.get_committees());
+        match changes.last().map(|change| &change.certificate.certified_checkpoint) {
+            Some(last) if last.checkpoint.height == store.get_checkpoint().height => {
+                record_certificate(&self.reader, last)?;
+            }
+            Some(last) if last.checkpoint.height > store.get_checkpoint().height => {
+                self.services.progress.raise_peer_certified(Arc::new(last.clone()))
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     #[cfg(test)]
@@ -145,10 +172,13 @@ impl<E: Environment> Certifier<E> {
         let candidate = pending.candidates.entry(id).or_default();
         change(candidate);
         let is_due = candidate.permission_time.is_some() && candidate.signing_time.is_none();
-        let signature = candidate.checkpoint.filter(|_| is_due).map(|checkpoint| {
-            candidate.signing_time = Some(self.context.current());
-            self.services.config.signing_key.sign(&checkpoint.compute_hash())
-        });
+        let is_own_epoch =
+            |checkpoint: &Checkpoint| checkpoint.committee_epoch == self.services.config.get_committee_epoch();
+        let signature =
+            candidate.checkpoint.filter(|checkpoint| is_due && is_own_epoch(checkpoint)).map(|checkpoint| {
+                candidate.signing_time = Some(self.context.current());
+                self.services.config.signing_key.sign(&checkpoint.compute_hash())
+            });
         signature.into_iter().for_each(|signature| pending.add_signature(self.services.config.bank, id, signature));
         drop(pending);
         self.wake_if_claimed(id);
@@ -225,7 +255,8 @@ impl<E: Environment> Certifier<E> {
         let Services { config, faults, .. } = &self.services;
         let hash = checkpoint.compute_hash();
         let is_valid = |&(bank, signature): &(BankId, Signature)| {
-            let is_valid = bank == config.bank || config.genesis.get_bank(bank).consensus_key.verify(&hash, &signature);
+            let is_valid =
+                bank == config.bank || config.get_committee().get_bank(bank).consensus_key.verify(&hash, &signature);
             if !is_valid {
                 self.pending.lock_silently().signatures[bank.to_index()].insert(id, None);
                 faults.report_misbehavior(bank, "its signature does not match this bank's checkpoint");
@@ -240,6 +271,10 @@ impl<E: Environment> Certifier<E> {
     pub fn publish_recorded(&self, certified: Arc<CertifiedCheckpoint>) {
         self.pending.lock_silently().remove_certified(certified.checkpoint.height);
         self.services.progress.raise_readable(certified);
+        let committees = self.reader.get_committees();
+        if committees.get_newest().get_epoch() > self.services.config.get_committee_epoch() {
+            publish_changes(&self.published_changes, &committees);
+        }
     }
 
     /// Publishes a state that did not come from execution in this process: at startup and after an import.
@@ -265,7 +300,7 @@ impl<E: Environment> Certifier<E> {
             if known_certified.is_some_and(|known| known.checkpoint == certified.checkpoint) {
                 continue;
             }
-            if certified.verify(&config.genesis).is_err() {
+            if certified.verify(&config.committees).is_err() {
                 faults.report_misbehavior(bank, "its certified checkpoint is invalid");
             } else if is_executed {
                 let reader = self.reader.clone();

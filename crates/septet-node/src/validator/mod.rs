@@ -34,7 +34,7 @@ use anyhow::{Result, bail};
 use commonware_runtime::Handle;
 use futures::{FutureExt as _, future::BoxFuture};
 use septet_crypto::{BANK_COUNT, BankId, SigningKey};
-use septet_ledger::Genesis;
+use septet_ledger::{Committee, CommitteeChain, CommitteeEpoch, Genesis};
 use septet_link::{Environment, PeerAddress};
 use septet_messages::worker::WorkerPool;
 use septet_store::{Disk, Store, StoreError, StoreOptions};
@@ -69,6 +69,8 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
 pub struct ValidatorConfig {
     /// The ledger's genesis.
     pub genesis: Arc<Genesis>,
+    /// The known committees. The validator is a member of the newest, and stops at the end of its epoch.
+    pub committees: CommitteeChain,
     /// The validator's bank.
     pub bank: BankId,
     /// The bank's consensus key.
@@ -86,8 +88,16 @@ pub struct ValidatorConfig {
 }
 
 impl ValidatorConfig {
+    fn get_committee(&self) -> &Committee {
+        self.committees.get_newest()
+    }
+
+    fn get_committee_epoch(&self) -> CommitteeEpoch {
+        self.get_committee().get_epoch()
+    }
+
     fn connect_workers(&self, context: &impl Environment) -> WorkerPool {
-        let worker_key = self.genesis.get_bank(self.bank).worker_key;
+        let worker_key = self.get_committee().get_bank(self.bank).worker_key;
         WorkerPool::new(context.child("workers"), self.signing_key.clone(), &self.worker_addresses, worker_key)
     }
 }
@@ -136,6 +146,10 @@ async fn open_components<E: Environment>(
     if let LogStatus::Halted { reason } = writer.get_log().read_state(|state| state.status.clone()) {
         bail!(HaltError(reason));
     }
+    if !writer.get_log().enter_committee(config.get_committee_epoch()) {
+        tracing::warn!("waiting for a committee change that the consensus log has already passed");
+        return std::future::pending().await;
+    }
     let services = Services {
         peers: Arc::new(Peers::connect(context, &config)),
         faults: Arc::new(FaultReporter::new(context.child("faults"), config.hooks.clone())),
@@ -160,6 +174,7 @@ async fn open_components<E: Environment>(
         certifier: certifier.clone(),
         results: results.clone(),
     };
+    certifier.load_committees(&store)?;
     certifier.publish_store_state(&store);
     let service = Arc::new(LinkService {
         context: context.child("service"),

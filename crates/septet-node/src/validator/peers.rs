@@ -12,6 +12,7 @@ use std::{
 use commonware_runtime::Clock;
 use futures::{Stream, StreamExt as _};
 use septet_crypto::{BankId, MAX_FAULTY_BANKS};
+use septet_ledger::{CertifiedCheckpoint, CommitteeEpoch, view::QueryResult};
 use septet_link::{Client, Environment, find_first_success};
 use septet_messages::validator::{MAX_REQUEST_ITEMS, PeerMessage, Request, Response, ValidatorProtocol};
 
@@ -21,6 +22,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Peers {
     clients: Vec<(BankId, Client<ValidatorProtocol>)>,
+    committee_epoch: CommitteeEpoch,
     hooks: Arc<dyn Hooks>,
     hedged_call_count: AtomicUsize,
 }
@@ -29,11 +31,16 @@ impl Peers {
     pub fn connect(context: &impl Environment, config: &ValidatorConfig) -> Self {
         let connect = |bank: BankId| {
             let (address, key) =
-                (config.validator_addresses[bank.to_index()], config.genesis.get_bank(bank).consensus_key);
+                (config.validator_addresses[bank.to_index()], config.get_committee().get_bank(bank).consensus_key);
             (bank, Client::new(context.child("peer"), config.signing_key.clone(), address, key))
         };
         let clients = BankId::ALL.into_iter().filter(|&bank| bank != config.bank).map(connect).collect();
-        Self { clients, hooks: config.hooks.clone(), hedged_call_count: config.bank.to_index().into() }
+        Self {
+            clients,
+            committee_epoch: config.get_committee_epoch(),
+            hooks: config.hooks.clone(),
+            hedged_call_count: config.bank.to_index().into(),
+        }
     }
 
     /// Returns whether `bank` is a peer to which there is no connection.
@@ -84,7 +91,7 @@ impl Peers {
             for request in
                 messages.chunk_by(|_, next| !is_proposal(next)).flat_map(|group| group.chunks(MAX_REQUEST_ITEMS))
             {
-                if client.send(Request::Deliver(request.to_vec())).is_err() {
+                if client.send(Request::Deliver(self.committee_epoch, request.to_vec())).is_err() {
                     metrics::counter!("septet_consensus_dropped_messages_total").increment(request.len() as u64);
                 }
             }
@@ -93,6 +100,19 @@ impl Peers {
 
     pub fn broadcast_messages(&self, messages: impl IntoIterator<Item = PeerMessage>) {
         self.send_messages(&messages.into_iter().map(|message| (None, message)).collect::<Vec<_>>());
+    }
+
+    /// Returns false for the votes of another committee, and for what only a later one has certified.
+    ///
+    /// An honest peer sends these between its own change of committee and this validator's.
+    fn is_relevant(&self, response: &Response) -> bool {
+        let is_known = |certified: &CertifiedCheckpoint| certified.checkpoint.committee_epoch <= self.committee_epoch;
+        match response {
+            Response::VoteReport(report) => report.committee_epoch == self.committee_epoch,
+            Response::CertifiedCheckpoint(Some(certified)) => is_known(certified),
+            Response::Query(Ok(QueryResult::GetBlocks(chunk))) => is_known(&chunk.certified_checkpoint),
+            _ => true,
+        }
     }
 
     /// Returns the response of `bank` to `request`, or `None` after an error or `timeout`.
@@ -112,8 +132,10 @@ impl Peers {
     ) -> Option<T> {
         let (request, accept_response, mut attempts) = (&request, &accept_response, Vec::new());
         for (bank, client) in &self.clients {
-            attempts
-                .push(async move { accept_response(*bank, client.call(request.clone(), CALL_TIMEOUT).await.ok()?) });
+            attempts.push(async move {
+                let response = client.call(request.clone(), CALL_TIMEOUT).await.ok();
+                accept_response(*bank, response.filter(|response| self.is_relevant(response))?)
+            });
         }
         attempts.rotate_left(self.hedged_call_count.fetch_add(1, Ordering::Relaxed) % self.clients.len());
         find_first_success(attempts, || clock.sleep(hedge_delay)).await
@@ -132,7 +154,9 @@ impl Peers {
                 loop {
                     clock.sleep(std::mem::replace(&mut delay, interval)).await;
                     client.wait_until_connected().await;
-                    if let Ok(response) = client.call(request.clone(), CALL_TIMEOUT).await {
+                    if let Ok(response) = client.call(request.clone(), CALL_TIMEOUT).await
+                        && self.is_relevant(&response)
+                    {
                         return Some(((*bank, response), (request, delay)));
                     }
                 }

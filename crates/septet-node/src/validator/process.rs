@@ -3,12 +3,11 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
-use commonware_runtime::{Runner as _, tokio as runtime};
 use septet_archive::ArchiveStorage;
 use septet_config::BankDirectory;
 use septet_crypto::BankId;
 use septet_ledger::Role;
-use septet_link::{Environment, TokioContext, run_process};
+use septet_link::{Environment, TokioContext, run_process, run_without_signals};
 use septet_messages::validator::{RestartConsent, RestartEpoch, View};
 use septet_store::{ArchiveOptions, LocalDisk, StoreOptions};
 
@@ -96,8 +95,7 @@ fn run_offline<Fut: Future<Output = Result<()>>>(
     task: impl FnOnce(TokioContext) -> Fut,
 ) -> Result<()> {
     let _lock = LocalDisk::open(&get_store_directory(directory))?;
-    let config = runtime::Config::new().with_storage_directory(get_data_directory(directory)).with_worker_threads(1);
-    runtime::Runner::new(config).start(task)
+    run_without_signals(&get_data_directory(directory), 1, task)
 }
 
 /// Creates the consensus log of a new bank. See [`initialize_log`].
@@ -145,6 +143,7 @@ pub fn run_with_hooks(directory: &BankDirectory, hooks: Arc<dyn Hooks>) -> Resul
         options.snapshot_interval_bytes.min(MAX_SEGMENTS_PER_SNAPSHOT * archive.segment_size);
     let config = ValidatorConfig {
         genesis: Arc::new(directory.genesis.clone()),
+        committees: directory.committees.clone(),
         bank: directory.get_bank(),
         signing_key: directory.read_signing_key(Role::Validator)?,
         listen_address: directory.config.validator.listen,

@@ -21,7 +21,7 @@ use rand::{Rng as _, SeedableRng as _, rngs::SmallRng};
 use septet_crypto::{BankId, Digest, FieldElement, QUORUM};
 use septet_fixtures::{create_genesis, create_initial_dealings, create_payment_body, derive_link_key};
 use septet_ledger::{
-    Height, Operation, PaymentBody, Role,
+    CommitteeChain, Height, Operation, PaymentBody, Role,
     batch::{BatchBuilder, BatchHeader, BatchKind, MAX_BATCH_OPERATIONS},
     execution::{self, Executor, LedgerState, Verification},
 };
@@ -71,7 +71,7 @@ impl Input {
         let block_size = rate * BLOCK_INTERVAL_MS / 1_000;
         let batch_count = block_size.div_ceil(MAX_BATCH_OPERATIONS as u64).max(MIN_BATCH_COUNT);
         let mut input = Self {
-            blocks: vec![HashedBlock::new(Arc::new(Block::create_genesis(&genesis)))],
+            blocks: vec![HashedBlock::new(Arc::new(Block::create_root(&CommitteeChain::new(genesis.clone()))))],
             dealing_bodies: dealings.bodies,
             state: executor.get_state().clone(),
             payment_count: 0,
@@ -228,6 +228,7 @@ fn measure_replayed_input() -> Result<()> {
     let worker_addresses: Vec<_> =
         (0..read_setting("SEPTET_WORKER_COUNT", 8)).map(|_| reserve_address()).collect::<Result<_>>()?;
     let config = ValidatorConfig {
+        committees: CommitteeChain::new(create_genesis(None)),
         genesis: Arc::new(create_genesis(None)),
         bank: BANK,
         signing_key: derive_link_key(BANK, Role::Validator),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use septet_crypto::{BankId, PublicKey};
 use septet_ledger::{Role, view::Query};
-use septet_link::{AllowedCaller, Environment, run_with_timeout};
+use septet_link::{AllowedCaller, Environment, run_with_timeout, serve_with_public_list};
 use septet_messages::validator::{
     PeerMessage, RESULTS_POLL_TIMEOUT, Request, Response, ValidatorProtocol, ValidatorStatus,
 };
@@ -25,18 +25,27 @@ pub(super) struct LinkService<E: Environment> {
 
 impl<E: Environment> LinkService<E> {
     pub async fn start_server(self: Arc<Self>) -> anyhow::Result<()> {
-        let ValidatorConfig { genesis, bank, signing_key, listen_address, .. } =
+        let ValidatorConfig { committees, bank, signing_key, listen_address, .. } =
             ValidatorConfig::clone(&self.services.config);
+        let committee = committees.get_newest();
         let list_callers = |caller| {
             let limits = (caller != bank).then_some(ValidatorProtocol::PEER_LIMITS);
-            Role::ALL.map(|role| AllowedCaller { key: *genesis.get_bank(caller).get_link_key(role), limits })
+            Role::ALL.map(|role| AllowedCaller { key: *committee.get_bank(caller).get_link_key(role), limits })
         };
         let callers = BankId::ALL.map(list_callers).concat();
         let context = self.context.child("server");
+        let changes = self.certifier.get_published_changes();
         let handler = move |caller_key, request| self.clone().answer_request(caller_key, request);
-        let server =
-            septet_link::serve::<ValidatorProtocol, _>(context, listen_address, signing_key, callers, handler).await?;
-        septet_config::require_incoming_connections(&genesis, bank, Role::Validator, move |key| {
+        let server = serve_with_public_list::<ValidatorProtocol, _>(
+            context,
+            listen_address,
+            signing_key,
+            callers,
+            changes,
+            handler,
+        )
+        .await?;
+        septet_config::require_incoming_connections(committee, bank, Role::Validator, move |key| {
             server.callers.contains(key)
         });
         Ok(())
@@ -44,11 +53,12 @@ impl<E: Environment> LinkService<E> {
 
     async fn answer_request(self: Arc<Self>, caller_key: PublicKey, request: Request) -> Response {
         let Services { config, progress, .. } = &self.services;
-        let Some((bank, role)) = config.genesis.identify_key(&caller_key) else { return Response::Forbidden };
+        let Some((bank, role)) = config.get_committee().identify_key(&caller_key) else { return Response::Forbidden };
         let is_own_bank = bank == config.bank;
         let is_peer = role == Role::Validator && !is_own_bank;
         let mut response = match request {
-            Request::Deliver(messages) if is_peer && has_at_most_one_proposal(&messages) => {
+            Request::Deliver(epoch, _) if epoch != config.get_committee_epoch() => Response::Done,
+            Request::Deliver(_, messages) if is_peer && has_at_most_one_proposal(&messages) => {
                 self.receive_messages(bank, messages).await;
                 Response::Done
             }

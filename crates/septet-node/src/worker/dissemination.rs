@@ -96,7 +96,7 @@ impl<E: Environment> Worker<E> {
         // The validators get the acknowledgements directly, so most batches are executed before this ends.
         unverified.extend(responses.by_ref().take_until(delay).collect::<Vec<_>>().await);
         let is_valid = |(bank, signature): &_| {
-            std::future::ready(header.verify_acknowledgement(&self.config.genesis, *bank, signature))
+            std::future::ready(header.verify_acknowledgement(self.config.get_committee(), *bank, signature))
         };
         let valid = futures::stream::iter(unverified).chain(responses.by_ref()).filter(is_valid).take(QUORUM);
         let certificate =

@@ -6,7 +6,7 @@ use commonware_runtime::{Blob as _, Error, ReadOptions, WriteOptions};
 use rand_core::CryptoRng;
 use septet_crypto::{BankId, encoding};
 use septet_ledger::{
-    Genesis,
+    CommitteeChain, CommitteeSource as _,
     batch::{Batch, BatchError},
     view::LedgerStatus,
 };
@@ -18,7 +18,7 @@ use super::proof_keys::ProofKeys;
 const PARTITION: &str = "evidence";
 const FORMAT_VERSION: u8 = 1;
 
-/// An invalid batch, with everything besides the genesis that its verification needs.
+/// An invalid batch, with everything besides the committees that its verification needs.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct BatchEvidence {
     /// Certifies the escrow key and the verifying keys.
@@ -38,15 +38,16 @@ impl BatchEvidence {
         encoding::decode_versioned(FORMAT_VERSION, bytes)
     }
 
-    /// Returns the rule that the origin provably broke by signing the batch.
-    pub fn verify(&self, genesis: &Genesis, rng: &mut impl CryptoRng) -> anyhow::Result<BatchError> {
-        self.status.verify(genesis).context("the ledger's parameters are not certified")?;
+    /// Returns the rule that the origin provably broke by signing the batch with its key in the epoch of `status`.
+    pub fn verify(&self, committees: &CommitteeChain, rng: &mut impl CryptoRng) -> anyhow::Result<BatchError> {
+        self.status.verify(committees).context("the ledger's parameters are not certified")?;
+        let committee = committees.find_signers(&self.status.certified_checkpoint.checkpoint)?;
         // An origin's acknowledgement binds it as well. Release 0.1.0 put that signature in batches.
         let Batch { header, signature, .. } = &self.batch;
-        if header.verify_acknowledgement(genesis, header.origin, signature) {
+        if header.verify_acknowledgement(committee, header.origin, signature) {
             self.batch.verify_content()?;
         } else {
-            self.batch.verify_authenticity(genesis)?;
+            self.batch.verify_authenticity(committee)?;
         }
         let operations = match self.batch.decode_operations() {
             Ok(operations) => operations,

@@ -35,7 +35,7 @@ use std::{convert::Infallible, net::SocketAddr, sync::Arc};
 use anyhow::{Context as _, Result};
 use commonware_utils::SystemTimeExt as _;
 use septet_crypto::{BANK_COUNT, BankId, PublicKey, SigningKey};
-use septet_ledger::{Genesis, Role};
+use septet_ledger::{Committee, CommitteeChain, Genesis, Role};
 use septet_link::{AllowedCaller, Environment, PeerAddress};
 use septet_messages::{
     validator::ValidatorClient,
@@ -53,6 +53,8 @@ pub use self::{
 pub struct WorkerConfig {
     /// The ledger's genesis.
     pub genesis: Genesis,
+    /// The known committees. The worker is a member of the newest.
+    pub committees: CommitteeChain,
     /// The worker's bank.
     pub bank: BankId,
     /// The worker's index among the workers of `bank`.
@@ -67,6 +69,13 @@ pub struct WorkerConfig {
     pub worker_addresses: [Vec<PeerAddress>; BANK_COUNT],
     /// Maximum number of concurrent calls of the proof verifier.
     pub thread_count: usize,
+}
+
+impl WorkerConfig {
+    /// Returns the committee whose keys count.
+    pub fn get_committee(&self) -> &Committee {
+        self.committees.get_newest()
+    }
 }
 
 /// One worker. It answers calls while [`Worker::run`] is being polled.
@@ -96,11 +105,11 @@ pub struct Worker<E: Environment> {
 impl<E: Environment> Worker<E> {
     /// Recovers the batch log and starts connecting to peers. All of the worker's tasks belong to `context`.
     pub async fn open(mut context: E, config: WorkerConfig) -> Result<Arc<Self>> {
-        let validators = config.genesis.banks.each_ref().map(|peer| {
+        let validators = config.get_committee().get_members().each_ref().map(|peer| {
             let address = config.validator_addresses[peer.bank.to_index()];
             ValidatorClient::new(context.child("validator"), config.signing_key.clone(), address, peer.consensus_key)
         });
-        let workers = config.genesis.banks.each_ref().map(|peer| {
+        let workers = config.get_committee().get_members().each_ref().map(|peer| {
             let addresses = &config.worker_addresses[peer.bank.to_index()];
             WorkerPool::new(context.child("workers"), config.signing_key.clone(), addresses, peer.worker_key)
         });
@@ -141,9 +150,10 @@ impl<E: Environment> Worker<E> {
         self: &Arc<Self>,
         handler: impl Fn(Arc<Self>, PublicKey, WorkerRequest) -> Fut + Send + Sync + 'static,
     ) -> Result<Infallible> {
-        let WorkerConfig { genesis, bank, signing_key, listen_address, .. } = &self.config;
-        let own_keys = Role::ALL.map(|role| *genesis.get_bank(*bank).get_link_key(role));
-        let peers = genesis.banks.iter().filter(|peer| peer.bank != *bank);
+        let WorkerConfig { bank, signing_key, listen_address, .. } = &self.config;
+        let committee = self.config.get_committee();
+        let own_keys = Role::ALL.map(|role| *committee.get_bank(*bank).get_link_key(role));
+        let peers = committee.get_members().iter().filter(|peer| peer.bank != *bank);
         let peers = peers.map(|peer| AllowedCaller { key: peer.worker_key, limits: Some(WorkerProtocol::PEER_LIMITS) });
         let callers: Vec<_> = peers.chain(own_keys.map(AllowedCaller::from)).collect();
         let (context, worker) = (self.context.child("server"), self.clone());
@@ -151,7 +161,7 @@ impl<E: Environment> Worker<E> {
         let server =
             septet_link::serve::<WorkerProtocol, _>(context, *listen_address, signing_key.clone(), callers, handler)
                 .await?;
-        septet_config::require_incoming_connections(genesis, *bank, Role::Worker, move |key| {
+        septet_config::require_incoming_connections(committee, *bank, Role::Worker, move |key| {
             server.callers.contains(key)
         });
 
@@ -170,7 +180,9 @@ impl<E: Environment> Worker<E> {
 
     /// Authorizes and answers a request from the process that holds `caller_key`.
     pub async fn handle_request(&self, caller_key: &PublicKey, request: WorkerRequest) -> WorkerResponse {
-        let Some((bank, role)) = self.config.genesis.identify_key(caller_key) else { return WorkerResponse::Forbidden };
+        let Some((bank, role)) = self.config.get_committee().identify_key(caller_key) else {
+            return WorkerResponse::Forbidden;
+        };
         let (is_worker, is_own_bank) = (role == Role::Worker, bank == self.config.bank);
         let response = match request {
             WorkerRequest::StoreBatch(batch) if is_worker && batch.header.origin == bank => {

@@ -34,6 +34,7 @@ impl WorkerConfig {
         })?;
         Ok(Self {
             genesis: directory.genesis.clone(),
+            committees: directory.committees.clone(),
             bank: directory.get_bank(),
             worker_index,
             signing_key: directory.read_signing_key(Role::Worker)?,

@@ -61,7 +61,7 @@ impl<E: Environment> Worker<E> {
         metrics::counter!("septet_worker_relayed_batches_total").increment(1);
         let request = EncodedRequest::new(&WorkerRequest::GetBatch(*digest)).ok()?;
         let is_authentic =
-            |batch: &Batch| batch.header == *header && batch.verify_authenticity(&self.config.genesis).is_ok();
+            |batch: &Batch| batch.header == *header && batch.verify_authenticity(self.config.get_committee()).is_ok();
         let accept_response = |response| match response {
             WorkerResponse::Batch(batch) if is_authentic(&batch) => Some(*batch),
             _ => None,

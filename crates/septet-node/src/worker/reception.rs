@@ -36,7 +36,7 @@ impl<E: Environment> Worker<E> {
         let account = Account::Origin(header.origin, header.kind);
         let reservation = self.credits.lock().reserve_credit(digest, &batch, account, now_ms);
         let result = match reservation {
-            Reservation::Granted(ticket) => match batch.verify_authenticity(&self.config.genesis) {
+            Reservation::Granted(ticket) => match batch.verify_authenticity(self.config.get_committee()) {
                 Ok(()) => self.acknowledge_batch(digest, &batch, ticket, header.origin, &view).await?,
                 Err(error) => {
                     self.record_invalid_batch(&batch, &error).await;

@@ -3,7 +3,7 @@
 use septet_crypto::BankId;
 use septet_fixtures::derive_link_key;
 use septet_ledger::{
-    Operation, Role,
+    Committee, Operation, Role,
     batch::{Batch, BatchBuilder, BatchError, BatchKind},
 };
 use septet_messages::worker::{WorkerRequest, WorkerResponse, select_worker_index};
@@ -51,8 +51,8 @@ fn acknowledges_only_a_valid_batch_from_the_leader_although_its_origin_is_suspen
         assert_eq!(propose_batch(voter, &batch, other_bank).await, WorkerResponse::Unavailable);
         let response = propose_batch(voter, &batch, leader).await;
         let WorkerResponse::Acknowledged(signature) = response else { panic!("the response is {response:?}") };
-        assert!(batch.header.verify_acknowledgement(&GENESIS, voter, &signature));
-        assert!(!batch.header.verify_acknowledgement(&GENESIS, origin, &batch.signature));
+        assert!(batch.header.verify_acknowledgement(&Committee::from_genesis(&GENESIS), voter, &signature));
+        assert!(!batch.header.verify_acknowledgement(&Committee::from_genesis(&GENESIS), origin, &batch.signature));
         assert_eq!(propose_batch(voter, &batch, other_bank).await, response);
         cluster.start_banks(&BANKS);
         Ok(())

@@ -84,9 +84,14 @@ fn read_descriptors(paths: &[PathBuf]) -> Result<[DescriptorFile; BANK_COUNT]> {
 }
 
 impl ConsortiumFiles {
+    /// Returns the genesis and the descriptors.
+    pub fn read_files(&self) -> Result<(Genesis, [DescriptorFile; BANK_COUNT])> {
+        Ok((files::read_json(&self.genesis)?, read_descriptors(&self.descriptors)?))
+    }
+
     /// Returns the genesis and the descriptors, after checking that they name the same keys.
     pub fn read_and_verify(&self) -> Result<(Genesis, [DescriptorFile; BANK_COUNT])> {
-        let (genesis, members) = (files::read_json::<Genesis>(&self.genesis)?, read_descriptors(&self.descriptors)?);
+        let (genesis, members) = self.read_files()?;
         for (listed, member) in genesis.banks.iter().zip(&members) {
             let (path, bank) = (self.genesis.display(), listed.bank);
             ensure!(*listed == member.descriptor, "bank {bank} in {path} does not match its descriptor file");

@@ -36,7 +36,8 @@ fn read_relayed_entries(connection: &Connection, author: BankId, cursor: Option<
 
 impl Console {
     pub async fn serve_peers(self: &Arc<Self>, address: SocketAddr) -> anyhow::Result<()> {
-        let allowed_keys = self.peers.keys().map(|&bank| self.genesis.get_bank(bank).console_key);
+        let committee = self.directory.get_committee();
+        let allowed_keys = self.peers.keys().map(|&bank| committee.get_bank(bank).console_key);
         let console = self.clone();
         let limiters: BTreeMap<_, Arc<ReadLimiter>> = allowed_keys.clone().map(|key| (key, Arc::default())).collect();
         let handler = move |key, request| {
@@ -49,7 +50,7 @@ impl Console {
             septet_link::serve::<ConsoleProtocol, _>(context, address, self.console_key.clone(), allowed_keys, handler)
                 .await?;
         let has_caller = move |key: &_| server.callers.contains(key);
-        septet_config::require_incoming_connections(&self.genesis, self.bank, Role::Console, has_caller);
+        septet_config::require_incoming_connections(committee, self.bank, Role::Console, has_caller);
         Ok(())
     }
 

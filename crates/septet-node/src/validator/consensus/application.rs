@@ -60,7 +60,7 @@ impl<E: Environment> Automaton for Adapter<E> {
     }
 
     async fn verify(&mut self, context: Self::Context, payload: sha256::Digest) -> oneshot::Receiver<bool> {
-        let leader = self.committee.find_bank(&context.leader);
+        let leader = self.voters.find_bank(&context.leader);
         self.spawn_request(|validator| async move {
             let result =
                 validator.verify_block(get_round(&context), Digest(context.parent.1.0), Digest(payload.0)).await;

@@ -19,9 +19,9 @@ use commonware_parallel::Sequential;
 use commonware_utils::ordered::{Quorum as _, Set};
 use rand_core::CryptoRng;
 use septet_crypto::{BANK_COUNT, BankId, Digest, SigningKey, hash_value};
-use septet_ledger::Genesis;
+use septet_ledger::Committee;
 use septet_link::{convert_public_key, convert_signing_key};
-use septet_messages::validator::{RestartEpoch, Round, View};
+use septet_messages::validator::{RestartEpoch, Round, View, compute_consensus_id};
 
 use crate::validator::log::{Artifact, ArtifactKind};
 
@@ -29,8 +29,8 @@ type Vote = types::Vote<Scheme, sha256::Digest>;
 pub(super) type Certificate = types::Certificate<Scheme, sha256::Digest>;
 pub(super) type EngineArtifact = types::Artifact<Scheme, sha256::Digest>;
 
-/// The seven validators in one epoch of one ledger.
-pub struct Committee {
+/// The seven validators of one committee in one restart epoch.
+pub struct Voters {
     pub(super) epoch: RestartEpoch,
     /// Indexed by bank.
     pub(super) keys: [PublicKey; BANK_COUNT],
@@ -38,10 +38,10 @@ pub struct Committee {
     namespace: Digest,
 }
 
-impl Committee {
-    pub fn new(genesis: &Genesis, epoch: RestartEpoch) -> Self {
-        let keys = BankId::ALL.map(|bank| convert_public_key(&genesis.get_bank(bank).consensus_key));
-        let namespace = hash_value("septet/consensus/v1", &genesis.get_ledger_id());
+impl Voters {
+    pub fn new(committee: &Committee, epoch: RestartEpoch) -> Self {
+        let keys = BankId::ALL.map(|bank| convert_public_key(&committee.get_bank(bank).consensus_key));
+        let namespace = hash_value("septet/consensus/v1", &compute_consensus_id(committee));
         Self { epoch, verifier: Scheme::verifier(&namespace.0, Set::from_iter_dedup(keys.clone())), keys, namespace }
     }
 

@@ -22,13 +22,13 @@ use commonware_utils::{NZU16, NZUsize, NonZeroDuration};
 use septet_link::Environment;
 use septet_messages::validator::EngineChannel;
 
+use self::{artifact::EngineArtifact, context::EngineContext, network::ChannelSender};
 pub use self::{
-    artifact::Committee,
+    artifact::Voters,
     backoff::TermOutcome,
     clock::{EngineClock, IDLE_BLOCK_INTERVAL},
     network::Inbox,
 };
-use self::{artifact::EngineArtifact, context::EngineContext, network::ChannelSender};
 use super::{log::VoteState, ordering::Orderer};
 
 // These durations are in the time of `EngineClock`.
@@ -46,13 +46,13 @@ const JOURNAL_BUFFER_SIZE: NonZeroUsize = NZUsize!(4_096);
 /// The validator as one engine instance sees it.
 struct Adapter<E: Environment> {
     validator: Arc<Orderer<E>>,
-    committee: Arc<Committee>,
+    voters: Arc<Voters>,
     is_signer: bool,
 }
 
 impl<E: Environment> Clone for Adapter<E> {
     fn clone(&self) -> Self {
-        Self { validator: self.validator.clone(), committee: self.committee.clone(), is_signer: self.is_signer }
+        Self { validator: self.validator.clone(), voters: self.voters.clone(), is_signer: self.is_signer }
     }
 }
 
@@ -65,27 +65,27 @@ pub async fn watch_connections<E: Environment>(validator: Arc<Orderer<E>>) -> an
 /// Runs an engine from the state in the log until the future is dropped. Unless `is_signer` is true, it only observes.
 pub async fn run_engine<E: Environment>(validator: Arc<Orderer<E>>, is_signer: bool) -> anyhow::Result<Infallible> {
     let state = validator.log.read_state(VoteState::clone);
-    let committee = Arc::new(Committee::new(&validator.config.genesis, state.get_epoch()));
+    let voters = Arc::new(Voters::new(validator.config.get_committee(), state.get_epoch()));
     let scheme = match is_signer {
         true => {
-            committee.create_signer(&validator.config.signing_key).context("the consensus key is not in genesis")?
+            voters.create_signer(&validator.config.signing_key).context("the consensus key is not in the committee")?
         }
-        false => committee.verifier.clone(),
+        false => voters.verifier.clone(),
     };
-    let floor = match state.finalization.as_ref().map(|artifact| committee.decode_artifact(artifact)).transpose()? {
+    let floor = match state.finalization.as_ref().map(|artifact| voters.decode_artifact(artifact)).transpose()? {
         Some(EngineArtifact::Finalization(finalization)) => Floor::Finalized(finalization),
         _ => Floor::Genesis(sha256::Digest(validator.get_root_digest(state.restart.as_ref()).0)),
     };
     let context = validator.context.child(if is_signer { "signer" } else { "observer" });
-    let context = EngineContext::new(context.with_attribute("epoch", committee.epoch), validator.engine_clock.clone());
-    validator.record_engine_start(committee.epoch);
-    let adapter = Adapter { validator, committee, is_signer };
+    let context = EngineContext::new(context.with_attribute("epoch", voters.epoch), validator.engine_clock.clone());
+    validator.record_engine_start(voters.epoch);
+    let adapter = Adapter { validator, voters, is_signer };
     let page_cache = CacheRef::new(NZU16!(1_012), NZUsize!(16));
     restore_journal(&context, &adapter, &state, page_cache.clone()).await?;
 
     let config = simplex::Config {
         scheme,
-        elector: leaders::BankRotation(adapter.committee.keys.clone()),
+        elector: leaders::BankRotation(adapter.voters.keys.clone()),
         blocker: adapter.clone(),
         automaton: adapter.clone(),
         relay: adapter.clone(),
@@ -94,7 +94,7 @@ pub async fn run_engine<E: Environment>(validator: Arc<Orderer<E>>, is_signer: b
         strategy: commonware_parallel::Sequential,
         partition: JOURNAL_PARTITION.into(),
         mailbox_size: NZUsize!(1_024),
-        epoch: Epoch::new(adapter.committee.epoch.0),
+        epoch: Epoch::new(adapter.voters.epoch.0),
         floor,
         replay_buffer: JOURNAL_BUFFER_SIZE,
         write_buffer: JOURNAL_BUFFER_SIZE,
@@ -110,7 +110,7 @@ pub async fn run_engine<E: Environment>(validator: Arc<Orderer<E>>, is_signer: b
     };
     let [votes, certificates, resolver] = [EngineChannel::Votes, EngineChannel::Certificates, EngineChannel::Resolver]
         .map(|channel| {
-            let receiver = adapter.validator.inbox.lock().open_channel(&adapter.committee, channel);
+            let receiver = adapter.validator.inbox.lock().open_channel(&adapter.voters, channel);
             (ChannelSender::new(adapter.clone(), channel), receiver)
         });
     let task = simplex::Engine::new(context.child("engine"), config).start(votes, certificates, resolver);
@@ -128,7 +128,7 @@ async fn restore_journal<E: Environment>(
     let config = variable::Config {
         partition: JOURNAL_PARTITION.into(),
         compression: None,
-        codec_config: adapter.committee.verifier.certificate_codec_config(),
+        codec_config: adapter.voters.verifier.certificate_codec_config(),
         page_cache,
         write_buffer: JOURNAL_BUFFER_SIZE,
     };
@@ -136,8 +136,7 @@ async fn restore_journal<E: Environment>(
     for artifact in state.list_unfinalized_artifacts().collect::<Vec<_>>() {
         // The engine replays a vote only if it can sign as that voter.
         if adapter.is_signer || !artifact.kind.is_vote() {
-            (journal, _, _) =
-                journal.append(artifact.round.view.0, &adapter.committee.decode_artifact(artifact)?).await?;
+            (journal, _, _) = journal.append(artifact.round.view.0, &adapter.voters.decode_artifact(artifact)?).await?;
         }
     }
     journal.sync_all().await?;

@@ -16,7 +16,7 @@ use septet_crypto::{BANK_COUNT, BankId};
 use septet_link::Environment;
 use septet_messages::validator::{EngineChannel, PeerMessage};
 
-use super::{Adapter, Committee};
+use super::{Adapter, Voters};
 use crate::validator::log::{ArtifactKind, Effect};
 
 /// Messages of one bank on one channel beyond this number are dropped.
@@ -63,10 +63,10 @@ impl Inbox {
     }
 
     /// Replaces the queues of `channel`.
-    pub(super) fn open_channel(&mut self, committee: &Committee, channel: EngineChannel) -> ChannelReceiver {
+    pub(super) fn open_channel(&mut self, voters: &Voters, channel: EngineChannel) -> ChannelReceiver {
         let (senders, receivers): (Vec<_>, _) =
             BankId::ALL.map(|_| mpsc::channel(QUEUE_CAPACITY.get())).into_iter().unzip();
-        self.queues[channel as usize] = committee.keys.iter().cloned().zip(senders).collect();
+        self.queues[channel as usize] = voters.keys.iter().cloned().zip(senders).collect();
         ChannelReceiver(receivers)
     }
 }
@@ -124,14 +124,14 @@ impl<E: Environment> CheckedSender for ChannelSender<E> {
 
     fn recipients(&self) -> Vec<PublicKey> {
         match &self.recipients {
-            Recipients::All => self.adapter.committee.keys.to_vec(),
+            Recipients::All => self.adapter.voters.keys.to_vec(),
             Recipients::Some(keys) => keys.clone(),
             Recipients::One(key) => vec![key.clone()],
         }
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
-        let Adapter { validator, committee, is_signer } = &self.adapter;
+        let Adapter { validator, voters, is_signer } = &self.adapter;
         // Peers count a relayed certificate as activity, and would wait for an observer's turn as leader.
         if !is_signer && self.channel != EngineChannel::Resolver {
             return Unreliable::new(Feedback::Ok);
@@ -139,10 +139,10 @@ impl<E: Environment> CheckedSender for ChannelSender<E> {
         let bytes = Bytes::from(message.into().coalesce());
         let recipients = match self.recipients {
             Recipients::All => vec![None],
-            _ => self.recipients().iter().filter_map(|key| committee.find_bank(key)).map(Some).collect(),
+            _ => self.recipients().iter().filter_map(|key| voters.find_bank(key)).map(Some).collect(),
         };
         for recipient in recipients {
-            let message = PeerMessage::Engine { epoch: committee.epoch, channel: self.channel, bytes: bytes.clone() };
+            let message = PeerMessage::Engine { epoch: voters.epoch, channel: self.channel, bytes: bytes.clone() };
             let effect = Effect::Send { recipient, message };
             if self.channel == EngineChannel::Votes {
                 let vote = super::artifact::decode_own_vote(&bytes);
@@ -162,7 +162,7 @@ impl<E: Environment> Blocker for Adapter<E> {
     type PublicKey = PublicKey;
 
     fn block(&mut self, peer: PublicKey) -> Feedback {
-        if let Some(bank) = self.committee.find_bank(&peer) {
+        if let Some(bank) = self.voters.find_bank(&peer) {
             self.validator.inbox.lock().blocked_at[bank.to_index()] = Some(self.validator.context.current());
             self.validator.report_misbehavior(bank, "it sent an invalid or conflicting consensus message");
         }

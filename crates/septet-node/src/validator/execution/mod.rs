@@ -10,6 +10,7 @@ mod pipeline;
 use std::{convert::Infallible, sync::Arc};
 
 use septet_link::{Environment, Watched};
+use septet_messages::validator::Block;
 use septet_store::Store;
 
 pub use self::fetcher::Fetcher;
@@ -51,8 +52,12 @@ impl<E: Environment> ChainExecutor<E> {
     /// Executes blocks in order, and uses state transfer when they are unavailable or too many.
     pub async fn execute_chain(self, mut store: Store) -> anyhow::Result<Infallible> {
         let Self { context, services, chain, certifier, .. } = &self;
+        let root = Block::create_root(&services.config.committees);
         loop {
-            store = Pipeline::new(&self, store).run_until_behind().await?;
+            // The blocks of earlier committees come only from the peers' stores.
+            if store.get_checkpoint().height >= root.height {
+                store = Pipeline::new(&self, store, &root).run_until_behind().await?;
+            }
             services.progress.set_transferring(true);
             store = StateTransfer { context, services, chain, certifier }.transfer_state(store).await?;
             services.progress.set_transferring(false);

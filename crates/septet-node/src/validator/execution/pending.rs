@@ -81,6 +81,12 @@ impl PendingChain {
         self.blocks.iter_mut().find(|pending| pending.get_prepared().is_none())
     }
 
+    /// Returns whether the last prepared block ends the committee's epoch.
+    pub fn has_last_block_of_epoch(&self) -> bool {
+        let last_prepared = self.blocks.iter().map_while(PendingBlock::get_prepared).last();
+        last_prepared.is_some_and(|prepared| prepared.get_state().is_epoch_ended())
+    }
+
     pub fn list_final_blocks(&self) -> impl Iterator<Item = &PendingBlock> {
         self.blocks.range(..(self.final_height - self.committed_height) as usize)
     }

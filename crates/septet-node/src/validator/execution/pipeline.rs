@@ -7,8 +7,10 @@ use std::{
 
 use anyhow::Result;
 use futures::{FutureExt as _, StreamExt as _, future::BoxFuture, stream::FuturesUnordered};
+use septet_crypto::Digest;
 use septet_ledger::{CertifiedCheckpoint, Checkpoint, Height, Operation, execution};
 use septet_link::{Environment, run_blocking};
+use septet_messages::validator::Block;
 use septet_store::{PreparedBlock, Preparer, Reader, Store, StoreError};
 
 use super::{
@@ -59,15 +61,26 @@ pub struct Pipeline<'a, E> {
     stalled_tick_count: u32,
     /// Once it is true, the pipeline only completes the final blocks.
     is_behind: bool,
+    /// Whether the last block of this committee is final. Consensus may finalize more, which are never executed.
+    has_epoch_ended: bool,
+    /// The digest and the checkpoint of that block, until it is synced and signed.
+    unsigned_last_block: Option<(Digest, Checkpoint)>,
 }
 
 impl<'a, E: Environment> Pipeline<'a, E> {
     /// All blocks of `store` must be synced.
-    pub fn new(executor: &'a ChainExecutor<E>, store: Store) -> Self {
+    pub fn new(executor: &'a ChainExecutor<E>, store: Store, root: &Block) -> Self {
         let checkpoint = store.get_checkpoint();
+        let digest = if checkpoint.height == root.height { root.compute_digest() } else { get_block_digest(&store) };
+        let config = &executor.services.config;
+        let has_epoch_ended =
+            store.get_state().get_committee(&config.genesis).get_epoch() > config.get_committee_epoch();
+        if has_epoch_ended {
+            executor.certifier.sign_final_checkpoint(digest, checkpoint);
+        }
         Self {
             executor,
-            pending: PendingChain::new(checkpoint.height, get_block_digest(&store)),
+            pending: PendingChain::new(checkpoint.height, digest),
             reader: store.get_reader(),
             preparer: Some(Box::new(store.create_preparer())),
             store: Some(Box::new(store)),
@@ -78,6 +91,8 @@ impl<'a, E: Environment> Pipeline<'a, E> {
             idle_start_time: executor.context.current(),
             stalled_tick_count: 0,
             is_behind: false,
+            has_epoch_ended,
+            unsigned_last_block: None,
         }
     }
 
@@ -93,6 +108,9 @@ impl<'a, E: Environment> Pipeline<'a, E> {
                 return std::future::pending().await;
             }
             self.start_commit();
+            if self.has_epoch_ended {
+                self.start_sync();
+            }
             if self.jobs.is_empty() {
                 let error = self.find_final_error();
                 if let Some(store) = self.store.take_if(|_| self.is_behind || error.is_some()) {
@@ -122,7 +140,7 @@ impl<'a, E: Environment> Pipeline<'a, E> {
         let (final_height, final_digest) = self.pending.get_last_final();
         let last_height = self.pending.get_committed_height() + MAX_PENDING_BLOCKS;
         let mut blocks = chain.list_blocks(final_height + 1..=last_height);
-        if let Some(first) = blocks.first().filter(|first| first.height > Height(1) && first.parent != final_digest) {
+        if let Some(first) = blocks.first().filter(|first| first.parent != final_digest) {
             return Err(format!("the finalized block at height {} does not extend the executed ledger", first.height));
         }
         let finalized_height = final_height + blocks.len() as u64;
@@ -147,7 +165,12 @@ impl<'a, E: Environment> Pipeline<'a, E> {
     /// Signs and publishes the prepared blocks up to the final one at `height`.
     fn finalize_blocks(&mut self, height: Height) {
         while let Some((block, prepared)) = self.pending.finalize_next_block(|block| block.height <= height) {
-            self.executor.certifier.sign_final_checkpoint(block.digest, prepared.result.checkpoint);
+            if prepared.get_state().is_epoch_ended() {
+                self.has_epoch_ended = true;
+                self.unsigned_last_block = Some((block.digest, prepared.result.checkpoint));
+            } else {
+                self.executor.certifier.sign_final_checkpoint(block.digest, prepared.result.checkpoint);
+            }
             self.executor.results.add_block(&block, &prepared);
         }
     }
@@ -166,7 +189,11 @@ impl<'a, E: Environment> Pipeline<'a, E> {
             pending.block.height <= self.synced.height + MAX_UNSYNCED_BLOCKS
                 || pending.block.time_ms <= self.synced.time_ms + MAX_UNSYNCED_TIME_MS
         };
-        !self.is_behind && self.preparer.is_some() && self.pending.get_next_block().is_some_and(is_near_synced)
+        let is_after_epoch = self.has_epoch_ended || self.pending.has_last_block_of_epoch();
+        !self.is_behind
+            && !is_after_epoch
+            && self.preparer.is_some()
+            && self.pending.get_next_block().is_some_and(is_near_synced)
     }
 
     fn start_preparation(&mut self, operations: Vec<Operation>) {
@@ -229,7 +256,9 @@ impl<'a, E: Environment> Pipeline<'a, E> {
                 let is_awaited = |pending: &&mut PendingBlock| matches!(pending.state, BlockState::Preparing);
                 if let Some(pending) = self.pending.get_next_block().filter(is_awaited) {
                     let arrival_time = (!pending.block.batches.is_empty()).then_some(pending.arrival_time);
-                    if let Ok(prepared) = &result {
+                    if let Ok(prepared) = &result
+                        && !prepared.get_state().is_epoch_ended()
+                    {
                         certifier.add_checkpoint(pending.block.digest, prepared.result.checkpoint, arrival_time);
                     }
                     pending.state = result.map_or_else(BlockState::Failed, BlockState::Prepared);
@@ -252,6 +281,10 @@ impl<'a, E: Environment> Pipeline<'a, E> {
             Completion::Synced(checkpoint) => {
                 self.is_syncing = false;
                 self.synced = *checkpoint;
+                // The next committee drops this one's consensus logs, so the signers' stores must have the block.
+                if let Some((digest, last)) = self.unsigned_last_block.take_if(|(_, last)| *last == self.synced) {
+                    certifier.sign_final_checkpoint(digest, last);
+                }
             }
             Completion::Recorded(certificate) => certifier.publish_recorded(certificate),
         }
@@ -284,7 +317,11 @@ impl<'a, E: Environment> Pipeline<'a, E> {
                 || (highest.height > committed_height + MAX_EXECUTION_LAG_BLOCKS
                     && highest.time_ms > self.committed_time_ms + MAX_EXECUTION_LAG_MS);
         }
-        if !self.is_syncing && !self.is_behind && self.synced.height < committed_height {
+        self.start_sync();
+    }
+
+    fn start_sync(&mut self) {
+        if !self.is_syncing && !self.is_behind && self.synced.height < self.pending.get_committed_height() {
             self.is_syncing = true;
             let reader = self.reader.clone();
             self.start_job(Some("sync"), move || Ok(Completion::Synced(Box::new(reader.sync_blocks()?))));

@@ -14,9 +14,9 @@ use bytes::Bytes;
 use commonware_runtime::Handle;
 use futures::FutureExt as _;
 use septet_crypto::{BANK_COUNT, BankId, Digest};
-use septet_ledger::Height;
+use septet_ledger::{CommitteeEpoch, Height};
 use septet_link::{Environment, Watched};
-use septet_messages::validator::{Block, BlockV1, PeerMessage};
+use septet_messages::validator::{Block, BlockV1, PeerMessage, View};
 use tokio::sync::oneshot;
 
 use self::segments::{SEGMENT_SIZE, SegmentWriter};
@@ -43,6 +43,8 @@ pub enum Record {
     /// Replaces the state, so that the segments before it can be removed.
     State(Box<VoteState>),
     Block(Arc<Block>),
+    /// The committee to which the state refers. Without this record it is that of epoch 0.
+    Committee(CommitteeEpoch),
 }
 
 impl Record {
@@ -53,6 +55,7 @@ impl Record {
             Self::State(new_state) => *state = *new_state,
             Self::Artifact(artifact) => _ = state.add_artifact(&artifact),
             Self::PeerVote(bank, vote) => _ = state.add_peer_vote(bank, &vote),
+            Self::Committee(_) => {}
             Self::BlockV1(block) => return Some(Arc::new(block.into())),
             Self::Block(block) => return Some(block),
         }
@@ -76,6 +79,7 @@ pub enum Effect {
 struct Queue {
     /// The state after all records, including those in `records`.
     state: VoteState,
+    committee_epoch: CommitteeEpoch,
     records: Vec<Record>,
     /// Number of each bank's votes in `state` that are not yet in a record.
     unwritten_peer_vote_counts: [usize; BANK_COUNT],
@@ -108,13 +112,19 @@ impl Queue {
         !self.records.is_empty() || self.unwritten_peer_vote_counts != [0; BANK_COUNT]
     }
 
+    fn copy_state(&self) -> [Record; 2] {
+        [Record::State(Box::new(self.state.clone())), Record::Committee(self.committee_epoch)]
+    }
+
     fn take_records(&mut self, with_state: bool) -> Vec<Record> {
         let mut records = std::mem::take(&mut self.records);
         for (bank, count) in BankId::ALL.into_iter().zip(std::mem::take(&mut self.unwritten_peer_vote_counts)) {
             let votes = self.state.get_peer_votes(bank).iter().rev().take(count).rev();
             records.extend(votes.map(|vote| Record::PeerVote(bank, vote.clone())));
         }
-        records.extend(with_state.then(|| Record::State(Box::new(self.state.clone()))));
+        if with_state {
+            records.extend(self.copy_state());
+        }
         self.needs_sync = false;
         records
     }
@@ -133,9 +143,28 @@ impl ConsensusLog {
     pub fn change_state(&self, change: impl FnOnce(&mut VoteState)) {
         self.0.update(|queue| {
             change(&mut queue.state);
-            queue.records.push(Record::State(Box::new(queue.state.clone())));
+            queue.records.extend(queue.copy_state());
             queue.needs_sync = true;
         });
+    }
+
+    /// Starts an empty state for the committee of `epoch` if that is new. Returns false if the log is of a later one.
+    ///
+    /// Only a complete log shows that the validator has not voted in `epoch` yet.
+    #[must_use]
+    pub fn enter_committee(&self, epoch: CommitteeEpoch) -> bool {
+        self.0.update(|queue| {
+            if queue.committee_epoch < epoch {
+                let is_complete = queue.state.is_complete();
+                let status =
+                    if is_complete { LogStatus::Complete { after_view: View::ZERO } } else { LogStatus::Incomplete };
+                queue.state = VoteState::new(status, None);
+                queue.committee_epoch = epoch;
+                queue.records.extend(queue.copy_state());
+                queue.needs_sync = true;
+            }
+            queue.committee_epoch == epoch
+        })
     }
 
     /// Appends `artifact` unless it is known or obsolete. If it is a vote, later effects wait until it is durable.
@@ -197,6 +226,7 @@ impl<E: Environment> LogWriter<E> {
             "cannot read the consensus log; if it is corrupt, delete the validator's `consensus` directory";
         let (mut state, mut blocks, mut segment_heights) = (VoteState::default(), Vec::new(), BTreeMap::new());
         let mut needs_upgrade = false;
+        let mut committee_epoch = CommitteeEpoch::default();
         let replay_frame = |segment_index, payload: &[u8]| {
             let records: Vec<Record> = septet_crypto::decode(payload)?;
             let segment_height: &mut Height = segment_heights.entry(segment_index).or_default();
@@ -204,6 +234,7 @@ impl<E: Environment> LogWriter<E> {
                 match record {
                     Record::StateV1(_) => needs_upgrade = true,
                     Record::State(_) => needs_upgrade = false,
+                    Record::Committee(epoch) => committee_epoch = epoch,
                     _ => {}
                 }
                 if let Some(block) = record.apply_to(&mut state) {
@@ -215,7 +246,7 @@ impl<E: Environment> LogWriter<E> {
         };
         let segments = SegmentWriter::open(context.child("segments"), replay_frame).await;
         let segments = segments.map_err(|error| add_advice(error, ADVICE))?;
-        let log = Arc::new(ConsensusLog(Watched::new(Queue { state, ..Queue::default() })));
+        let log = Arc::new(ConsensusLog(Watched::new(Queue { state, committee_epoch, ..Queue::default() })));
         if needs_upgrade {
             // This record is durable before any message leaves, and software of version 1 cannot read it.
             log.change_state(|_| {});
@@ -301,7 +332,7 @@ fn raise_height(height: &mut Height, records: &[Record]) {
 #[cfg(test)]
 mod tests {
     use commonware_runtime::{Clock as _, Runner as _, Supervisor as _, deterministic};
-    use septet_messages::validator::{BlockFormat, Round, View};
+    use septet_messages::validator::{BlockFormat, Round};
 
     use super::*;
 
@@ -350,6 +381,7 @@ mod tests {
         deterministic::Runner::default().start(|context| async move {
             let (mut writer, _) = LogWriter::open(context.child("log")).await.unwrap();
             let log = writer.get_log();
+            assert!(log.enter_committee(CommitteeEpoch(2)));
             log.change_state(|state| state.status = LogStatus::Complete { after_view: View(7) });
             log.prune_blocks(Height(10));
             for height in 0..20 {
@@ -374,6 +406,7 @@ mod tests {
 
             let (writer, blocks) = LogWriter::open(context.child("log")).await.unwrap();
             assert_eq!(blocks.iter().map(|block| block.height.0).collect::<Vec<_>>(), Vec::from_iter(8..20));
+            assert_eq!([1, 2].map(|epoch| writer.get_log().enter_committee(CommitteeEpoch(epoch))), [false, true]);
             assert_eq!(
                 writer.get_log().read_state(|state| state.status.clone()),
                 LogStatus::Complete { after_view: View(7) }

@@ -116,8 +116,8 @@ impl<E: Environment> Orderer<E> {
             return;
         }
         metrics::counter!("septet_consensus_verified_batches_total").increment(batches.len() as u64);
-        let genesis = self.config.genesis.clone();
-        let verify = move || batches.iter().all(|(_, batch)| batch.verify(&genesis).is_ok()).then_some(batches);
+        let committee = self.config.get_committee().clone();
+        let verify = move || batches.iter().all(|(_, batch)| batch.verify(&committee).is_ok()).then_some(batches);
         match run_blocking(&self.context, verify).await {
             Some(batches) => self.add_certificates(batches),
             None => {
@@ -145,14 +145,14 @@ impl<E: Environment> Orderer<E> {
             return batches;
         }
         metrics::counter!("septet_consensus_verified_batches_total").increment(unverified.len() as u64);
-        let genesis = self.config.genesis.clone();
+        let committee = self.config.get_committee().clone();
         let verify_signatures = move || {
             let (mut verified, mut invalid) = (Vec::new(), Vec::new());
             for CertificateRequest { digest, certificate: BatchCertificate { header, acknowledgements }, .. } in
                 unverified
             {
                 let is_valid = |(bank, signature): &_| {
-                    let is_valid = header.verify_acknowledgement(&genesis, *bank, signature);
+                    let is_valid = header.verify_acknowledgement(&committee, *bank, signature);
                     invalid.extend((!is_valid).then_some((digest, header, *bank)));
                     is_valid
                 };

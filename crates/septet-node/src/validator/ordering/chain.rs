@@ -37,6 +37,8 @@ pub struct ForkError {
 
 #[derive(Default)]
 pub struct Chain {
+    /// Height of the block that this committee's blocks extend. Nothing below it is needed.
+    root_height: Height,
     blocks: BTreeMap<Digest, Arc<HashedBlock>>,
     /// May have gaps below `contiguous_height`.
     finalized: BTreeMap<Height, Arc<HashedBlock>>,
@@ -49,12 +51,17 @@ pub struct Chain {
 }
 
 impl Chain {
+    pub fn new(root_height: Height) -> Self {
+        Self { root_height, lowest_retained_height: root_height, ..Self::default() }
+    }
+
     pub fn get_block(&self, digest: &Digest) -> Option<&Arc<HashedBlock>> {
         self.blocks.get(digest)
     }
 
-    pub fn get_finalized_block(&self, height: Height) -> Option<&Arc<HashedBlock>> {
-        self.finalized.get(&height)
+    /// Returns the finalized block at `height`, unless that is the root.
+    pub fn get_executable_block(&self, height: Height) -> Option<&Arc<HashedBlock>> {
+        self.finalized.get(&height).filter(|_| height > self.root_height)
     }
 
     pub fn get_finalized_tip(&self) -> Option<&Arc<HashedBlock>> {
@@ -123,7 +130,7 @@ impl Chain {
         let is_needed =
             oldest.height > self.lowest_retained_height && (is_in_window || oldest.height > executed_height + 1);
         let gap_start =
-            self.finalized.range(..oldest.height).next_back().map_or(Height::ZERO, |(&height, _)| height + 1);
+            self.finalized.range(..oldest.height).next_back().map_or(self.root_height, |(&height, _)| height + 1);
         is_needed.then_some((oldest.parent, oldest.height - gap_start))
     }
 
@@ -145,7 +152,7 @@ impl Chain {
             return Some(true);
         }
         let oldest = self.finalized.get(&self.contiguous_height)?;
-        let is_covered = oldest.height == Height::ZERO || oldest.time_ms + MAX_BATCH_LEAD_MS < header.created_at_ms;
+        let is_covered = oldest.height == self.root_height || oldest.time_ms + MAX_BATCH_LEAD_MS < header.created_at_ms;
         (is_covered && oldest.height <= ancestry.finalized_height).then_some(false)
     }
 

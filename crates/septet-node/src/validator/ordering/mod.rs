@@ -88,8 +88,9 @@ impl<E: Environment> Orderer<E> {
         head: Arc<ChainHead>,
         certifier: Arc<Certifier<E>>,
     ) -> Self {
-        let mut chain = Chain::default();
-        for block in logged_blocks.into_iter().chain([Arc::new(Block::create_genesis(&services.config.genesis))]) {
+        let root = Arc::new(Block::create_root(&services.config.committees));
+        let mut chain = Chain::new(root.height);
+        for block in logged_blocks.into_iter().chain([root]) {
             chain.insert_block(HashedBlock::new(block));
         }
         Self {
@@ -171,7 +172,7 @@ impl<E: Environment> Orderer<E> {
     /// Returns the digest of the block that the epoch after `restart` extends.
     pub(super) fn get_root_digest(&self, restart: Option<&SignedRestart>) -> Digest {
         restart.map_or_else(
-            || Block::create_genesis(&self.config.genesis).compute_digest(),
+            || Block::create_root(&self.config.committees).compute_digest(),
             |restart| restart.plan.root_digest,
         )
     }
@@ -183,14 +184,14 @@ pub struct FinalizedChain(Arc<Watched<Chain>>);
 
 impl FinalizedChain {
     pub fn has_block(&self, height: Height) -> bool {
-        self.0.lock().get_finalized_block(height).is_some()
+        !self.list_blocks(height..=height).is_empty()
     }
 
     /// Returns the blocks of `heights` up to the first missing one.
     pub fn list_blocks(&self, heights: RangeInclusive<Height>) -> Vec<Arc<HashedBlock>> {
         let chain = self.0.lock();
         (heights.start().0..=heights.end().0)
-            .map_while(|height| chain.get_finalized_block(Height(height)).cloned())
+            .map_while(|height| chain.get_executable_block(Height(height)).cloned())
             .collect()
     }
 

@@ -17,7 +17,7 @@ use septet_messages::validator::{
 
 use super::{Orderer, startup::REPORT_POLL_INTERVAL};
 use crate::validator::{
-    consensus::Committee,
+    consensus::Voters,
     log::{LogStatus, VoteState},
 };
 
@@ -69,7 +69,7 @@ impl<E: Environment> Orderer<E> {
             if report
                 .restart
                 .as_ref()
-                .is_some_and(|restart| restart.plan.epoch >= epoch && restart.verify(&self.config.genesis))
+                .is_some_and(|restart| restart.plan.epoch >= epoch && restart.verify(self.config.get_committee()))
             {
                 return None;
             }
@@ -88,7 +88,7 @@ impl<E: Environment> Orderer<E> {
 
     fn verify_candidate(&self, report: &VoteReport) -> Option<RootCandidate> {
         let epoch = match &report.restart {
-            Some(restart) => restart.verify(&self.config.genesis).then_some(restart.plan.epoch)?,
+            Some(restart) => restart.verify(self.config.get_committee()).then_some(restart.plan.epoch)?,
             None => RestartEpoch::default(),
         };
         let Some(bytes) = &report.highest_block_certificate else {
@@ -98,8 +98,8 @@ impl<E: Environment> Orderer<E> {
                 digest: self.get_root_digest(report.restart.as_ref()),
             });
         };
-        let certificate =
-            Committee::new(&self.config.genesis, epoch).verify_certificate(&mut self.context.child("rng"), bytes)?;
+        let certificate = Voters::new(self.config.get_committee(), epoch)
+            .verify_certificate(&mut self.context.child("rng"), bytes)?;
         Some(RootCandidate { epoch, view: certificate.round.view, digest: certificate.block_digest? })
     }
 
@@ -115,7 +115,7 @@ impl<E: Environment> Orderer<E> {
         let signature = self
             .config
             .signing_key
-            .sign(&RestartPlan { epoch, root_digest }.compute_signed_digest(&self.config.genesis));
+            .sign(&RestartPlan { epoch, root_digest }.compute_signed_digest(self.config.get_committee()));
         let consent = RestartConsent { epoch, signed_root: Some((root_digest, signature)) };
         self.log.change_state(|state| state.status = LogStatus::Sealed(consent));
         Ok((root_digest, signature))
@@ -128,7 +128,7 @@ impl<E: Environment> Orderer<E> {
         reports: &mut (impl Stream<Item = (BankId, Response)> + Unpin),
     ) -> SignedRestart {
         let mut restart = SignedRestart { plan, signatures: [own_signature; BANK_COUNT] };
-        while !restart.verify(&self.config.genesis) {
+        while !restart.verify(self.config.get_committee()) {
             let Some((bank, Response::VoteReport(report))) = reports.next().await else { continue };
             let completed = report.restart.filter(|completed| completed.plan == plan);
             let pending =

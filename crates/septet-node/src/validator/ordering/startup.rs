@@ -23,7 +23,7 @@ use septet_messages::validator::{
 
 use super::{HashedBlock, Orderer};
 use crate::validator::{
-    consensus::{Committee, run_engine},
+    consensus::{Voters, run_engine},
     log::{LogStatus, RETAINED_PEER_VOTE_COUNT, VoteState},
 };
 
@@ -113,12 +113,12 @@ impl<E: Environment> Orderer<E> {
     /// Returns if a peer shows a vote that the log lacks before the nonce is finalized. Only four peers have confirmed
     /// the log, and readiness needs the nonce in any case.
     async fn wait_until_log_is_outdated(&self) {
-        let committee = Committee::new(&self.config.genesis, self.log.read_state(VoteState::get_epoch));
+        let voters = Voters::new(self.config.get_committee(), self.log.read_state(VoteState::get_epoch));
         let check_reports = async {
             let mut reports = self.peers.poll_peers(&self.context, Request::GetVoteReport, REPORT_POLL_INTERVAL);
             while self.log.read_state(VoteState::is_complete) {
                 if let Some((bank, Response::VoteReport(report))) = reports.next().await {
-                    self.compare_reported_votes(&committee, bank, &report);
+                    self.compare_reported_votes(&voters, bank, &report);
                 }
             }
         };
@@ -131,7 +131,7 @@ impl<E: Environment> Orderer<E> {
 
     async fn check_vote_reports(&self) -> Transition {
         let epoch = self.log.read_state(VoteState::get_epoch);
-        let committee = Committee::new(&self.config.genesis, epoch);
+        let voters = Voters::new(self.config.get_committee(), epoch);
         let mut reports = self.peers.poll_peers(&self.context, Request::GetVoteReport, REPORT_POLL_INTERVAL);
         let mut confirming_banks = BTreeSet::new();
         let (mut is_voting_by_bank, mut reported_view) = (BTreeMap::new(), View::ZERO);
@@ -142,15 +142,14 @@ impl<E: Environment> Orderer<E> {
             let Some((bank, Response::VoteReport(report))) = reports.next().await else { continue };
             let report_epoch = report.restart.as_ref().map_or(RestartEpoch::default(), |restart| restart.plan.epoch);
             if report_epoch == epoch {
-                reported_view =
-                    reported_view.max(self.apply_vote_report(&committee, bank, &report).unwrap_or_default());
+                reported_view = reported_view.max(self.apply_vote_report(&voters, bank, &report).unwrap_or_default());
                 // Another observer only repeats what it was told.
                 let timeout = Duration::from_millis(if report.is_voting { report.view_timeout_ms } else { 0 });
                 self.engine_clock.update_backoff(|backoff| backoff.adopt_peer_timeout(bank, timeout));
                 is_voting_by_bank.insert(bank, report.is_voting);
                 confirming_banks.extend(report.has_complete_log.then_some(bank));
             } else if let Some(restart) =
-                report.restart.filter(|restart| report_epoch > epoch && restart.verify(&self.config.genesis))
+                report.restart.filter(|restart| report_epoch > epoch && restart.verify(self.config.get_committee()))
             {
                 return Transition::NewEpoch(Box::new(restart));
             }
@@ -174,19 +173,19 @@ impl<E: Environment> Orderer<E> {
     /// Passes the peer's finalization to the engine, and compares its report with the log.
     ///
     /// Returns the view of that finalization, if it is valid.
-    fn apply_vote_report(&self, committee: &Committee, bank: BankId, report: &VoteReport) -> Option<View> {
+    fn apply_vote_report(&self, voters: &Voters, bank: BankId, report: &VoteReport) -> Option<View> {
         if let Some(finalization) = report.finalization.clone() {
             self.inbox.lock().deliver_message(self.context.current(), bank, EngineChannel::Certificates, finalization);
         }
-        self.compare_reported_votes(committee, bank, report);
-        Some(committee.verify_certificate(&mut self.context.child("rng"), report.finalization.as_ref()?)?.round.view)
+        self.compare_reported_votes(voters, bank, report);
+        Some(voters.verify_certificate(&mut self.context.child("rng"), report.finalization.as_ref()?)?.round.view)
     }
 
     /// Marks the log as incomplete if it lacks a vote of this bank that `bank` reports.
-    fn compare_reported_votes(&self, committee: &Committee, bank: BankId, report: &VoteReport) {
+    fn compare_reported_votes(&self, voters: &Voters, bank: BankId, report: &VoteReport) {
         let mut rng = self.context.child("rng");
         for bytes in report.caller_votes.iter().take(RETAINED_PEER_VOTE_COUNT) {
-            if let Some(vote) = committee.verify_vote(&mut rng, self.config.bank, bytes)
+            if let Some(vote) = voters.verify_vote(&mut rng, self.config.bank, bytes)
                 && self.log.read_state(|state| state.lacks_vote(&vote))
             {
                 tracing::warn!(%bank, view = %vote.round.view, "the consensus log is outdated: a peer holds a vote that it lacks");
@@ -200,6 +199,7 @@ impl<E: Environment> Orderer<E> {
         let is_voting = self.progress.read().mode == VotingMode::Voting;
         let view_timeout_ms = self.engine_clock.get_view_timeout().as_millis() as u64;
         let report = self.log.read_state(|state| VoteReport {
+            committee_epoch: self.config.get_committee_epoch(),
             is_voting,
             view_timeout_ms,
             restart: state.restart.clone(),

@@ -26,7 +26,7 @@ pub(in crate::validator) async fn fetch_dealings<E: Environment>(
         let Response::Query(Ok(result)) = response else { return None };
         let proven = GetEntries::extract_output(result).ok()?;
         let ProvenEntries { certified_checkpoint, entries } = &proven;
-        let is_valid = certified_checkpoint.verify(&services.config.genesis).is_ok()
+        let is_valid = certified_checkpoint.verify(&services.config.committees).is_ok()
             && entries.iter().map(|proven| &proven.entry.sequence).eq(&query.sequences)
             && entries.iter().all(|entry| entry.verify_inclusion(&certified_checkpoint.checkpoint).is_ok());
         is_valid.then_some(proven)

@@ -117,7 +117,7 @@ async fn find_newest_snapshot<E: Environment>(context: &E, services: &Services<E
     });
     run_with_timeout(context, OFFER_TIMEOUT, collect_offers).await;
     offers.sort_by_key(|offer| offer.id.checkpoint.height);
-    offers.into_iter().rfind(|offer| offer.verify(&services.config.genesis).is_ok())
+    offers.into_iter().rfind(|offer| offer.verify(&services.config.committees).is_ok())
 }
 
 async fn start_install<E: Environment>(

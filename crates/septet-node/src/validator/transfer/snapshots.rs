@@ -26,6 +26,9 @@ pub(in crate::validator) async fn certify_snapshots<E: Environment>(
         let own_reader = reader.clone();
         let Some(builder) = run_blocking(&context, move || own_reader.start_snapshot()).await? else { continue };
         let Some(id) = hash_snapshot(&context, builder).await? else { continue };
+        if id.checkpoint.committee_epoch != services.config.get_committee_epoch() {
+            continue;
+        }
         let signature = services.config.signing_key.sign(&id.compute_hash());
         let own_reader = reader.clone();
         run_blocking(&context, move || own_reader.record_signed_snapshot(id, signature)).await?;
@@ -69,13 +72,13 @@ async fn collect_signatures<E: Environment>(
     services: &Services<E>,
     mut own: CertifiedSnapshot,
 ) -> CertifiedSnapshot {
-    let genesis = &services.config.genesis;
+    let committee = services.config.get_committee();
     let mut statuses = poll_snapshot_statuses(context, services, POLL_INTERVAL / 2);
     while !own.signatures.has_quorum() {
         let Some((bank, status)) = statuses.next().await else { continue };
         if let Some(certified) = status.certified
             && certified.id.checkpoint == own.id.checkpoint
-            && certified.verify(genesis).is_ok()
+            && certified.verify(committee).is_ok()
         {
             if certified.id == own.id {
                 return certified;
@@ -87,7 +90,7 @@ async fn collect_signatures<E: Environment>(
         if let Some((id, signature)) = status.signed
             && id == own.id
             && !own.signatures.0.contains_key(&bank)
-            && genesis.get_bank(bank).consensus_key.verify(&id.compute_hash(), &signature)
+            && committee.get_bank(bank).consensus_key.verify(&id.compute_hash(), &signature)
         {
             own.signatures.0.insert(bank, signature);
         }

@@ -8,7 +8,7 @@ use clap::Args;
 use septet_config::files;
 use septet_crypto::{BankId, Digest};
 use septet_evidence::{LedgerSource, format_time};
-use septet_ledger::{Genesis, Role, batch::Batch, view::GetStatus};
+use septet_ledger::{CommitteeChain, Role, batch::Batch, view::GetStatus};
 use septet_messages::worker::{WorkerPool, WorkerRequest, WorkerResponse};
 use septet_node::worker::BatchEvidence;
 use septet_process::BankConnection;
@@ -28,8 +28,8 @@ struct Finding {
 }
 
 impl Finding {
-    fn from_evidence(evidence: &BatchEvidence, genesis: &Genesis, file: Option<PathBuf>) -> Result<Self> {
-        let (header, defect) = (evidence.batch.header, evidence.verify(genesis, &mut rand::rng())?.to_string());
+    fn from_evidence(evidence: &BatchEvidence, committees: &CommitteeChain, file: Option<PathBuf>) -> Result<Self> {
+        let (header, defect) = (evidence.batch.header, evidence.verify(committees, &mut rand::rng())?.to_string());
         let (bank, batch_digest, created_at_ms) = (header.origin, header.compute_digest(), header.created_at_ms);
         Ok(Self { bank, batch_digest, created_at_ms, defect, file })
     }
@@ -63,7 +63,7 @@ impl ListOptions {
         for ((bank, digest), batch) in batches {
             let evidence = BatchEvidence { status: status.clone(), batch };
             let file = self.output_directory.as_ref().map(|path| path.join(format!("bank-{bank}-{digest}.batch")));
-            let finding = Finding::from_evidence(&evidence, &directory.genesis, file)
+            let finding = Finding::from_evidence(&evidence, &directory.committees, file)
                 .with_context(|| format!("the stored batch {digest} proves nothing against bank {bank}"))?;
             if let Some(file) = &finding.file {
                 files::write_public_file(file, &evidence.to_bytes())?;
@@ -104,7 +104,9 @@ impl VerifyOptions {
     pub fn run(self, output: Output) -> Result<()> {
         let (genesis, bytes) = (self.genesis.read_genesis()?, files::read_file(&self.file)?);
         let message = format!("{} is not evidence of an invalid batch", self.file.display());
-        let verify_file = || Finding::from_evidence(&BatchEvidence::from_bytes(&bytes)?, &genesis, Some(self.file));
+        let verify_file = || {
+            Finding::from_evidence(&BatchEvidence::from_bytes(&bytes)?, &CommitteeChain::new(genesis), Some(self.file))
+        };
         let finding = verify_file().context(CodedError { code: "invalid_evidence".into(), message })?;
         output.print(&finding, &finding)
     }

@@ -8,7 +8,7 @@ use super::{block_on, genesis};
 use crate::output::Output;
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use septet_config::{BankDirectory, join_consortium};
+use septet_config::{BankDirectory, join_as_successor, join_consortium};
 use std::path::PathBuf;
 
 /// The option that selects a bank's directory.
@@ -35,6 +35,9 @@ pub enum BankCommand {
         bank: DirectoryOption,
         #[command(flatten)]
         consortium: genesis::ConsortiumFiles,
+        /// Join a running ledger as a bank's new operator. The descriptors then only give the other banks' addresses
+        #[arg(long)]
+        successor: bool,
     },
     /// Run all of the bank's processes, or one role
     Run(run::RunOptions),
@@ -46,16 +49,22 @@ impl BankCommand {
     pub fn run(self, output: Output) -> Result<()> {
         match self {
             Self::Init(options) => options.run(output),
-            Self::Join { bank, consortium } => join_bank(&bank, &consortium, output),
+            Self::Join { bank, consortium, successor } => join_bank(&bank, &consortium, successor, output),
             Self::Run(options) => options.run(),
             Self::Status(options) => block_on(options.run(output)),
         }
     }
 }
 
-fn join_bank(bank: &DirectoryOption, consortium: &genesis::ConsortiumFiles, output: Output) -> Result<()> {
-    let (genesis, members) = consortium.read_and_verify()?;
-    let directory = join_consortium(&bank.directory, &genesis, members.map(|member| member.addresses).into())?;
+fn join_bank(
+    bank: &DirectoryOption,
+    consortium: &genesis::ConsortiumFiles,
+    is_successor: bool,
+    output: Output,
+) -> Result<()> {
+    let (genesis, members) = if is_successor { consortium.read_files()? } else { consortium.read_and_verify()? };
+    let join = if is_successor { join_as_successor } else { join_consortium };
+    let directory = join(&bank.directory, &genesis, members.map(|member| member.addresses).into())?;
     septet_node::validator::initialize(&directory)?;
     let (bank, ledger_id) = (directory.get_bank(), genesis.get_ledger_id());
     output.print(

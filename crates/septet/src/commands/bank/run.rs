@@ -39,7 +39,7 @@ impl RunOptions {
 
 async fn supervise_bank(directory: BankDirectory) -> Result<()> {
     for role in Role::ALL {
-        directory.read_signing_key(role).with_context(|| format!("cannot run the {role}; --role runs one process"))?;
+        directory.find_membership(role).with_context(|| format!("cannot run the {role}; --role runs one process"))?;
     }
     ProcessId::list(&directory).into_iter().try_for_each(|process| check_configuration(&directory, process))?;
     install_logging()?;

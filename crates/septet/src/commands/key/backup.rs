@@ -132,7 +132,10 @@ pub struct RestoreOptions {
 impl RestoreOptions {
     /// Checks every key before it writes any.
     pub fn run(self, output: Output) -> Result<()> {
-        let directory = self.bank.open().context("copy bank.toml and genesis.json to the bank's directory first")?;
+        let directory = self
+            .bank
+            .open()
+            .context("copy bank.toml, genesis.json and any committees.bin to the bank's directory first")?;
         let mut backup = Backup::read(&self.backup, &self.passphrase)?;
         backup.0.retain(|saved| self.role.as_ref().is_none_or(|role| *role == saved.role_name));
         ensure!(!backup.0.is_empty(), "{} has no key of the selected role", self.backup.display());
@@ -153,7 +156,8 @@ fn check_saved_key(directory: &BankDirectory, saved: &SavedKey) -> Result<PathBu
     let ((role, path), bank) = (saved.find_location(&directory.secrets)?, directory.get_bank());
     if path == directory.secrets.get_path(SecretName::Link(role)) {
         let key = SecretStore::decode_seed(&saved.content).map(|seed| SigningKey::from_seed(&seed).get_public_key());
-        let is_listed = key.as_ref() == Some(directory.genesis.get_bank(bank).get_link_key(role));
+        let mut members = directory.committees.get_committees().iter().map(|committee| committee.get_bank(bank));
+        let is_listed = members.any(|member| key.as_ref() == Some(member.get_link_key(role)));
         ensure!(is_listed, "the backup is not of bank {bank} of this ledger");
     }
     let is_conflict = path.exists() && *Zeroizing::new(files::read_file(&path)?) != saved.content;
