@@ -54,6 +54,8 @@ fn orders_one_copy_when_consensus_takes_seconds() {
         settle_payments(clients, 4).await?;
         origins.0.lock().clear();
 
+        // Bank 6 would correctly answer `unavailable` to an anchor that only bank 7 has certified yet.
+        clients.select_banks(&BANKS[5..6]);
         let payment = clients.create_payment().await;
         let submit_payment = async |bank, delay_ms| {
             cluster.context.sleep(Duration::from_millis(delay_ms)).await;
