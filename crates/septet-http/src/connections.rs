@@ -5,7 +5,11 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    task::{Context, Poll, Waker},
     time::{Duration, Instant},
 };
 
@@ -20,6 +24,9 @@ const MIN_IDLE_TIME: Duration = Duration::from_secs(2);
 /// HTTP/2 keeps its tables of streams and frames at their largest size until the connection closes. Each request of a
 /// connection's highest number of concurrent ones therefore stays counted with this size.
 const RETAINED_BYTES_PER_REQUEST: usize = 1 << 10;
+
+/// Closed connections may hold the budget divided by this, beyond the budget, before the others wait for them to end.
+const CLOSING_BUDGET_DIVISOR: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Signals {
@@ -44,8 +51,11 @@ struct State {
     /// Every connection with a lower id has been told to drain.
     next_drained_id: u64,
     reserved_size: usize,
-    /// The reservations of closed connections, whose request tasks have yet to end.
+    /// The reserved size of each connection that was told to close and whose task has yet to end, and their sum.
+    closing_sizes: BTreeMap<u64, usize>,
     closing_size: usize,
+    /// The connections that wait for `closing_size` to fall.
+    paused_connections: BTreeMap<u64, Waker>,
     entries: BTreeMap<u64, Entry>,
     idle_connections: BTreeSet<(Instant, u64)>,
 }
@@ -54,7 +64,6 @@ impl State {
     fn remove_entry(&mut self, id: u64) -> Option<Entry> {
         let entry = self.entries.remove(&id)?;
         self.reserved_size -= entry.reserved_size;
-        self.closing_size += entry.reserved_size - entry.max_request_count * RETAINED_BYTES_PER_REQUEST;
         self.idle_connections.remove(&(entry.idle_since, id));
         Some(entry)
     }
@@ -66,12 +75,15 @@ pub(crate) struct ConnectionTable {
     port: u16,
     connection_gauge: Gauge,
     state: Mutex<State>,
+    /// Whether `closing_size` exceeds its limit. It changes only under the lock of `state`.
+    is_paused: AtomicBool,
 }
 
 impl ConnectionTable {
     pub fn new(max_reserved_size: usize, port: u16) -> Arc<Self> {
         let connection_gauge = gauge!("septet_http_connections", "port" => port.to_string());
-        let table = Self { max_reserved_size, port, connection_gauge, state: Mutex::default() };
+        let table =
+            Self { max_reserved_size, port, connection_gauge, state: Mutex::default(), is_paused: false.into() };
         for cause in ["idle", "drained", "memory", "stalled"] {
             table.count_evictions(cause, 0);
         }
@@ -117,6 +129,16 @@ impl ConnectionTable {
         if let Some(entry) = state.remove_entry(id) {
             entry.signals.close.notify_one();
             self.count_evictions(cause, 1);
+            state.closing_sizes.insert(id, entry.reserved_size);
+            state.closing_size += entry.reserved_size;
+            self.update_pause(state);
+        }
+    }
+
+    fn update_pause(&self, state: &mut State) {
+        let is_paused = state.closing_size > self.max_reserved_size / CLOSING_BUDGET_DIVISOR;
+        if self.is_paused.swap(is_paused, Ordering::Relaxed) && !is_paused {
+            std::mem::take(&mut state.paused_connections).into_values().for_each(Waker::wake);
         }
     }
 
@@ -147,10 +169,17 @@ impl ConnectionHandle {
         BufferReservation { connection: self.clone(), size, request_count: 1 }
     }
 
-    /// Whether closed connections still hold as much as the budget. Reading more requests then would queue their tasks
-    /// faster than those of the closed connections end.
-    pub(crate) fn has_closing_backlog(&self) -> bool {
-        self.table.state.lock().closing_size > self.table.max_reserved_size
+    /// Is pending while closed connections hold too much memory. Their tasks may be last in the scheduler's queue, and
+    /// every connection before them could otherwise take memory that is not yet free.
+    pub(crate) fn poll_memory_release(&self, context: &mut Context) -> Poll<()> {
+        if self.table.is_paused.load(Ordering::Relaxed) {
+            let mut state = self.table.state.lock();
+            if self.table.is_paused.load(Ordering::Relaxed) {
+                state.paused_connections.insert(self.id, context.waker().clone());
+                return Poll::Pending;
+            }
+        }
+        Poll::Ready(())
     }
 
     pub(crate) fn close_stalled(&self) {
@@ -158,16 +187,18 @@ impl ConnectionHandle {
     }
 
     pub(crate) fn unregister(&self) {
-        self.table.state.lock().remove_entry(self.id);
+        let state = &mut *self.table.state.lock();
+        state.remove_entry(self.id);
+        if let Some(size) = state.closing_sizes.remove(&self.id) {
+            state.closing_size -= size;
+            self.table.update_pause(state);
+        }
         self.table.connection_gauge.decrement(1);
     }
 
     fn add_usage(&self, size: usize, request_count: usize) {
         let state = &mut *self.table.state.lock();
-        let Some(entry) = state.entries.get_mut(&self.id) else {
-            state.closing_size += size;
-            return;
-        };
+        let Some(entry) = state.entries.get_mut(&self.id) else { return };
         if entry.request_count == 0 && request_count > 0 {
             state.idle_connections.remove(&(entry.idle_since, self.id));
         }
@@ -201,10 +232,7 @@ impl BufferReservation {
 impl Drop for BufferReservation {
     fn drop(&mut self) {
         let state = &mut *self.connection.table.state.lock();
-        let Some(entry) = state.entries.get_mut(&self.connection.id) else {
-            state.closing_size -= self.size;
-            return;
-        };
+        let Some(entry) = state.entries.get_mut(&self.connection.id) else { return };
         entry.request_count -= self.request_count;
         entry.reserved_size -= self.size;
         state.reserved_size -= self.size;

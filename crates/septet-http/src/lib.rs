@@ -3,6 +3,7 @@
 //! Client addresses are discarded when a connection is accepted, so no handler or log can record them.
 
 mod connections;
+mod handlers;
 mod output;
 mod service;
 mod tls;

@@ -32,8 +32,6 @@ struct State {
     read_size: usize,
     /// Whether a read was refused, which registers no waker.
     is_read_deferred: bool,
-    /// Whether the current poll must read nothing, because of the server's backlog.
-    is_read_paused: bool,
     unsent_output: Vec<BufferReservation>,
 }
 
@@ -59,7 +57,6 @@ impl OutputMonitor {
         context: &mut Context,
     ) -> Poll<F::Output> {
         let queued_count = self.0.lock().unsent_output.len();
-        self.0.lock().is_read_paused = connection.has_closing_backlog();
         let result = future.poll(context);
         let mut state = self.0.lock();
         let read_size = std::mem::take(&mut state.read_size);
@@ -91,7 +88,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for MonitoredStream<S> {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let Self { stream, monitor } = self.get_mut();
         let mut state = monitor.0.lock();
-        if state.blocked_since.is_some() || state.is_read_paused || state.read_size >= MAX_READ_SIZE_PER_POLL {
+        if state.blocked_since.is_some() || state.read_size >= MAX_READ_SIZE_PER_POLL {
             state.is_read_deferred = true;
             return Poll::Pending;
         }

@@ -8,6 +8,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    task::{Context, ready},
     time::Duration,
 };
 
@@ -18,7 +19,7 @@ use axum::{
 };
 use hyper::body::{Body as _, Incoming};
 use hyper_util::{
-    rt::{TokioExecutor, TokioIo, TokioTimer},
+    rt::{TokioIo, TokioTimer},
     server::conn::auto,
 };
 use tokio::{
@@ -32,6 +33,7 @@ use tower::ServiceExt as _;
 use crate::{
     ConnectionHandle, HttpLimits, SharedBody, TlsIdentity,
     connections::Signals,
+    handlers::{HandlerQueue, Handlers},
     output::{MonitoredStream, OutputMonitor, ReservedBody},
 };
 
@@ -121,12 +123,21 @@ impl Service {
     ) {
         let handler = hyper::service::service_fn(|request| self.answer_request(request, handle, activity));
         let stream = TokioIo::new(MonitoredStream { stream, monitor: activity.output.clone() });
-        let builder = create_connection_builder(&self.limits);
+        let mut handlers = Handlers::default();
+        let builder = create_connection_builder(&self.limits, handlers.queue.clone());
         let mut connection = pin!(builder.serve_connection(stream, handler));
         loop {
+            let poll_connection = |context: &mut Context| {
+                ready!(handle.poll_memory_release(context));
+                // The first call produces the responses that this poll writes. The second starts the requests that it reads.
+                handlers.poll_handlers(context);
+                let result = activity.output.poll_connection(handle, connection.as_mut(), context);
+                handlers.poll_handlers(context);
+                result
+            };
             tokio::select! {
                 biased;
-                _ = poll_fn(|context| activity.output.poll_connection(handle, connection.as_mut(), context)) => return,
+                _ = poll_fn(poll_connection) => return,
                 () = shutdown.notified() => connection.as_mut().graceful_shutdown(),
             }
         }
@@ -169,8 +180,8 @@ fn estimate_request_size(request: &Request<Incoming>) -> usize {
     REQUEST_OVERHEAD_BYTES + header_size + uri_size + request.method().as_str().len()
 }
 
-fn create_connection_builder(limits: &HttpLimits) -> auto::Builder<TokioExecutor> {
-    let mut builder = auto::Builder::new(TokioExecutor::new());
+fn create_connection_builder(limits: &HttpLimits, handler_queue: HandlerQueue) -> auto::Builder<HandlerQueue> {
+    let mut builder = auto::Builder::new(handler_queue);
     builder
         .http1()
         .timer(TokioTimer::new())

@@ -15,6 +15,8 @@ use tokio::{
 };
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(20);
+const END_STREAM: u8 = 1;
+const END_HEADERS: u8 = 4;
 
 async fn answer_slowly() -> &'static str {
     tokio::time::sleep(Duration::from_millis(200)).await;
@@ -123,14 +125,16 @@ fn encode_frame(frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Ve
     [&(payload.len() as u32).to_be_bytes()[1..], &[frame_type, flags], &stream_id.to_be_bytes(), payload].concat()
 }
 
+const HEADERS: u8 = 1;
+const SETTINGS: u8 = 4;
+const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+
 /// Repeats the HTTP/2 request with `header_block` and reads nothing, until the server closes the connection.
 async fn send_unread_requests(address: SocketAddr, header_block: &[u8], flags: u8) {
-    const HEADERS: u8 = 1;
-    const SETTINGS: u8 = 4;
     let socket = TcpSocket::new_v4().unwrap();
     socket.set_recv_buffer_size(4 << 10).unwrap();
     let mut stream = socket.connect(address).await.unwrap();
-    let mut bytes = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &encode_frame(SETTINGS, 0, 0, &[])[..]].concat();
+    let mut bytes = [PREFACE, &encode_frame(SETTINGS, 0, 0, &[])[..]].concat();
     let mut stream_ids = (1..).step_by(2);
     while stream.write_all(&bytes).await.is_ok() {
         bytes = stream_ids.by_ref().take(100).flat_map(|id| encode_frame(HEADERS, flags, id, header_block)).collect();
@@ -140,8 +144,6 @@ async fn send_unread_requests(address: SocketAddr, header_block: &[u8], flags: u
 
 #[tokio::test]
 async fn closes_connection_whose_unread_responses_exceed_the_budget() {
-    const END_STREAM: u8 = 1;
-    const END_HEADERS: u8 = 4;
     let limits = HttpLimits {
         max_streams_per_connection: 1 << 20,
         max_buffered_bytes: 2 << 20,
@@ -163,4 +165,34 @@ async fn closes_connection_whose_unread_responses_exceed_the_budget() {
         let client = Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
         assert_eq!(client.head(format!("http://{address}")).send().await.unwrap().status(), 200);
     }
+}
+
+fn read_peak_memory_bytes() -> usize {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10
+}
+
+#[tokio::test]
+async fn bounds_the_memory_of_many_connections_that_send_at_once() {
+    const BUDGET: usize = 32 << 20;
+    const ZERO_STREAM_WINDOW: &[u8] = &[0, 4, 0, 0, 0, 0];
+    let limits =
+        HttpLimits { max_streams_per_connection: 1 << 15, max_buffered_bytes: BUDGET, ..HttpLimits::default() };
+    let address = start_echo_server(None, limits);
+    let mut bytes = [PREFACE, &encode_frame(SETTINGS, 0, 0, ZERO_STREAM_WINDOW)].concat();
+    let encode_request = |index: u32| encode_frame(HEADERS, END_HEADERS | END_STREAM, 2 * index + 1, b"\x82\x86\x84");
+    bytes.extend((0..10_000).flat_map(encode_request));
+    let start_size = read_peak_memory_bytes();
+    // The requests of one connection alone exceed the budget, so the server closes each.
+    let send_requests = async || {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        let _ = stream.write_all(&bytes).await;
+        let _ = tokio::io::copy(&mut stream, &mut tokio::io::sink()).await;
+    };
+    let clients = futures::future::join_all((0..400).map(|_| send_requests()));
+    tokio::time::timeout(3 * TEST_TIMEOUT, clients).await.unwrap();
+    let growth = read_peak_memory_bytes() - start_size;
+    assert!(growth < 4 * BUDGET, "memory grew by {growth} bytes with a budget of {BUDGET}");
+    assert_echo(Client::builder().http2_prior_knowledge(), &format!("http://{address}"), Version::HTTP_2).await;
 }
