@@ -44,4 +44,14 @@ requests per connection, a worker's peak resident memory was (one run each; the 
 | Charge for concurrent requests | 4.4 GiB | 8.7 GiB |
 | Both | 1.4 GiB | 1.5 GiB |
 
-The pause has no regression test, and its cost to honest clients during such a flood is not measured.
+That pause took a server-wide lock on every poll, and a paused connection woke itself in a loop. Handlers now run within their connection's task,
+so a closed connection frees them when it is next polled. The pause remains, since that poll can be last in the scheduler's queue, but it
+reads one atomic flag and sleeps. In the regression test, 400 connections each send 10,000 requests against a budget of 32 MiB (one run each):
+
+| | Growth of peak resident memory, MiB |
+|---|--:|
+| A task per request, no pause | 637 |
+| Handlers in the connection's task, no pause | 261 |
+| And the pause, from an eighth of the budget | 40 |
+
+The cost is that one connection's handlers use one core at a time, and that a panic in one ends the connection.

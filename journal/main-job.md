@@ -9,7 +9,7 @@ about 1.5 s, and had its history after 31 s. A 90 s run at the same rate without
 - CPU per payment and bank was about 385 us, against a target of 265 us.
 - The full-size run gave no figures. The wiped bank downloaded the base state and then a snapshot, 15 GB each, which filled its disk.
 - Four of six runs of `capacity.toml` at 34,000 payments/s on one overloaded machine reported 12 to 537 invalid responses, both before and after
-  speculative execution. Their causes were not kept. Two later runs on a machine without AVX-512 IFMA, at 16,000 and 34,000 payments/s, reported none.
+  speculative execution. The cause was a 408 that the client misread ([worker's hot path](worker-hot-path.md)), which was overlooked when this page was first written. Two later runs on a machine without AVX-512 IFMA, at 16,000 and 34,000 payments/s, reported none.
   In the first of them, with the generator on the banks' cores, goodput was 5,600 payments/s.
 - Latency work began a few minutes before the console's account fixes were merged, although faults were meant to come first.
 
