@@ -3,6 +3,6 @@
 pub mod custodian;
 #[doc(hidden)]
 pub mod fuzzing;
-mod log_error;
+mod segment_log;
 pub mod validator;
 pub mod worker;

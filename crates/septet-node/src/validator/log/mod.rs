@@ -21,7 +21,6 @@ use tokio::sync::oneshot;
 
 use self::segments::{SEGMENT_SIZE, SegmentWriter};
 pub use self::votes::{Artifact, ArtifactKind, LogStatus, RETAINED_PEER_VOTE_COUNT, VoteState};
-use crate::log_error::add_advice;
 
 /// Records that no effect depends on are written within this time.
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(100);
@@ -222,8 +221,6 @@ pub struct LogWriter<E: Environment> {
 impl<E: Environment> LogWriter<E> {
     /// Replays the log, and returns its writer and its blocks.
     pub async fn open(context: E) -> anyhow::Result<(Self, Vec<Arc<Block>>)> {
-        const ADVICE: &str =
-            "cannot read the consensus log; if it is corrupt, delete the validator's `consensus` directory";
         let (mut state, mut blocks, mut segment_heights) = (VoteState::default(), Vec::new(), BTreeMap::new());
         let mut needs_upgrade = false;
         let mut committee_epoch = CommitteeEpoch::default();
@@ -244,8 +241,7 @@ impl<E: Environment> LogWriter<E> {
             }
             Ok(())
         };
-        let segments = SegmentWriter::open(context.child("segments"), replay_frame).await;
-        let segments = segments.map_err(|error| add_advice(error, ADVICE))?;
+        let segments = SegmentWriter::open(context.child("segments"), replay_frame).await?;
         let log = Arc::new(ConsensusLog(Watched::new(Queue { state, committee_epoch, ..Queue::default() })));
         if needs_upgrade {
             // This record is durable before any message leaves, and software of version 1 cannot read it.

@@ -13,8 +13,8 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context as _, Result, ensure};
-use commonware_runtime::{Blob as _, Error, ReadOptions, WriteOptions};
+use anyhow::{Result, ensure};
+use commonware_runtime::{Blob as _, Error, ReadOptions};
 use commonware_utils::SystemTimeExt as _;
 use parking_lot::Mutex;
 use septet_crypto::Digest;
@@ -23,10 +23,14 @@ use septet_link::{Environment, Watched};
 use tokio::sync::oneshot;
 
 use self::frame::Record;
-use crate::log_error::add_advice;
+use crate::segment_log::{LogLayout, SegmentLog};
 
-const PARTITION: &str = "batches";
-const SEGMENT_SIZE: usize = 32 << 20;
+const LAYOUT: LogLayout = LogLayout {
+    partition: "batches",
+    segment_size: 32 << 20,
+    is_preallocated: false,
+    corruption_advice: "other banks have its batches, so it may be deleted",
+};
 /// Expired batches are kept for lagging banks while the log is below this size, for at most [`RETENTION_MS`].
 const RETENTION_BYTES: usize = 512 << 20;
 const RETENTION_MS: u64 = 15 * 60_000;
@@ -120,6 +124,7 @@ struct WriteDelay {
 
 pub struct BatchLog<E: Environment> {
     context: E,
+    writer: tokio::sync::Mutex<SegmentLog<E>>,
     index: Watched<Index<E::Blob>>,
     cache: Mutex<Cache>,
     queue: Watched<WriteQueue>,
@@ -129,20 +134,18 @@ pub struct BatchLog<E: Environment> {
 impl<E: Environment> BatchLog<E> {
     /// Reads and checks every segment.
     pub async fn open(context: E) -> Result<Self> {
-        let mut names = match context.scan(PARTITION).await {
-            Err(Error::PartitionMissing(_)) => Vec::new(),
-            result => result?,
-        };
-        names.sort();
         let mut index = Index { segments: BTreeMap::new(), locations: BTreeMap::new(), certified_time_ms: 0 };
-        for name in &names {
-            let recovery = recover_segment(&context, name, Some(name) == names.last(), &mut index).await;
-            let file = format!("{PARTITION}/{}", hex::encode(name));
-            let advice = format!("cannot read {file}; other banks have its batches, so it may be deleted");
-            recovery.map_err(|error| add_advice(error, &advice))?;
-        }
+        let writer = SegmentLog::open(context.child("files"), LAYOUT, |segment, content, is_last| {
+            let (records, valid_size) = frame::decode_segment(content)?;
+            ensure!(is_last || valid_size == content.len(), "the frame at offset {valid_size} is corrupt");
+            let Some(&Record { frame_offset, .. }) = records.last() else { return Ok(None) };
+            index.add_records(segment.index, &segment.blob, records);
+            Ok(Some(frame_offset..valid_size))
+        })
+        .await?;
         Ok(Self {
             context,
+            writer: writer.into(),
             index: Watched::new(index),
             cache: Mutex::default(),
             queue: Watched::default(),
@@ -212,26 +215,20 @@ impl<E: Environment> BatchLog<E> {
     }
 
     async fn write_segments(&self) -> Result<Infallible, Error> {
+        let mut writer = self.writer.lock().await;
         loop {
-            let segment_index = self.index.lock().segments.last_key_value().map_or(0, |(index, _)| index + 1);
-            let blob = Arc::new(self.context.open(PARTITION, &segment_index.to_be_bytes()).await?.0);
-            let mut size = 0;
-            while size < SEGMENT_SIZE {
-                let take_queue = |queue: &mut WriteQueue| Some((queue.start_ms?, std::mem::take(queue).batches));
-                let (start_ms, queued) = self.queue.wait_until(take_queue).await;
-                self.write_delay.lock().start_ms = Some(start_ms);
-                let batches: Vec<_> = queued.iter().map(|(batch, _)| &**batch).collect();
-                let (frame, records) = frame::encode_frame(&batches, size);
-                let offset = size as u64;
-                size += frame.len();
-                blob.write_at(offset, frame, WriteOptions::SYNC).await?;
-                let last_delay_ms = self.context.current().epoch_millis().saturating_sub(start_ms);
-                *self.write_delay.lock() = WriteDelay { start_ms: None, last_delay_ms };
-                metrics::counter!("septet_worker_log_syncs_total").increment(1);
-                self.index.lock_silently().add_records(segment_index, &blob, records);
-                for (_, sender) in queued {
-                    let _ = sender.send(());
-                }
+            let take_queue = |queue: &mut WriteQueue| Some((queue.start_ms?, std::mem::take(queue).batches));
+            let (start_ms, queued) = self.queue.wait_until(take_queue).await;
+            self.write_delay.lock().start_ms = Some(start_ms);
+            let batches: Vec<_> = queued.iter().map(|(batch, _)| &**batch).collect();
+            let (frame, records) = frame::encode_frame(&batches, writer.get_next_offset());
+            let segment = writer.append_frame(frame).await?;
+            let last_delay_ms = self.context.current().epoch_millis().saturating_sub(start_ms);
+            *self.write_delay.lock() = WriteDelay { start_ms: None, last_delay_ms };
+            metrics::counter!("septet_worker_log_syncs_total").increment(1);
+            self.index.lock_silently().add_records(segment.index, &segment.blob, records);
+            for (_, sender) in queued {
+                let _ = sender.send(());
             }
         }
     }
@@ -239,31 +236,7 @@ impl<E: Environment> BatchLog<E> {
     async fn delete_segments(&self) -> Result<Infallible, Error> {
         loop {
             let segment_index = self.index.wait_until(Index::remove_expired_segment).await;
-            self.context.remove(PARTITION, Some(&segment_index.to_be_bytes())).await?;
+            LAYOUT.remove_segment(&self.context, segment_index).await?;
         }
     }
-}
-
-async fn recover_segment<E: Environment>(
-    context: &E,
-    name: &[u8],
-    is_last: bool,
-    index: &mut Index<E::Blob>,
-) -> Result<()> {
-    let segment_index = u64::from_be_bytes(name.try_into().context("the name is not a segment index")?);
-    let (blob, size) = context.open(PARTITION, name).await?;
-    let content = blob.read_at(0, size as usize, ReadOptions::default()).await?.coalesce();
-    let (records, valid_size) = frame::decode_segment(content.as_ref())?;
-    ensure!(is_last || valid_size as u64 == size, "the frame at offset {valid_size} is corrupt");
-    if is_last {
-        // After a failed sync, Linux keeps the frame readable and marks its pages clean. Only a new write stores it.
-        if let Some(&Record { frame_offset, .. }) = records.last() {
-            let frame = content.as_ref()[frame_offset..valid_size].to_vec();
-            blob.write_at(frame_offset as u64, frame, WriteOptions::default()).await?;
-        }
-        blob.resize(valid_size as u64).await?;
-        blob.sync().await?;
-    }
-    index.add_records(segment_index, &Arc::new(blob), records);
-    Ok(())
 }

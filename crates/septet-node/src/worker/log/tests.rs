@@ -1,7 +1,7 @@
 //! Recovery and pruning of the batch log.
 
 use commonware_runtime::{
-    Runner as _, Storage as _, Supervisor as _,
+    Runner as _, Storage as _, Supervisor as _, WriteOptions,
     deterministic::{Context, Runner},
 };
 use septet_crypto::{BankId, KeyEpoch, LedgerId, SigningKey};
@@ -50,7 +50,7 @@ fn keeps_synced_batches_after_power_loss() {
     let batches: Vec<_> = (0..12).map(|time_ms| create_batch(time_ms, 3 << 20)).collect();
     let ((), disk) = Runner::default().start_and_recover(async |context| write_batches(&context, &batches).await);
     Runner::from(disk).start(async |context| {
-        assert_eq!(context.scan(PARTITION).await.unwrap().len(), 2);
+        assert_eq!(context.scan(LAYOUT.partition).await.unwrap().len(), 2);
         assert_eq!(find_batches(&context, &batches).await.unwrap(), [true; 12]);
     });
 }
@@ -60,7 +60,7 @@ fn discards_only_an_incomplete_last_frame() {
     Runner::default().start(async |context| {
         let batches = [0, 1, 2].map(|time_ms| create_batch(time_ms, 100));
         write_batches(&context, &batches[..2]).await;
-        let (blob, size) = context.open(PARTITION, &[0; 8]).await.unwrap();
+        let (blob, size) = context.open(LAYOUT.partition, &[0; 8]).await.unwrap();
         blob.resize(size - 1).await.unwrap();
         blob.sync().await.unwrap();
         drop(blob);
@@ -76,7 +76,7 @@ fn names_a_corrupt_segment() {
         Runner::default().start(async |context| {
             let batches = [0, 1].map(|time_ms| create_batch(time_ms, 100));
             write_batches(&context, &batches).await;
-            let (blob, _) = context.open(PARTITION, &[0; 8]).await.unwrap();
+            let (blob, _) = context.open(LAYOUT.partition, &[0; 8]).await.unwrap();
             let byte = blob.read_at(offset, 1, ReadOptions::default()).await.unwrap().coalesce().as_ref()[0];
             blob.write_at(offset, vec![!byte], WriteOptions::SYNC).await.unwrap();
             drop(blob);
