@@ -15,7 +15,7 @@ use axum::Router;
 use tokio::{
     net::{TcpListener, TcpSocket},
     sync::{OwnedSemaphorePermit, Semaphore},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use self::{connections::ConnectionTable, service::Service};
@@ -25,6 +25,8 @@ pub use self::{
 };
 
 const LISTEN_BACKLOG: u32 = 4096;
+/// A failure to accept connections is logged at most once in this time.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// While a client waits at the connection limit, further connections are evicted at this interval.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
 /// This many evictions drain all connections, so that slow requests cannot hold the limit for long.
@@ -93,11 +95,15 @@ impl HttpServer {
         let evict_connections =
             || connections.evict_connections(limits.max_connections.div_ceil(EVICTIONS_PER_FULL_DRAIN));
         let service = Arc::new(Service { router: router.with_state(()), tls, limits });
+        let mut last_warning_time = None;
         loop {
             let stream = match listener.accept().await {
                 Ok((stream, _)) => stream,
                 Err(error) => {
-                    tracing::warn!(%error, "cannot accept an HTTP connection");
+                    if last_warning_time.is_none_or(|time: Instant| time.elapsed() >= WARNING_INTERVAL) {
+                        tracing::warn!(%error, "cannot accept an HTTP connection");
+                        last_warning_time = Some(Instant::now());
+                    }
                     evict_connections();
                     sleep(EVICTION_INTERVAL).await;
                     continue;
