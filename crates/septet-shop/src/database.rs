@@ -5,7 +5,6 @@ use std::path::Path;
 use anyhow::{Context as _, ensure};
 use rusqlite::{Connection, Transaction};
 use tokio::sync::{mpsc, oneshot};
-use zeroize::Zeroizing;
 
 use crate::error::{ApiError, ErrorCode, Result};
 
@@ -23,13 +22,7 @@ fn open_connection(path: &Path, key: &[u8; 32]) -> anyhow::Result<Connection> {
         // SQLite gives its journal files the permissions of the database file.
         septet_config::files::write_private_file(path, &[])?;
     }
-    let mut connection = Connection::open(path)?;
-    let hex_key = Zeroizing::new(hex::encode(key));
-    connection.execute_batch(&Zeroizing::new(
-        ["PRAGMA cipher_log_level = NONE; PRAGMA key = \"x'", &hex_key, "'\""].concat(),
-    ))?;
-    // SQLite without SQLCipher would ignore the key. It returns no row here, which is an error.
-    connection.pragma_query_value(None, "cipher_version", |_| Ok(()))?;
+    let mut connection = septet_database::open_encrypted(path, key)?;
     let version: u32 = (connection.pragma_query_value(None, "user_version", |row| row.get(0)))
         .context("the file is damaged or belongs to another wallet")?;
     ensure!(version <= SCHEMA_VERSION, "the schema version is {version}, expected at most {SCHEMA_VERSION}");

@@ -35,14 +35,7 @@ pub(crate) struct Database {
 }
 
 pub(super) fn open_connection(path: &Path, key: &DatabaseKey) -> rusqlite::Result<Connection> {
-    let connection = Connection::open(path)?;
-    // SQLite without SQLCipher would ignore the key. It returns no row here, which is an error.
-    connection.pragma_query_value(None, "cipher_version", |_| Ok(()))?;
-    // A blob literal is a raw key, for which SQLCipher skips its password hash.
-    let hex_key = Zeroizing::new(hex::encode(key));
-    connection.execute_batch(&Zeroizing::new(
-        ["PRAGMA cipher_log_level = NONE; PRAGMA key = \"x'", &hex_key, "'\""].concat(),
-    ))?;
+    let connection = septet_database::open_encrypted(path, key)?;
     connection.busy_timeout(BUSY_TIMEOUT)?;
     connection.set_prepared_statement_cache_capacity(MAX_CACHED_STATEMENTS);
     connection.execute_batch(
