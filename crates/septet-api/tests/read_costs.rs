@@ -4,7 +4,10 @@
 //! cargo test --release -p septet-api --test read_costs -- --ignored --nocapture
 //! ```
 
-use septet_api::reads::{HashedTile, RowTable, Share, TileSet, WINDOW_SIZE, build_directory, get_window, list_tiles};
+use septet_api::reads::{
+    DirectoryBuilder, DirectoryLayout, HashedTile, MAX_DIRECTORY_POSITIONS, MAX_SHARES, RecentPaths, RowTable, Share,
+    TileSet, WINDOW_SIZE, get_window, list_tiles,
+};
 use septet_crypto::TileId;
 use septet_ledger::view::{BucketEntry, BucketKey, BucketKeys};
 use std::{hint::black_box, sync::Arc, time::Instant};
@@ -21,7 +24,8 @@ fn measure_computation<T>(label: &str, compute: impl Fn() -> T) {
 #[test]
 #[ignore = "a benchmark"]
 fn measure_reads() {
-    let (window, note_count, row_count) = (get_window(60_000), 1_100_000_123, WINDOW_SIZE as usize);
+    let (note_count, row_count) = (1_100_000_123, WINDOW_SIZE as usize);
+    let window = get_window(60_000, note_count);
     let list_window_tiles = || list_tiles(window.clone().step_by(256), note_count);
     let hash_tile = |tile: TileId| (tile, Arc::new(HashedTile::new((0..tile.width.into()).map(u64::into).collect())));
     let hash_tiles = || list_window_tiles().into_iter().map(hash_tile).collect::<TileSet>();
@@ -33,14 +37,26 @@ fn measure_reads() {
         tiles.compute_result(&window, groups.map(|index| window.start + 4 * index).collect())
     });
     let table = RowTable::from_rows(vec![vec![1; size_of::<BucketEntry>()]; row_count]);
-    measure_computation("One entry of a cached window", || table.compute_result(&share));
-    for (key_count, slot_bits) in [(1 << 14, 10), (1 << 18, 12)] {
-        let keys = BucketKeys {
-            keys: (0..key_count).map(|offset| (BucketKey(rand::random()), offset)).collect(),
-            end: key_count.into(),
-        };
-        measure_computation(&format!("One tag among {key_count} keys"), || {
-            build_directory(keys.clone(), 0, slot_bits, 1).compute_result(&share)
-        });
+    let shares: Vec<_> = (0..MAX_SHARES).map(|_| Share::Seed(rand::random())).collect();
+    measure_computation("One entry of a cached window", || table.compute_results(&shares[..1]));
+
+    let (mut paths, note_counts) = (RecentPaths::default(), [note_count, note_count - 600, note_count - 1_200]);
+    let tiles = paths.list_missing_tiles(note_counts[2], note_count).into_iter().map(hash_tile).collect();
+    paths.add_tables(note_counts[2], note_count, &tiles);
+    measure_computation("One context under three anchors", || paths.compute_results(&share, &note_counts));
+
+    for key_count in [1 << 16, 1 << 20, MAX_DIRECTORY_POSITIONS] {
+        let keys = (0..key_count as u32).map(|offset| (BucketKey(rand::random()), offset)).collect();
+        let (layout, start) = (DirectoryLayout::for_lookup(0..key_count), Instant::now());
+        let mut builder = DirectoryBuilder::new(layout);
+        builder.insert_keys(BucketKeys { keys, end: key_count });
+        let table = builder.build_table();
+        let (duration, result_size) = (start.elapsed(), table.compute_results(&shares[..1])[0].len());
+        println!("{key_count} keys: built in {duration:.1?}, {} bytes, {result_size} per result", table.count_bytes());
+        for count in [1, MAX_SHARES] {
+            measure_computation(&format!("{count} tags among {key_count} keys"), || {
+                table.compute_results(&shares[..count])
+            });
+        }
     }
 }

@@ -26,6 +26,6 @@ pub(crate) fn upgrade_content(plaintext: &[u8]) -> io::Result<Zeroizing<Vec<u8>>
     // Payments of that version did not all spend the oldest flagged note, so the next sync looks up every change tag.
     let foreign_payment_deadline_ms = synced_time_ms.unwrap_or_default() + 1;
     let new_fields =
-        encode(&(Paths::default(), Cohort::default(), None::<PublicParameters>, foreign_payment_deadline_ms));
+        encode(&(Paths::default(), Cohort::default(), None::<PublicParameters>, foreign_payment_deadline_ms, 0u64));
     Ok(Zeroizing::new([leading_bytes, &new_fields, remainder].concat()))
 }

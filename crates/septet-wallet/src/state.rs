@@ -102,7 +102,7 @@ pub(crate) struct Requests {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Paths {
     pub tree: PartialNoteTree,
-    /// The size of the tree whose complete nodes the paths hold. The path of its last note has all that they gain later.
+    /// The size of the tree whose complete nodes the paths hold.
     pub note_count: u64,
 }
 
@@ -125,6 +125,8 @@ pub(crate) struct State {
     pub parameters: Option<PublicParameters>,
     /// The ledger time until which a payment that another copy of the wallet had started can commit.
     pub foreign_payment_deadline_ms: u64,
+    /// The local Unix time before which the wallet starts no payment, so that none closely follows a sync.
+    pub min_payment_time_ms: u64,
     pub freeze_view: Option<FreezeView>,
     pub pending: Vec<PendingPayment>,
     /// The outgoing payments that expired, until a sync reports them.

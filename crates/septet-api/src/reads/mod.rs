@@ -9,11 +9,13 @@
 
 mod directory;
 mod paths;
+mod recent_paths;
 mod rows;
 mod share;
 
-pub use directory::{DirectoryRow, MAX_SLOT_BITS, build_directory, get_slot_index, select_slot_bits};
+pub use directory::{DirectoryBuilder, DirectoryLayout, MAX_DIRECTORY_POSITIONS, MAX_SLOT_BITS, list_directories};
 pub use paths::{HashedTile, TileSet, decode_path, list_common_nodes, list_frontier_nodes, list_tiles};
+pub use recent_paths::{CHANGE_SUBTREE_SIZE, PATH_ROW_COUNT, PathRow, RETAINED_NOTE_COUNT, RecentPaths};
 pub use rows::{RowChunk, RowTable, verify_row};
 pub use share::{SHARE_COUNT, Share, combine_results, split_selection};
 
@@ -25,8 +27,10 @@ use std::ops::Range;
 
 const FORMAT_VERSION: u8 = 1;
 
-/// Number of consecutive notes among which a read hides a position.
-pub const WINDOW_SIZE: u64 = 1 << 14;
+/// Least number of consecutive notes among which a read hides a position. They are the outputs of 10,240 payments.
+pub const WINDOW_SIZE: u64 = 20_480;
+/// A bank answers a read of paths also under its anchors that are at most this much older than its newest.
+pub const MAX_ANCHOR_LAG_MS: u64 = 200;
 /// Most rows of a table of registrations and deposits.
 pub const MAX_PUBLIC_ROWS: usize = 1_024;
 /// Most tables in one request.
@@ -36,9 +40,11 @@ pub const MAX_SHARES: usize = 32;
 /// Largest encoded request.
 pub const MAX_REQUEST_BYTES: usize = 96 << 10;
 
-/// Returns the positions of the window with `window_index`.
-pub fn get_window(window_index: u64) -> Range<u64> {
-    window_index * WINDOW_SIZE..(window_index + 1) * WINDOW_SIZE
+/// Returns the window of `position` among `note_count` notes. The last window includes the notes that fill no window yet.
+pub fn get_window(position: u64, note_count: u64) -> Range<u64> {
+    let last_start = (note_count / WINDOW_SIZE).saturating_sub(1) * WINDOW_SIZE;
+    let start = position / WINDOW_SIZE * WINDOW_SIZE;
+    if start < last_start { start..start + WINDOW_SIZE } else { last_start..note_count }
 }
 
 /// The body of a request to [`endpoint::READS`](crate::endpoint::READS).
@@ -50,17 +56,23 @@ pub struct ReadRequest {
     pub tables: Vec<TableRead>,
 }
 
-/// Asks for the newest checkpoint, and for the nodes that bring old Merkle paths up to its anchor.
+/// Asks for the newest checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ContextRead {
-    /// The window of the last note that existed when the wallet's paths were complete.
-    pub window_index: u32,
-    /// Selects one of the window's groups of four notes.
-    pub share: Share,
     /// The bank waits briefly for an anchor with this many notes.
     pub min_note_count: u64,
-    /// The hash of the parameters that the wallet has.
-    pub parameters_hash: Option<Digest>,
+    /// What the wallet needs besides the checkpoint.
+    pub content: ContextContent,
+}
+
+/// The second part of a [`ContextRead`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ContextContent {
+    /// The checkpoint's parameters, unless they have `known_hash`.
+    Parameters { known_hash: Option<Digest> },
+    /// The frontier, and the result of `share` in [`RecentPaths`] under the newest anchors. With `is_pinned`, the result
+    /// is under exactly `min_note_count` notes, if the bank still has that table.
+    Paths { share: Share, is_pinned: bool },
 }
 
 /// Asks for one result for each share.
@@ -68,23 +80,26 @@ pub struct ContextRead {
 pub struct TableRead {
     /// The table.
     pub table: Table,
-    /// From 1 to [`MAX_SHARES`] shares. A table of one row takes one.
+    /// From 1 to [`MAX_SHARES`] shares. A table of one row takes one. An empty list repeats the previous table's.
     pub shares: Vec<Share>,
 }
 
 /// A list of rows that all honest banks compute alike.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Table {
-    /// `2^slot_bits` rows of [`DirectoryRow`], with the keys and positions of the bucket's notes.
+    /// The keys and positions of the bucket's notes, in the rows of a [`DirectoryLayout`].
+    ///
+    /// The bucket is at most [`MAX_DIRECTORY_POSITIONS`] positions without a prefix, or has only public notes.
     Keys { bucket: GetBucket, slot_bits: u8 },
     /// One `BucketEntry` for each of the bucket's notes, each with its path in the tree of `note_count` notes.
     ///
     /// The bucket is a whole window without a prefix, or at most [`MAX_PUBLIC_ROWS`] registrations and deposits.
     Notes { bucket: GetBucket, note_count: u64 },
-    /// One row: the `Vec<BucketEntry>` of at most [`WINDOW_SIZE`] positions.
+    /// One row: the `Vec<BucketEntry>` of at most a window's positions.
     Outputs { positions: Range<u64> },
-    /// One row: the [`ChangeRow`] of a payment.
-    Change { sequence: Sequence, since_note_count: u64 },
+    /// One row: the [`ChangeRow`] of a payment. With `awaits_subtree`, the bank waits briefly until the ledger has
+    /// filled the subtree of [`CHANGE_SUBTREE_SIZE`] notes that holds the payment's outputs.
+    Change { sequence: Sequence, since_note_count: u64, awaits_subtree: bool },
     /// One row: an `Option<FreezeUpdate>`, which is `None` if `known_root` is still the freeze root.
     FreezeUpdate { since_version: u64, known_root: Option<FreezeRoot> },
     /// One row: a `FreezeExcerpt`. It must be the request's only table.
@@ -114,14 +129,12 @@ pub struct ReadResponse {
 pub struct ContextAnswer {
     /// The bank's newest certified checkpoint.
     pub certified_checkpoint: CertifiedCheckpoint,
-    /// The checkpoint's parameters, unless the wallet has them.
+    /// The checkpoint's parameters, if they were requested and the wallet lacks them.
     pub parameters: Option<PublicParameters>,
-    /// The nodes of [`list_frontier_nodes`].
+    /// The nodes of [`list_frontier_nodes`], if paths were requested.
     pub frontier_nodes: Vec<FieldElement>,
-    /// The nodes of [`list_common_nodes`] for the window.
-    pub common_nodes: Vec<FieldElement>,
-    /// The XOR of the selected paths within the window.
-    pub path: Vec<u8>,
+    /// The note counts of anchors, newest first, each with its result from [`RecentPaths::compute_results`].
+    pub paths: Vec<(u64, Vec<u8>)>,
 }
 
 /// One bank's results for one table.
@@ -147,12 +160,16 @@ impl ReadRequest {
         encoding::encode_versioned(FORMAT_VERSION, self)
     }
 
-    /// Decodes the output of [`Self::to_bytes`], and checks the limits.
+    /// Decodes the output of [`Self::to_bytes`], checks the limits, and fills in repeated shares.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let request: Self = encoding::decode_versioned(FORMAT_VERSION, bytes)?;
+        let mut request: Self = encoding::decode_versioned(FORMAT_VERSION, bytes)?;
         let table_count = request.tables.len();
         require_valid(table_count <= MAX_TABLES, || format!("{table_count} tables, expected at most {MAX_TABLES}"))?;
-        for TableRead { table, shares } in &request.tables {
+        for index in 0..table_count {
+            if index > 0 && request.tables[index].shares.is_empty() {
+                request.tables[index].shares = request.tables[index - 1].shares.clone();
+            }
+            let TableRead { table, shares } = &request.tables[index];
             let has_many_rows = matches!(table, Table::Keys { slot_bits: 1.., .. } | Table::Notes { .. });
             let max_count = if has_many_rows { MAX_SHARES } else { 1 };
             let count = shares.len();
@@ -165,26 +182,38 @@ impl ReadRequest {
     }
 }
 
+fn has_only_public_notes(&GetBucket { prefix, prefix_bits, .. }: &GetBucket) -> bool {
+    (BucketKey::PUBLIC_PREFIX_BITS..=32).contains(&prefix_bits) && BucketKey(prefix << (32 - prefix_bits)).is_public()
+}
+
 impl Table {
     fn validate_parameters(&self) -> Result<(), DecodeError> {
         match self {
-            Self::Keys { slot_bits, .. } => require_valid(*slot_bits <= MAX_SLOT_BITS, || {
-                format!("slot_bits is {slot_bits}, expected at most {MAX_SLOT_BITS}")
-            }),
-            Self::Notes { bucket: GetBucket { prefix, prefix_bits, positions }, note_count } => {
-                let Range { start, end } = *positions;
-                let is_window = *prefix_bits == 0
-                    && start.is_multiple_of(WINDOW_SIZE)
-                    && end == start.saturating_add(WINDOW_SIZE).min(*note_count);
-                let is_public = (BucketKey::PUBLIC_PREFIX_BITS..=32).contains(prefix_bits)
-                    && BucketKey(prefix << (32 - prefix_bits)).is_public();
-                require_valid(start < end && end <= *note_count && (is_window || is_public), || {
+            Self::Keys { bucket, slot_bits } => {
+                let Range { start, end } = bucket.positions;
+                let is_directory = (bucket.prefix, bucket.prefix_bits) == (0, 0)
+                    && end.saturating_sub(start) <= MAX_DIRECTORY_POSITIONS
+                    && *slot_bits <= MAX_SLOT_BITS;
+                require_valid(
+                    start < end && (is_directory || (has_only_public_notes(bucket) && *slot_bits == 0)),
+                    || {
+                        format!(
+                            "the bucket at {start}..{end} with slot_bits {slot_bits} is neither one row of public notes nor \
+                         1 to {MAX_DIRECTORY_POSITIONS} positions without a prefix and with at most {MAX_SLOT_BITS} bits"
+                        )
+                    },
+                )
+            }
+            Self::Notes { bucket, note_count } => {
+                let Range { start, end } = bucket.positions;
+                let is_window = bucket.prefix_bits == 0 && bucket.positions == get_window(start, *note_count);
+                require_valid(start < end && end <= *note_count && (is_window || has_only_public_notes(bucket)), || {
                     format!("the bucket at {start}..{end} is neither a window nor public notes among {note_count}")
                 })
             }
             Self::Outputs { positions: Range { start, end } } => {
-                require_valid(start < end && end - start <= WINDOW_SIZE, || {
-                    format!("positions are {start}..{end}, expected 1 to {WINDOW_SIZE}")
+                require_valid(start < end && end - start < 2 * WINDOW_SIZE, || {
+                    format!("positions are {start}..{end}, expected 1 to {}", 2 * WINDOW_SIZE - 1)
                 })
             }
             Self::Change { since_note_count, .. } => {
@@ -203,22 +232,30 @@ mod tests {
     fn rejects_requests_beyond_the_limits() {
         let create_notes = |prefix, prefix_bits, positions| Table::Notes {
             bucket: GetBucket { prefix, prefix_bits, positions },
-            note_count: 20_000,
+            note_count: 50_000,
         };
         let decode = |table: Table, share_count, table_count| {
             let read = TableRead { table, shares: vec![Share::Seed([0; 32]); share_count] };
             ReadRequest::from_bytes(&ReadRequest { context: None, tables: vec![read; table_count] }.to_bytes())
         };
-        assert!(decode(create_notes(0, 0, 16_384..20_000), MAX_SHARES, MAX_TABLES).is_ok());
+        assert!(decode(create_notes(0, 0, 20_480..50_000), MAX_SHARES, MAX_TABLES).is_ok());
         assert!(decode(create_notes(1, 9, 5..9), 1, 1).is_ok());
+        let create_keys = |prefix, prefix_bits, positions, slot_bits| Table::Keys {
+            bucket: GetBucket { prefix, prefix_bits, positions },
+            slot_bits,
+        };
         let excerpt = Table::FreezeExcerpt(GetFreezeExcerpt { first_shard: 0, shard_count: 1 });
         let cases = [
-            (create_notes(0, 0, 0..16_384), 33, 1, "33 shares"),
-            (create_notes(0, 0, 0..16_384), 1, 9, "9 tables"),
-            (create_notes(0, 0, 0..20_000), 1, 1, "neither a window"),
+            (create_notes(0, 0, 0..20_480), 33, 1, "33 shares"),
+            (create_notes(0, 0, 0..20_480), 1, 9, "9 tables"),
+            (create_notes(0, 0, 0..20_480), 0, 2, "0 shares"),
+            (create_notes(0, 0, 40_960..50_000), 1, 1, "neither a window"),
+            (create_keys(1, 1, 0..9, 0), 1, 1, "without a prefix"),
+            (create_keys(0, 0, 0..(1 << 24) + 1, 0), 1, 1, "1 to 16777216 positions"),
+            (create_keys(0, 0, 0..9, 17), 1, 1, "at most 16 bits"),
             (create_notes(2, 9, 5..9), 1, 1, "neither a window"),
             (create_notes(0, 33, 5..9), 1, 1, "neither a window"),
-            (Table::Outputs { positions: 0..16_385 }, 1, 1, "expected 1 to 16384"),
+            (Table::Outputs { positions: 0..40_960 }, 1, 1, "expected 1 to 40959"),
             (Table::Outputs { positions: 0..1 }, 2, 1, "2 shares"),
             (excerpt, 1, 2, "not the only table"),
         ];

@@ -1,8 +1,8 @@
 //! Paths of the note tree, in three parts: the frontier, the nodes that a range of positions has in common, and the
 //! lower groups of siblings, which depend on the position and so travel as a XOR.
 
-use super::ChangeRow;
 use super::share::{GROUP_BYTES, trim_zeros, xor_bytes, xor_paths};
+use super::{CHANGE_SUBTREE_SIZE, ChangeRow};
 use septet_crypto::{
     FieldElement, NodeId, TILE_HEIGHT, TILE_LEVEL_COUNT, TILE_WIDTH, TileId, hash_nodes, list_path_nodes,
 };
@@ -45,11 +45,16 @@ pub fn list_tiles(positions: impl IntoIterator<Item = u64>, note_count: u64) -> 
 }
 
 impl ChangeRow {
+    /// Returns the size of the tree up to which the row of the outputs at `position` completes paths.
+    pub fn get_note_count(position: u64, awaits_subtree: bool) -> u64 {
+        (position + 2).next_multiple_of(if awaits_subtree { CHANGE_SUBTREE_SIZE } else { 1 })
+    }
+
     /// Lists the nodes that paths which were complete at `since_note_count` notes, and those of the outputs at
-    /// `position`, gain up to these outputs. `since_note_count` is from 1 to `position`.
-    pub fn list_nodes(position: u64, since_note_count: u64) -> Vec<NodeId> {
+    /// `position`, gain up to `note_count` notes. `since_note_count` is from 1 to `position`.
+    pub fn list_nodes(position: u64, since_note_count: u64, note_count: u64) -> Vec<NodeId> {
         let positions = [since_note_count - 1, position, position + 1];
-        let nodes = positions.into_iter().flat_map(|other| list_path_nodes(other, position + 2));
+        let nodes = positions.into_iter().flat_map(|other| list_path_nodes(other, note_count));
         let new_nodes = nodes.filter(|&(height, index)| index >= since_note_count >> (2 * height));
         new_nodes.collect::<BTreeSet<_>>().into_iter().collect()
     }
@@ -87,7 +92,7 @@ impl TileSet {
     /// Returns the XOR of the lower paths of the ascending `selected` positions among `positions`. Incomplete nodes are zero.
     pub fn compute_result(&self, positions: &Range<u64>, selected: Vec<u64>) -> Vec<u8> {
         let mut result = vec![0; count_lower_heights(positions) * GROUP_BYTES];
-        xor_paths(selected, &mut result, |target, height, parent_index| {
+        xor_paths::<4>(selected, result.chunks_exact_mut(GROUP_BYTES), |target, height, parent_index| {
             for (target, node) in target.chunks_exact_mut(32).zip(self.get_tail(height, 4 * parent_index)) {
                 xor_bytes(target, node.as_bytes());
             }
@@ -125,17 +130,17 @@ pub fn decode_path(
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::super::{combine_results, split_selection};
     use super::*;
     use septet_crypto::{NoteCommitment, NoteFrontier, PartialNoteTree, poseidon::Domain};
 
-    struct Ledger {
+    pub struct Ledger {
         levels: [Vec<FieldElement>; TILE_LEVEL_COUNT],
     }
 
     impl Ledger {
-        fn new(note_count: u64) -> Self {
+        pub fn new(note_count: u64) -> Self {
             let mut levels: [_; TILE_LEVEL_COUNT] = Default::default();
             let leaves: Vec<_> = (1..=note_count).map(|value| NoteCommitment(value.into())).collect();
             for completed in NoteFrontier::default().append(&leaves) {
@@ -144,12 +149,25 @@ mod tests {
             Self { levels }
         }
 
-        fn load_tiles(&self, positions: impl IntoIterator<Item = u64>, note_count: u64) -> TileSet {
+        pub fn hash_tiles(&self, tiles: BTreeSet<TileId>) -> TileSet {
             let load_tile = |tile: TileId| {
                 let nodes = &self.levels[usize::from(tile.level)][256 * tile.index as usize..][..tile.width.into()];
                 (tile, Arc::new(HashedTile::new(nodes.to_vec())))
             };
-            list_tiles(positions, note_count).into_iter().map(load_tile).collect()
+            tiles.into_iter().map(load_tile).collect()
+        }
+
+        fn load_tiles(&self, positions: impl IntoIterator<Item = u64>, note_count: u64) -> TileSet {
+            self.hash_tiles(list_tiles(positions, note_count))
+        }
+
+        /// Returns exactly the nodes that the paths of `positions` have among `note_count` notes.
+        pub fn load_paths(&self, positions: &[u64], note_count: u64) -> PartialNoteTree {
+            let (tiles, mut tree) =
+                (self.load_tiles(positions.iter().copied(), note_count), PartialNoteTree::default());
+            let nodes: Vec<_> = positions.iter().flat_map(|&position| list_path_nodes(position, note_count)).collect();
+            tree.extend(nodes.iter().copied().zip(tiles.get_nodes(&nodes)));
+            tree
         }
 
         /// Adds the path of `position` to `tree` as a wallet does.
@@ -168,7 +186,7 @@ mod tests {
         }
     }
 
-    fn assert_valid_paths(tree: &PartialNoteTree, positions: &[u64], note_count: u64) {
+    pub fn assert_valid_paths(tree: &PartialNoteTree, positions: &[u64], note_count: u64) {
         let expected = tree.get_frontier(note_count).unwrap().compute_root().0;
         for path in tree.compute_paths(positions, note_count).unwrap() {
             assert_eq!(path.compute_root(Domain::NoteNode, (path.position + 1).into()), Some(expected));
@@ -176,28 +194,22 @@ mod tests {
     }
 
     #[test]
-    fn keeps_old_paths_complete_through_the_last_position() {
-        let ledger = Ledger::new(5_000);
-        for [position, first_count, change_position, last_count] in [
-            [0, 1, 1, 3],
-            [3, 4, 255, 257],
-            [70, 256, 1_022, 1_024],
-            [300, 1_500, 1_700, 5_000],
-            [5, 1_025, 4_095, 4_100],
-        ] {
-            let get_range = |position: u64| position / 1_024 * 1_024..(position / 1_024 + 1) * 1_024;
-            let mut tree = PartialNoteTree::default();
-            ledger.read_path(&mut tree, get_range(position), position, first_count);
-            assert_valid_paths(&tree, &[position], first_count);
+    fn keeps_old_paths_complete_through_the_change() {
+        let ledger = Ledger::new(5_120);
+        for [position, first_count, change_position] in
+            [[0, 1, 1], [3, 4, 255], [70, 256, 1_022], [300, 1_500, 1_700], [5, 1_025, 4_095]]
+        {
+            for awaits_subtree in [false, true] {
+                let (mut tree, start) = (PartialNoteTree::default(), position / 1_280 * 1_280);
+                ledger.read_path(&mut tree, start..start + 1_280, position, first_count);
+                assert_valid_paths(&tree, &[position], first_count);
 
-            let (nodes, count) = (ChangeRow::list_nodes(change_position, first_count), change_position + 2);
-            let tiles = ledger.load_tiles([first_count - 1, change_position, change_position + 1], count);
-            tree.extend(nodes.iter().copied().zip(tiles.get_nodes(&nodes)));
-            let positions = [position, change_position, change_position + 1];
-            assert_valid_paths(&tree, &positions, count);
-
-            ledger.read_path(&mut tree, get_range(count - 1), count - 1, last_count);
-            assert_valid_paths(&tree, &positions, last_count);
+                let count = ChangeRow::get_note_count(change_position, awaits_subtree);
+                let nodes = ChangeRow::list_nodes(change_position, first_count, count);
+                let tiles = ledger.load_tiles([first_count - 1, change_position, change_position + 1], count);
+                tree.extend(nodes.iter().copied().zip(tiles.get_nodes(&nodes)));
+                assert_valid_paths(&tree, &[position, change_position, change_position + 1], count);
+            }
         }
     }
 }

@@ -1,36 +1,37 @@
-//! Rows under a hash tree of arity 4. The tree stops a bank from altering a row through its part of the XOR.
+//! Rows under a binary hash tree. The tree stops a bank from altering a row through its part of the XOR.
 //!
-//! A result is the row's path, one group of four siblings for each height, then the row, and then the byte 1.
+//! A result is the row's path, which is the XOR of the two siblings at each height, then the row, and then the byte 1.
 
 use super::Share;
-use super::share::{GROUP_BYTES, trim_zeros, xor_bytes, xor_paths};
+use super::share::{trim_zeros, xor_bytes, xor_paths};
 use septet_crypto::{Digest, Hasher};
 use std::sync::Arc;
 
-const CHUNK_HEIGHT: usize = 4;
+const CHUNK_HEIGHT: usize = 8;
+pub(super) const NODE_BYTES: usize = 32;
 const END_MARKER: u8 = 1;
 
-type Node = [u8; 32];
+type Node = [u8; NODE_BYTES];
 
 fn hash_row(row: &[u8]) -> Node {
     Hasher::new("septet/table-row/v1").update(row).finalize().0
 }
 
-fn hash_group(group: &[u8]) -> Node {
-    Hasher::new("septet/table-node/v1").update(group).finalize().0
+fn hash_pair(pair: &[Node]) -> Node {
+    Hasher::new("septet/table-node/v1").update(pair.as_flattened()).finalize().0
 }
 
 fn count_heights(row_count: usize) -> usize {
-    row_count.next_power_of_two().ilog2().div_ceil(2) as usize
+    row_count.next_power_of_two().ilog2() as usize
 }
 
-/// Returns `leaves` and the `height` levels above them. Zeros complete the last group of each level below the top.
+/// Returns `leaves` and the `height` levels above them. Zeros complete the last pair of each level below the top.
 fn build_levels(leaves: Vec<Node>, height: usize) -> Vec<Vec<Node>> {
     let mut levels = vec![leaves];
     for index in 0..height {
         let level = &mut levels[index];
-        level.resize(level.len().next_multiple_of(4), [0; 32]);
-        let parents = level.chunks(4).map(|group| hash_group(group.as_flattened())).collect();
+        level.resize(level.len().next_multiple_of(2), [0; 32]);
+        let parents = level.chunks(2).map(hash_pair).collect();
         levels.push(parents);
     }
     levels
@@ -46,7 +47,7 @@ pub struct RowChunk {
 
 impl RowChunk {
     /// Number of rows in every chunk but the last of a table.
-    pub const SIZE: usize = 1 << (2 * CHUNK_HEIGHT);
+    pub const SIZE: usize = 1 << CHUNK_HEIGHT;
 
     /// Hashes `rows`.
     pub fn new(mut rows: Vec<Vec<u8>>) -> Self {
@@ -93,19 +94,40 @@ impl RowTable {
         Digest(self.get_nodes(count_heights(self.row_count), 0)[0])
     }
 
-    /// Returns the XOR of the results of the rows that `share` selects.
-    pub fn compute_result(&self, share: &Share) -> Vec<u8> {
-        let path_size = count_heights(self.row_count) * GROUP_BYTES;
-        let mut result = vec![0; path_size + self.chunks.iter().map(|chunk| chunk.max_row_size).fold(0, usize::max)];
-        let (path, row) = result.split_at_mut(path_size);
-        let indexes = share.list_rows(self.row_count);
-        for &index in &indexes {
-            xor_bytes(row, &self.chunks[index as usize / RowChunk::SIZE].rows[index as usize % RowChunk::SIZE]);
+    /// Returns about how much memory the table takes.
+    pub fn count_bytes(&self) -> usize {
+        const ROW_OVERHEAD_BYTES: usize = 112;
+        self.chunks.iter().flat_map(|chunk| &chunk.rows).map(|row| row.len() + ROW_OVERHEAD_BYTES).sum()
+    }
+
+    /// Returns, for each of `shares`, the XOR of the results of the rows that it selects.
+    pub fn compute_results(&self, shares: &[Share]) -> Vec<Vec<u8>> {
+        let path_size = count_heights(self.row_count) * NODE_BYTES;
+        let size = path_size + self.chunks.iter().map(|chunk| chunk.max_row_size).fold(0, usize::max);
+        let selections: Vec<_> = shares.iter().map(|share| share.list_rows(self.row_count)).collect();
+        let mut results = vec![vec![0; size]; shares.len()];
+        // A chunk stays in the processor's cache for all shares, so the table is read from memory once.
+        let mut remainders: Vec<_> = selections.iter().map(|indexes| indexes.iter().peekable()).collect();
+        for (chunk_index, chunk) in self.chunks.iter().enumerate() {
+            for (result, indexes) in results.iter_mut().zip(&mut remainders) {
+                while let Some(&index) = indexes.next_if(|&&index| index as usize / RowChunk::SIZE == chunk_index) {
+                    xor_bytes(&mut result[path_size..], &chunk.rows[index as usize % RowChunk::SIZE]);
+                }
+            }
         }
-        xor_paths(indexes, path, |target, height, parent_index| {
-            xor_bytes(target, self.get_nodes(height, 4 * parent_index as usize).as_flattened());
-        });
-        trim_zeros(result)
+        let add_path = |(mut result, indexes): (Vec<u8>, Vec<u64>)| {
+            xor_paths::<2>(
+                indexes,
+                result[..path_size].chunks_exact_mut(NODE_BYTES),
+                |target, height, parent_index| {
+                    self.get_nodes(height, 2 * parent_index as usize)[..2]
+                        .iter()
+                        .for_each(|node| xor_bytes(target, node));
+                },
+            );
+            trim_zeros(result)
+        };
+        results.into_iter().zip(selections).map(add_path).collect()
     }
 
     /// Returns the nodes at `height` from `index` to the end of their chunk or level.
@@ -113,7 +135,7 @@ impl RowTable {
         match height.checked_sub(CHUNK_HEIGHT) {
             Some(upper_height) => &self.upper_levels[upper_height][index..],
             None => {
-                let width = RowChunk::SIZE >> (2 * height);
+                let width = RowChunk::SIZE >> height;
                 &self.chunks[index / width].levels[height][index % width..]
             }
         }
@@ -123,11 +145,13 @@ impl RowTable {
 /// Returns the row in the combined `result`, if it is row `row_index` of the table with `row_count` rows and `root`.
 pub fn verify_row(mut result: Vec<u8>, row_index: usize, row_count: usize, root: &Digest) -> Option<Vec<u8>> {
     result.pop().filter(|&byte| byte == END_MARKER)?;
-    let path_size = count_heights(row_count) * GROUP_BYTES;
+    let path_size = count_heights(row_count) * NODE_BYTES;
     let (path, row) = result.split_at_checked(path_size)?;
-    let actual = path.chunks(GROUP_BYTES).enumerate().try_fold(hash_row(row), |node, (height, group)| {
-        (group.as_chunks().0[(row_index >> (2 * height)) % 4] == node).then(|| hash_group(group))
-    })?;
+    let actual = path.chunks(NODE_BYTES).enumerate().fold(hash_row(row), |node, (height, difference)| {
+        let mut pair = [node; 2];
+        xor_bytes(&mut pair[1 - (row_index >> height) % 2], difference);
+        hash_pair(&pair)
+    });
     (actual == root.0).then(|| result.split_off(path_size))
 }
 
@@ -141,8 +165,8 @@ mod tests {
     }
 
     fn read_row(table: &RowTable, row_index: usize) -> Vec<u8> {
-        let results = split_selection(row_index, table.row_count).map(|share| table.compute_result(&share));
-        combine_results(results.each_ref().map(Vec::as_slice))
+        let results = table.compute_results(&split_selection(row_index, table.row_count));
+        combine_results([&results[0], &results[1], &results[2]])
     }
 
     #[test]

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha20Rng;
 use septet_crypto::MAX_FAULTY_BANKS;
+use std::slice::ChunksExactMut;
 
 /// Number of shares of a selection, and of banks that a read needs.
 pub const SHARE_COUNT: usize = MAX_FAULTY_BANKS + 1;
@@ -18,7 +19,7 @@ pub enum Share {
 }
 
 impl Share {
-    fn to_bits(&self, row_count: usize) -> Vec<u8> {
+    pub(super) fn to_bits(&self, row_count: usize) -> Vec<u8> {
         let mut bits = vec![0; row_count.div_ceil(8)];
         match self {
             Self::Bits(source) => bits.iter_mut().zip(source).for_each(|(byte, source)| *byte = *source),
@@ -29,16 +30,22 @@ impl Share {
 
     /// Returns the indexes of the selected rows among `row_count`, in ascending order.
     pub fn list_rows(&self, row_count: usize) -> Vec<u64> {
-        let (mut indexes, mut count) = (vec![0; row_count], 0);
-        let bits = self.to_bits(row_count);
-        // The bits are random, so a branch on each would be mispredicted half of the time.
-        for index in 0..row_count {
-            indexes[count] = index as u64;
-            count += usize::from(bits[index / 8] >> (index % 8) & 1);
-        }
-        indexes.truncate(count);
-        indexes
+        list_set_bits(&self.to_bits(row_count), row_count)
     }
+}
+
+/// Returns the ascending indexes of the ones among the first `bit_count` of `bits`.
+pub(super) fn list_set_bits(bits: &[u8], bit_count: usize) -> Vec<u64> {
+    let mut indexes = Vec::with_capacity(bit_count);
+    for (word_index, bytes) in (0..).zip(bits[..bit_count.div_ceil(8)].chunks(8)) {
+        let mut word = bytes.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
+        while word != 0 {
+            indexes.push(64 * word_index + u64::from(word.trailing_zeros()));
+            word &= word - 1;
+        }
+    }
+    indexes.truncate(indexes.partition_point(|&index| index < bit_count as u64));
+    indexes
 }
 
 /// Returns fresh shares whose XOR selects `row_index`. A table of one row has nothing to hide, so one bank sends it.
@@ -71,17 +78,32 @@ pub(super) fn trim_zeros(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes
 }
 
-/// Size of four sibling nodes, in the note tree and in a table's hash tree.
+/// Size of four sibling nodes of the note tree.
 pub(super) const GROUP_BYTES: usize = 4 * 32;
 
-/// Computes the XOR of the paths of the leaves at the ascending `indexes`, with one group of siblings for each height
-/// that `output` holds. `xor_group(target, height, parent_index)` applies one group.
+/// Returns the parents that have an odd number of children among the ascending `indexes`.
+pub(super) fn list_odd_parents<const ARITY: u64>(indexes: &[u64]) -> Vec<u64> {
+    // A stack, whose first element no parent equals. A second child removes its parent again, without a branch.
+    let (mut parents, mut top) = (vec![u64::MAX; indexes.len() + 1], 0);
+    for parent in indexes.iter().map(|index| index / ARITY) {
+        let is_repeated = parents[top] == parent;
+        parents[top + 1] = parent;
+        top = top + 1 - 2 * usize::from(is_repeated);
+    }
+    parents[1..=top].to_vec()
+}
+
+/// Computes the XOR of the paths of the leaves at the ascending `indexes`, with one group of siblings for each of
+/// `targets`. `xor_group(target, height, parent_index)` applies one group.
 ///
 /// A group that an even number of those paths contain cancels out, so each group is read at most once.
-pub(super) fn xor_paths(mut indexes: Vec<u64>, output: &mut [u8], xor_group: impl Fn(&mut [u8], usize, u64)) {
-    for (height, target) in output.chunks_exact_mut(GROUP_BYTES).enumerate() {
-        let siblings = indexes.chunk_by(|index, next| index / 4 == next / 4);
-        indexes = siblings.filter(|siblings| siblings.len() % 2 == 1).map(|siblings| siblings[0] / 4).collect();
+pub(super) fn xor_paths<const ARITY: u64>(
+    mut indexes: Vec<u64>,
+    targets: ChunksExactMut<u8>,
+    xor_group: impl Fn(&mut [u8], usize, u64),
+) {
+    for (height, target) in targets.enumerate() {
+        indexes = list_odd_parents::<ARITY>(&indexes);
         indexes.iter().for_each(|&parent_index| xor_group(target, height, parent_index));
     }
 }

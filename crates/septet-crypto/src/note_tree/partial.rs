@@ -76,6 +76,11 @@ impl PartialNoteTree {
         position < note_count && list_path_nodes(position, note_count).all(|node| self.nodes.contains_key(&node))
     }
 
+    /// Returns the value of `node`, if the tree holds it.
+    pub fn get_node(&self, node: NodeId) -> Option<FieldElement> {
+        self.nodes.get(&node).copied()
+    }
+
     /// Returns the frontier of the first `note_count` notes, or `None` if a tile is missing.
     pub fn get_frontier(&self, note_count: u64) -> Option<NoteFrontier> {
         NoteFrontier::from_nodes(note_count, |height, index| self.nodes.get(&(height as u8, index)).copied())

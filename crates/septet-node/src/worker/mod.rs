@@ -169,6 +169,7 @@ impl<E: Environment> Worker<E> {
         self.spawn_task("payments", |worker| async move { worker.group_payments().await });
         self.spawn_task("acknowledgements", |worker| async move { worker.send_acknowledgements().await });
         self.spawn_task("control", |worker| async move { worker.group_operations().await });
+        self.spawn_task("anchors", |worker| async move { worker.follow_anchors().await });
         self.spawn_task("tags", |worker| async move { worker.follow_tags().await });
         self.spawn_task("forwarder", |worker| async move { worker.forward_queries().await });
         self.spawn_task("verifier", |worker| async move {

@@ -30,12 +30,22 @@ impl Account {
         }
     }
 
-    /// Makes the next sync fetch the public notes that lack a path, without showing their positions.
-    pub(crate) fn rewind_public_watches(&mut self) {
-        let positions: Vec<_> =
-            self.list_notes_without_path().filter(|&position| self.is_public_note(position)).collect();
-        for watch in positions.into_iter().flat_map(|position| [Watch::Account, Watch::Change(position)]) {
-            self.state.watches.entry(watch).and_modify(|start| *start = 0);
+    /// Returns the notes whose paths to fetch next. Those of the newest one complete the paths that have only grown.
+    pub(crate) fn select_notes_without_path(&self) -> Vec<u64> {
+        let mut positions: Vec<_> = self.list_notes_without_path().collect();
+        let newest = positions.last().copied();
+        positions
+            .retain(|&position| Some(position) == newest || self.state.paths.tree.get_node((0, position)).is_none());
+        positions
+    }
+
+    /// Makes the next read of the cohort fetch the paths that public notes lack, without showing their positions.
+    pub(crate) fn rewind_account_watch(&mut self) {
+        for position in self.select_notes_without_path() {
+            if self.is_public_note(position) {
+                let new_start = self.state.paths.tree.get_node((0, position)).map_or(0, |_| position);
+                self.state.watches.entry(Watch::Account).and_modify(|start| *start = new_start.min(*start));
+            }
         }
     }
 
@@ -170,8 +180,8 @@ impl Account {
         }
         self.state.notes.insert(position, note);
         if note.is_registered {
-            // A range that starts at the registration would point to the account.
-            let start = if self.is_public_note(position) { 0 } else { position };
+            // A restore shows the window in which each lookup starts, and that of a registration points to the account.
+            let start = if self.state.is_restoring && self.is_public_note(position) { 0 } else { position };
             self.state.watches.insert(Watch::Change(position), start);
         }
     }

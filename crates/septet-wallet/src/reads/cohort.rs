@@ -37,7 +37,7 @@ impl Cohort {
         let sample_end = note_count / granularity * granularity;
         if self.prefix_bits < MAX_PREFIX_BITS && sample_end > self.sample_end && sample_end >= MIN_SAMPLED_NOTE_COUNT {
             let bucket = GetBucket::for_key(BucketKey(0), BucketKey::PUBLIC_PREFIX_BITS + SAMPLE_BITS, 0..sample_end);
-            let sample = banks.look_up_keys(vec![(bucket, None)]).await?.remove(0);
+            let sample = banks.fetch_public_keys(bucket).await?;
             *self = Self { prefix_bits: select_prefix_bits(sample.into_iter().map(|(key, _)| key)), sample_end };
         }
         Ok(())

@@ -1,126 +1,126 @@
-//! The one round trip with which every payment and every sync begins.
+//! The round trip that brings a wallet's paths up to the newest anchor. Any two banks see the same from every wallet.
 
-use super::notes::{create_tree, verify_path};
-use super::{Selection, combine_tables, decode_row, split_selections};
+use super::list_context_answers;
+use super::notes::create_tree;
 use crate::banks::reject_response;
 use crate::{Banks, Result};
+use parking_lot::Mutex;
 use septet_api::ClientError;
 use septet_api::reads::{
-    ContextAnswer, ContextRead, ReadResponse, SHARE_COUNT, Table, WINDOW_SIZE, combine_results, get_window,
-    list_common_nodes, list_frontier_nodes, split_selection,
+    ContextAnswer, ContextContent, ContextRead, MAX_ANCHOR_LAG_MS, PATH_ROW_COUNT, PathRow, ReadRequest, ReadResponse,
+    SHARE_COUNT, combine_results, list_frontier_nodes, split_selection,
 };
-use septet_crypto::{FreezeRoot, FreezeUpdate, PartialNoteTree, TREE_ARITY};
-use septet_ledger::Height;
-use septet_ledger::view::{LedgerStatus, PublicParameters};
+use septet_crypto::PartialNoteTree;
+use septet_ledger::{CertifiedCheckpoint, Checkpoint, Height};
 use std::time::Duration;
 
-/// What a wallet knows of the ledger. Banks learn the window of `path_note_count`, which implies the rest.
+/// What a wallet needs of the newest anchor.
 #[derive(Clone, Debug, Default)]
 pub struct ContextQuery {
-    /// The size of the tree in which the wallet's paths are complete.
-    pub path_note_count: u64,
+    /// The row of the wallet's newest note. No two banks learn it.
+    pub row: PathRow,
     /// The lowest acceptable height. Banks do not learn it.
     pub min_height: Height,
-    /// Banks wait briefly for an anchor with this many notes. They see it, so it must come from a recent checkpoint.
+    /// Banks wait briefly for an anchor with this many notes. They see it, so it is 0 in the session of a payment.
     pub min_note_count: u64,
-    /// The parameters that the wallet has.
-    pub parameters: Option<PublicParameters>,
-    /// The version and the root of the freeze list that the wallet has.
-    pub freeze_list: Option<(u64, FreezeRoot)>,
 }
 
-/// The newest state that three banks have.
+/// The newest anchor that three banks have.
 #[derive(Clone, Debug)]
 pub struct Context {
-    /// The newest of their certified checkpoints.
-    pub status: LedgerStatus,
-    /// The nodes that complete the wallet's paths under its anchor, unless that has fewer than `path_note_count` notes.
-    pub nodes: Option<PartialNoteTree>,
-    /// The changes of the freeze list, if its root has changed.
-    pub freeze_update: Option<FreezeUpdate>,
+    /// A checkpoint with that anchor.
+    pub certified_checkpoint: CertifiedCheckpoint,
+    /// The anchor's frontier, and the nodes of the row if the table still holds it.
+    pub nodes: PartialNoteTree,
 }
 
-impl ContextQuery {
-    fn get_last_position(&self) -> u64 {
-        self.path_note_count.saturating_sub(1)
-    }
+fn get_checkpoint(answer: &ContextAnswer) -> &Checkpoint {
+    &answer.certified_checkpoint.checkpoint
+}
+
+/// Returns the result of one bank's share under the anchor with `note_count`, if `answer` has one.
+fn find_result(answer: &ContextAnswer, note_count: u64) -> Option<Vec<u8>> {
+    let index = answer.paths.iter().position(|(other_count, _)| *other_count == note_count)?;
+    Some(answer.paths[..=index].iter().fold(Vec::new(), |sum, (_, result)| combine_results([&sum, result, &[]])))
+}
+
+/// Returns whether `checkpoint` serves as well as `newest`. One bank must not mark a payment with an old anchor.
+fn is_recent(checkpoint: &Checkpoint, newest: &Checkpoint, min_note_count: u64) -> bool {
+    checkpoint.anchor.time_ms.saturating_add(MAX_ANCHOR_LAG_MS) >= newest.anchor.time_ms
+        && checkpoint.anchor.note_count >= min_note_count.min(newest.anchor.note_count)
+        && (checkpoint.freeze_root, checkpoint.parameters_hash) == (newest.freeze_root, newest.parameters_hash)
 }
 
 impl Banks {
-    /// Returns the newest state, since one bank could mark a payment with an old anchor.
+    /// Returns the newest anchor under which three banks answer.
     ///
-    /// It takes a second round trip if the window is still growing and the banks' anchors differ.
+    /// If they have none in common, a second round trip names the newest of their anchors. That depends only on the
+    /// banks, not on the row.
     pub async fn fetch_context(&self, query: &ContextQuery) -> Result<Context> {
-        let (position, (since_version, known_root)) = (query.get_last_position(), query.freeze_list.unzip());
-        let table = Table::FreezeUpdate { since_version: since_version.unwrap_or_default(), known_root };
-        let selections = [Selection::for_single_row(table, Duration::ZERO)];
+        let pinned = Mutex::new(None::<Context>);
         let split_request = || {
-            let mut requests = split_selections(&selections);
-            let group_index = (position % WINDOW_SIZE) as usize / TREE_ARITY;
-            for (request, share) in
-                requests.iter_mut().zip(split_selection(group_index, WINDOW_SIZE as usize / TREE_ARITY))
-            {
-                request.context = Some(ContextRead {
-                    window_index: (position / WINDOW_SIZE) as u32,
-                    share,
-                    min_note_count: query.min_note_count,
-                    parameters_hash: query.parameters.as_ref().map(PublicParameters::compute_hash),
-                });
+            let get_count = |context: &Context| context.certified_checkpoint.checkpoint.anchor.note_count;
+            let pinned_count = pinned.lock().as_ref().map(get_count);
+            split_selection(query.row.get_bit_index(), PATH_ROW_COUNT).map(|share| ReadRequest {
+                context: Some(ContextRead {
+                    min_note_count: pinned_count.unwrap_or(query.min_note_count),
+                    content: ContextContent::Paths { share, is_pinned: pinned_count.is_some() },
+                }),
+                tables: Vec::new(),
+            })
+        };
+        let combine = |responses| self.combine_contexts(query, &responses, &mut pinned.lock());
+        loop {
+            if let Some(context) = self.request_shared(Duration::ZERO, split_request, combine).await? {
+                return Ok(context);
             }
-            requests
-        };
-        let combine = |responses: [ReadResponse; SHARE_COUNT]| {
-            let freeze_update = decode_row(&combine_tables(&selections, &responses)?[0].rows[0])?;
-            let [Some(first), Some(second), Some(third)] =
-                responses.each_ref().map(|response| response.context.as_ref())
-            else {
-                return Err(reject_response("the context is missing"));
-            };
-            let (context, has_path) = self.combine_contexts(query, [first, second, third])?;
-            Ok((Context { freeze_update, ..context }, has_path))
-        };
-        let (mut context, has_path) = self.request_shared(Duration::ZERO, split_request, combine).await?;
-        if let Some(nodes) = context.nodes.as_mut().filter(|_| !has_path) {
-            let anchor = &context.status.certified_checkpoint.checkpoint.anchor;
-            let notes = self.fetch_notes(anchor, nodes, &[position]).await?;
-            nodes.merge_nodes(notes.nodes);
         }
-        Ok(context)
     }
 
-    /// Returns the newest state, and whether its nodes have more than the frontier or need no more.
+    /// Returns `None` after it has set `pinned` for the first time. Later calls replace it, for the next attempt.
     fn combine_contexts(
         &self,
         query: &ContextQuery,
-        answers: [&ContextAnswer; SHARE_COUNT],
-    ) -> Result<(Context, bool), ClientError> {
-        let get_checkpoint = |answer: &ContextAnswer| answer.certified_checkpoint.checkpoint;
-        let newest = answers.into_iter().max_by_key(|answer| get_checkpoint(answer).height).expect("there are three");
-        let parameters = newest.parameters.as_ref().or(query.parameters.as_ref());
-        let parameters = parameters.ok_or_else(|| reject_response("the parameters are missing"))?.clone();
-        let status = LedgerStatus { certified_checkpoint: newest.certified_checkpoint.clone(), parameters };
-        status.verify(self.get_genesis()).map_err(reject_response)?;
-        if get_checkpoint(newest).height < query.min_height {
-            return Err(reject_response("the checkpoint is outdated"));
-        }
+        responses: &[ReadResponse; SHARE_COUNT],
+        pinned: &mut Option<Context>,
+    ) -> Result<Option<Context>, ClientError> {
+        let answers = list_context_answers(responses, query.min_height)?;
+        let find_results = |checkpoint: &Checkpoint| {
+            let [first, second, third] = answers.map(|answer| find_result(answer, checkpoint.anchor.note_count));
+            Some(combine_results([&first?, &second?, &third?]))
+        };
+        let (mut context, result) = if let Some(context) = pinned {
+            let context = std::mem::replace(context, self.verify_frontier(answers[0])?);
+            let result = find_results(&context.certified_checkpoint.checkpoint);
+            (context, result.ok_or_else(|| reject_response("the paths under the named anchor are missing"))?)
+        } else {
+            // A claim of a newer checkpoint needs no proof unless the wallet acts on it.
+            let is_usable = |answer: &&ContextAnswer| {
+                is_recent(get_checkpoint(answer), get_checkpoint(answers[0]), query.min_note_count)
+            };
+            let mut candidates = answers.into_iter().filter(is_usable);
+            let Some((answer, result)) =
+                candidates.find_map(|answer| Some((answer, find_results(get_checkpoint(answer))?)))
+            else {
+                *pinned = Some(self.verify_frontier(answers[0])?);
+                return Ok(None);
+            };
+            (self.verify_frontier(answer)?, result)
+        };
+        let note_count = context.certified_checkpoint.checkpoint.anchor.note_count;
+        let nodes = query.row.verify_result(result, context.nodes, note_count);
+        context.nodes = nodes.ok_or_else(|| reject_response("a path does not lead to the certified anchor"))?;
+        Ok(Some(context))
+    }
 
-        let (anchor, position) = (get_checkpoint(newest).anchor, query.get_last_position());
-        let mut nodes = create_tree(list_frontier_nodes(anchor.note_count), &newest.frontier_nodes)?;
+    /// Returns the checkpoint of `answer` with only its frontier.
+    fn verify_frontier(&self, answer: &ContextAnswer) -> Result<Context, ClientError> {
+        answer.certified_checkpoint.verify(self.get_genesis()).map_err(reject_response)?;
+        let anchor = get_checkpoint(answer).anchor;
+        let nodes = create_tree(list_frontier_nodes(anchor.note_count), &answer.frontier_nodes)?;
         if nodes.get_frontier(anchor.note_count).map(|frontier| frontier.compute_root()) != Some(anchor.root) {
             return Err(reject_response("the frontier does not lead to the certified anchor"));
         }
-        let window = get_window(position / WINDOW_SIZE);
-        let get_end = |answer: &ContextAnswer| get_checkpoint(answer).anchor.note_count.min(window.end);
-        let is_covered = anchor.note_count >= query.path_note_count;
-        let has_path = answers.iter().all(|answer| get_end(answer) == get_end(newest));
-        if is_covered && has_path && anchor.note_count > 0 {
-            nodes.merge_nodes(create_tree(list_common_nodes(&window, anchor.note_count), &newest.common_nodes)?);
-            let result = combine_results(answers.map(|answer| answer.path.as_slice()));
-            nodes = verify_path(nodes, result, &window, position, &anchor)?;
-        }
-        Ok((
-            Context { status, nodes: is_covered.then_some(nodes), freeze_update: None },
-            has_path || anchor.note_count == 0,
-        ))
+        Ok(Context { certified_checkpoint: answer.certified_checkpoint.clone(), nodes })
     }
 }

@@ -1,28 +1,35 @@
 //! The wallet's side of [private reads](septet_api::reads), as methods of [`Banks`]. They need no keys and keep no
 //! state, so a load generator can send exactly what a wallet sends.
 
+mod change;
 mod cohort;
 mod context;
 mod keys;
 mod notes;
+mod status;
 
+pub use change::Change;
+pub(crate) use change::is_busy;
 pub use cohort::Cohort;
 pub use context::{Context, ContextQuery};
-pub use keys::{Directory, MAX_UNPREFIXED_POSITIONS, round_start, select_tag_bucket};
+pub use keys::{Directory, round_start};
 pub use notes::Notes;
+pub use status::{StatusQuery, StatusUpdate};
 
 use crate::banks::reject_response;
 use crate::{Banks, Result};
 use borsh::BorshDeserialize;
 use septet_api::ClientError;
 use septet_api::reads::{
-    MAX_REQUEST_BYTES, MAX_SHARES, MAX_TABLES, ReadRequest, ReadResponse, SHARE_COUNT, Table, TableAnswer, TableRead,
-    combine_results, split_selection, verify_row,
+    ContextAnswer, MAX_REQUEST_BYTES, MAX_SHARES, MAX_TABLES, ReadRequest, ReadResponse, SHARE_COUNT, Table,
+    TableAnswer, TableRead, combine_results, split_selection, verify_row,
 };
 use septet_crypto::{FieldElement, FreezeExcerpt};
-use septet_ledger::view::GetFreezeExcerpt;
-use std::time::Duration;
+use septet_ledger::{Height, view::GetFreezeExcerpt};
+use std::{cmp::Reverse, time::Duration};
 
+/// The shares of one selection have at most this many bits, so that they fit a request.
+const MAX_SELECTION_BITS: usize = 1 << 19;
 const EXCERPT_ALLOWANCE: Duration = Duration::from_secs(1);
 
 /// The rows to read from one table.
@@ -56,17 +63,30 @@ impl Selection {
     fn for_rows(table: Table, row_count: usize, row_indexes: &[usize], allowance: Duration) -> Vec<Self> {
         let create =
             |indexes: &[usize]| Self { table: table.clone(), row_count, row_indexes: indexes.to_vec(), allowance };
-        row_indexes.chunks(MAX_SHARES).map(create).collect()
+        row_indexes.chunks(MAX_SHARES.min(MAX_SELECTION_BITS / row_count)).map(create).collect()
     }
 
-    fn bound_request_bytes(&self) -> usize {
+    /// Returns whether the shares of `previous` serve this selection too. Banks see that, so it must not depend on the
+    /// rows: it holds for directories in which the wallet looks up the same keys.
+    fn repeats_shares(&self, previous: Option<&Self>) -> bool {
+        let is_directory = |selection: &Self| matches!(selection.table, Table::Keys { slot_bits: 1.., .. });
+        previous.is_some_and(|previous| {
+            is_directory(self)
+                && is_directory(previous)
+                && (self.row_count, &self.row_indexes) == (previous.row_count, &previous.row_indexes)
+        })
+    }
+
+    fn bound_request_bytes(&self, previous: Option<&Self>) -> usize {
         const OVERHEAD_BYTES: usize = 40;
-        (self.row_indexes.len() + 1) * OVERHEAD_BYTES + self.row_indexes.len() * self.row_count / 8
+        let share_count = if self.repeats_shares(previous) { 0 } else { self.row_indexes.len() };
+        OVERHEAD_BYTES + share_count * (OVERHEAD_BYTES + self.row_count / 8)
     }
 
-    fn split_rows(&self) -> [TableRead; SHARE_COUNT] {
+    fn split_rows(&self, previous: Option<&Self>) -> [TableRead; SHARE_COUNT] {
         let mut reads = [(); SHARE_COUNT].map(|()| TableRead { table: self.table.clone(), shares: Vec::new() });
-        for &row_index in &self.row_indexes {
+        let row_indexes = if self.repeats_shares(previous) { &[][..] } else { &self.row_indexes };
+        for &row_index in row_indexes {
             let shares = split_selection(row_index, self.row_count);
             reads.iter_mut().zip(shares).for_each(|(read, share)| read.shares.push(share));
         }
@@ -99,8 +119,10 @@ impl Selection {
 
 fn split_selections(selections: &[Selection]) -> [ReadRequest; SHARE_COUNT] {
     let mut requests: [ReadRequest; SHARE_COUNT] = Default::default();
+    let mut previous = None;
     for selection in selections {
-        requests.iter_mut().zip(selection.split_rows()).for_each(|(request, read)| request.tables.push(read));
+        let reads = selection.split_rows(previous.replace(selection));
+        requests.iter_mut().zip(reads).for_each(|(request, read)| request.tables.push(read));
     }
     requests
 }
@@ -115,6 +137,21 @@ fn combine_tables(selections: &[Selection], responses: &[ReadResponse; SHARE_COU
     selections.iter().enumerate().map(combine).collect()
 }
 
+/// Returns the unverified answers to a context read, newest first. The newest has at least `min_height`.
+fn list_context_answers(
+    responses: &[ReadResponse; SHARE_COUNT],
+    min_height: Height,
+) -> Result<[&ContextAnswer; SHARE_COUNT], ClientError> {
+    let [Some(first), Some(second), Some(third)] = responses.each_ref().map(|response| response.context.as_ref())
+    else {
+        return Err(reject_response("the context is missing"));
+    };
+    let mut answers = [first, second, third];
+    answers.sort_by_key(|answer| Reverse(answer.certified_checkpoint.checkpoint.height));
+    let is_current = answers[0].certified_checkpoint.checkpoint.height >= min_height;
+    if is_current { Ok(answers) } else { Err(reject_response("the checkpoint is outdated")) }
+}
+
 impl Banks {
     /// Returns `decode(index, rows)` for each of `selections`, with as few requests as their limits allow.
     async fn read_tables<T>(
@@ -125,11 +162,11 @@ impl Banks {
         let mut results = Vec::new();
         while results.len() < selections.len() {
             let (start, mut size) = (results.len(), 0);
-            let fits = |selection: &&Selection| {
-                size += selection.bound_request_bytes();
+            let fits = |&index: &usize| {
+                size += selections[index].bound_request_bytes(selections[start..index].last());
                 size <= MAX_REQUEST_BYTES
             };
-            let batch = &selections[start..][..selections[start..].iter().take(MAX_TABLES).take_while(fits).count()];
+            let batch = &selections[start..][..(start..selections.len()).take(MAX_TABLES).take_while(fits).count()];
             let combine = |responses| -> Result<Vec<T>, ClientError> {
                 (start..).zip(combine_tables(batch, &responses)?).map(|(index, rows)| decode(index, rows)).collect()
             };

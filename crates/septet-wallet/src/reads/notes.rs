@@ -2,13 +2,13 @@
 
 use super::{Rows, Selection, decode_row};
 use crate::banks::reject_response;
-use crate::{Banks, Result, WalletError};
+use crate::{Banks, Result};
 use rayon::prelude::*;
 use septet_api::ClientError;
-use septet_api::reads::{ChangeRow, Table, WINDOW_SIZE, decode_path, get_window, list_common_nodes};
+use septet_api::reads::{Table, decode_path, get_window, list_common_nodes};
 use septet_crypto::{FieldElement, NodeId, PartialNoteTree, TREE_ARITY, poseidon::Domain};
+use septet_ledger::Anchor;
 use septet_ledger::view::{BucketEntry, BucketKey, GetBucket};
-use septet_ledger::{Anchor, Sequence};
 use std::collections::BTreeMap;
 use std::{ops::Range, time::Duration};
 
@@ -38,7 +38,7 @@ pub(super) fn create_tree(ids: Vec<NodeId>, values: &[FieldElement]) -> Result<P
 }
 
 /// Adds the lower path in `result` to the frontier and the common nodes in `tree`, and checks it against `anchor`.
-pub(super) fn verify_path(
+fn verify_path(
     mut tree: PartialNoteTree,
     result: Vec<u8>,
     positions: &Range<u64>,
@@ -59,15 +59,14 @@ impl Banks {
     /// Returns the notes at the ascending `positions` under `anchor`, whose frontier `tree` holds.
     pub async fn fetch_notes(&self, anchor: &Anchor, tree: &PartialNoteTree, positions: &[u64]) -> Result<Notes> {
         let select_rows = |positions: &[u64]| {
-            let window = get_window(positions[0] / WINDOW_SIZE);
-            let bucket =
-                GetBucket { prefix: 0, prefix_bits: 0, positions: window.start..window.end.min(anchor.note_count) };
-            let row_count = (bucket.positions.end - window.start) as usize;
+            let window = get_window(positions[0], anchor.note_count);
+            let bucket = GetBucket { prefix: 0, prefix_bits: 0, positions: window.clone() };
+            let row_count = (window.end - window.start) as usize;
             let row_indexes: Vec<_> = positions.iter().map(|position| (position - window.start) as usize).collect();
             let table = Table::Notes { bucket, note_count: anchor.note_count };
             Selection::for_rows(table, row_count, &row_indexes, WINDOW_ROW_ALLOWANCE * row_count as u32)
         };
-        let windows = positions.chunk_by(|position, next| position / WINDOW_SIZE == next / WINDOW_SIZE);
+        let windows = positions.chunk_by(|&position, next| get_window(position, anchor.note_count).contains(next));
         let selections: Vec<_> = windows.flat_map(select_rows).collect();
         self.read_notes(anchor, tree, &selections, |range, row_index| range.start + row_index as u64).await
     }
@@ -124,20 +123,9 @@ impl Banks {
         Ok(notes)
     }
 
-    /// Returns the entries at `positions`, which are at most [`WINDOW_SIZE`].
+    /// Returns the entries at `positions`, which are at most one window.
     pub async fn fetch_outputs(&self, positions: Range<u64>) -> Result<Vec<BucketEntry>> {
         let allowance = OUTPUT_ALLOWANCE * (positions.end - positions.start) as u32;
         self.read_single_row(Table::Outputs { positions }, allowance).await
-    }
-
-    /// Returns the position of the change of the payment with `sequence`, and the nodes that complete all paths from
-    /// its `anchor` up to its outputs.
-    ///
-    /// The request names the payment, so it belongs in the session that submitted it.
-    pub async fn fetch_change(&self, sequence: Sequence, anchor: &Anchor) -> Result<(u64, PartialNoteTree)> {
-        let table = Table::Change { sequence, since_note_count: anchor.note_count };
-        let ChangeRow { position, nodes } = self.read_single_row(table, Duration::ZERO).await?;
-        let nodes = create_tree(ChangeRow::list_nodes(position, anchor.note_count), &nodes);
-        Ok((position, nodes.map_err(|error| WalletError::Unavailable(error.to_string()))?))
     }
 }

@@ -2,6 +2,7 @@
 
 use super::lookup::Scope;
 use super::{SettledPayment, Wallet};
+use crate::reads::Change;
 use crate::state::Watch;
 use crate::{PaymentId, Result};
 use septet_api::ErrorCode;
@@ -26,15 +27,12 @@ impl Wallet {
         Ok(settled)
     }
 
-    /// Applies the outputs of `payment`, whose input 0 is at `input_position`, if the paths are still at its anchor.
+    /// Applies the outputs of `payment`, whose input 0 is at `input_position`, if this process knows its anchor.
     async fn fetch_change(&mut self, input_position: u64, payment: &SettledPayment) -> Result<()> {
-        let anchor = self
-            .last_anchor
-            .filter(|anchor| anchor.root == payment.body.anchor && anchor.note_count == self.state.paths.note_count);
+        let anchor = self.last_anchor.filter(|anchor| anchor.root == payment.body.anchor);
         let (Some(anchor), Some(escrow_key)) = (anchor, self.get_escrow_key()) else { return Ok(()) };
-        let (position, nodes) = self.banks.fetch_change(payment.reference.sequence, &anchor).await?;
-        self.account.state.paths.tree.merge_nodes(nodes);
-        self.account.state.paths.note_count = position + 2;
+        let Change { position, nodes, note_count } = self.banks.fetch_change(&payment.certificate, &anchor).await?;
+        self.merge_paths(nodes, note_count);
         let [change, output] = [0, 1].map(|index| BucketEntry {
             position: position + index as u64,
             reference: payment.reference,
@@ -55,7 +53,7 @@ impl Wallet {
         if self.state.pending.is_empty() && !self.state.is_restoring {
             return Ok(());
         }
-        // Change follows its payment's anchor, and a shorter range shows a shorter prefix.
+        // Change follows its payment's anchor, so the lookup needs no earlier position.
         let state = &mut self.account.state;
         for pending in state.pending.iter().filter(|pending| pending.is_committed) {
             if let Some(anchor) = self.last_anchor.filter(|anchor| anchor.root == pending.payment.body.anchor) {

@@ -1,62 +1,71 @@
-//! Which tags a wallet looks up, and in which buckets.
+//! Which tags a wallet looks up, and from which positions.
 
 use crate::Account;
-use crate::reads::{MAX_UNPREFIXED_POSITIONS, select_tag_bucket};
+use crate::reads::round_start;
 use crate::state::Watch;
+use septet_api::reads::WINDOW_SIZE;
 use septet_ledger::NoteTag;
-use septet_ledger::view::GetBucket;
-use std::collections::BTreeMap;
+use septet_ledger::view::BucketKey;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// Largest number of buckets in one step of a sync, after which it can save its progress.
-const MAX_BUCKETS_PER_STEP: usize = 64;
+/// A sync that covers at most this many positions also looks for the change tags of unspent notes among them.
+const MAX_OPTIONAL_POSITIONS: u64 = 1 << 18;
 
 /// The tags that one operation looks up. A restore looks up all of them.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Scope {
     /// The change of the pending payments.
     PendingChange,
-    /// Also the change tags of unspent notes, which show whether another copy of the wallet has spent them. These are
-    /// the tags of the wallet's next payments, so their prefixes would help a bank to recognize those payments.
+    /// Also the change tags of unspent notes, which show whether another copy of the wallet has spent them.
     AllChange,
-    /// The pending change, the requests, the account, and the other change tags if they need no prefix.
+    /// The pending change, the requests, the account, and the other change tags if they cost little.
     Sync,
     /// The account tag alone.
     Deposits,
 }
 
-/// One bucket of payments and the wallet's tags in it.
+/// The tags of payments that remain to be looked up.
+#[derive(Default)]
 pub(super) struct Lookup {
-    pub bucket: GetBucket,
     pub watches: BTreeMap<NoteTag, Watch>,
+    /// The watches whose lookup omits earlier positions, so that they must not advance.
+    pub partial_watches: BTreeSet<Watch>,
+    /// For each key, the first position at which a note is new.
+    pub exact_starts: BTreeMap<BucketKey, u64>,
+    /// For each key, an earlier position that banks may learn.
+    pub rounded_starts: BTreeMap<BucketKey, u64>,
 }
 
 impl Account {
-    /// Returns the next buckets of payments, or none once every such tag of `scope` is looked up to `note_count`.
-    pub(super) fn plan_lookups(&self, scope: Scope, note_count: u64) -> Vec<Lookup> {
-        let mut lookups = BTreeMap::new();
-        for (&watch, &start) in &self.state.watches {
-            if start >= note_count || watch == Watch::Account || !self.is_in_scope(scope, watch) {
+    /// Returns the tags of `scope` that are not looked up to `note_count`. The previous step ended at `previous_end`.
+    pub(super) fn plan_lookup(&self, scope: Scope, note_count: u64, previous_end: Option<u64>) -> Lookup {
+        let (mut lookup, sync_start) = (Lookup::default(), self.state.synced_note_count);
+        for (&watch, &watch_start) in &self.state.watches {
+            let is_optional = self.is_optional(scope, watch);
+            let start = if is_optional { previous_end.unwrap_or_default().max(sync_start) } else { watch_start };
+            let is_too_costly = is_optional && note_count.saturating_sub(sync_start) > MAX_OPTIONAL_POSITIONS;
+            if start >= note_count || watch == Watch::Account || !self.is_in_scope(scope, watch) || is_too_costly {
                 continue;
+            }
+            lookup.partial_watches.extend((start > watch_start).then_some(watch));
+            // A watch that is newer than the previous sync starts at one of the wallet's payments, which must not show.
+            let is_routine = scope == Scope::Sync && !self.state.is_restoring;
+            let mut rounded_start =
+                round_start(if is_routine { start.min(sync_start) } else { start }..note_count).start;
+            // A restore has just read the window of the note from which it continues.
+            if previous_end == Some(start) {
+                rounded_start = start;
+            } else if self.state.is_restoring {
+                rounded_start = rounded_start.max(start / WINDOW_SIZE * WINDOW_SIZE);
             }
             let tag = self.derive_tag(watch);
-            let bucket = match watch {
-                Watch::Change(position) if self.state.is_restoring => {
-                    let origin = if self.is_public_note(position) { 0 } else { position };
-                    // The next payment is usually near, and a shorter range shows a shorter prefix.
-                    let length = (3 * start.saturating_sub(origin)).max(MAX_UNPREFIXED_POSITIONS / 2);
-                    select_tag_bucket(&tag, start..note_count.min(start + length))
-                }
-                _ => select_tag_bucket(&tag, start..note_count),
-            };
-            if bucket.prefix_bits > 0 && !self.allows_prefix(scope, watch) {
-                continue;
-            }
-            let key = (bucket.positions.start, bucket.positions.end, bucket.prefix);
-            if lookups.len() < MAX_BUCKETS_PER_STEP || lookups.contains_key(&key) {
-                lookups.entry(key).or_insert(Lookup { bucket, watches: BTreeMap::new() }).watches.insert(tag, watch);
+            lookup.watches.insert(tag, watch);
+            for (starts, start) in [(&mut lookup.exact_starts, start), (&mut lookup.rounded_starts, rounded_start)] {
+                let other_start = starts.entry(BucketKey::for_payment(&tag)).or_insert(start);
+                *other_start = start.min(*other_start);
             }
         }
-        lookups.into_values().collect()
+        lookup
     }
 
     pub(super) fn is_in_scope(&self, scope: Scope, watch: Watch) -> bool {
@@ -68,14 +77,14 @@ impl Account {
         }
     }
 
-    fn allows_prefix(&self, scope: Scope, watch: Watch) -> bool {
-        let Watch::Change(position) = watch else { return true };
+    fn is_optional(&self, scope: Scope, watch: Watch) -> bool {
+        let Watch::Change(position) = watch else { return false };
         let may_have_foreign_payment =
             self.state.synced_time_ms.unwrap_or_default() < self.state.foreign_payment_deadline_ms;
-        self.state.is_restoring
+        !(self.state.is_restoring
             || scope == Scope::AllChange
             || may_have_foreign_payment
-            || self.is_pending_input(position)
+            || self.is_pending_input(position))
     }
 
     fn is_pending_input(&self, position: u64) -> bool {

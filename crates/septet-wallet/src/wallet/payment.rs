@@ -168,6 +168,11 @@ impl Wallet {
         if self.plan_with_known_notes(instructions).is_err() {
             self.update_notes(SyncOptions::default()).await?;
         }
+        if self.plan_with_known_notes(instructions)?.is_none() {
+            return Ok((Vec::new(), 0));
+        }
+        // Starting a round can include a sync, which can change the notes.
+        let checkpoint = self.start_round().await?.certified_checkpoint.checkpoint;
         let Some(Round { mut steps, remaining_count }) = self.plan_with_known_notes(instructions)? else {
             return Ok((Vec::new(), 0));
         };
@@ -175,7 +180,6 @@ impl Wallet {
             steps.retain(|step| self.spends_oldest_note(step.inputs));
         }
         let indexes = self.list_unpaid_indexes(instructions)?;
-        let checkpoint = self.start_round().await?.certified_checkpoint.checkpoint;
         self.check_payees(instructions, &indexes, &checkpoint)?;
         let to_instruction = |Step { inputs, action }| match action {
             Action::Pay(index) => (instructions[indexes[index]].clone(), inputs),

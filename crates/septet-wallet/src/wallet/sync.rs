@@ -6,7 +6,7 @@ use crate::banks::is_outdated;
 use crate::reads::round_start;
 use crate::state::{PAGE_SIZE, SCANNED_PREFIX_LENGTH, Watch};
 use crate::{HistoryEntry, Result, Transfer};
-use septet_api::reads::{MAX_PUBLIC_ROWS, WINDOW_SIZE, get_window};
+use septet_api::reads::{MAX_PUBLIC_ROWS, MAX_TABLES, WINDOW_SIZE, get_window};
 use septet_crypto::EscrowPoint;
 use septet_ledger::view::{BucketEntry, BucketKey};
 use septet_ledger::{Anchor, Sequence};
@@ -81,7 +81,7 @@ impl Wallet {
         self.complete_paths(&anchor).await
     }
 
-    /// Syncs if an interrupted sync or an older file format has left a note without its path.
+    /// Syncs if a note lacks its path: after an interrupted sync, from an older file format, or beyond a context's reach.
     pub(super) async fn recover_missing_paths(&mut self) -> Result<()> {
         let has_all_paths = self.list_notes_without_path().next().is_none();
         if has_all_paths { Ok(()) } else { self.update_notes(SyncOptions::default()).await }
@@ -98,19 +98,21 @@ impl Wallet {
         let (mut horizon, mut was_restoring) = (self.start_sync().await?, self.state.is_restoring);
         // No registration or payment precedes the escrow key.
         let Some(escrow_key) = self.get_escrow_key() else { return Ok(horizon.anchor) };
-        self.account.rewind_public_watches();
-        let (mut completed, mut last_save) = (0, Instant::now());
+        self.fetch_missing_paths(&horizon.anchor).await?;
+        self.account.rewind_account_watch();
+        let (mut completed, mut last_save, mut previous_end) = (0, Instant::now(), None);
         loop {
             if self.is_in_scope(scope, Watch::Account) {
                 self.find_public_notes(&horizon.anchor, &escrow_key, &mut last_save).await?;
             }
-            let lookups = self.plan_lookups(scope, horizon.anchor.note_count);
-            if lookups.is_empty() {
-                break;
-            }
-            self.apply_lookups(&lookups, &horizon.anchor, &escrow_key).await?;
+            let lookup = self.plan_lookup(scope, horizon.anchor.note_count, previous_end);
+            let Some(&first_start) = lookup.exact_starts.values().min() else { break };
+            // The next payment that a restore finds is usually near the previous one.
+            let is_near = self.state.is_restoring && Some(first_start) != previous_end;
+            let max_directory_count = if is_near { 1 } else { MAX_TABLES };
+            previous_end = Some(self.apply_lookup(&lookup, max_directory_count, &horizon.anchor, &escrow_key).await?);
             self.save_periodically(&mut last_save)?;
-            completed += lookups.len() as u64;
+            completed += 1;
             if scope == Scope::Sync {
                 self.report_progress("Syncing", completed, completed + 1);
             }
@@ -121,6 +123,9 @@ impl Wallet {
             was_restoring = self.state.is_restoring;
         }
         self.find_expected_notes(&horizon.anchor).await?;
+        if self.is_in_scope(scope, Watch::Account) {
+            self.delay_next_payment(&horizon);
+        }
         let state = &mut self.account.state;
         if scope == Scope::Sync
             || state.is_restoring
@@ -146,7 +151,7 @@ impl Wallet {
         let tag = self.derive_tag(Watch::Account);
         self.account.state.cohort.update_size(&self.sync_banks, anchor.note_count).await?;
         let bucket = self.state.cohort.select_bucket(&tag, start..anchor.note_count);
-        let directory = self.sync_banks.look_up_keys(vec![(bucket.clone(), None)]).await?.remove(0);
+        let directory = self.sync_banks.fetch_public_keys(bucket.clone()).await?;
         for page in directory.chunks(MAX_PUBLIC_ROWS) {
             let key = BucketKey::for_account(&tag);
             let notes = self.sync_banks.fetch_public_notes(anchor, &self.state.paths.tree, &bucket, page, key).await?;
@@ -161,32 +166,27 @@ impl Wallet {
         Ok(())
     }
 
-    async fn apply_lookups(&mut self, lookups: &[Lookup], anchor: &Anchor, escrow_key: &EscrowPoint) -> Result<()> {
-        let list_keys = |lookup: &Lookup| {
-            (lookup.bucket.clone(), Some(lookup.watches.keys().map(BucketKey::for_payment).collect()))
-        };
-        let directories = self.sync_banks.look_up_keys(lookups.iter().map(list_keys).collect()).await?;
-        let mut positions = BTreeSet::new();
-        for (lookup, directory) in lookups.iter().zip(directories) {
-            let starts =
-                lookup.watches.iter().map(|(tag, watch)| (BucketKey::for_payment(tag), self.state.watches[watch]));
-            let starts: BTreeSet<_> = starts.collect();
-            let is_new =
-                |&(key, position): &(BucketKey, u64)| starts.range((key, 0)..=(key, position)).next().is_some();
-            positions.extend(directory.into_iter().filter(is_new).map(|(_, position)| position));
-        }
-        for entry in self.fetch_notes(anchor, positions).await? {
-            let watch = lookups.iter().find_map(|lookup| lookup.watches.get(&entry.output.tag));
-            if let Some(&watch) = watch.filter(|watch| self.state.watches.contains_key(watch)) {
+    /// Looks up the tags in the first `max_directory_count` directories, and returns the end of these.
+    async fn apply_lookup(
+        &mut self,
+        Lookup { watches, partial_watches, exact_starts, rounded_starts }: &Lookup,
+        max_directory_count: usize,
+        anchor: &Anchor,
+        escrow_key: &EscrowPoint,
+    ) -> Result<u64> {
+        let (directory, end) =
+            self.sync_banks.look_up_keys(rounded_starts, anchor.note_count, max_directory_count).await?;
+        let new_notes = directory.into_iter().filter(|(key, position)| *position >= exact_starts[key]);
+        for entry in self.fetch_notes(anchor, new_notes.map(|(_, position)| position)).await? {
+            if let Some(&watch) = watches.get(&entry.output.tag).filter(|watch| self.state.watches.contains_key(watch))
+            {
                 self.account.apply_tagged_entry(watch, &entry, escrow_key);
             }
         }
-        for Lookup { bucket, watches } in lookups {
-            for watch in watches.values() {
-                self.account.state.watches.entry(*watch).and_modify(|start| *start = bucket.positions.end);
-            }
+        for watch in watches.values().filter(|watch| !partial_watches.contains(watch)) {
+            self.account.state.watches.entry(*watch).and_modify(|start| *start = end.max(*start));
         }
-        Ok(())
+        Ok(end)
     }
 
     /// Trial-decrypts the positions and the pages to which change records lead.
@@ -196,10 +196,11 @@ impl Wallet {
         self.account.apply_expected_entries(&entries);
         while let Some(page) = self.state.expected_pages.first() {
             // A request for the page alone would show more than any other read does.
-            let window = get_window(page * PAGE_SIZE / WINDOW_SIZE);
-            let mut entries = self.sync_banks.fetch_outputs(window.start..window.end.min(anchor.note_count)).await?;
+            let window = get_window(page * PAGE_SIZE, anchor.note_count);
+            let mut entries = self.sync_banks.fetch_outputs(window.clone()).await?;
             entries.retain(|entry| self.state.expected_pages.contains(&(entry.position / PAGE_SIZE)));
             self.account.apply_expected_entries(&entries);
+            self.account.state.expected_pages.pop_first();
             self.account.state.expected_pages.retain(|page| !window.contains(&(page * PAGE_SIZE)));
         }
         Ok(())
@@ -217,13 +218,22 @@ impl Wallet {
         Ok(notes.entries)
     }
 
-    /// Fetches the paths of the notes that came without one, and saves the result of the sync.
+    /// Fetches the paths that payments' outputs lack, because they came without one or the context did not reach them.
+    async fn fetch_missing_paths(&mut self, anchor: &Anchor) -> Result<()> {
+        loop {
+            // The window of a registration or a deposit would point to the account, so only the cohort supplies its path.
+            let mut positions = self.select_notes_without_path();
+            positions.retain(|&position| position < anchor.note_count && !self.is_public_note(position));
+            if positions.is_empty() {
+                return Ok(());
+            }
+            self.fetch_notes(anchor, positions).await?;
+        }
+    }
+
+    /// Fetches the missing paths, and saves the result of the sync.
     async fn complete_paths(&mut self, anchor: &Anchor) -> Result<()> {
-        // The window of a registration or a deposit would point to the account, so only the cohort supplies its path.
-        let positions = self
-            .list_notes_without_path()
-            .filter(|&position| position < anchor.note_count && !self.is_public_note(position));
-        self.fetch_notes(anchor, positions.collect::<Vec<_>>()).await?;
+        self.fetch_missing_paths(anchor).await?;
         self.account.prune_paths();
         self.save_state()
     }
@@ -240,8 +250,8 @@ impl Wallet {
         while let scanned_count = self.state.scanned_note_count
             && scanned_count < note_count
         {
-            let start = round_start(scanned_count..note_count).start;
-            let end = note_count.min(start + WINDOW_SIZE);
+            let start = round_start(scanned_count..note_count).start.max(scanned_count / WINDOW_SIZE * WINDOW_SIZE);
+            let end = note_count.min((start / WINDOW_SIZE + 1) * WINDOW_SIZE);
             let entries = self.sync_banks.fetch_outputs(start..end).await?;
             self.account
                 .apply_scanned_entries(&entries[entries.partition_point(|entry| entry.position < scanned_count)..]);

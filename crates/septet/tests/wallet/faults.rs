@@ -5,7 +5,7 @@ use crate::gateway::{Behavior, Exchange};
 use crate::network::{HOME_BANK, Network};
 use crate::user::{User, select_after};
 use septet_api::endpoint::{PAYMENTS, PROVING_KEY, STATUS};
-use septet_api::reads::{ContextAnswer, ContextRead, ReadRequest, Share, Table, TableRead};
+use septet_api::reads::{ContextAnswer, ContextContent, ContextRead, ReadRequest, Share, Table, TableRead};
 use septet_api::{ErrorCode, encode_response};
 use septet_crypto::{AccountId, Amount, BankId, SpendingKey};
 use septet_ledger::Sequence;
@@ -84,12 +84,17 @@ async fn releases_notes_after_expiry() {
 
 const FALSE_ANSWER_COUNT: usize = 7;
 
-/// Returns a bank's current answer to a context read for the first window, with a share of `bits`.
+/// Returns a bank's current context with both its parameters and the paths for a share of `bits`.
 async fn fetch_context(network: &Network, bits: u8) -> ContextAnswer {
-    let read =
-        ContextRead { window_index: 0, share: Share::Bits(vec![bits]), min_note_count: 0, parameters_hash: None };
-    let request = ReadRequest { context: Some(read), tables: Vec::new() };
-    retry_until_ok(async || network.clients[HOME_BANK.to_index()].send_reads(&request).await).await.context.unwrap()
+    let fetch_content = async |content| {
+        let request = ReadRequest { context: Some(ContextRead { min_note_count: 0, content }), tables: Vec::new() };
+        retry_until_ok(async || network.clients[HOME_BANK.to_index()].send_reads(&request).await).await.context.unwrap()
+    };
+    let parameters = fetch_content(ContextContent::Parameters { known_hash: None }).await.parameters;
+    ContextAnswer {
+        parameters,
+        ..fetch_content(ContextContent::Paths { share: Share::Bits(vec![bits]), is_pinned: false }).await
+    }
 }
 
 fn replace_context(context: &ContextAnswer) -> Behavior {
@@ -118,7 +123,7 @@ fn choose_false_answer(index: usize, exchange: &Exchange, old_context: &ContextA
             response.tables.iter_mut().flat_map(|table| &mut table.rows).for_each(alter_result);
         })),
         _ => Behavior::EditReads(Box::new(|response| {
-            response.context.iter_mut().for_each(|context| alter_result(&mut context.path));
+            response.context.iter_mut().flat_map(|context| &mut context.paths).for_each(|(_, path)| alter_result(path));
             response.tables.iter_mut().flat_map(|table| &mut table.paths).for_each(alter_result);
         })),
     }
@@ -203,13 +208,17 @@ async fn answers_or_refuses_any_read() {
             0 => Table::Keys { bucket, slot_bits: rand::random_range(0..14) },
             1 => Table::Notes { bucket, note_count: draw_value() },
             2 => Table::Outputs { positions },
-            3 => Table::Change { sequence: Sequence(rand::random_range(0..300)), since_note_count: draw_value() },
+            3 => Table::Change {
+                sequence: Sequence(rand::random_range(0..300)),
+                since_note_count: draw_value(),
+                awaits_subtree: false,
+            },
             _ => Table::FreezeUpdate { since_version: rand::random(), known_root: None },
         };
         let share =
             if rand::random() { Share::Seed(rand::random()) } else { Share::Bits(vec![255; draw_value() as usize]) };
-        let window_index = [0, 1, 2, 1 << 28, u32::MAX][rand::random_range(0..5)];
-        let context = ContextRead { window_index, share: share.clone(), min_note_count: 0, parameters_hash: None };
+        let content = ContextContent::Paths { share: share.clone(), is_pinned: rand::random() };
+        let context = ContextRead { min_note_count: draw_value(), content };
         let request = ReadRequest { context: Some(context), tables: vec![TableRead { table, shares: vec![share] }] };
         let result = retry_until_ok(async || match client.send_reads(&request).await {
             Err(error) if error.get_code().is_some_and(ErrorCode::is_transient) => Err(error),
@@ -256,8 +265,9 @@ async fn handles_silent_overloaded_and_outdated_banks() {
 
     wait_until("the status is outdated", async || network.get_checkpoint().await.time_ms > old_time_ms + 30_000).await;
     let give_old_answer = move |exchange: &Exchange| match exchange.to_reads().and_then(|request| request.context) {
-        Some(read) if read.share.list_rows(1).is_empty() => {
-            replace_context(&ContextAnswer { path: Vec::new(), ..old_context.clone() })
+        Some(ContextRead { content: ContextContent::Paths { share, .. }, .. }) if share.list_rows(1).is_empty() => {
+            let paths = old_context.paths.iter().map(|&(note_count, _)| (note_count, Vec::new())).collect();
+            replace_context(&ContextAnswer { paths, ..old_context.clone() })
         }
         Some(_) => replace_context(&old_context),
         None => Behavior::Respond(encode_response(&old_status)),

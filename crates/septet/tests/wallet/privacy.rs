@@ -6,7 +6,7 @@ use crate::network::{HOME_BANK, Network};
 use crate::proxy::{Usernames, relay_connection};
 use crate::user::User;
 use septet_api::endpoint::PROVING_KEY;
-use septet_api::reads::{Share, Table};
+use septet_api::reads::{ContextContent, ContextRead, Share, Table};
 use septet_crypto::{AccountId, Amount, BankId, encode};
 use septet_ledger::Payment;
 use septet_wallet::{Instruction, Memo, PaymentId, generate_mnemonic_for_bank};
@@ -88,9 +88,10 @@ fn take_visible_requests(user: &User) -> BTreeSet<String> {
     let describe_request = |exchange: Exchange| match exchange.to_reads() {
         Some(mut request) => {
             let shares = request.tables.iter_mut().flat_map(|read| &mut read.shares);
-            shares
-                .chain(request.context.as_mut().map(|read| &mut read.share))
-                .for_each(|share| *share = Share::Seed([0; 32]));
+            shares.for_each(|share| *share = Share::Seed([0; 32]));
+            if let Some(ContextRead { content: ContextContent::Paths { share, .. }, .. }) = &mut request.context {
+                *share = Share::Seed([0; 32]);
+            }
             format!("{request:?}").replace(&format!("{:?}", Share::Seed([0; 32])), "Share")
         }
         None => exchange.path,
@@ -143,7 +144,6 @@ async fn sends_the_same_requests_for_every_account() {
     .await;
     assert_eq!(requests.len(), 1, "{requests:#?}");
 
-    // A restore also looks up the wallet's secret tags, whose prefixes point to no account.
     let requests = assert_equal_requests(&users, async |index, user| {
         user.delete_wallet().await;
         let report = user.run_command(&["restore", "--seed-file", "seed.txt"]).await;
@@ -153,7 +153,7 @@ async fn sends_the_same_requests_for_every_account() {
     assert!(requests.iter().all(|request| request.starts_with("ReadRequest")), "{requests:#?}");
 }
 
-/// The wallets' payments and notes are in different tiles of one window.
+/// The wallets receive in different tiles of one window, and pay at different times.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn hides_which_outputs_a_wallet_receives_and_spends() {
     let network = Network::start_with_notes(100_000).await;
@@ -170,10 +170,14 @@ async fn hides_which_outputs_a_wallet_receives_and_spends() {
 
     for user in &users {
         user.open_wallet().pay(&create_withdrawal(1)).await.unwrap();
-        network.commit_outputs(&[None; 300]).await;
+        user.create_requests(1).await;
+        network.commit_outputs(&[None; 600]).await;
     }
     network.wait_for_anchor().await;
-    assert_equal_requests(&users, async |_, user| {
+    let wallet_files = users.each_ref().map(|user| fs::read(user.get_path("septet-wallet/wallet.bin")).unwrap());
+    assert_equal_requests(&users, async |_, user| assert_eq!(user.sync_balance().await, "10.99")).await;
+    assert_equal_requests(&users, async |index, user| {
+        user.write_file("septet-wallet/wallet.bin", &wallet_files[index]);
         user.open_wallet().prepare_payment(&create_withdrawal(1_099)).await.unwrap();
     })
     .await;

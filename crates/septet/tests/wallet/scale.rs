@@ -74,16 +74,17 @@ async fn bounds_requests_and_bytes_on_a_large_ledger() {
     })
     .await;
     let byte_counts = [count_bytes(&payment), count_bytes(&sync)];
-    println!(
-        "{} requests and {} bytes to pay, {} and {} to sync",
-        payment.len(),
-        byte_counts[0],
-        sync.len(),
-        byte_counts[1]
-    );
+    for exchange in payment.iter().chain(&sync) {
+        println!(
+            "{} {:?}: {} + {} bytes",
+            exchange.path,
+            exchange.list_tables(),
+            exchange.body.len(),
+            exchange.response_size
+        );
+    }
     assert!(byte_counts[0] + byte_counts[1] < PAYMENT_BUDGET_BYTES, "{byte_counts:?}");
 
-    // Tags that are looked up from position 0 need prefixes.
     for user in [&payer, &payee] {
         let history = user.run_command(&["history"]).await;
         user.delete_wallet().await;

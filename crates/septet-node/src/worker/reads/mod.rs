@@ -1,10 +1,12 @@
 //! Answers wallets' private reads from cached tiles and pages, so that their cost falls on workers, not on the validator.
 
 mod cache;
+mod context;
+mod directories;
 mod tables;
 mod tags;
 
-use std::{num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use futures::{
     StreamExt as _, TryStreamExt as _,
@@ -13,25 +15,23 @@ use futures::{
 };
 use septet_api::{
     ApiError, ErrorCode,
-    reads::{
-        ContextAnswer, ContextRead, HashedTile, ReadRequest, ReadResponse, RowChunk, TileSet, get_window,
-        list_common_nodes, list_frontier_nodes, list_tiles,
-    },
+    reads::{HashedTile, ReadRequest, ReadResponse, RowChunk, TileSet, list_tiles},
 };
-use septet_crypto::{TILE_WIDTH, TREE_ARITY};
+use septet_crypto::TileId;
 use septet_ledger::{Checkpoint, view::GetTile};
 use septet_link::{Environment, run_blocking, run_with_timeout};
 use tokio::sync::Semaphore;
 
-use self::{cache::TileCache, tags::TagService};
+use self::{cache::TileCache, context::PathService, directories::Directories, tags::TagService};
 use super::{Worker, ledger_view::LedgerView};
 
 /// How long a read waits for the checkpoint that it needs. An idle ledger has one every second.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_millis(1_500);
 const DEFAULT_CACHE_MIB: NonZeroUsize = NonZeroUsize::new(1_024).unwrap();
-/// Half of the memory holds tiles of 11 KiB, and half holds pages of 85 KiB.
-const TILES_PER_MIB: NonZeroUsize = NonZeroUsize::new(46).unwrap();
-const PAGES_PER_MIB: NonZeroUsize = NonZeroUsize::new(6).unwrap();
+/// A quarter of the memory holds tiles of 11 KiB, a quarter holds pages of 85 KiB, and half holds directories.
+const TILES_PER_MIB: NonZeroUsize = NonZeroUsize::new(23).unwrap();
+const PAGES_PER_MIB: NonZeroUsize = NonZeroUsize::new(3).unwrap();
+const DIRECTORY_BYTES_PER_MIB: usize = 1 << 19;
 /// The validator scans keys slowly, so these queries must not take all calls from the worker.
 const MAX_CONCURRENT_SCANS: usize = 4;
 const MAX_OPEN_REQUESTS: usize = 8_192;
@@ -50,6 +50,8 @@ pub struct ReadService {
     tiles: TileCache<HashedTile>,
     /// The encoded entries of each leaf tile.
     pages: TileCache<RowChunk>,
+    paths: PathService,
+    directories: Directories,
     tags: TagService,
     request_permits: Semaphore,
     /// Contexts and changes have their own permits, so that no sync delays a payment.
@@ -65,6 +67,8 @@ impl ReadService {
         Self {
             tiles: TileCache::new("tiles", DEFAULT_CACHE_MIB.saturating_mul(TILES_PER_MIB)),
             pages: TileCache::new("pages", DEFAULT_CACHE_MIB.saturating_mul(PAGES_PER_MIB)),
+            paths: PathService::default(),
+            directories: Directories::new(DEFAULT_CACHE_MIB.get() * DIRECTORY_BYTES_PER_MIB),
             tags: TagService::default(),
             request_permits: Semaphore::new(MAX_OPEN_REQUESTS),
             payment_permits: Semaphore::new(MAX_CONCURRENT_LOADS),
@@ -77,6 +81,7 @@ impl ReadService {
     pub fn resize_caches(&self, size_mib: NonZeroUsize) {
         self.tiles.set_capacity(size_mib.saturating_mul(TILES_PER_MIB));
         self.pages.set_capacity(size_mib.saturating_mul(PAGES_PER_MIB));
+        self.directories.set_capacity(size_mib.get().saturating_mul(DIRECTORY_BYTES_PER_MIB));
     }
 }
 
@@ -89,29 +94,6 @@ impl<E: Environment> Worker<E> {
         Ok(ReadResponse { context, tables })
     }
 
-    async fn answer_context(&self, read: ContextRead) -> Result<ContextAnswer, ApiError> {
-        let view = self.wait_for_checkpoint(|checkpoint| checkpoint.anchor.note_count >= read.min_note_count).await?;
-        let Checkpoint { anchor, parameters_hash, .. } = *view.get_checkpoint();
-        let window = get_window(read.window_index.into());
-        let positions = window.start..window.end.min(anchor.note_count);
-        let _permit = self.reads.payment_permits.acquire().await;
-        let tiles =
-            self.load_tiles(positions.clone().step_by(TILE_WIDTH).chain([window.start]), anchor.note_count).await?;
-        let compute_answer = move || {
-            let group_count = positions.end.saturating_sub(positions.start).div_ceil(TREE_ARITY as u64);
-            let groups = read.share.list_rows(group_count as usize).into_iter();
-            let selected = groups.map(|index| positions.start + TREE_ARITY as u64 * index).collect();
-            ContextAnswer {
-                certified_checkpoint: view.status.certified_checkpoint.clone(),
-                parameters: (read.parameters_hash != Some(parameters_hash)).then(|| view.status.parameters.clone()),
-                frontier_nodes: tiles.get_nodes(&list_frontier_nodes(anchor.note_count)),
-                common_nodes: tiles.get_nodes(&list_common_nodes(&window, anchor.note_count)),
-                path: tiles.compute_result(&window, selected),
-            }
-        };
-        Ok(self.run_computation(compute_answer).await)
-    }
-
     /// Returns the first view whose checkpoint satisfies `condition`, or the newest after [`CHECKPOINT_TIMEOUT`].
     async fn wait_for_checkpoint(&self, condition: impl Fn(&Checkpoint) -> bool) -> Result<Arc<LedgerView>, ApiError> {
         self.ledger.get_current_view().ok_or(ErrorCode::Unavailable)?;
@@ -122,6 +104,10 @@ impl<E: Environment> Worker<E> {
 
     /// Loads the frontier and the paths of `positions`, in the tree of `note_count` notes.
     async fn load_tiles(&self, positions: impl IntoIterator<Item = u64>, note_count: u64) -> Result<TileSet, ApiError> {
+        self.load_tile_set(list_tiles(positions, note_count)).await
+    }
+
+    async fn load_tile_set(&self, tile_ids: BTreeSet<TileId>) -> Result<TileSet, ApiError> {
         let load_tile = |tile| async move {
             let load = async {
                 let nodes = self.answer_query(GetTile(tile)).await?;
@@ -129,7 +115,7 @@ impl<E: Environment> Worker<E> {
             };
             Ok::<_, ApiError>((tile, self.reads.tiles.get_or_load(tile, load).await?))
         };
-        Ok(run_loads(list_tiles(positions, note_count).into_iter().map(load_tile)).await?.into_iter().collect())
+        Ok(run_loads(tile_ids.into_iter().map(load_tile)).await?.into_iter().collect())
     }
 
     async fn run_computation<T: Send + 'static>(&self, compute: impl FnOnce() -> T + Send + 'static) -> T {

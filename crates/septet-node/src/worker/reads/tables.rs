@@ -4,15 +4,12 @@ use std::{ops::Range, sync::Arc};
 
 use septet_api::{
     ApiError, ErrorCode,
-    reads::{
-        ChangeRow, MAX_PUBLIC_ROWS, RowChunk, RowTable, Share, Table, TableAnswer, TableRead, build_directory,
-        list_common_nodes,
-    },
+    reads::{ChangeRow, MAX_PUBLIC_ROWS, RowChunk, RowTable, Share, Table, TableAnswer, TableRead, list_common_nodes},
 };
 use septet_crypto::{TILE_WIDTH, TileId, encode};
 use septet_ledger::{
     Checkpoint, Sequence,
-    view::{BucketEntry, BucketKeys, GetBucket, GetBucketKeys, GetFreezeUpdate, GetNotePosition},
+    view::{BucketEntry, GetBucket, GetFreezeUpdate, GetNotePosition},
 };
 use septet_link::Environment;
 
@@ -22,7 +19,7 @@ use crate::worker::Worker;
 const PAGE_SIZE: u64 = TILE_WIDTH as u64;
 
 fn compute_answer(table: &RowTable, shares: &[Share]) -> TableAnswer {
-    let rows = shares.iter().map(|share| table.compute_result(share)).collect();
+    let rows = table.compute_results(shares);
     TableAnswer { root: table.get_root(), rows, common_nodes: Vec::new(), paths: Vec::new() }
 }
 
@@ -45,20 +42,25 @@ impl<E: Environment> Worker<E> {
         if !is_certified(&table, &checkpoint) {
             return Err(ErrorCode::NotCertified.into());
         }
+        // A change can wait for a later checkpoint, during which it must hold no permit.
         let is_for_payment = matches!(table, Table::Change { .. } | Table::FreezeUpdate { .. });
+        let change_position = match table {
+            Table::Change { sequence, since_note_count, awaits_subtree } => {
+                self.wait_for_change(sequence, since_note_count, awaits_subtree).await?
+            }
+            _ => 0,
+        };
         let _permit =
             if is_for_payment { &self.reads.payment_permits } else { &self.reads.sync_permits }.acquire().await;
         let row = match table {
             Table::Keys { bucket, slot_bits } => {
-                let start = bucket.positions.start;
-                let keys = self.load_keys(bucket).await?;
-                let compute = move || compute_answer(&build_directory(keys, start, slot_bits, shares.len()), &shares);
-                return Ok(self.run_computation(compute).await);
+                let table = self.load_directory(bucket, slot_bits).await?;
+                return Ok(self.run_computation(move || compute_answer(&table, &shares)).await);
             }
             Table::Notes { bucket, note_count } => return self.answer_notes(bucket, note_count, shares).await,
             Table::Outputs { positions } => self.load_outputs(positions).await?,
-            Table::Change { sequence, since_note_count } => {
-                encode(&self.load_change(sequence, since_note_count).await?)
+            Table::Change { since_note_count, awaits_subtree, .. } => {
+                encode(&self.load_change(change_position, since_note_count, awaits_subtree).await?)
             }
             Table::FreezeUpdate { known_root, .. } if known_root == Some(checkpoint.freeze_root) => encode(&None::<()>),
             Table::FreezeUpdate { since_version, .. } => {
@@ -97,11 +99,6 @@ impl<E: Environment> Worker<E> {
             }
         };
         Ok(self.run_computation(compute).await)
-    }
-
-    async fn load_keys(&self, bucket: GetBucket) -> Result<BucketKeys, ApiError> {
-        let _permit = self.reads.scan_permits.acquire().await;
-        self.answer_query(GetBucketKeys(bucket)).await
     }
 
     /// Loads one row for each position from the start of the page of `positions.start` to `positions.end`.
@@ -145,7 +142,13 @@ impl<E: Environment> Worker<E> {
         Ok(entries)
     }
 
-    async fn load_change(&self, sequence: Sequence, since_note_count: u64) -> Result<ChangeRow, ApiError> {
+    /// Returns the position of the outputs of the payment with `sequence`, once the ledger has all nodes of its row.
+    async fn wait_for_change(
+        &self,
+        sequence: Sequence,
+        since_note_count: u64,
+        awaits_subtree: bool,
+    ) -> Result<u64, ApiError> {
         let position =
             self.answer_query(GetNotePosition(sequence)).await?.filter(|&position| position >= since_note_count);
         let position = position.ok_or_else(|| {
@@ -154,7 +157,23 @@ impl<E: Environment> Worker<E> {
                 format!("entry {sequence} is no payment after note {since_note_count}"),
             )
         })?;
-        let tiles = self.load_tiles([since_note_count - 1, position, position + 1], position + 2).await?;
-        Ok(ChangeRow { position, nodes: tiles.get_nodes(&ChangeRow::list_nodes(position, since_note_count)) })
+        let is_certified =
+            |checkpoint: &Checkpoint| checkpoint.note_count >= ChangeRow::get_note_count(position, awaits_subtree);
+        let view = self.wait_for_checkpoint(is_certified).await?;
+        if is_certified(view.get_checkpoint()) { Ok(position) } else { Err(ErrorCode::NotCertified.into()) }
+    }
+
+    async fn load_change(
+        &self,
+        position: u64,
+        since_note_count: u64,
+        awaits_subtree: bool,
+    ) -> Result<ChangeRow, ApiError> {
+        let note_count = ChangeRow::get_note_count(position, awaits_subtree);
+        let tiles = self.load_tiles([since_note_count - 1, position, position + 1], note_count).await?;
+        Ok(ChangeRow {
+            position,
+            nodes: tiles.get_nodes(&ChangeRow::list_nodes(position, since_note_count, note_count)),
+        })
     }
 }
