@@ -113,6 +113,10 @@ impl ReleaseData {
         self.run(&format!("wallet pay {} --wallet payee", get_text(&request, "request")));
         assert_eq!([self.sync_balance("payer"), self.sync_balance("payee")], ["190.00", "5.00"]);
         self.assert_fails(&format!("wallet pay {} --amount 1 --wallet frozen", get_text(&payer, "address")), "frozen");
+        fs::write(self.directory.path().join("seed.txt"), get_text(&payer, "seed_phrase")).unwrap();
+        let report = self.run("wallet restore --seed-file seed.txt --network devnet/network.json --wallet restored");
+        assert_eq!(report["balance"]["available"], "190.00");
+        assert_eq!(self.run("wallet history --wallet restored"), self.run("wallet history --wallet payer"));
     }
 
     /// Repeats the deposits around the crash. Each must be credited once, whether or not it had committed.
