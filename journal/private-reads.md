@@ -3,7 +3,8 @@
 **Problem.** A payment and its receipt took 24 requests and 21 connections, and those reads were where privacy leaked:
 a leaf tile could name an account, a bucket hid a tag among 16 outputs, and a cohort had 1,500 accounts. Each leak had its own
 special case, and two colluding banks defeated the division of banks that most of them relied on. Calculated figures assume
-25 million accounts, 3,000 payments/s, three syncs a day and one deposit per account and month.
+25 million accounts, 3,000 payments/s, three syncs a day and one deposit per account and month. [Unlinkable reads](unlinkable-reads.md) later replaced the context's
+window and the tags' prefixes.
 
 ## What a wallet needs
 
