@@ -1,33 +1,25 @@
 //! The HTTP client of one worker.
 
-use std::{
-    error::Error,
-    iter,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::Duration,
-};
+use std::{fmt, sync::Arc, time::Duration};
 
+use bytes::Bytes;
+use http_body_util::BodyExt as _;
+use hyper::{Method, Request, body::Body as _, header::CONTENT_TYPE};
 use parking_lot::Mutex;
-use reqwest::{Certificate, Client, RequestBuilder, Response, header::CONTENT_TYPE, redirect};
 use septet_crypto::Digest;
 use septet_ledger::{CommitCertificate, NoteTag, Payment, view::CommittedOperation};
-use url::{Host, Url};
+use tokio::time::timeout;
 
 use crate::{
     ClientError, HealthyBanks, WalletQuery,
-    endpoint::{self, BINARY_MEDIA_TYPE},
+    endpoint::{self, BINARY_MEDIA_TYPE, Endpoint},
     format_submission_path,
-    proxy::{create_proxy, refuses_credentials},
     reads::{ReadRequest, ReadResponse},
     response::{decode_error, decode_response},
+    transport::{Connection, Dialer, Route, convert_transport_error, create_dialer},
 };
 
 const PROVING_KEY_TIMEOUT: Duration = Duration::from_secs(600);
-/// Allows two lost SYN packets. A proxy has no such limit, because Tor can take longer to build a circuit.
-const DIRECT_CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// How a client reaches banks. Proxy settings in the environment are ignored.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,45 +41,52 @@ impl Default for ClientOptions {
     }
 }
 
-/// A client of one worker's wallet API. It connects on demand, and clones share the connections.
+/// A client of one worker's wallet API. It connects on demand, and clones share the connection.
 ///
 /// A bank can link the requests of one client. Two clients share no connection, TLS session or proxy credentials.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct ApiClient(Arc<ClientState>);
 
-#[derive(Debug)]
 struct ClientState {
-    base_url: Url,
-    options: ClientOptions,
-    /// The pool with proxy credentials, and the one without.
-    connection_pools: [OnceLock<Result<Client, ClientError>>; 2],
-    omits_credentials: AtomicBool,
+    connection: Connection,
+    timeout: Duration,
     healthy_banks: Mutex<Option<HealthyBanks>>,
+}
+
+impl fmt::Debug for ApiClient {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("ApiClient").field(&self.get_url()).finish()
+    }
 }
 
 impl ApiClient {
     /// Creates a client of the worker at `base_url`, such as `https://wallet.bank.example`.
     pub fn new(base_url: &str, options: &ClientOptions) -> Result<Self, ClientError> {
-        let create_error = |cause| ClientError::Configuration(format!("the bank URL {base_url:?} {cause}"));
-        let url = Url::parse(base_url).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-        let url = url.ok_or_else(|| create_error("is not an http or https URL"))?;
-        if options.proxy_address.is_none() && !options.allow_direct_connection && !is_loopback(&url) {
-            return Err(create_error("is not a loopback address: set a SOCKS5 proxy, or allow direct connections"));
-        }
-        options.proxy_address.as_deref().map(|address| create_proxy(address, false)).transpose()?;
-        options.root_certificates.as_deref().map(parse_certificates).transpose()?;
-        Ok(Self(Arc::new(ClientState {
-            base_url: url,
-            options: options.clone(),
-            connection_pools: Default::default(),
-            omits_credentials: AtomicBool::new(false),
-            healthy_banks: Mutex::default(),
-        })))
+        Self::with_dialer(base_url, options, create_dialer(options.proxy_address.as_deref())?)
+    }
+
+    /// Like [`Self::new`], with the streams of `dialer`.
+    pub fn with_dialer(base_url: &str, options: &ClientOptions, dialer: Arc<dyn Dialer>) -> Result<Self, ClientError> {
+        Ok(Self::from_route(Route::new(base_url, options, dialer)?.into(), options.timeout))
+    }
+
+    fn from_route(route: Arc<Route>, timeout: Duration) -> Self {
+        Self(Arc::new(ClientState { connection: Connection::new(route), timeout, healthy_banks: Mutex::default() }))
+    }
+
+    /// Returns another client of the same worker, which the bank cannot link to this one.
+    pub fn isolate_connection(&self) -> Self {
+        Self::from_route(self.0.connection.route.clone(), self.0.timeout)
     }
 
     /// Returns the base URL, without a trailing slash.
     pub fn get_url(&self) -> &str {
-        self.0.base_url.as_str().trim_end_matches('/')
+        self.0.connection.route.get_url()
+    }
+
+    /// Connects ahead of the first request, and sends none.
+    pub async fn open_connection(&self) -> Result<(), ClientError> {
+        self.run_with_timeout(self.0.timeout, self.0.connection.open()).await
     }
 
     /// Submits `payment` and returns its unverified certificate. Submitting again, to any bank, is always safe.
@@ -97,18 +96,12 @@ impl ApiClient {
 
     /// Like [`Self::submit_payment`], but the bank starts `payment` only if no other bank has within `hold`.
     pub async fn submit_with_hold(&self, payment: &Payment, hold: Duration) -> Result<CommitCertificate, ClientError> {
-        let url = format!("{}{}", self.get_url(), format_submission_path(hold));
-        let build_request =
-            |pool: Client| pool.post(&url).header(CONTENT_TYPE, BINARY_MEDIA_TYPE).body(payment.to_bytes());
-        let response = self.send_request(build_request).await?;
-        decode_response(200, &read_body(response, endpoint::PAYMENTS.max_response_bytes, |_, _| {}).await?)
+        self.call_endpoint(&endpoint::PAYMENTS, &format_submission_path(hold), Some(payment.to_bytes())).await
     }
 
     /// Returns the bank's unverified answer to `query`.
     pub async fn send_query<Q: WalletQuery>(&self, query: &Q) -> Result<Q::Output, ClientError> {
-        let url = format!("{}{}", self.get_url(), query.to_path());
-        let response = self.send_request(|pool| pool.get(&url)).await?;
-        decode_response(200, &read_body(response, Q::ENDPOINT.max_response_bytes, |_, _| {}).await?)
+        self.call_endpoint(&Q::ENDPOINT, &query.to_path(), None).await
     }
 
     /// Returns the banks that the worker reported as healthy in its latest response with such a report.
@@ -118,18 +111,12 @@ impl ApiClient {
 
     /// Returns the bank's unverified part of private reads.
     pub async fn send_reads(&self, request: &ReadRequest) -> Result<ReadResponse, ClientError> {
-        let url = format!("{}{}", self.get_url(), endpoint::READS.path);
-        let build_request =
-            |pool: Client| pool.post(&url).header(CONTENT_TYPE, BINARY_MEDIA_TYPE).body(request.to_bytes());
-        let response = self.send_request(build_request).await?;
-        decode_response(200, &read_body(response, endpoint::READS.max_response_bytes, |_, _| {}).await?)
+        self.call_endpoint(&endpoint::READS, endpoint::READS.path, Some(request.to_bytes())).await
     }
 
     /// Returns the bank's unverified recent operations with `tag`, for which it waits up to ten seconds.
     pub async fn wait_for_tag(&self, tag: &NoteTag) -> Result<Vec<CommittedOperation>, ClientError> {
-        let url = format!("{}{}{tag}", self.get_url(), endpoint::TAG.get_prefix());
-        let response = self.send_request(|pool| pool.get(&url)).await?;
-        decode_response(200, &read_body(response, endpoint::TAG.max_response_bytes, |_, _| {}).await?)
+        self.call_endpoint(&endpoint::TAG, &format!("{}{tag}", endpoint::TAG.get_prefix()), None).await
     }
 
     /// Downloads a proving key, which the caller checks against `hash`.
@@ -140,100 +127,64 @@ impl ApiClient {
         hash: &Digest,
         report_progress: impl FnMut(u64, Option<u64>),
     ) -> Result<Vec<u8>, ClientError> {
-        let url = format!("{}{}{hash}", self.get_url(), endpoint::PROVING_KEY.get_prefix());
-        let build_request = |pool: Client| pool.get(&url).timeout(PROVING_KEY_TIMEOUT);
-        let response = self.send_request(build_request).await?;
-        read_body(response, endpoint::PROVING_KEY.max_response_bytes, report_progress).await
+        let path = format!("{}{hash}", endpoint::PROVING_KEY.get_prefix());
+        let download = self.fetch_body(&endpoint::PROVING_KEY, &path, None, report_progress);
+        self.run_with_timeout(PROVING_KEY_TIMEOUT, download).await
     }
 
-    /// Sends a request, without proxy credentials if the proxy supports no authentication. Tor always accepts them.
-    async fn send_request(&self, build_request: impl Fn(Client) -> RequestBuilder) -> Result<Response, ClientError> {
-        loop {
-            let omits_credentials = self.0.omits_credentials.load(Ordering::Relaxed);
-            let request = build_request(self.get_connection_pool(omits_credentials)?);
-            match request.send().await.map_err(convert_error) {
-                Err(ClientError::Connection(_))
-                    if !omits_credentials && self.has_proxy_without_authentication().await =>
-                {
-                    self.0.omits_credentials.store(true, Ordering::Relaxed);
-                }
-                Ok(response) => {
-                    if let Some(banks) = HealthyBanks::from_headers(response.headers()) {
-                        *self.0.healthy_banks.lock() = Some(banks);
-                    }
-                    return Ok(response);
-                }
-                Err(error) => return Err(error),
+    /// Sends a POST with `body`, or a GET without one, and decodes the response.
+    async fn call_endpoint<T: borsh::BorshDeserialize>(
+        &self,
+        endpoint: &Endpoint,
+        path: &str,
+        body: Option<Vec<u8>>,
+    ) -> Result<T, ClientError> {
+        let download = self.fetch_body(endpoint, path, body, |_, _| {});
+        decode_response(200, &self.run_with_timeout(self.0.timeout, download).await?)
+    }
+
+    /// Returns the body of a response with status 200. A redirect is an error, so that no bank chooses a host to contact.
+    async fn fetch_body(
+        &self,
+        endpoint: &Endpoint,
+        path: &str,
+        body: Option<Vec<u8>>,
+        mut report_progress: impl FnMut(u64, Option<u64>),
+    ) -> Result<Vec<u8>, ClientError> {
+        let mut request = Request::builder().uri(format!("{}{path}", self.get_url()));
+        if body.is_some() {
+            request = request.method(Method::POST).header(CONTENT_TYPE, BINARY_MEDIA_TYPE);
+        }
+        let request = request.body(Bytes::from(body.unwrap_or_default()).into());
+        let request = request.map_err(|error| ClientError::Configuration(error.to_string()))?;
+        let response = self.run_with_timeout(self.0.timeout, self.0.connection.send_request(request)).await?;
+        let (head, mut frames) = response.into_parts();
+        if let Some(banks) = HealthyBanks::from_headers(&head.headers) {
+            *self.0.healthy_banks.lock() = Some(banks);
+        }
+        let (size_limit, total_size, mut bytes) = (endpoint.max_response_bytes, frames.size_hint().exact(), Vec::new());
+        while let next_frame = async { frames.frame().await.transpose().map_err(convert_transport_error) }
+            && let Some(frame) = self.run_with_timeout(self.0.timeout, next_frame).await?
+        {
+            let chunk = frame.into_data().unwrap_or_default();
+            if bytes.len() + chunk.len() > size_limit {
+                return Err(ClientError::InvalidResponse(format!("the body exceeds {size_limit} bytes")));
             }
+            bytes.extend_from_slice(&chunk);
+            report_progress(bytes.len() as u64, total_size);
         }
+        if head.status == 200 { Ok(bytes) } else { Err(decode_error(head.status.as_u16(), &bytes)) }
     }
 
-    async fn has_proxy_without_authentication(&self) -> bool {
-        let ClientOptions { proxy_address: Some(address), timeout, .. } = &self.0.options else { return false };
-        matches!(tokio::time::timeout(*timeout, refuses_credentials(address)).await, Ok(Ok(true)))
+    /// A timeout also discards the connection, which may have broken silently.
+    async fn run_with_timeout<T>(
+        &self,
+        time_limit: Duration,
+        future: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<T, ClientError> {
+        timeout(time_limit, future).await.unwrap_or_else(|_| {
+            self.0.connection.discard();
+            Err(ClientError::Transport("operation timed out".to_owned()))
+        })
     }
-
-    fn get_connection_pool(&self, omits_credentials: bool) -> Result<Client, ClientError> {
-        let pool = &self.0.connection_pools[usize::from(omits_credentials)];
-        pool.get_or_init(|| self.create_connection_pool(omits_credentials)).clone()
-    }
-
-    fn create_connection_pool(&self, omits_credentials: bool) -> Result<Client, ClientError> {
-        let ClientState { base_url, options, .. } = &*self.0;
-        // A redirect would let a bank choose another host for the client to contact.
-        let mut builder = Client::builder().no_proxy().redirect(redirect::Policy::none());
-        builder = match &options.proxy_address {
-            Some(address) => builder.proxy(create_proxy(address, omits_credentials)?),
-            None => builder.connect_timeout(DIRECT_CONNECT_TIMEOUT),
-        };
-        if let Some(pem) = &options.root_certificates {
-            builder = builder.tls_certs_only(parse_certificates(pem)?);
-        } else if base_url.scheme() == "http" {
-            // Avoids reading the system's certificates.
-            builder = builder.tls_certs_only([]);
-        }
-        let client = builder.timeout(options.timeout).read_timeout(options.timeout).build();
-        client.map_err(|error| ClientError::Configuration(describe_root_cause(&error)))
-    }
-}
-
-fn is_loopback(url: &Url) -> bool {
-    match url.host() {
-        Some(Host::Ipv4(address)) => address.is_loopback(),
-        Some(Host::Ipv6(address)) => address.is_loopback(),
-        host => host == Some(Host::Domain("localhost")),
-    }
-}
-
-fn parse_certificates(pem: &[u8]) -> Result<Vec<Certificate>, ClientError> {
-    let certificates = Certificate::from_pem_bundle(pem).ok().filter(|certificates| !certificates.is_empty());
-    certificates.ok_or_else(|| ClientError::Configuration("the root certificates are not in PEM format".to_owned()))
-}
-
-/// The outer errors name the URL, which can contain a nullifier.
-fn describe_root_cause(error: &(dyn Error + 'static)) -> String {
-    iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error).to_string()
-}
-
-fn convert_error(error: reqwest::Error) -> ClientError {
-    let cause = describe_root_cause(&error);
-    if error.is_connect() { ClientError::Connection(cause) } else { ClientError::Transport(cause) }
-}
-
-/// Returns the body of a response with status 200.
-async fn read_body(
-    mut response: Response,
-    size_limit: usize,
-    mut report_progress: impl FnMut(u64, Option<u64>),
-) -> Result<Vec<u8>, ClientError> {
-    let (status, total_size) = (response.status().as_u16(), response.content_length());
-    let mut body = Vec::new();
-    while let Some(chunk) = response.chunk().await.map_err(convert_error)? {
-        if body.len() + chunk.len() > size_limit {
-            return Err(ClientError::InvalidResponse(format!("the body exceeds {size_limit} bytes")));
-        }
-        body.extend_from_slice(&chunk);
-        report_progress(body.len() as u64, total_size);
-    }
-    if status == 200 { Ok(body) } else { Err(decode_error(status, &body)) }
 }

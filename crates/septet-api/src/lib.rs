@@ -7,11 +7,11 @@ mod client;
 pub mod endpoint;
 mod error;
 mod openapi;
-mod proxy;
 mod query;
 pub mod reads;
 mod response;
 mod submission;
+pub mod transport;
 
 pub use client::{ApiClient, ClientOptions};
 pub use error::{ApiError, ClientError, ErrorCode};

@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr, time::Duration};
 
-use reqwest::header::HeaderMap;
+use hyper::header::HeaderMap;
 use septet_crypto::{BANK_COUNT, BankId, Nullifier};
 
 use crate::{ApiError, ErrorCode, endpoint};

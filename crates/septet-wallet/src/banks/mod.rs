@@ -12,6 +12,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use schedule::{Attempt, RequestKind};
+use septet_api::transport::{Dialer, create_dialer};
 use septet_api::{ApiClient, ClientError, ClientOptions};
 use septet_crypto::{BANK_COUNT, BankId, MAX_FAULTY_BANKS, QUORUM};
 use septet_ledger::{Genesis, NetworkFile};
@@ -82,23 +83,16 @@ pub struct Banks {
 impl Banks {
     /// Creates a session, which connects on demand.
     pub fn new(network: Arc<NetworkFile>, settings: ConnectionSettings) -> Result<Self> {
-        let has_url = |bank: &BankId| !network.wallet_urls[bank.to_index()].is_empty();
-        let mut preference: Vec<_> = BankId::ALL.into_iter().filter(has_url).collect();
-        preference.shuffle(&mut rand::rng());
-        Ok(Self {
-            workers: Self::create_workers(&network, &settings)?,
-            preference: Arc::new(Mutex::new(preference)),
-            failed_groups: Arc::default(),
-            delay_handler: Arc::new(|_| {}),
-            network,
-            settings,
-        })
+        let dialer = create_dialer(settings.proxy_address.as_deref()).map_err(WalletError::from_invalid_input)?;
+        Self::with_dialer(network, settings, dialer)
     }
 
-    fn create_workers(
-        network: &NetworkFile,
-        settings: &ConnectionSettings,
-    ) -> Result<Arc<[Mutex<VecDeque<ApiClient>>]>> {
+    /// Like [`Self::new`], with the streams of `dialer`.
+    pub fn with_dialer(
+        network: Arc<NetworkFile>,
+        settings: ConnectionSettings,
+        dialer: Arc<dyn Dialer>,
+    ) -> Result<Self> {
         let create_clients = |index: usize| {
             let options = ClientOptions {
                 proxy_address: settings.proxy_address.clone(),
@@ -106,19 +100,44 @@ impl Banks {
                 root_certificates: network.tls_certificates[index].clone().map(String::into_bytes),
                 ..ClientOptions::default()
             };
-            let mut urls = network.wallet_urls[index].clone();
-            urls.shuffle(&mut rand::rng());
-            urls.iter().map(|url| ApiClient::new(url, &options)).collect::<Result<_, _>>().map(Mutex::new)
+            network.wallet_urls[index].iter().map(|url| ApiClient::with_dialer(url, &options, dialer.clone())).collect()
         };
-        (0..BANK_COUNT).map(create_clients).collect::<Result<_, _>>().map_err(WalletError::from_invalid_input)
+        let workers: Result<Vec<_>, _> = (0..BANK_COUNT).map(create_clients).collect();
+        let workers = workers.map_err(WalletError::from_invalid_input)?;
+        Ok(Self::from_clients(network, settings, workers, Arc::new(|_| {})))
+    }
+
+    /// Puts the banks, and the `workers` of each, in a random order.
+    fn from_clients(
+        network: Arc<NetworkFile>,
+        settings: ConnectionSettings,
+        mut workers: Vec<Vec<ApiClient>>,
+        delay_handler: DelayHandler,
+    ) -> Self {
+        let mut preference: Vec<_> =
+            BankId::ALL.into_iter().filter(|bank| !workers[bank.to_index()].is_empty()).collect();
+        preference.shuffle(&mut rand::rng());
+        workers.iter_mut().for_each(|clients| clients.shuffle(&mut rand::rng()));
+        Self {
+            workers: workers.into_iter().map(|clients| Mutex::new(clients.into())).collect(),
+            preference: Arc::new(Mutex::new(preference)),
+            failed_groups: Arc::default(),
+            delay_handler,
+            network,
+            settings,
+        }
     }
 
     /// Returns a session that shares no connection, proxy circuit or choice of banks with this one.
     pub fn isolate_connections(&self) -> Result<Self> {
-        Ok(Self {
-            delay_handler: self.delay_handler.clone(),
-            ..Self::new(self.network.clone(), self.settings.clone())?
-        })
+        let workers =
+            self.workers.iter().map(|clients| clients.lock().iter().map(ApiClient::isolate_connection).collect());
+        Ok(Self::from_clients(
+            self.network.clone(),
+            self.settings.clone(),
+            workers.collect(),
+            self.delay_handler.clone(),
+        ))
     }
 
     pub(crate) fn get_genesis(&self) -> &Genesis {

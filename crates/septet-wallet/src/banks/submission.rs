@@ -6,7 +6,7 @@ use crate::{
     settlement::{RETRY_TIMEOUT, rank_banks, settle_payment},
 };
 use parking_lot::Mutex;
-use septet_api::{ApiClient, ApiError, select_entry_worker};
+use septet_api::{ApiClient, ApiError, ClientError, select_entry_worker};
 use septet_crypto::BankId;
 use septet_ledger::{CommitCertificate, Payment};
 use std::time::Duration;
@@ -20,25 +20,42 @@ impl Banks {
     pub async fn submit_payment(&self, payment: &Payment) -> Result<Result<CommitCertificate, ApiError>> {
         let failures = Mutex::new(Failures::default());
         let submit = async |bank: BankId, hold| {
-            let request = |_, client: ApiClient| async move {
-                let certificate = client.submit_with_hold(payment, hold).await?;
+            let verify = |certificate: CommitCertificate| {
                 certificate.verify(&self.network.genesis, &payment.body.compute_hash()).map_err(reject_response)?;
                 Ok(certificate)
             };
             failures.lock().record_attempt(Attempt::from(bank));
-            let (_, result) = self.call_bank(Attempt::from(bank), &request).await;
+            let result = self.submit_to_bank(bank, payment, hold, verify).await;
             failures.lock().record_result(bank, result.as_ref().err());
             result
         };
+        tokio::select! {
+            result = settle_payment(self.rank_entry_banks(payment), RETRY_TIMEOUT, &submit) => Ok(result),
+            error = self.wait_until_unavailable(&failures) => Err(error),
+        }
+    }
+
+    /// Returns the banks in the order in which [`Self::submit_payment`] uses them for `payment`.
+    pub fn rank_entry_banks(&self, payment: &Payment) -> Vec<BankId> {
         let mut banks = self.preference.lock().clone();
         let reports = banks.iter().map(|bank| self.workers[bank.to_index()].lock()[0].get_healthy_banks());
         let reports = Vec::from_iter(reports.flatten());
         rank_banks(&mut banks, &reports);
         banks.iter().for_each(|&bank| self.prefer_entry_worker(bank, payment));
-        tokio::select! {
-            result = settle_payment(banks, RETRY_TIMEOUT, &submit) => Ok(result),
-            error = self.wait_until_unavailable(&failures) => Err(error),
-        }
+        banks
+    }
+
+    /// Makes one attempt of [`Self::submit_payment`], and returns the result of `verify` for the bank's certificate.
+    pub async fn submit_to_bank<T>(
+        &self,
+        bank: BankId,
+        payment: &Payment,
+        hold: Duration,
+        verify: impl Fn(CommitCertificate) -> Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
+        let verify = &verify;
+        let request = |_, client: ApiClient| async move { verify(client.submit_with_hold(payment, hold).await?) };
+        self.call_bank(Attempt::from(bank), &request).await.1
     }
 
     /// Makes the next call of `bank` go to the worker that sees other banks' batches with `payment`.
