@@ -12,6 +12,7 @@ mod secrets;
 mod setup;
 mod staged_keys;
 mod template;
+mod wallet_tls;
 
 pub use archive_config::{ArchiveConfig, S3Config, S3Credentials};
 pub use bank_config::{
@@ -26,3 +27,4 @@ pub use readiness::{list_readiness_problems, require_incoming_connections, set_r
 pub use secrets::{SecretName, SecretStore, Seed};
 pub use septet_address::{Host, PeerAddress};
 pub use setup::{DescriptorFile, create_bank, join_as_successor, join_consortium};
+pub use wallet_tls::create_bank_with_tls;

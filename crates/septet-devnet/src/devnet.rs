@@ -4,7 +4,8 @@ use anyhow::{Result, anyhow};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use septet_config::{
-    BankAddresses, BankDirectory, BankLayout, DescriptorFile, PeerAddress, create_bank, files, join_consortium,
+    BankAddresses, BankDirectory, BankLayout, DescriptorFile, PeerAddress, create_bank, create_bank_with_tls, files,
+    join_consortium,
 };
 use septet_crypto::{Amount, BANK_COUNT, BankId};
 use septet_ledger::{CircuitParameters, Currency, Genesis, GenesisContent, NetworkFile, TestNetwork};
@@ -25,6 +26,8 @@ pub struct DevnetOptions<'a> {
     pub proving_key: Option<&'a ProvingKey>,
     /// Derives every key from this public number, so that the machines of a benchmark create the same network.
     pub seed: Option<u64>,
+    /// Whether the workers serve wallets with TLS, as those of a production network do.
+    pub has_wallet_tls: bool,
     /// Changes the default genesis.
     pub edit_genesis: Box<dyn FnOnce(&mut GenesisContent) + 'a>,
     /// Maps (calling bank, another bank, that bank's address) to the address to dial, such as a proxy's.
@@ -38,6 +41,7 @@ impl<'a> DevnetOptions<'a> {
             layouts,
             proving_key: Some(proving_key),
             seed: None,
+            has_wallet_tls: false,
             edit_genesis: Box::new(|_| {}),
             map_address: Box::new(|_, _, address| address),
         }
@@ -88,11 +92,12 @@ fn format_console_url(BankDirectory { config, .. }: &BankDirectory) -> String {
 impl Devnet {
     /// Generates the banks' keys, the genesis and the banks' initial disks in `path`.
     pub fn create(path: &Path, options: DevnetOptions) -> Result<Self> {
-        let DevnetOptions { layouts, proving_key, seed, edit_genesis, mut map_address } = options;
+        let DevnetOptions { layouts, proving_key, seed, has_wallet_tls, edit_genesis, mut map_address } = options;
         let mut rng = seed.map_or_else(|| ChaCha20Rng::from_rng(&mut rand::rng()), ChaCha20Rng::seed_from_u64);
         let create_member = |mut layout: BankLayout| {
             layout.config.console.maker_daily_limit.get_or_insert(ISSUANCE_LIMIT);
             let bank = layout.config.bank;
+            let create_bank = if has_wallet_tls { create_bank_with_tls } else { create_bank };
             create_bank(&get_bank_path(path, bank), &format!("Bank {bank}"), layout, &mut rng)
         };
         let members: Vec<_> = layouts.into_iter().map(create_member).collect::<Result<_>>()?;
@@ -123,8 +128,8 @@ impl Devnet {
         files::write_json(&path.join("genesis.json"), &genesis)?;
         // Written last: its presence marks a complete devnet.
         let network = NetworkFile {
+            tls_certificates: members.each_ref().map(|member| member.tls_certificate.clone()),
             wallet_urls: members.map(|member| member.wallet_urls),
-            tls_certificates: Default::default(),
             genesis,
         };
         files::write_json(&path.join(NETWORK_FILE), &network)?;

@@ -43,6 +43,7 @@ pub fn create_devnet<'a>(
     edit_options: impl FnOnce(&mut DevnetOptions<'a>),
 ) -> Devnet {
     let mut options = DevnetOptions {
+        has_wallet_tls: false,
         layouts: ports.create_layouts(1).unwrap(),
         proving_key: None,
         seed: None,

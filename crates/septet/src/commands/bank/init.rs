@@ -4,13 +4,8 @@ use super::DirectoryOption;
 use crate::output::Output;
 use anyhow::Result;
 use clap::Args;
-use septet_config::{BankHosts, BankLayout, Host, TlsConfig, create_bank, files};
+use septet_config::{BankHosts, BankLayout, Host, create_bank_with_tls};
 use septet_crypto::BankId;
-use std::collections::BTreeSet;
-use zeroize::Zeroizing;
-
-const CERTIFICATE_PATH: &str = "wallet-api.pem";
-const PRIVATE_KEY_PATH: &str = "secrets/worker/wallet-api.key";
 
 #[derive(Args)]
 pub struct InitOptions {
@@ -47,29 +42,8 @@ impl InitOptions {
             custodian: self.custodian_host.unwrap_or(self.host),
             console: self.console_host.unwrap_or(self.host),
         };
-        let mut layout = BankLayout::new(self.bank, &hosts, self.base_port)?;
-        let names: BTreeSet<_> = hosts.workers.iter().map(Host::to_string).collect();
-        let identity = rcgen::generate_simple_self_signed(Vec::from_iter(names))?;
-        let (certificate, private_key) = (identity.cert.pem(), Zeroizing::new(identity.signing_key));
-        enable_wallet_tls(&mut layout, &certificate);
-
-        let path = &self.directory.directory;
-        let descriptor = create_bank(path, &self.name, layout, &mut rand::rng())?;
-        files::write_public_file(&path.join(CERTIFICATE_PATH), certificate.as_bytes())?;
-        files::write_private_file(
-            &path.join(PRIVATE_KEY_PATH),
-            Zeroizing::new(private_key.serialize_pem()).as_bytes(),
-        )?;
+        let layout = BankLayout::new(self.bank, &hosts, self.base_port)?;
+        let descriptor = create_bank_with_tls(&self.directory.directory, &self.name, layout, &mut rand::rng())?;
         output.print(&descriptor, serde_json::to_string_pretty(&descriptor)?)
     }
-}
-
-fn enable_wallet_tls(layout: &mut BankLayout, certificate: &str) {
-    for worker in &mut layout.config.workers {
-        worker.tls = Some(TlsConfig { certificate: CERTIFICATE_PATH.into(), private_key: PRIVATE_KEY_PATH.into() });
-    }
-    for url in &mut layout.wallet_urls {
-        *url = url.replacen("http:", "https:", 1);
-    }
-    layout.tls_certificate = Some(certificate.to_owned());
 }

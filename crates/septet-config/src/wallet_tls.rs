@@ -1,0 +1,47 @@
+//! The self-signed certificate of a new bank's wallet API.
+
+use crate::{BankLayout, DescriptorFile, TlsConfig, create_bank, files};
+use anyhow::Result;
+use rand::CryptoRng;
+use rcgen::{CertificateParams, KeyPair};
+use std::{collections::BTreeSet, path::Path};
+use zeroize::Zeroizing;
+
+const CERTIFICATE_PATH: &str = "wallet-api.pem";
+const PRIVATE_KEY_PATH: &str = "secrets/worker/wallet-api.key";
+/// The PKCS #8 encoding of a P-256 key, up to its 32-byte scalar (RFC 5208 and RFC 5915).
+const P256_KEY_PREFIX: &[u8] = b"\x30\x41\x02\x01\x00\x30\x13\x06\x07\x2a\x86\x48\xce\x3d\x02\x01\
+    \x06\x08\x2a\x86\x48\xce\x3d\x03\x01\x07\x04\x27\x30\x25\x02\x01\x01\x04\x20";
+
+/// Every session of a wallet is a full handshake, and P-256 is the fastest curve that all TLS clients accept.
+///
+/// `rcgen` takes no random generator, which the machines of a benchmark need in order to derive the same key.
+fn generate_key(rng: &mut impl CryptoRng) -> Result<KeyPair> {
+    let mut encoding = Zeroizing::new([P256_KEY_PREFIX, &[0; 32]].concat());
+    rng.fill_bytes(&mut encoding[P256_KEY_PREFIX.len()..]);
+    Ok(KeyPair::try_from(encoding.as_slice())?)
+}
+
+/// Like [`create_bank`], and the workers serve wallets with TLS under a new self-signed certificate.
+pub fn create_bank_with_tls(
+    path: &Path,
+    name: &str,
+    mut layout: BankLayout,
+    rng: &mut impl CryptoRng,
+) -> Result<DescriptorFile> {
+    let hosts: BTreeSet<_> = layout.addresses.workers.iter().map(|address| address.get_host().to_string()).collect();
+    let key = Zeroizing::new(generate_key(rng)?);
+    let certificate = CertificateParams::new(Vec::from_iter(hosts))?.self_signed(&*key)?.pem();
+    for worker in &mut layout.config.workers {
+        worker.tls = Some(TlsConfig { certificate: CERTIFICATE_PATH.into(), private_key: PRIVATE_KEY_PATH.into() });
+    }
+    for url in &mut layout.wallet_urls {
+        *url = url.replacen("http:", "https:", 1);
+    }
+    layout.tls_certificate = Some(certificate.clone());
+
+    let descriptor = create_bank(path, name, layout, rng)?;
+    files::write_public_file(&path.join(CERTIFICATE_PATH), certificate.as_bytes())?;
+    files::write_private_file(&path.join(PRIVATE_KEY_PATH), Zeroizing::new(key.serialize_pem()).as_bytes())?;
+    Ok(descriptor)
+}
