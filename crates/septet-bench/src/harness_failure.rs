@@ -35,5 +35,6 @@ pub fn is_caused_by_bank(error: &io::Error) -> bool {
             | NetworkUnreachable
             | NotConnected
             | TimedOut
+            | UnexpectedEof
     )
 }

@@ -63,6 +63,48 @@ pub struct History {
     pub wallet_failures: Vec<String>,
     /// The number of status queries by outcome.
     pub status_queries: BTreeMap<String, u64>,
+    pub sessions: SessionHistory,
+}
+
+/// What the wallets with sessions of their own observed. It is empty unless the workload has a `[wallets]` table.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct SessionHistory {
+    pub payments: Vec<SessionRecord>,
+    pub syncs: Vec<SyncRecord>,
+    pub payer_traffic: Traffic,
+    pub payee_traffic: Traffic,
+    pub sync_traffic: Traffic,
+    /// The number of failures and the first cause, by the step that failed.
+    pub failures: BTreeMap<String, (u64, String)>,
+}
+
+/// The times of one payment's payer and payee. `None` is a step that failed or missed the deadline.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct SessionRecord {
+    /// The scheduled start of `pay`.
+    pub start_us: u64,
+    /// When the payer could start to prove.
+    pub context_us: Option<u64>,
+    pub certificate_us: Option<u64>,
+    /// When `pay` returned.
+    pub end_us: Option<u64>,
+    /// When the payee had verified the payment.
+    pub detection_us: Option<u64>,
+}
+
+/// One sync, from its scheduled start. It has no end if it failed or missed the deadline.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SyncRecord {
+    pub start_us: u64,
+    pub end_us: Option<u64>,
+}
+
+/// The totals of a set of connections.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Traffic {
+    pub connection_count: u64,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
 }
 
 /// One acknowledged payment.

@@ -71,7 +71,7 @@ impl LocalBanks {
         let mut network = NetworkEmulator::default();
         let has_partition = workload.events.iter().any(|event| matches!(event.action, Action::Partition { .. }));
         let mut proxy_result = Ok(());
-        let devnet = create_network(path, workload.seed, layouts, base, |source, destination, address| {
+        let devnet = create_network(path, workload, layouts, base, |source, destination, address| {
             let round_trip = workload.get_round_trip(source, destination);
             if round_trip.is_zero() && !has_partition {
                 return address;

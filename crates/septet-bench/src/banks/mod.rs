@@ -9,7 +9,7 @@ mod network_emulator;
 pub use fault_log::FaultLog;
 pub use local::{LocalBanks, LocalOptions};
 
-use crate::{base_state::BaseState, simulator::PROVING_KEY};
+use crate::{base_state::BaseState, simulator::PROVING_KEY, workload::Workload};
 use anyhow::Result;
 use septet_config::BankLayout;
 use septet_crypto::BankId;
@@ -23,13 +23,14 @@ const ANCHOR_LIFETIME_MS: u64 = 24 * 3_600_000;
 /// Writes seven bank directories to `path`. Equal arguments give the same ledger on every machine.
 pub fn create_network(
     path: &Path,
-    seed: u64,
+    workload: &Workload,
     layouts: Vec<BankLayout>,
     base: &BaseState,
     map_address: impl FnMut(BankId, BankId, SocketAddr) -> SocketAddr,
 ) -> Result<Devnet> {
     let options = DevnetOptions {
-        seed: Some(seed),
+        seed: Some(workload.seed),
+        has_wallet_tls: workload.wallets.is_some(),
         map_address: Box::new(map_address),
         edit_genesis: Box::new(|genesis| {
             genesis.network_name = "Septet benchmark".into();

@@ -1,14 +1,15 @@
 //! One multiplexed HTTP/2 connection to a worker, like that of a proxy that serves many wallets.
 
-use crate::harness_failure::{HarnessFailure, is_caused_by_bank};
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use h2::client::SendRequest;
 use http::{Method, Request, Uri, header::CONTENT_TYPE, response::Parts, uri::PathAndQuery};
-use septet_api::endpoint::BINARY_MEDIA_TYPE;
+use septet_api::{
+    endpoint::BINARY_MEDIA_TYPE,
+    transport::{ByteStream, CircuitId, Route},
+};
 use std::time::Duration;
 use tokio::{
-    net::TcpStream,
     sync::watch,
     time::{Instant, sleep_until, timeout},
 };
@@ -35,13 +36,11 @@ enum State {
 }
 
 impl Connection {
-    /// Keeps a connection to `base_url` open until it is dropped.
-    pub fn new(base_url: &str, failure: HarnessFailure) -> Result<Self> {
-        let base_url: Uri = base_url.parse()?;
-        let is_supported = base_url.scheme_str() == Some("http") && base_url.port().is_some();
-        ensure!(is_supported, "wallet URL is {base_url}, expected http://HOST:PORT");
+    /// Keeps a connection on `route` open until it is dropped.
+    pub fn new(route: Route) -> Result<Self> {
+        let base_url = route.get_url().parse()?;
         let (sender, state) = watch::channel(State::Connecting);
-        let task = AbortOnDropHandle::new(tokio::spawn(maintain_connection(base_url.clone(), sender, failure)));
+        let task = AbortOnDropHandle::new(tokio::spawn(maintain_connection(route, sender)));
         Ok(Self { base_url, state, _task: task })
     }
 
@@ -76,31 +75,24 @@ impl Connection {
     }
 }
 
-async fn maintain_connection(base_url: Uri, state: watch::Sender<State>, failure: HarnessFailure) {
+async fn maintain_connection(route: Route, state: watch::Sender<State>) {
     loop {
         let next_attempt = Instant::now() + RECONNECT_INTERVAL;
-        match open_connection(&base_url).await {
+        match open_connection(&route).await {
             Ok((sender, connection)) => {
                 state.send_replace(State::Connected(sender));
                 // Each open request receives the connection's error.
                 let _ = connection.await;
                 state.send_replace(State::Connecting)
             }
-            Err(error) => {
-                if error.downcast_ref().is_some_and(|error| !is_caused_by_bank(error)) {
-                    failure.record_cause(format!("cannot connect to {base_url}: {error}"));
-                }
-                state.send_replace(State::Unreachable)
-            }
+            Err(_) => state.send_replace(State::Unreachable),
         };
         sleep_until(next_attempt).await;
     }
 }
 
-async fn open_connection(base_url: &Uri) -> Result<(SendRequest<Bytes>, h2::client::Connection<TcpStream>)> {
-    let authority = base_url.authority().expect("the URL has a port");
-    let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(authority.as_str())).await??;
-    stream.set_nodelay(true)?;
+async fn open_connection(route: &Route) -> Result<(SendRequest<Bytes>, h2::client::Connection<Box<dyn ByteStream>>)> {
+    let stream = timeout(CONNECT_TIMEOUT, route.open_stream(CircuitId::generate())).await??.stream;
     let mut builder = h2::client::Builder::new();
     builder.initial_window_size(MAX_RESPONSE_BYTES).initial_connection_window_size(MAX_RESPONSE_BYTES);
     Ok(builder.handshake(stream).await?)

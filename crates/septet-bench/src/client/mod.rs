@@ -1,8 +1,10 @@
 //! A client of all banks' wallet APIs that verifies every certificate.
 
+mod access_network;
 mod connection;
 mod ledger_view;
 
+pub(crate) use access_network::AccessNetwork;
 pub use ledger_view::{LedgerView, ProvingState};
 
 use crate::harness_failure::HarnessFailure;
@@ -14,7 +16,8 @@ use foldhash::HashMap;
 use http::response::Parts;
 use parking_lot::RwLock;
 use septet_api::{
-    ClientError, HealthyBanks, WalletQuery, decode_response, format_submission_path, select_entry_worker,
+    ClientError, ClientOptions, HealthyBanks, WalletQuery, decode_response, format_submission_path,
+    select_entry_worker, transport::Route,
 };
 use septet_crypto::{BankId, Digest, Nullifier};
 use septet_ledger::{
@@ -49,12 +52,21 @@ impl From<&Payment> for EncodedPayment {
     }
 }
 
+impl EncodedPayment {
+    /// Decodes the payment.
+    pub fn to_payment(&self) -> Payment {
+        Payment::from_bytes(&self.bytes).expect("the bytes are those of a payment")
+    }
+}
+
 /// The connections and the verified checkpoints that all simulated wallets of one generator share.
 pub struct LedgerClient {
     pub genesis: Genesis,
     pub clock: Clock,
     /// Set when this machine cannot open a connection.
     pub(crate) failure: HarnessFailure,
+    /// The time between a wallet and any bank and back.
+    pub(crate) round_trip: Duration,
     connections: Vec<Vec<Connection>>,
     /// By height. Banks certify one checkpoint with different sets of signatures.
     verified_checkpoints: RwLock<HashMap<u64, Vec<CertifiedCheckpoint>>>,
@@ -64,19 +76,24 @@ pub struct LedgerClient {
 
 impl LedgerClient {
     /// Starts to connect to every worker, and starts the client's clock.
-    pub fn new(network: &NetworkFile) -> Result<Self> {
+    pub fn new(network: &NetworkFile, round_trip: Duration) -> Result<Self> {
         let failure = HarnessFailure::default();
-        let create_connections = |urls: &Vec<String>| {
+        let dialer = AccessNetwork::new(round_trip, failure.clone());
+        let create_connections = |(urls, certificate): (&Vec<String>, &Option<String>)| {
+            let root_certificates = certificate.clone().map(String::into_bytes);
+            let options = ClientOptions { allow_direct_connection: true, root_certificates, ..Default::default() };
             urls.iter()
                 .cycle()
                 .take(urls.len() * CONNECTIONS_PER_WORKER)
-                .map(|url| Connection::new(url, failure.clone()))
+                .map(|url| Connection::new(Route::new(url, &options, dialer.clone())?))
                 .collect()
         };
+        let workers = network.wallet_urls.iter().zip(&network.tls_certificates);
         Ok(Self {
             genesis: network.genesis.clone(),
             clock: Clock::start(),
-            connections: network.wallet_urls.iter().map(create_connections).collect::<Result<_>>()?,
+            connections: workers.map(create_connections).collect::<Result<_>>()?,
+            round_trip,
             failure,
             verified_checkpoints: RwLock::default(),
             newest_checkpoint: watch::Sender::default(),
@@ -190,6 +207,11 @@ impl LedgerClient {
         });
         let first = timeout(time_limit, futures::future::select_all(polls)).await;
         Ok(first.with_context(|| format!("no bank served an escrow key within {time_limit:?}"))?.0)
+    }
+
+    /// Returns the highest verified checkpoint. [`Self::wait_for_escrow_key`] must have returned.
+    pub fn get_newest_checkpoint(&self) -> Checkpoint {
+        self.newest_checkpoint.borrow().expect("a checkpoint is verified").0
     }
 
     /// Lists each distinct checkpoint that has been verified.

@@ -70,6 +70,9 @@ pub struct WorkloadArguments {
     /// Replace the workload's round_trip_ms and round_trip_matrix_ms
     #[arg(long, value_name = "MS")]
     round_trip_ms: Option<u16>,
+    /// Replace the workload's wallet_round_trip_ms
+    #[arg(long, value_name = "MS")]
+    wallet_round_trip_ms: Option<u16>,
 }
 
 impl WorkloadArguments {
@@ -79,6 +82,7 @@ impl WorkloadArguments {
             workload.round_trip_ms = round_trip_ms.into();
             workload.round_trip_matrix_ms = None;
         }
+        workload.wallet_round_trip_ms = self.wallet_round_trip_ms.map_or(workload.wallet_round_trip_ms, f64::from);
         workload.apply_scale(self.scale).context("the scaled workload is invalid")
     }
 }
@@ -127,7 +131,7 @@ fn run_workload(workload: Workload, report_path: Option<PathBuf>, options: &RunO
 
 /// Runs `future` until it completes or a signal stops it, which drops it and so removes its banks.
 fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    // Each emulated link takes two descriptors.
+    // Each emulated link takes two descriptors, and each wallet's session three.
     rlimit::increase_nofile_limit(u64::MAX)?;
     let thread_count = rayon::current_num_threads().min(MAX_RUNTIME_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;

@@ -52,7 +52,7 @@ impl PrepareCommand {
             Some(digest) => BaseState { digest, directory: None },
             None => BaseState::load_or_build(&workload, &self.work_directory)?,
         };
-        let devnet = create_network(&self.directory, workload.seed, layouts, &base, |_, _, address| address)?;
+        let devnet = create_network(&self.directory, &workload, layouts, &base, |_, _, address| address)?;
         devnet.banks.iter().try_for_each(|bank| derive_officer_tokens(bank, workload.seed))?;
         for event in workload.list_events_by_time() {
             if let Action::SendBadShares { banks, fraction } = &event.action {

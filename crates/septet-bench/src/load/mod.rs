@@ -4,7 +4,9 @@ mod arrivals;
 mod payer;
 mod real_proofs;
 mod real_wallets;
+mod sessions;
 mod status_flood;
+mod wallet_reads;
 
 pub use arrivals::{ArrivalQueue, Assignment};
 pub use real_proofs::check_real_proof_workload;
@@ -18,10 +20,11 @@ use crate::{
     simulator::{Draft, PaymentDrafter},
 };
 use anyhow::Result;
-
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use septet_crypto::{Amount, EscrowPlaintext};
 use septet_ledger::{NetworkFile, Payment};
+use sessions::Sessions;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
     task::spawn_blocking,
@@ -49,6 +52,8 @@ pub struct Generator {
     pub drafter: PaymentDrafter,
     /// The payments that have finished.
     pub records: Mutex<Vec<PaymentRecord>>,
+    /// `None` unless the workload has a `[wallets]` table.
+    sessions: Option<Sessions>,
     payers: TaskTracker,
     _view_task: AbortOnDropHandle<()>,
 }
@@ -56,13 +61,15 @@ pub struct Generator {
 impl Generator {
     /// Waits until the ledger of `network` takes payments.
     pub async fn connect(network: &NetworkFile, mut assignment: Assignment) -> Result<Arc<Self>> {
-        let client = Arc::new(LedgerClient::new(network)?);
+        let client = Arc::new(LedgerClient::new(network, assignment.workload.get_wallet_round_trip())?);
         let status = client.wait_for_escrow_key(KEY_GENERATION_TIMEOUT).await?;
         let (checkpoint, escrow_key) = (status.certified_checkpoint.checkpoint, status.parameters.escrow_key);
         assignment.first_sequence.get_or_insert(checkpoint.entry_count);
         let view = Arc::new(LedgerView::new(client.clone()).await?);
         let create_drafter = move || PaymentDrafter::new(checkpoint.ledger_id, escrow_key.expect("it was awaited"));
+        let sessions = assignment.workload.wallets.clone().map(|activity| Sessions::new(network, &client, activity));
         Ok(Arc::new(Self {
+            sessions: OptionFuture::from(sessions).await.transpose()?,
             assignment,
             client,
             drafter: spawn_blocking(create_drafter).await?,
@@ -93,11 +100,13 @@ impl Generator {
         Ok(())
     }
 
-    /// Sends each payment of `queue` at its time after `start_us`, and the status queries, and waits until all have
+    /// Sends each payment of `queue` at its time after `start_us`, the syncs and the status queries, and waits until all have
     /// finished. Returns the number of status queries by outcome.
     pub async fn send_load(self: &Arc<Self>, queue: ArrivalQueue, start_us: u64) -> Result<BTreeMap<String, u64>> {
         let queries = AbortOnDropHandle::new(tokio::spawn(self.clone().flood_status_queries(start_us)));
+        let syncs = AbortOnDropHandle::new(tokio::spawn(self.clone().send_syncs(start_us)));
         AbortOnDropHandle::new(tokio::spawn(self.clone().send_payments(queue, start_us))).await??;
+        syncs.await?;
         Ok(queries.await?)
     }
 
@@ -115,7 +124,10 @@ impl Generator {
             if !is_due {
                 sleep_until(self.client.clock.to_instant(arrival.schedule.arrival_us)).await;
             }
-            batch.push(arrival);
+            match self.sessions {
+                Some(_) => drop(self.payers.spawn(self.clone().run_payment_sessions(arrival, timeouts))),
+                None => batch.push(arrival),
+            }
         }
         self.start_payers(batch, timeouts);
         self.wait_for_payers().await;
@@ -150,6 +162,7 @@ impl Generator {
         History {
             end_us: self.client.clock.read_us(),
             payments,
+            sessions: self.sessions.as_ref().map(Sessions::take_history).unwrap_or_default(),
             checkpoints: self.client.list_checkpoints(),
             ..history
         }

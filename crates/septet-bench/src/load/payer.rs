@@ -7,23 +7,26 @@ use super::{
 use crate::{
     client::{EncodedPayment, LedgerClient},
     history::{PaymentKind, PaymentRecord, ProofSource, Response, Submission},
-    simulator::Draft,
+    simulator::{Draft, Roots},
 };
 use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use septet_api::{ClientError, ErrorCode};
 use septet_crypto::{BANK_COUNT, BankId, EscrowPlaintext, FreezeRoot};
-use septet_ledger::{Payment, Sequence};
-use septet_wallet::settlement::settle_payment;
+use septet_ledger::{Anchor, Payment, Sequence};
+use septet_wallet::{Banks, settlement::settle_payment};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout, timeout_at};
 
 impl Generator {
     /// Completes the proofs of `arrivals` together, and then runs one task for each arrival.
     pub(super) fn start_payers(self: &Arc<Self>, arrivals: Vec<Arrival>, timeouts: Timeouts) {
+        if arrivals.is_empty() {
+            return;
+        }
         let generator = self.clone();
         self.payers.spawn(async move {
-            for payers in generator.create_payers(arrivals) {
+            for payers in generator.create_payers(arrivals, None) {
                 generator.payers.spawn(generator.clone().run_payers(payers, timeouts));
             }
         });
@@ -34,12 +37,32 @@ impl Generator {
         self.records.lock().extend(records);
     }
 
+    /// Proves `arrival` against `anchor`, and submits it in the session `banks`. Its companions use shared connections.
+    pub(super) async fn settle_in_session(
+        &self,
+        arrival: Arrival,
+        anchor: Anchor,
+        banks: &Banks,
+        timeouts: Timeouts,
+    ) -> Vec<PaymentRecord> {
+        let mut payers = self.create_payers(vec![arrival], Some(anchor)).remove(0);
+        payers[0].session = Some(banks.clone());
+        join_all(payers.into_iter().map(|payer| payer.settle_payment(self, timeouts))).await
+    }
+
+    /// Records `arrival` as a payment without a certificate, because its wallet could not start to prove.
+    pub(super) fn record_unsubmitted_payment(&self, arrival: Arrival) {
+        let record = self.create_payers(vec![arrival], None).remove(0).remove(0).record;
+        self.records.lock().push(record);
+    }
+
     /// Returns when a wallet that submits now read the ledger's state and started to prove.
     fn get_proving_start_us(&self) -> u64 {
         self.client.clock.read_us().saturating_sub(self.assignment.proving_time.as_micros() as u64)
     }
 
-    fn create_payers(&self, arrivals: Vec<Arrival>) -> Vec<Vec<Payer>> {
+    /// Without an `anchor` of their own, the payments have the one that the shared view had.
+    fn create_payers(&self, arrivals: Vec<Arrival>, anchor: Option<Anchor>) -> Vec<Vec<Payer>> {
         let proving_start_us = self.get_proving_start_us();
         let drafts = arrivals.iter().flat_map(|arrival| {
             let draft = if let Content::Simulated(draft) = &arrival.content { Some(draft) } else { None };
@@ -47,7 +70,8 @@ impl Generator {
         });
         let get_state = |draft: &Draft| self.view.get_proving_state(&draft.plaintext.sender, proving_start_us);
         let states: Vec<_> = drafts.clone().map(get_state).collect();
-        let payments = self.drafter.complete_drafts(drafts.zip(states.iter().map(|state| state.roots)));
+        let roots = states.iter().map(|state| Roots { anchor: anchor.unwrap_or(state.roots.anchor), ..state.roots });
+        let payments = self.drafter.complete_drafts(drafts.zip(roots));
 
         let mut completed = payments.into_iter().zip(states);
         let mut create_simulated_payer = |kind, draft: Draft, arrival_us, bank| {
@@ -118,6 +142,8 @@ struct Payer {
     draft: Option<Draft>,
     /// The wallet's random order of the banks, which starts with the workload's entry bank.
     banks: [BankId; BANK_COUNT],
+    /// The wallet's own connections and choice of banks, which replace the shared connections and `banks`.
+    session: Option<Banks>,
     has_duplicate: bool,
     /// Whether the wallet knows that the payment cannot commit, so that one rejection is enough.
     expects_rejection: bool,
@@ -132,6 +158,7 @@ impl SubmissionLog {
     async fn submit_payment(
         &self,
         client: &LedgerClient,
+        session: Option<&Banks>,
         bank: BankId,
         payment: &EncodedPayment,
         hold: Duration,
@@ -141,7 +168,14 @@ impl SubmissionLog {
             submissions.push(Submission::new(Some(bank), payment.body_hash, client.clock.read_us()));
             submissions.len() - 1
         };
-        let result = client.request_certificate(bank, payment.clone(), hold).await;
+        let verify = |certificate| client.verify_certificate(bank, &certificate, &payment.body_hash);
+        let result = match session {
+            // The box keeps the payers of a workload without sessions small.
+            Some(banks) => {
+                Box::pin(async { banks.submit_to_bank(bank, &payment.to_payment(), hold, verify).await }).await
+            }
+            None => client.request_certificate(bank, payment.clone(), hold).await,
+        };
         let submission = &mut self.0.lock()[index];
         submission.response = Response::from(&result);
         submission.received_us = client.clock.read_us();
@@ -168,6 +202,7 @@ impl Payer {
             freeze_root: payment.body.freeze_root,
             draft,
             banks: std::array::from_fn(|index| BankId::ALL[(bank.to_index() + index * bank_stride) % BANK_COUNT]),
+            session: None,
             has_duplicate: false,
             expects_rejection: !matches!(kind, PaymentKind::Valid | PaymentKind::Conflicting),
         }
@@ -186,21 +221,26 @@ impl Payer {
         let duplicate = self.has_duplicate.then(|| (self.banks[BANK_COUNT - 1], self.payment.clone()));
         let submit_duplicate = async {
             if let Some((bank, payment)) = duplicate {
-                let _ = timeout(timeouts.retry, log.submit_payment(&generator.client, bank, &payment, Duration::ZERO))
-                    .await;
+                let _ = timeout(
+                    timeouts.retry,
+                    log.submit_payment(&generator.client, None, bank, &payment, Duration::ZERO),
+                )
+                .await;
             }
         };
-        let _ =
-            tokio::join!(timeout_at(deadline, self.submit_until_final(generator, &log, timeouts)), submit_duplicate);
+        let _ = tokio::join!(biased; timeout_at(deadline, self.submit_until_final(generator, &log, timeouts)), submit_duplicate);
         PaymentRecord { submissions: log.0.into_inner().into_boxed_slice().into(), ..self.record }
     }
 
     /// Submits by the shipped wallet's policy until the payment has a certificate or can have none.
     async fn submit_until_final(&mut self, generator: &Generator, log: &SubmissionLog, timeouts: Timeouts) {
         loop {
-            generator.view.rank_banks(&mut self.banks, generator.get_proving_start_us());
+            match &self.session {
+                Some(banks) => self.banks.copy_from_slice(&banks.rank_entry_banks(&self.payment.to_payment())),
+                None => generator.view.rank_banks(&mut self.banks, generator.get_proving_start_us()),
+            }
             let submit = |bank, hold| {
-                let request = log.submit_payment(&generator.client, bank, &self.payment, hold);
+                let request = log.submit_payment(&generator.client, self.session.as_ref(), bank, &self.payment, hold);
                 request.map(|result| match result {
                     Err(ClientError::Api(error)) if self.expects_rejection && !error.code.is_transient() => Ok(()),
                     result => result.map(drop),

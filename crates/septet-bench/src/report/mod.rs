@@ -1,11 +1,13 @@
 //! The result of a run. `docs/benchmark.md` defines each key.
 
+mod sessions;
 mod statistics;
 mod summary;
 #[cfg(test)]
 mod tests;
 
-pub use statistics::PaymentStatistics;
+pub use sessions::SessionReport;
+pub use statistics::{PaymentStatistics, Percentiles};
 
 use crate::{
     checker::Violation,
@@ -33,6 +35,10 @@ pub struct Report {
     pub total: PaymentStatistics,
     pub max_commit_gap_ms: f64,
     pub phases: Vec<PaymentStatistics>,
+    /// The latency of the simulated wallets, by the bank of their first submission.
+    pub entry_banks: BTreeMap<BankId, Percentiles>,
+    /// `None` unless the workload has a `[wallets]` table.
+    pub wallets: Option<SessionReport>,
     pub orders: Vec<OrderReport>,
     /// Payments that must not commit and did not, by cause.
     pub expected_rejections: BTreeMap<&'static str, u64>,
@@ -122,6 +128,8 @@ impl Report {
             total,
             max_commit_gap_ms: outcomes.find_max_commit_gap_us() as f64 / 1e3,
             phases: phases.collect(),
+            entry_banks: outcomes.summarize_entry_banks(),
+            wallets: workload.wallets.is_some().then(|| SessionReport::new(histories)),
             orders: histories.iter().flat_map(|history| &history.orders).map(OrderReport::from).collect(),
             expected_rejections: count_expected_rejections(histories),
             responses: count_responses(payments),

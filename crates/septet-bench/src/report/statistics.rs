@@ -2,8 +2,10 @@
 
 use crate::history::{History, PaymentKind, ProofSource, Response};
 use crate::workload::Workload;
+use itertools::Itertools;
+use septet_crypto::BankId;
 use serde::Serialize;
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 /// The valid payments that arrived in an interval, and the responses that were received in it.
 #[derive(Debug, PartialEq, Serialize)]
@@ -20,6 +22,26 @@ pub struct PaymentStatistics {
     pub refusal_count: usize,
 }
 
+/// The distribution of one duration. A percentile is `None` if it is infinite, or if `count` is zero.
+#[derive(Debug, PartialEq, Serialize)]
+pub struct Percentiles {
+    pub count: usize,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub p999_ms: Option<f64>,
+}
+
+/// Takes microseconds, and `None` for an infinite duration.
+impl FromIterator<Option<u64>> for Percentiles {
+    fn from_iter<I: IntoIterator<Item = Option<u64>>>(durations_us: I) -> Self {
+        let mut count = 0;
+        let finite_us = durations_us.into_iter().inspect(|_| count += 1).flatten().sorted_unstable().collect_vec();
+        let [p50_ms, p99_ms, p999_ms] =
+            [500, 990, 999].map(|per_mille| get_percentile_ms(&finite_us, count, per_mille));
+        Self { count, p50_ms, p99_ms, p999_ms }
+    }
+}
+
 /// One valid payment, or one conflicting pair.
 struct Outcome {
     /// A real wallet's last payment can arrive after the last phase, and counts as arriving at its end.
@@ -27,6 +49,8 @@ struct Outcome {
     unclamped_arrival_us: u64,
     latency_us: Option<u64>,
     source: ProofSource,
+    /// The bank of the first submission. `None` for a real wallet.
+    entry_bank: Option<BankId>,
 }
 
 /// The outcomes of all generators. Each list is sorted by time.
@@ -67,6 +91,7 @@ impl Outcomes {
                 unclamped_arrival_us: arrival_us,
                 latency_us,
                 source: group[0].source,
+                entry_bank: group[0].submissions.first().and_then(|submission| submission.bank),
             });
             self.certificate_times_us.extend(certificate_us);
             let submissions = group[0].submissions.iter();
@@ -77,19 +102,27 @@ impl Outcomes {
 
     pub fn summarize(&self, interval_us: Range<u64>) -> PaymentStatistics {
         let payments = select_interval(&self.payments, &interval_us, |outcome| outcome.arrival_us);
-        let mut latencies_us: Vec<_> = payments.iter().filter_map(|outcome| outcome.latency_us).collect();
-        latencies_us.sort_unstable();
+        let latencies = Percentiles::from_iter(payments.iter().map(|outcome| outcome.latency_us));
+        let acknowledged_count = payments.iter().filter(|outcome| outcome.latency_us.is_some()).count();
         let certificate_count = select_interval(&self.certificate_times_us, &interval_us, |time_us| *time_us).len();
         PaymentStatistics {
             scheduled_count: payments.len(),
-            acknowledged_count: latencies_us.len(),
-            deadline_miss_count: payments.len() - latencies_us.len(),
-            latency_p50_ms: get_percentile_ms(&latencies_us, payments.len(), 500),
-            latency_p99_ms: get_percentile_ms(&latencies_us, payments.len(), 990),
-            latency_p999_ms: get_percentile_ms(&latencies_us, payments.len(), 999),
+            acknowledged_count,
+            deadline_miss_count: payments.len() - acknowledged_count,
+            latency_p50_ms: latencies.p50_ms,
+            latency_p99_ms: latencies.p99_ms,
+            latency_p999_ms: latencies.p999_ms,
             goodput_per_s: certificate_count as f64 * 1e6 / (interval_us.end - interval_us.start) as f64,
             refusal_count: select_interval(&self.refusal_times_us, &interval_us, |time_us| *time_us).len(),
         }
+    }
+
+    pub fn summarize_entry_banks(&self) -> BTreeMap<BankId, Percentiles> {
+        let summarize_bank = |bank| {
+            let payments = self.payments.iter().filter(|outcome| outcome.entry_bank == Some(bank));
+            (bank, payments.map(|outcome| outcome.latency_us).collect())
+        };
+        BankId::ALL.map(summarize_bank).into()
     }
 
     pub fn count_acknowledged(&self, source: ProofSource) -> usize {

@@ -1,6 +1,6 @@
 //! The report as text for a terminal.
 
-use super::{OrderReport, PaymentStatistics, Report};
+use super::{OrderReport, PaymentStatistics, Percentiles, Report, SessionReport};
 use indicatif::HumanBytes;
 use std::fmt;
 
@@ -10,6 +10,10 @@ impl fmt::Display for Report {
         for (index, phase) in self.phases.iter().enumerate().filter(|_| self.phases.len() > 1) {
             writeln!(formatter, "Phase {:<4} {phase}", index + 1)?;
         }
+        let entry_banks = self.entry_banks.iter().filter(|(_, latency)| latency.count > 0);
+        let entry_banks = entry_banks.map(|(bank, latency)| format!("{bank}: {}", format_time(latency.p99_ms)));
+        writeln!(formatter, "Entry bank p99 {}", Vec::from_iter(entry_banks).join(", "))?;
+        self.wallets.iter().try_for_each(|wallets| write_sessions(formatter, wallets))?;
         writeln!(formatter, "Proofs     {} simulated, {} real", self.simulated_proof_count, self.real_proof_count)?;
         writeln!(formatter, "Commit gap {:.0} ms at most", self.max_commit_gap_ms)?;
         writeln!(formatter, "Send lag   p99 {}", format_time(self.generator_lag_p99_ms))?;
@@ -44,6 +48,27 @@ impl fmt::Display for PaymentStatistics {
         }
         Ok(())
     }
+}
+
+fn write_sessions(formatter: &mut fmt::Formatter<'_>, report: &SessionReport) -> fmt::Result {
+    for (label, Percentiles { count, p50_ms, p99_ms, p999_ms }) in [
+        ("pay to context", &report.pay_to_context),
+        ("pay to certificate", &report.pay_to_certificate),
+        ("pay to end", &report.pay_to_end),
+        ("certificate to payee", &report.certificate_to_detection),
+        ("sync", &report.sync),
+    ] {
+        let [p50, p99, p999] = [*p50_ms, *p99_ms, *p999_ms].map(format_time);
+        writeln!(formatter, "Wallets    {label}: {count} times, p50 {p50}, p99 {p99}, p99.9 {p999}")?;
+    }
+    for (role, traffic) in &report.traffic {
+        let (count, sent, received) = (traffic.connection_count, traffic.sent_bytes, traffic.received_bytes);
+        writeln!(formatter, "{role:>10} {count:.1} connections, {sent:.0} bytes sent, {received:.0} received")?;
+    }
+    for (step, failure) in &report.failures {
+        writeln!(formatter, "Failures   {} in {step}, first: {}", failure.count, failure.first_cause)?;
+    }
+    Ok(())
 }
 
 fn write_orders(formatter: &mut fmt::Formatter<'_>, orders: &[OrderReport]) -> fmt::Result {

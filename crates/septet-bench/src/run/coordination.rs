@@ -21,7 +21,7 @@ use std::{
 };
 use tokio::{task::spawn_blocking, time::Instant};
 
-const PROTOCOL_VERSION: u8 = 1;
+const PROTOCOL_VERSION: u8 = 2;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// A blocking connection on which the two sides take turns, so that a read never consumes part of the next message.

@@ -36,6 +36,22 @@ pub struct Draft {
     proof: PartialProof,
 }
 
+impl Draft {
+    /// Returns the tag of the payment's output 1.
+    pub fn get_payee_tag(&self) -> NoteTag {
+        create_outputs(self.commitments)[1].tag
+    }
+}
+
+fn create_outputs(commitments: [NoteCommitment; 2]) -> [OutputNote; 2] {
+    let mut rng = ChaCha8Rng::from_seed(*commitments[0].0.as_bytes());
+    commitments.map(|commitment| {
+        let mut ciphertext = NoteCiphertext([0; NOTE_CIPHERTEXT_SIZE]);
+        rng.fill_bytes(&mut ciphertext.0);
+        OutputNote { commitment, tag: NoteTag(rng.random::<u128>().to_le_bytes()), ciphertext }
+    })
+}
+
 /// Creates the simulated payments of one ledger.
 pub struct PaymentDrafter {
     pub ledger_id: LedgerId,
@@ -102,12 +118,6 @@ impl PaymentDrafter {
         commitments: [NoteCommitment; 2],
         escrow: EscrowCiphertext,
     ) -> PaymentBody {
-        let mut rng = ChaCha8Rng::from_seed(*commitments[0].0.as_bytes());
-        let outputs = commitments.map(|commitment| {
-            let mut ciphertext = NoteCiphertext([0; NOTE_CIPHERTEXT_SIZE]);
-            rng.fill_bytes(&mut ciphertext.0);
-            OutputNote { commitment, tag: NoteTag(rng.random::<u128>().to_le_bytes()), ciphertext }
-        });
         PaymentBody {
             ledger_id: self.ledger_id,
             circuit_version: CIRCUIT_VERSION,
@@ -115,7 +125,7 @@ impl PaymentDrafter {
             anchor: roots.anchor.root,
             freeze_root: roots.freeze_root,
             nullifiers,
-            outputs,
+            outputs: create_outputs(commitments),
             escrow,
             withdrawal: None,
         }

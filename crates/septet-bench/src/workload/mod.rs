@@ -4,11 +4,13 @@ mod event;
 mod impairment;
 mod schedule;
 mod traffic;
+mod wallets;
 
 pub use event::{Action, Event};
 pub use impairment::Impairment;
 pub use schedule::{Companions, Ranking, ScheduledPayment};
 pub use traffic::{Arrival, Phase, Traffic};
+pub use wallets::WalletActivity;
 
 use crate::faulty::Behavior;
 use anyhow::{Context, Result, ensure};
@@ -20,6 +22,8 @@ use std::{collections::BTreeSet, path::Path, str::FromStr, time::Duration};
 pub const MAX_PAYMENT_COUNT: u64 = 100_000_000;
 /// Longest run, and the limit of every other time in a workload: one week.
 pub const MAX_DURATION_S: f64 = 604_800.0;
+/// A connection with TLS takes two round trips, which must fit into the timeout of the shared connections.
+const MAX_WALLET_ROUND_TRIP_MS: f64 = 500.0;
 
 /// A validated workload. `docs/benchmark.md` describes each key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,11 +36,13 @@ pub struct Workload {
     pub round_trip_ms: f64,
     #[serde(default)]
     pub round_trip_matrix_ms: Option<[[f64; BANK_COUNT]; BANK_COUNT]>,
+    pub wallet_round_trip_ms: f64,
     pub retry_timeout_ms: f64,
     pub deadline_ms: f64,
     #[serde(default)]
     pub is_within_capacity: bool,
     pub traffic: Traffic,
+    pub wallets: Option<WalletActivity>,
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
     #[serde(rename = "event", default)]
@@ -58,7 +64,7 @@ pub struct ByzantineBanks {
 /// Factors that resize a workload.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Scale {
-    /// Multiply every payment rate by this factor
+    /// Multiply every rate of payments and syncs by this factor
     #[arg(long, default_value_t = 1.0, value_name = "FACTOR")]
     pub rate_scale: f64,
     /// Multiply every phase duration and event time by this factor
@@ -88,6 +94,7 @@ impl Workload {
             phase.rate_per_s *= scale.rate_scale;
             phase.end_rate_per_s = phase.end_rate_per_s.map(|rate| rate * scale.rate_scale);
         }
+        self.wallets.iter_mut().for_each(|wallets| wallets.sync_rate_per_s *= scale.rate_scale);
         for event in &mut self.events {
             event.at_s *= scale.duration_scale;
         }
@@ -114,6 +121,11 @@ impl Workload {
     pub fn get_round_trip(&self, source: BankId, destination: BankId) -> Duration {
         let entry_ms = self.round_trip_matrix_ms.map(|matrix| matrix[source.to_index()][destination.to_index()]);
         Duration::from_secs_f64(entry_ms.unwrap_or(self.round_trip_ms) / 1e3)
+    }
+
+    /// Returns the round-trip time between a simulated wallet and any bank.
+    pub fn get_wallet_round_trip(&self) -> Duration {
+        Duration::from_secs_f64(self.wallet_round_trip_ms / 1e3)
     }
 
     /// Lists each faulty process as its bank and behavior.
@@ -144,9 +156,11 @@ impl Workload {
             check_range("an entry of round_trip_matrix_ms", *round_trip_ms, 0.0, MAX_DURATION_S * 1e3)?;
         }
         self.validate_impairments().context("[[impairment]]")?;
+        check_range("wallet_round_trip_ms", self.wallet_round_trip_ms, 0.0, MAX_WALLET_ROUND_TRIP_MS)?;
         check_range("retry_timeout_ms", self.retry_timeout_ms, 1.0, MAX_DURATION_S * 1e3)?;
         check_range("deadline_ms", self.deadline_ms, 1.0, MAX_DURATION_S * 1e3)?;
         self.traffic.validate().context("[traffic]")?;
+        self.wallets.iter().try_for_each(WalletActivity::validate).context("[wallets]")?;
         let faulty_count = BANK_COUNT - self.list_honest_banks().len();
         check_range("the number of faulty banks", faulty_count as f64, 0.0, MAX_FAULTY_BANKS as f64)?;
         ensure!(!self.phases.is_empty(), "the workload has no [[phase]]");
