@@ -5,6 +5,7 @@ mod failures;
 mod long_poll;
 mod schedule;
 mod shared_read;
+mod spare_connections;
 mod submission;
 
 use crate::{Result, WalletError};
@@ -22,7 +23,7 @@ use septet_ledger::{
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicBool};
 use std::time::{Duration, UNIX_EPOCH};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -77,6 +78,8 @@ pub struct Banks {
     preference: Arc<Mutex<Vec<BankId>>>,
     /// Groups of banks whose results did not combine.
     failed_groups: Arc<Mutex<VecDeque<[BankId; AGREEMENT_COUNT]>>>,
+    /// Whether a private read has started to connect.
+    has_connected: Arc<AtomicBool>,
     pub(crate) delay_handler: DelayHandler,
 }
 
@@ -122,6 +125,7 @@ impl Banks {
             workers: workers.into_iter().map(|clients| Mutex::new(clients.into())).collect(),
             preference: Arc::new(Mutex::new(preference)),
             failed_groups: Arc::default(),
+            has_connected: Arc::default(),
             delay_handler,
             network,
             settings,

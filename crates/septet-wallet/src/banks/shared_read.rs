@@ -3,19 +3,23 @@
 use super::schedule::RequestKind;
 use super::{AGREEMENT_COUNT, Banks};
 use crate::{Result, WalletError};
+use futures::{StreamExt as _, future::try_join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use septet_api::reads::{ReadRequest, ReadResponse, SHARE_COUNT};
 use septet_api::{ApiClient, ClientError};
 use septet_crypto::BankId;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// Time after which a read starts again with new shares, if the banks that could replace a silent one hold other shares.
 const RESTART_DELAY: Duration = Duration::from_secs(2);
 /// Two lying banks cause fewer failures than this, so further ones are followed by [`RETRY_DELAY`].
 const IMMEDIATE_RETRY_COUNT: u32 = 8;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// Parallel retries may take this long, and four times the failed attempt, which may have needed no handshake.
+const PARALLEL_RETRY_ALLOWANCE: Duration = Duration::from_millis(100);
 
 type Group = [BankId; SHARE_COUNT];
 
@@ -23,6 +27,8 @@ type Group = [BankId; SHARE_COUNT];
 #[derive(Default)]
 struct Assignment {
     share_indexes: BTreeMap<BankId, usize>,
+    /// The banks whose latest attempt failed.
+    failed_banks: BTreeSet<BankId>,
     /// The first response to each share, in order of arrival.
     responses: Vec<(usize, BankId, ReadResponse)>,
 }
@@ -36,9 +42,15 @@ impl Assignment {
         self.share_indexes.values().filter(|&&index| index == share_index).count()
     }
 
-    /// Returns the share of `bank`, unless it is answered. A new bank gets the missing share with the fewest holders.
+    fn count_active_holders(&self, share_index: usize) -> usize {
+        let has_share = |bank: &&BankId| self.share_indexes[bank] == share_index;
+        self.count_holders(share_index) - self.failed_banks.iter().filter(has_share).count()
+    }
+
+    /// Returns the share of `bank`, unless it is answered. A new bank gets the missing one with the fewest active holders.
     fn assign_share(&mut self, bank: BankId) -> Option<usize> {
-        let scarcest = self.list_missing_shares().min_by_key(|&index| self.count_holders(index))?;
+        self.failed_banks.remove(&bank);
+        let scarcest = self.list_missing_shares().min_by_key(|&index| self.count_active_holders(index))?;
         let share_index = *self.share_indexes.entry(bank).or_insert(scarcest);
         self.list_missing_shares().find(|&index| index == share_index)
     }
@@ -71,6 +83,13 @@ fn select_group(banks: &[BankId], failed_groups: &mut VecDeque<Group>) -> Option
     }
 }
 
+/// Returns the groups that omit `failed_group` and one more of `banks`.
+fn list_other_groups(banks: &[BankId], failed_group: Group) -> Vec<Group> {
+    let others = banks.iter().copied().filter(|bank| !failed_group.contains(bank));
+    let omit_bank = |omitted| Vec::from_iter(others.clone().filter(|&bank| bank != omitted)).try_into().ok();
+    others.clone().filter_map(omit_bank).collect()
+}
+
 impl Banks {
     /// Sends the requests of `split_request` to three banks, until `combine` accepts their responses.
     ///
@@ -84,6 +103,7 @@ impl Banks {
     ) -> Result<T> {
         let (deadline, mut last_failure) = (Instant::now() + self.get_timeout(), "too few banks answer".to_owned());
         for failure_count in 1.. {
+            let start = Instant::now();
             if let Some(mut responses) = self.collect_responses(allowance, split_request()).await? {
                 let group: Group = std::array::from_fn(|index| responses[index].1);
                 responses.sort_by_key(|response| response.0);
@@ -96,6 +116,14 @@ impl Banks {
                     Err(error) => last_failure = format!("banks {}, {} and {}: {error}", group[0], group[1], group[2]),
                 }
                 self.avoid_group(group);
+                // Parallel retries take four times the work, so they are only for reads that cost the banks little.
+                if failure_count == 1 && allowance.is_zero() {
+                    let time_limit = (PARALLEL_RETRY_ALLOWANCE + 4 * start.elapsed()).min(RESTART_DELAY);
+                    let retries = self.retry_in_parallel(group, &split_request, &combine);
+                    if let Ok(Some(result)) = timeout(time_limit, retries).await {
+                        return Ok(result);
+                    }
+                }
             }
             if Instant::now() >= deadline {
                 break;
@@ -107,6 +135,34 @@ impl Banks {
         Err(WalletError::Unavailable(format!("no result within {} s; {last_failure}", self.settings.timeout_seconds)))
     }
 
+    /// Sends fresh shares to each group of the four banks outside `failed_group`, and returns the first valid result.
+    /// If `failed_group` has a lying bank, at most one of the four is faulty, so one of the groups is honest.
+    async fn retry_in_parallel<T>(
+        &self,
+        failed_group: Group,
+        split_request: &impl Fn() -> [ReadRequest; SHARE_COUNT],
+        combine: &impl Fn([ReadResponse; SHARE_COUNT]) -> Result<T, ClientError>,
+    ) -> Option<T> {
+        let send_share = |(bank, request): (BankId, ReadRequest)| async move {
+            let request = &request;
+            self.call_bank(bank.into(), &|_, client: ApiClient| async move { client.send_reads(request).await }).await.1
+        };
+        let ask_group = |group: Group| {
+            let responses = try_join_all(group.into_iter().zip(split_request()).map(send_share));
+            async move { (group, responses.await) }
+        };
+        let groups = list_other_groups(&self.preference.lock(), failed_group);
+        let mut attempts: FuturesUnordered<_> = groups.into_iter().map(ask_group).collect();
+        while let Some((group, responses)) = attempts.next().await {
+            if let Ok(result) = responses.and_then(|list| combine(list.try_into().expect("each share has a response")))
+            {
+                self.promote_banks(group);
+                return Some(result);
+            }
+        }
+        None
+    }
+
     /// Returns a response to each of `requests`, or `None` if the read must start again.
     async fn collect_responses(
         &self,
@@ -114,11 +170,16 @@ impl Banks {
         requests: [ReadRequest; SHARE_COUNT],
     ) -> Result<Option<Vec<(usize, BankId, ReadResponse)>>> {
         let (assignment, requests) = (&Mutex::new(Assignment::default()), &requests);
+        let failure = &Notify::new();
         let restart_time = Instant::now() + RESTART_DELAY + 2 * allowance;
         let request = |bank, client: ApiClient| async move {
             let share_index = assignment.lock().assign_share(bank);
             if let Some(index) = share_index {
-                return Ok(Some((index, client.send_reads(&requests[index]).await?)));
+                let response = client.send_reads(&requests[index]).await.inspect_err(|_| {
+                    assignment.lock().failed_banks.insert(bank);
+                    failure.notify_one();
+                });
+                return Ok(Some((index, response?)));
             }
             sleep_until(restart_time).await;
             if !assignment.lock().may_be_stuck() {
@@ -134,7 +195,8 @@ impl Banks {
             }
             (assignment.responses.len() == SHARE_COUNT).then(|| Some(std::mem::take(&mut assignment.responses)))
         };
-        self.collect_answers(RequestKind::AgreedQuery(allowance), request, decide).await
+        let read = Box::pin(self.collect_answers(RequestKind::AgreedQuery(allowance), request, decide));
+        self.run_with_spare_connections(failure, read).await
     }
 
     fn promote_banks(&self, group: Group) {
@@ -167,6 +229,24 @@ mod tests {
                 assert!(failed_groups.len() < IMMEDIATE_RETRY_COUNT as usize, "{liars:?}");
             }
         }
+    }
+
+    #[test]
+    fn includes_an_honest_group_in_the_parallel_retries() {
+        let [first, second, third, ..] = BankId::ALL;
+        let groups = list_other_groups(&BankId::ALL, [first, second, third]);
+        for liars in [first, second, third].iter().flat_map(|liar| BankId::ALL.map(|other| [*liar, other])) {
+            assert!(groups.iter().any(|group| !group.iter().any(|bank| liars.contains(bank))), "{liars:?}");
+        }
+    }
+
+    #[test]
+    fn reassigns_the_share_of_a_failed_bank_first() {
+        let mut assignment = Assignment::default();
+        let [first, second, third, fourth, ..] = BankId::ALL;
+        assert_eq!([first, second, third].map(|bank| assignment.assign_share(bank)), [0, 1, 2].map(Some));
+        assignment.failed_banks.insert(third);
+        assert_eq!(assignment.assign_share(fourth), Some(2));
     }
 
     #[test]
