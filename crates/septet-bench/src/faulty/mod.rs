@@ -5,6 +5,7 @@ mod batches;
 mod ceremony;
 mod dropped_payments;
 mod false_answers;
+mod false_overload;
 mod flood;
 mod twins;
 mod validator;
@@ -71,6 +72,8 @@ pub enum Behavior {
     FalseAnswers,
     /// Looks healthy and acknowledges batches, but never starts or answers a payment
     DroppedPayments,
+    /// Refuses every wallet request as `overloaded`
+    FalseOverload,
 }
 
 impl Behavior {
@@ -83,6 +86,7 @@ impl Behavior {
             | Self::InvalidProofs
             | Self::WorkerFlood
             | Self::DroppedPayments
+            | Self::FalseOverload
             | Self::FalseAnswers => Role::Worker,
             _ => Role::Validator,
         }
@@ -118,6 +122,7 @@ impl Behavior {
             Self::SingleRecipient => batches::run_withholding_worker(&directory, options.worker_index, 1),
             Self::InvalidProofs => batches::run_forging_worker(&directory, options.worker_index),
             Self::WorkerFlood => flood::run_worker(&directory, options.worker_index),
+            Self::FalseOverload => false_overload::run_worker(&directory, options.worker_index),
             Self::DroppedPayments => dropped_payments::run_worker(&directory, options.worker_index),
             Self::FalseAnswers => false_answers::run_worker(&directory, options.worker_index),
         }

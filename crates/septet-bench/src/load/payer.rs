@@ -13,7 +13,7 @@ use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use septet_api::{ClientError, ErrorCode};
 use septet_crypto::{BANK_COUNT, BankId, EscrowPlaintext, FreezeRoot};
-use septet_ledger::{Anchor, Payment, Sequence};
+use septet_ledger::{Anchor, CommitCertificate, Payment, Sequence};
 use septet_wallet::{Banks, settlement::settle_payment};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -44,10 +44,12 @@ impl Generator {
         anchor: Anchor,
         banks: &Banks,
         timeouts: Timeouts,
-    ) -> Vec<PaymentRecord> {
+    ) -> (Vec<PaymentRecord>, Option<CommitCertificate>) {
         let mut payers = self.create_payers(vec![arrival], Some(anchor)).remove(0);
-        payers[0].session = Some(banks.clone());
-        join_all(payers.into_iter().map(|payer| payer.settle_payment(self, timeouts))).await
+        let session = Arc::new(PayerSession { banks: banks.clone(), certificate: Mutex::default() });
+        payers[0].session = Some(session.clone());
+        let records = join_all(payers.into_iter().map(|payer| payer.settle_payment(self, timeouts))).await;
+        (records, session.certificate.lock().take())
     }
 
     /// Records `arrival` as a payment without a certificate, because its wallet could not start to prove.
@@ -132,6 +134,12 @@ impl Generator {
     }
 }
 
+/// The connections of one wallet, and the certificate that it has received through them.
+struct PayerSession {
+    banks: Banks,
+    certificate: Mutex<Option<CommitCertificate>>,
+}
+
 struct Payer {
     record: PaymentRecord,
     payment: EncodedPayment,
@@ -143,7 +151,7 @@ struct Payer {
     /// The wallet's random order of the banks, which starts with the workload's entry bank.
     banks: [BankId; BANK_COUNT],
     /// The wallet's own connections and choice of banks, which replace the shared connections and `banks`.
-    session: Option<Banks>,
+    session: Option<Arc<PayerSession>>,
     has_duplicate: bool,
     /// Whether the wallet knows that the payment cannot commit, so that one rejection is enough.
     expects_rejection: bool,
@@ -158,7 +166,7 @@ impl SubmissionLog {
     async fn submit_payment(
         &self,
         client: &LedgerClient,
-        session: Option<&Banks>,
+        session: Option<&PayerSession>,
         bank: BankId,
         payment: &EncodedPayment,
         hold: Duration,
@@ -168,10 +176,14 @@ impl SubmissionLog {
             submissions.push(Submission::new(Some(bank), payment.body_hash, client.clock.read_us()));
             submissions.len() - 1
         };
-        let verify = |certificate| client.verify_certificate(bank, &certificate, &payment.body_hash);
         let result = match session {
             // The box keeps the payers of a workload without sessions small.
-            Some(banks) => {
+            Some(PayerSession { banks, certificate: verified }) => {
+                let verify = |certificate: CommitCertificate| {
+                    let sequence = client.verify_certificate(bank, &certificate, &payment.body_hash)?;
+                    *verified.lock() = Some(certificate);
+                    Ok(sequence)
+                };
                 Box::pin(async { banks.submit_to_bank(bank, &payment.to_payment(), hold, verify).await }).await
             }
             None => client.request_certificate(bank, payment.clone(), hold).await,
@@ -236,11 +248,13 @@ impl Payer {
     async fn submit_until_final(&mut self, generator: &Generator, log: &SubmissionLog, timeouts: Timeouts) {
         loop {
             match &self.session {
-                Some(banks) => self.banks.copy_from_slice(&banks.rank_entry_banks(&self.payment.to_payment())),
+                Some(session) => {
+                    self.banks.copy_from_slice(&session.banks.rank_entry_banks(&self.payment.to_payment()))
+                }
                 None => generator.view.rank_banks(&mut self.banks, generator.get_proving_start_us()),
             }
             let submit = |bank, hold| {
-                let request = log.submit_payment(&generator.client, self.session.as_ref(), bank, &self.payment, hold);
+                let request = log.submit_payment(&generator.client, self.session.as_deref(), bank, &self.payment, hold);
                 request.map(|result| match result {
                     Err(ClientError::Api(error)) if self.expects_rejection && !error.code.is_transient() => Ok(()),
                     result => result.map(drop),

@@ -137,8 +137,7 @@ impl Generator {
         sleep_until(clock.to_instant(start_us)).await;
         let banks = sessions.payers.start_session();
         let mut record = SessionRecord { start_us, ..SessionRecord::default() };
-        let note_count = self.client.get_newest_checkpoint().anchor.note_count;
-        let read = sessions.knowledge.read_before_payment(&banks, note_count);
+        let read = sessions.knowledge.read_before_payment(&banks);
         let anchor = match run_until(clock.to_instant(start_us) + timeouts.deadline, read).await {
             Ok(anchor) => anchor,
             Err(error) => {
@@ -151,14 +150,14 @@ impl Generator {
         arrival.schedule.arrival_us = context_us + self.assignment.proving_time.as_micros() as u64;
         sleep_until(clock.to_instant(arrival.schedule.arrival_us)).await;
 
-        let payments = self.settle_in_session(arrival, anchor, &banks, timeouts).await;
-        let acknowledgement = payments[0].find_acknowledgement().map(|(first, sequence)| (first.received_us, sequence));
+        let (payments, certificate) = self.settle_in_session(arrival, anchor, &banks, timeouts).await;
+        let acknowledgement = payments[0].find_acknowledgement().map(|(first, _)| first.received_us).zip(certificate);
         let is_excluded = payments[0].kind != PaymentKind::Valid
             || payments[1..].iter().any(|companion| companion.find_acknowledgement().is_some());
         self.records.lock().extend(payments);
-        if let Some((certificate_us, sequence)) = acknowledgement {
+        if let Some((certificate_us, certificate)) = acknowledgement {
             record.certificate_us = Some(certificate_us);
-            let read = sessions.knowledge.read_after_payment(&banks, sequence, &anchor);
+            let read = sessions.knowledge.read_after_payment(&banks, &certificate, &anchor);
             match run_until(clock.to_instant(certificate_us) + timeouts.deadline, read).await {
                 Ok(()) => record.end_us = Some(clock.read_us()),
                 Err(error) => sessions.record_failure("after_payment", &error),
@@ -193,7 +192,7 @@ impl Generator {
         let expected_count = tags.len();
         tags.extend((0..sessions.activity.unpaid_requests_per_sync).map(|_| NoteTag(rand::random())));
         let sync = async {
-            let count = sessions.knowledge.sync_wallet(&sessions.syncs.start_session(), note_count, &tags).await?;
+            let count = sessions.knowledge.sync_wallet(&sessions.syncs.start_session(), &tags).await?;
             ensure!(count == expected_count, "the sync found {count} payments, expected {expected_count}");
             Ok(clock.read_us())
         };

@@ -7,6 +7,7 @@ mod common;
 mod faults;
 mod gateway;
 mod network;
+mod payment_latency;
 mod privacy;
 mod proxy;
 mod scale;

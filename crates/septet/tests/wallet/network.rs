@@ -49,10 +49,28 @@ pub struct Network {
     pub devnet: Devnet,
     /// Direct connections to each bank.
     pub clients: Vec<ApiClient>,
-    _resources: Resources,
+    _resources: Option<Resources>,
 }
 
 impl Network {
+    /// Uses the running banks of `septet-bench prepare --directory $SEPTET_PREPARED_NETWORK`, of which 6 and 7 may be
+    /// faulty. Without that variable, it starts banks.
+    pub async fn attach_or_start() -> Self {
+        let Some(path) = std::env::var_os("SEPTET_PREPARED_NETWORK") else { return Self::start().await };
+        let devnet = Devnet::open(path.as_ref()).unwrap();
+        let create_client = |index: usize| {
+            let root_certificates = devnet.network.tls_certificates[index].clone().map(String::into_bytes);
+            let options =
+                ClientOptions { allow_direct_connection: true, root_certificates, ..ClientOptions::default() };
+            ApiClient::new(&devnet.network.wallet_urls[index][0], &options).unwrap()
+        };
+        let clients = (0..septet_crypto::QUORUM).map(create_client).collect();
+        let cluster = Cluster::new(&devnet.banks, septet_process::Program::from_septet(common::EXECUTABLE));
+        let network = Self { cluster, devnet, clients, _resources: None };
+        wait_until("the escrow key exists", async || network.get_status().await.parameters.escrow_key.is_some()).await;
+        network
+    }
+
     pub async fn start() -> Self {
         Self::start_with_anchor_lifetime(3_600_000).await
     }
@@ -88,7 +106,7 @@ impl Network {
         .await;
         let create_client = |urls: &Vec<String>| ApiClient::new(&urls[0], &ClientOptions::default()).unwrap();
         let clients = devnet.network.wallet_urls.iter().map(create_client).collect();
-        let network = Self { cluster, devnet, clients, _resources: resources };
+        let network = Self { cluster, devnet, clients, _resources: Some(resources) };
         wait_until("the escrow key exists", async || network.get_status().await.parameters.escrow_key.is_some()).await;
         network.wait_for_all_banks().await;
         network

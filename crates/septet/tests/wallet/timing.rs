@@ -6,16 +6,18 @@
 
 use crate::common::wait_until;
 use crate::network::Network;
-use crate::proxy::{Usernames, relay_connection};
 use crate::traffic::create_output;
 use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text};
 use futures::{StreamExt, stream};
-use septet_crypto::BankId;
 use serde_json::Value;
 use std::time::{Duration, Instant};
-use tokio::net::TcpListener;
 
-const PAYMENT_COUNT: usize = 21;
+pub fn format_percentiles(mut durations: Vec<Duration>) -> String {
+    durations.sort();
+    let [median, p99, maximum] =
+        [50, 99, 100].map(|percent| durations[(durations.len() - 1) * percent / 100].as_millis());
+    format!("p50 {median} ms, p99 {p99} ms, maximum {maximum} ms")
+}
 
 /// Runs a command, and prints its duration and the bytes that it downloaded.
 async fn measure_command(user: &User, label: &str, arguments: &[&str]) -> Value {
@@ -68,45 +70,6 @@ async fn measure_small_wallet() {
     let (user, other) = tokio::join!(User::create(&network, 1_000_000), User::create(&network, 1_000));
     measure_command(&user, "", &["init", "--home-bank", "1", "--wallet", "second"]).await;
     measure_common_commands(&network, [&user, &other], "2 notes").await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[ignore = "a benchmark"]
-async fn measure_payments() {
-    let network = Network::start().await;
-    let (user, other) = tokio::join!(User::create(&network, 1_000_000), User::create(&network, 0));
-    // The wallet connects to the banks without the recording gateways, by a name that the proxy resolves.
-    let network_file =
-        serde_json::to_string(&network.devnet.network).unwrap().replace("http://127.0.0.1", "http://localhost");
-    user.write_file("septet-wallet/network.json", network_file);
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let proxy_address = listener.local_addr().unwrap().to_string();
-    tokio::spawn(async move {
-        while let Ok((socket, _)) = listener.accept().await {
-            socket.set_nodelay(true).unwrap();
-            tokio::spawn(relay_connection(socket, Usernames::default(), true));
-        }
-    });
-    let address = other.get_address().to_string();
-    let measure_payments = async |label: &str, pause_ms, proxy_address: Option<&String>| {
-        user.set_connection(proxy_address.cloned(), 20);
-        let mut durations = Vec::new();
-        for _ in 0..PAYMENT_COUNT {
-            tokio::time::sleep(Duration::from_millis(pause_ms)).await;
-            let start = Instant::now();
-            assert_eq!(user.run_command(&["pay", &address, "--amount", "1"]).await["was_already_paid"], false);
-            durations.push(start.elapsed().as_secs_f64());
-        }
-        durations.sort_by(f64::total_cmp);
-        let [median, p90, max] = [50, 90, 100].map(|percent| durations[(PAYMENT_COUNT - 1) * percent / 100]);
-        println!("pay, {label:<35} median {median:.3} s, p90 {p90:.3} s, max {max:.3} s");
-    };
-    measure_payments("0.3 s apart", 330, None).await;
-    measure_payments("consecutive", 0, None).await;
-    measure_payments("through a proxy", 330, Some(&proxy_address)).await;
-    BankId::ALL[5..].iter().for_each(|&bank| network.cluster.pause_bank(bank));
-    measure_payments("two banks paused", 330, None).await;
-    measure_payments("two banks paused, through a proxy", 330, Some(&proxy_address)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

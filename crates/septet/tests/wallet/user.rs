@@ -40,6 +40,23 @@ impl User {
         user
     }
 
+    /// Like [`Self::create`], for a wallet that connects to the banks instead of its gateways.
+    pub async fn create_direct(network: &Network, amount: u64, proxy_address: Option<String>) -> Self {
+        let network_file = &network.devnet.network;
+        let gateways = Gateways::start(&mut network_file.clone()).await;
+        let user = Self { gateways, directory: tempfile::tempdir().unwrap() };
+        let settings = ConnectionSettings { proxy_address, allow_direct_connection: true, ..Default::default() };
+        let (path, mnemonic) = (user.get_path("septet-wallet"), septet_wallet::generate_mnemonic());
+        let mut wallet = Wallet::create(&path, PASSPHRASE, network_file, &settings, &mnemonic, HOME_BANK).unwrap();
+        network.register_account(wallet.get_account_key()).await;
+        if amount > 0 {
+            network.make_deposit(wallet.get_address().account_id, amount).await;
+        }
+        network.wait_for_anchor().await;
+        wallet.sync_deposits().await.unwrap();
+        user
+    }
+
     pub fn get_path(&self, name: &str) -> PathBuf {
         self.directory.path().join(name)
     }

@@ -3,6 +3,7 @@
 use super::Shop;
 use crate::common::retry_until_ok;
 use crate::network::Network;
+use crate::timing::format_percentiles;
 use crate::traffic::simulate_payments;
 use crate::user::User;
 use futures::{StreamExt as _, stream::FuturesUnordered};
@@ -14,20 +15,12 @@ const SALES_PER_SECOND: u32 = 100;
 /// The time that a customer takes to pay, which keeps many requests open.
 const CUSTOMER_DELAY: Duration = Duration::from_secs(5);
 
-fn format_percentiles(mut durations: Vec<Duration>) -> String {
-    durations.sort();
-    let [median, p99, maximum] =
-        [50, 99, 100].map(|percent| durations[(durations.len() - 1) * percent / 100].as_millis());
-    format!("p50 {median} ms, p99 {p99} ms, maximum {maximum} ms")
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "a measurement, which runs for SEPTET_SHOP_SECONDS"]
 async fn measure_sales() {
     let seconds: u32 = std::env::var("SEPTET_SHOP_SECONDS").map_or(60, |text| text.parse().unwrap());
-    let network = Network::start().await;
-    let merchant = User::create(&network, 0).await;
-    merchant.write_file("septet-wallet/network.json", serde_json::to_vec(&network.devnet.network).unwrap());
+    let network = Network::attach_or_start().await;
+    let merchant = User::create_direct(&network, 0, None).await;
     let shop = Shop::start(&merchant).await;
     shop.wait_for_pool().await;
     let status = network.get_status().await;
