@@ -106,6 +106,10 @@ impl<'a> Checker<'a> {
                     self.payments.record_freeze();
                     None
                 }
+                Operation::Resolution(resolution) => {
+                    self.payments.record_resolution(&resolution.content.action);
+                    None
+                }
                 _ => None,
             };
             self.orders.check_row(row, plaintext, violations);

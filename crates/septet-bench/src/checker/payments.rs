@@ -8,7 +8,7 @@ use super::{
 use crate::history::{History, PaymentKind, PaymentRecord, Response, Submission};
 use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
 use septet_crypto::{Digest, EscrowPlaintext, FieldElement, Nullifier, encode};
-use septet_ledger::{LedgerEntry, PaymentBody, Sequence};
+use septet_ledger::{LedgerEntry, PaymentBody, ResolutionAction, Sequence};
 use std::ops::Range;
 
 pub struct PaymentChecker<'a> {
@@ -20,6 +20,7 @@ pub struct PaymentChecker<'a> {
     ephemeral_keys: HashSet<FieldElement>,
     /// Whether the ledger has a freeze, which may be from an earlier run.
     has_freeze: bool,
+    retired_circuits: HashSet<u8>,
 }
 
 impl<'a> PaymentChecker<'a> {
@@ -31,7 +32,15 @@ impl<'a> PaymentChecker<'a> {
         }
         let (spends, ephemeral_keys) =
             (HashMap::with_capacity(2 * payment_count), HashSet::with_capacity(payment_count));
-        Self { histories, assumptions, bodies, spends, ephemeral_keys, has_freeze: false }
+        Self {
+            histories,
+            assumptions,
+            bodies,
+            spends,
+            ephemeral_keys,
+            has_freeze: false,
+            retired_circuits: HashSet::new(),
+        }
     }
 
     /// Checks the ledger's next payment, and returns what its client says that it paid.
@@ -42,6 +51,8 @@ impl<'a> PaymentChecker<'a> {
         violations: &mut Violations,
     ) -> Option<&'a EscrowPlaintext> {
         let sequence = entry.sequence;
+        let is_retired = self.retired_circuits.contains(&body.circuit_version);
+        require!(violations, !is_retired, RetiredCircuitAccepted, "payment {sequence}");
         for nullifier in body.nullifiers {
             if let Some(earlier) = self.spends.insert(nullifier, sequence) {
                 violations.add(Rule::DoubleSpend, format_args!("payments {earlier} and {sequence} spend {nullifier}"));
@@ -66,6 +77,12 @@ impl<'a> PaymentChecker<'a> {
         require!(violations, is_unspent, DoubleSpend, "payment {sequence} spends a nullifier of the base state");
         require!(violations, !contains_plaintext(body, plaintext), PlaintextOnLedger, "payment {sequence}");
         Some(plaintext)
+    }
+
+    pub fn record_resolution(&mut self, action: &ResolutionAction) {
+        if let ResolutionAction::RetireCircuit { circuit_version } = action {
+            self.retired_circuits.insert(*circuit_version);
+        }
     }
 
     pub fn record_freeze(&mut self) {
@@ -144,6 +161,7 @@ impl<'a> PaymentChecker<'a> {
             // A bank that lags does not know the newest anchor. `AnchorChecker` decides whether it could lag.
             "unknown_anchor" => true,
             "stale_freeze_root" => self.has_freeze,
+            "retired_circuit" => own_sequence.is_none() && !self.retired_circuits.is_empty(),
             "invalid_proof" => record.kind == PaymentKind::InvalidProof,
             "spent_nullifier" => {
                 let is_spent = self.has_spent_nullifier(record);

@@ -253,6 +253,26 @@ fn dates_a_proof_with_several_records_from_its_first_submission() {
 }
 
 #[test]
+fn applies_the_cutoff_of_a_retired_circuit() {
+    let retire_circuit = |run: &mut Scenario| {
+        let action = ResolutionAction::RetireCircuit { circuit_version: 1 };
+        let content = Resolution { ledger_id: LEDGER_ID, approval_deadline_ms: 0, action };
+        let approvals = BANKS[..5].iter().map(|bank| (*bank, SIGNATURE)).collect();
+        run.commit_operation(Operation::Resolution(Approved { content, approvals }));
+    };
+    for (circuit_version, expected) in [(1, &[Rule::RetiredCircuitAccepted][..]), (2, &[])] {
+        assert_breaks(expected, |run| {
+            retire_circuit(run);
+            run.commit_payment(3, |body| body.circuit_version = circuit_version);
+        });
+    }
+    assert_breaks(&[Rule::WrongRejection], |run| {
+        retire_circuit(run);
+        run.add_response(Response::Rejected("retired_circuit".into()));
+    });
+}
+
+#[test]
 fn lifts_overlapping_freezes_one_at_a_time() {
     for (lifted_count, expected) in [(0, &[Rule::PaymentAfterFreeze][..]), (1, &[Rule::PaymentAfterFreeze]), (2, &[])] {
         assert_breaks(expected, |run| {

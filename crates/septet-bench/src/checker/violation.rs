@@ -54,6 +54,7 @@ pub enum Rule {
     RepeatedEphemeralKey,
     TooFewDealers,
     InvalidProofAccepted,
+    RetiredCircuitAccepted,
     UnsubmittedPayment,
     NegativeSupply,
     WrongBalance,
@@ -75,7 +76,9 @@ impl Rule {
             WrongRejection | StaleAnswer | UnsettledPayment | ProcessExit | WalletFailure | Stall | UnfinishedOrder
             | CommitWithoutQuorum => Promise::P4,
             PlaintextOnLedger | RepeatedEphemeralKey | TooFewDealers => Promise::P5,
-            InvalidProofAccepted | UnsubmittedPayment | NegativeSupply | WrongBalance => Promise::Conservation,
+            InvalidProofAccepted | RetiredCircuitAccepted | UnsubmittedPayment | NegativeSupply | WrongBalance => {
+                Promise::Conservation
+            }
         }
     }
 }

@@ -146,6 +146,7 @@ struct Payer {
     /// The payments that [`Self::prove_again`] replaced.
     earlier_payments: Vec<EncodedPayment>,
     freeze_root: FreezeRoot,
+    circuit_version: u8,
     /// `None` for a real proof, which cannot be made again during the run.
     draft: Option<Draft>,
     /// The wallet's random order of the banks, which starts with the workload's entry bank.
@@ -212,6 +213,7 @@ impl Payer {
             payment: payment.into(),
             earlier_payments: Vec::new(),
             freeze_root: payment.body.freeze_root,
+            circuit_version: payment.body.circuit_version,
             draft,
             banks: std::array::from_fn(|index| BankId::ALL[(bank.to_index() + index * bank_stride) % BANK_COUNT]),
             session: None,
@@ -261,8 +263,9 @@ impl Payer {
                 })
             };
             let Err(rejection) = settle_payment(self.banks, timeouts.retry, submit).await else { return };
-            if rejection.code == ErrorCode::StaleFreezeRoot && self.draft.is_some() {
-                if !self.prove_again(generator, Instant::now() + timeouts.retry).await {
+            if matches!(rejection.code, ErrorCode::StaleFreezeRoot | ErrorCode::RetiredCircuit) && self.draft.is_some()
+            {
+                if !self.prove_again(generator, rejection.code, Instant::now() + timeouts.retry).await {
                     return;
                 }
             } else if let Some(payment) = self.earlier_payments.pop() {
@@ -274,11 +277,13 @@ impl Payer {
         }
     }
 
-    /// Replaces the payment with one under the new freeze root. Returns false if the sender is frozen under it.
+    /// Replaces the payment with one under the new freeze root or circuit. Returns false if the sender is frozen.
     ///
     /// If no new root is certified until `time_limit`, the rejecting bank lags or lies, and the payment stays as it is.
-    async fn prove_again(&mut self, generator: &Generator, time_limit: Instant) -> bool {
-        if timeout_at(time_limit, generator.view.wait_for_other_freeze_root(self.freeze_root)).await.is_err() {
+    async fn prove_again(&mut self, generator: &Generator, cause: ErrorCode, time_limit: Instant) -> bool {
+        if cause == ErrorCode::RetiredCircuit {
+            generator.drafter.retire_circuit(self.circuit_version);
+        } else if timeout_at(time_limit, generator.view.wait_for_other_freeze_root(self.freeze_root)).await.is_err() {
             return true;
         }
         let state = generator.view.get_proving_state(&self.record.plaintext.sender, u64::MAX);
@@ -290,6 +295,7 @@ impl Payer {
         let payment = generator.drafter.complete_drafts(self.draft.iter().map(|draft| (draft, state.roots))).remove(0);
         self.earlier_payments.push(std::mem::replace(&mut self.payment, (&payment).into()));
         self.freeze_root = state.roots.freeze_root;
+        self.circuit_version = payment.body.circuit_version;
         true
     }
 }

@@ -15,7 +15,7 @@ use group::CurveAffine;
 use rand::Rng;
 use septet_crypto::Scalar;
 use septet_curve::{BackendKind, FixedBaseMultiplier, get_g1_arithmetic, get_g2_arithmetic};
-use septet_proof::{Proof, ProvingKey, PublicInputs, Trapdoor, circuit::ConstraintSystem};
+use septet_proof::{CIRCUIT_VERSION, Proof, ProvingKey, PublicInputs, Trapdoor, circuit::ConstraintSystem};
 use std::{
     sync::LazyLock,
     time::{Duration, Instant},
@@ -29,7 +29,13 @@ const WALLET_CORE_COUNT: usize = 8;
 static TRAPDOOR: LazyLock<Trapdoor> = LazyLock::new(|| Trapdoor::generate(&mut derive_rng(0, "trapdoor", 0)));
 
 /// The proof parameters of every benchmark network.
-pub static PROVING_KEY: LazyLock<ProvingKey> = LazyLock::new(|| septet_proof::generate_test_parameters(&TRAPDOOR));
+pub static PROVING_KEY: LazyLock<ProvingKey> = LazyLock::new(|| generate_proving_key(CIRCUIT_VERSION));
+
+/// Returns the parameters for which [`SIMULATOR`] proves under `circuit_version`, which is a factor of their delta.
+pub fn generate_proving_key(circuit_version: u8) -> ProvingKey {
+    let delta = TRAPDOOR.delta * Scalar::from(u64::from(circuit_version));
+    septet_proof::generate_test_parameters(&Trapdoor { delta, ..*TRAPDOOR })
+}
 
 /// The simulator for [`PROVING_KEY`].
 pub static SIMULATOR: LazyLock<ProofSimulator> = LazyLock::new(|| ProofSimulator::new(&TRAPDOOR));
@@ -95,10 +101,13 @@ impl ProofSimulator {
     }
 
     /// Solves each proof's `C` for its statement, with one fixed-base multiplication.
-    pub fn finish_proofs(&self, statements: &[(&PartialProof, PublicInputs)]) -> Vec<Proof> {
+    pub fn finish_proofs(&self, circuit_version: u8, statements: &[(&PartialProof, PublicInputs)]) -> Vec<Proof> {
+        let version_inverse = (circuit_version != 1)
+            .then(|| Scalar::from(u64::from(circuit_version)).invert().expect("circuit_version is not zero"));
         let solve_logarithm = |(partial, inputs): &(&PartialProof, PublicInputs)| {
             let terms = inputs.to_scalars().into_iter().zip(&self.input_weights);
-            terms.fold(partial.c_offset, |logarithm, (input, weight)| logarithm - input * weight)
+            let logarithm = terms.fold(partial.c_offset, |logarithm, (input, weight)| logarithm - input * weight);
+            version_inverse.map_or(logarithm, |inverse| logarithm * inverse)
         };
         let c_points = self.g1_table.multiply_all(&statements.iter().map(solve_logarithm).collect::<Vec<_>>());
         let proofs = statements.iter().zip(c_points).map(|((partial, _), c_point)| {

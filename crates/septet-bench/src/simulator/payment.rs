@@ -17,6 +17,7 @@ use septet_crypto::{
 use septet_curve::{BackendKind, FixedBaseMultiplier, get_jubjub_arithmetic};
 use septet_ledger::{Anchor, NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag, OutputNote, Payment, PaymentBody};
 use septet_proof::CIRCUIT_VERSION;
+use std::sync::atomic::{AtomicU8, Ordering};
 
 /// The ledger state that a payment is proved against.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -56,6 +57,7 @@ fn create_outputs(commitments: [NoteCommitment; 2]) -> [OutputNote; 2] {
 pub struct PaymentDrafter {
     pub ledger_id: LedgerId,
     pub escrow_key: EscrowPoint,
+    circuit_version: AtomicU8,
     simulator: &'static ProofSimulator,
     generator_table: Box<dyn FixedBaseMultiplier<AffinePoint>>,
     escrow_key_table: Box<dyn FixedBaseMultiplier<AffinePoint>>,
@@ -68,6 +70,7 @@ impl PaymentDrafter {
         Self {
             ledger_id,
             escrow_key,
+            circuit_version: CIRCUIT_VERSION.into(),
             simulator: &SIMULATOR,
             generator_table: arithmetic.prepare_base(get_escrow_generator()),
             escrow_key_table: arithmetic.prepare_base(escrow_key.to_affine()),
@@ -98,15 +101,22 @@ impl PaymentDrafter {
         drafts.collect()
     }
 
+    /// Completes all later drafts under a circuit version above `retired_version`.
+    pub fn retire_circuit(&self, retired_version: u8) {
+        self.circuit_version.fetch_max(retired_version.saturating_add(1), Ordering::Relaxed);
+    }
+
     /// Completes each draft as a valid payment under its roots.
     pub fn complete_drafts<'a>(&self, drafts: impl IntoIterator<Item = (&'a Draft, Roots)>) -> Vec<Payment> {
+        let circuit_version = self.circuit_version.load(Ordering::Relaxed);
         let create_statement = |(draft, roots): (&'a Draft, Roots)| {
             let body = self.assemble_body(&roots, draft.nullifiers, draft.commitments, draft.escrow);
+            let body = PaymentBody { circuit_version, ..body };
             let inputs = body.to_public_inputs(body.compute_hash(), self.escrow_key);
             (body, (&draft.proof, inputs))
         };
         let (bodies, statements): (Vec<_>, Vec<_>) = drafts.into_iter().map(create_statement).unzip();
-        let proofs = self.simulator.finish_proofs(&statements);
+        let proofs = self.simulator.finish_proofs(circuit_version, &statements);
         bodies.into_iter().zip(proofs).map(|(body, proof)| Payment { body, proof }).collect()
     }
 

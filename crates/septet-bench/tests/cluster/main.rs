@@ -5,6 +5,7 @@
 mod bad_input;
 mod batches;
 mod byzantine;
+mod circuits;
 mod command;
 mod faults;
 mod harness;

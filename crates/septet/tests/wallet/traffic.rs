@@ -84,7 +84,8 @@ impl User {
 }
 
 pub fn simulate_proof(inputs: PublicInputs) -> Proof {
-    SIMULATOR.finish_proofs(&[(&SIMULATOR.start_proofs(1, &mut rand::rng())[0], inputs)])[0]
+    SIMULATOR.finish_proofs(septet_proof::CIRCUIT_VERSION, &[(&SIMULATOR.start_proofs(1, &mut rand::rng())[0], inputs)])
+        [0]
 }
 
 pub fn simulate_payments(drafter: &PaymentDrafter, roots: Roots, outputs: &[Option<OutputNote>]) -> Vec<Payment> {
