@@ -4,8 +4,8 @@
 
 The portable backend ran formulas that were chosen for [eight lanes](lane-arithmetic.md), where reductions are shared
 and sums are free. In one lane neither holds. It verified 1.1 times as fast as `groth16::batch`. The targets were 2
-times, and half the prover's time, with the same proofs accepted. **Both were missed:** verification reached 1.4 to 1.8
-times, and proving takes 0.77 of its earlier time.
+times, and half the prover's time, with the same proofs accepted. **Both were missed.** The first round reached 1.4 to 1.8
+times and 0.77 of the time. The [second round](#second-round) has the final figures.
 
 ## Method
 
@@ -74,7 +74,38 @@ the inverse of `y`, which saves one more.
 
 | Option | Estimate | Why not |
 |---|---|---|
-| Creating the proof with `r = 0` and rerandomizing it, which needs no `B` in G1 | about 10% of the prover | changes the argument for zero knowledge, so it needs a review |
 | Tables of the key's multiples | about 20% of the prover | building them costs more than a proof, and storing them 16 times the key's size |
-| Sums of products with one reduction | a few percent of the verifier | `blst` does not export its double-width routines |
-| Doubling in G1 with 6 products, by the curve's equation | counted: 3% of the verifier | needs a division by 8 in every backend |
+| A four-lane AVX2 backend | counted: up to twice the products per cycle | a third set of kernels, which gains nothing on ARM |
+
+## Second round
+
+Each change's own effect on CPU time, by the method above, with a batch of 64:
+
+| Change | Verifier | Prover | Kept |
+|---|--:|--:|---|
+| Doubling in G1 with 6 products instead of 7, by the curve's equation | 0.98 | | yes |
+| A register barrier instead of `black_box`, and a selection instead of a third carry chain in a sum | 0.99 | 0.99 | yes |
+| Three of the four square roots by `blst`, whose squares skip the final subtraction | 0.98 | | yes |
+| No negation in a bucket addition whose signs agree | | 1.00 | yes |
+| The proof for `r = 0`, returned as `(A / t, t * B, C)`, which needs no `B` in G1 | | 0.89 | no: its argument for zero knowledge awaits a review |
+| Own ADX assembly for `Fp2`, as two sums of two products with one reduction each | 0.98 | 1.02 | no |
+
+The guess that assembly for this one modulus would beat `blst` was wrong: a product in `Fp` took 48 to 59 ns against 46 to
+54 ns on the same busy core, and 59 to 74 ns in plain Rust.
+
+Release `0cf39a3` and the first five changes ran alternately, three times each, on an idle AMD EPYC that has no IFMA, with
+`RAYON_NUM_THREADS=1`. The verifier's proofs are simulated and the prover's real.
+
+| | `0cf39a3` | Changed | Target |
+|---|--:|--:|--:|
+| Speed relative to `groth16::batch`, batch of 16 | 1.03 to 1.06 | 1.60 to 1.75 | 2 |
+| Batch of 64 | 1.05 to 1.16 | 1.75 to 1.78 | 2 |
+| Batch of 256 | 1.01 to 1.10 | 1.88 to 1.99 | 2 |
+| One proof, median and range of six, ms | 1,557 (1,522 to 1,607) | 1,037 (1,014 to 1,065) | 779 |
+
+**Why the verifier misses.** Most of its time is in the multiplication routines that the library uses too, and a batch's fixed cost of
+about five proofs is 7% at 64 and 24% at 16. The remaining large savings remove work: the square roots and the checks in G1.
+
+**Why the prover misses.** In its profile, the multiplication routines of `blst` take 65%, the additions and copies of the bucket
+sums about 24%, and the kernel 4%. At 0.67 of the release's time, the products alone are therefore 0.43. Reaching 0.5
+would need everything else to shrink by 70%, so it takes fewer products or a wider multiplier: the two options under "Not built".

@@ -1,6 +1,9 @@
 //! The interface that every backend implements.
 
-use std::ops::{Add, Mul, Neg, Sub};
+use std::{
+    ops::{Add, Mul, Neg, Sub},
+    sync::LazyLock,
+};
 
 use crate::{Fp, Fr, Quadratic};
 
@@ -159,6 +162,12 @@ pub trait BaseLanes: PrimeLanes<Element = Fp, Integer = [u64; 6]> {
     fn sum_quadratic_products(pairs: &[[&Self::QuadraticFactor; 2]]) -> Quadratic<Self>;
     /// Implements the extension's [`Lanes::square`].
     fn square_quadratic(value: &Quadratic<Self>) -> Quadratic<Self>;
+
+    /// Returns `self / 8`, with a term count of 1.
+    fn divide_by_eight(self) -> Self {
+        static EIGHTH: LazyLock<Fp> = LazyLock::new(|| Fp::one().divide_by_eight());
+        self * Self::splat(*EIGHTH)
+    }
 }
 
 /// Inverts every lane of every value with one inversion and three multiplications per value. Zero stays zero.

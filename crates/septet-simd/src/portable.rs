@@ -14,7 +14,7 @@ use blstrs::Scalar;
 
 use crate::{
     Backend, BaseLanes, Lanes, MAX_LANE_COUNT, Mask, PrimeLanes, Quadratic, ScalarLanes,
-    words::{add_modular, select_words, subtract_modular},
+    words::{add_modular, divide_by_eight, select_words, subtract_modular},
 };
 
 /// The backend that runs on every CPU.
@@ -57,6 +57,11 @@ impl Fp {
         0x4b1b_a7b6_434b_acd7,
         0x1a01_11ea_397f_e69a,
     ];
+
+    /// Returns `self^((p + 1) / 4)`, which is a square root of `self` or of `-self`.
+    pub fn compute_root(self) -> Self {
+        Self(call_blst!(blst_fp_sqrt(&self.0)))
+    }
 
     /// Returns the words of `self * 2^384 mod p`.
     #[inline]
@@ -300,6 +305,11 @@ impl ScalarLanes for Fr {
 
 impl BaseLanes for Fp {
     type QuadraticFactor = Quadratic<Self>;
+
+    #[inline(always)]
+    fn divide_by_eight(self) -> Self {
+        Self::from_montgomery(divide_by_eight(self.to_montgomery(), &Self::MODULUS))
+    }
 
     #[inline]
     fn to_quadratic_factor(value: &Quadratic<Self>) -> Quadratic<Self> {

@@ -46,12 +46,19 @@ impl<F: BaseLanes> AffineBatch<F> {
         Self { points: points.to_vec(), is_defined: vec![F::ALL_LANES; points.len()] }
     }
 
+    /// With `q = 3 / y`, the curve's equation gives `2 * (x, y) = (x * (1 / 4 - q^2), y / 8 + q * (3 - 2 * q^2))`, which
+    /// takes one product fewer than the tangent.
     pub fn double(&self) -> Self {
         let mut is_defined = self.is_defined.clone();
         let mut quotients: Vec<_> = self.points.iter().map(|point| point.y).collect();
-        divide_batch(get_tangent_factor(), &mut quotients, &mut is_defined);
+        let (three, quarter) = (F::one().scale(3).normalize(), F::one().scale(2).divide_by_eight());
+        divide_batch(three, &mut quotients, &mut is_defined);
         let double = |(point, quotient): (&Affine<G1<F>>, &F)| {
-            fuse!(F, add_with_slope(point, &point.x, &(point.x.square() * *quotient)))
+            fuse!(F, {
+                let square = quotient.square();
+                let y = point.y.divide_by_eight() + *quotient * (three - square - square);
+                Affine { x: point.x * (quarter - square), y: y.normalize() }
+            })
         };
         Self { points: self.points.iter().zip(&quotients).map(double).collect(), is_defined }
     }

@@ -218,7 +218,9 @@ fn add_pairs<C: BlsCurve>(
     fuse!(C::Field, {
         let first = Affine::<C>::gather(|lane| &operands[lane][0]);
         let mut second = Affine::<C>::gather(|lane| &operands[lane][1]);
-        second.negate_lanes(has_opposite_signs);
+        if has_opposite_signs != 0 {
+            second.negate_lanes(has_opposite_signs);
+        }
         let mut numerator = second.y - first.y;
         let mut is_finite = Mask::MAX;
         if has_equal_x != 0 {

@@ -29,7 +29,7 @@ const INVERSE_ROOT_EXPONENT: [u64; 6] = divide_words(Fp::MODULUS, 4);
 pub fn decompress_g1<F: BaseLanes>(encodings: &[&[u8]]) -> (Affine<G1<F>>, Mask) {
     let (x, is_canonical) = read_coordinate::<F>(encodings, 0, ALL_FLAGS);
     let y_squared = evaluate_curve::<G1<F>>(x);
-    let mut point = Affine::<G1<F>> { x, y: y_squared * compute_inverse_root(&y_squared) };
+    let mut point = Affine::<G1<F>> { x, y: compute_base_root(y_squared) };
     let is_on_curve = (point.y.square() - y_squared).is_zero();
     point.negate_lanes(is_larger_root(point.y) ^ read_flag(encodings, LARGER_ROOT_FLAG));
     (point, has_finite_flags(encodings) & is_canonical & is_on_curve)
@@ -80,6 +80,15 @@ fn evaluate_curve<C: BlsCurve>(x: C::Field) -> C::Field {
     x.square() * x + C::multiply_by_twist(C::Field::one().scale(4))
 }
 
+/// Returns a square root of `value` or of `-value`. In one lane, `blst` is faster because it reduces its squares lazily.
+fn compute_base_root<F: BaseLanes>(value: F) -> F {
+    if F::LANE_COUNT == 1 {
+        F::splat(value.to_elements().next().expect("the value has a lane").compute_root())
+    } else {
+        value * compute_inverse_root(&value)
+    }
+}
+
 /// Returns `root` with `root^2 * value = 1` if `value` is a nonzero square, and `-1` if it is no square.
 fn compute_inverse_root<F: BaseLanes>(value: &F) -> F {
     raise_to_power(value, &INVERSE_ROOT_EXPONENT)
@@ -90,7 +99,7 @@ fn compute_inverse_root<F: BaseLanes>(value: &F) -> F {
 /// If `m^2` is the norm of `value`, then `(value + m)^2 = value * 2 * (value.real + m)`.
 fn compute_quadratic_root<F: BaseLanes>(value: Quadratic<F>) -> Quadratic<F> {
     let norm = value.compute_norm();
-    let magnitude = norm * compute_inverse_root(&norm);
+    let magnitude = compute_base_root(norm);
     let sum = value.real + magnitude;
     let sum = F::select(sum.is_zero(), value.real - magnitude, sum);
     let root = Quadratic::new(sum, value.imaginary).multiply_by_base(compute_inverse_root(&sum.scale(2)));
