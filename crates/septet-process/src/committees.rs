@@ -15,9 +15,11 @@ use septet_messages::{
 use std::{
     convert::Infallible,
     env,
+    ffi::CString,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
-    os::unix::process::CommandExt,
-    process::{self, Command},
+    os::unix::ffi::OsStringExt,
+    path::Path,
+    process,
     sync::Arc,
     thread,
 };
@@ -39,6 +41,16 @@ fn list_sources(BankDirectory { config, .. }: &BankDirectory, role: Role) -> Vec
     addresses.into()
 }
 
+/// Executes `executable` with this process's arguments.
+///
+/// `Command::exec` first restores the default action of SIGPIPE. Peers close their sockets at that very time, so a
+/// write by another thread would kill the process.
+fn replace_process(executable: &Path) -> Result<Infallible> {
+    let arguments = [executable.into()].into_iter().chain(env::args_os().skip(1));
+    let arguments: Vec<_> = arguments.map(|argument| CString::new(argument.into_vec())).collect::<Result<_, _>>()?;
+    Ok(nix::unistd::execv(&arguments[0], &arguments)?)
+}
+
 /// Starts the thread that replaces this process at the next change. The new one inherits that thread's priority.
 pub(crate) fn follow_committees(directory: &BankDirectory, process: ProcessId) -> Result<()> {
     // After an upgrade of the package, the kernel would report the path of a deleted file.
@@ -50,8 +62,7 @@ pub(crate) fn follow_committees(directory: &BankDirectory, process: ProcessId) -
         let committees = wait_for_change(&context, &directory.committees, &sources).await;
         directory.save_committees(&committees)?;
         tracing::info!(epoch = %committees.get_newest().get_epoch(), "starting again, because the committee has changed");
-        let error = Command::new(&executable).args(env::args_os().skip(1)).exec();
-        Err(error).with_context(|| format!("cannot run {}", executable.display()))
+        replace_process(&executable).with_context(|| format!("cannot run {}", executable.display()))
     };
     thread::Builder::new().name("committees".into()).spawn(move || {
         let Err(error) = run_without_signals(&runtime_directory, 1, follow);
