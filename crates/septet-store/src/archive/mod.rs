@@ -23,7 +23,7 @@ use crate::{disk::Directory, error::Result, streams::STREAM_COUNT};
 use bytes::Bytes;
 use catalog::Catalog;
 use parking_lot::Mutex;
-use reading::PageCache;
+use reading::{EntryCache, PageCache};
 use septet_crypto::LedgerId;
 use std::{
     collections::VecDeque,
@@ -57,6 +57,7 @@ pub(crate) struct Archive {
     catalog: Catalog,
     storage: OnceLock<Arc<dyn ObjectStorage>>,
     pages: PageCache,
+    entries: EntryCache,
     damages: Mutex<VecDeque<Damage>>,
 }
 
@@ -66,6 +67,7 @@ impl Archive {
             catalog: Catalog::open(directory, ledger_id)?,
             storage: OnceLock::new(),
             pages: PageCache::default(),
+            entries: EntryCache::default(),
             damages: Mutex::default(),
         })
     }

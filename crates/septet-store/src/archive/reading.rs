@@ -5,7 +5,7 @@ use super::{
     access::has_access,
     segment::{PAGE_SIZE, Segment, hash_pages},
 };
-use crate::streams::MerkleLog;
+use crate::streams::{ENTRIES_INDEX, LOG_INDEX, MerkleLog};
 use bytes::Bytes;
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -21,6 +21,25 @@ use std::{
 const CACHE_PAGE_COUNT: NonZeroUsize = NonZeroUsize::new(2_048).unwrap();
 /// A longer read is one request, and bypasses the cache.
 const MAX_CACHED_READ_PAGES: u64 = 2;
+/// Two reads for each of 65,536 payments, which take about 70 MB.
+const CACHE_READ_COUNT: NonZeroUsize = NonZeroUsize::new(1 << 17).unwrap();
+/// A payment's body is smaller.
+const MAX_CACHED_READ_SIZE: usize = 1_024;
+
+/// Verified entry records and bodies, by stream index and byte range.
+///
+/// A reveal reads each when the order is proposed, and again when it is committed. Their pages would take 35 times as
+/// much memory.
+pub(super) struct EntryCache(Mutex<LruCache<(usize, Range<u64>), Bytes>>);
+
+impl Default for EntryCache {
+    fn default() -> Self {
+        let mut cache = LruCache::unbounded();
+        // Unlike `LruCache::new`, this allocates nothing in advance.
+        cache.resize(CACHE_READ_COUNT);
+        Self(Mutex::new(cache))
+    }
+}
 
 /// Verified pages by their index among all objects. Concurrent reads of one page share a request.
 pub(super) struct PageCache(Mutex<LruCache<u64, Arc<OnceLock<Option<Bytes>>>>>);
@@ -54,7 +73,22 @@ impl Archive {
     }
 
     /// Fills `buffer` from the archived `offset` of stream `stream_index`, or returns `None` if it cannot at present.
-    pub fn read_stream(&self, stream_index: usize, mut offset: u64, mut buffer: &mut [u8]) -> Option<()> {
+    pub fn read_stream(&self, stream_index: usize, offset: u64, buffer: &mut [u8]) -> Option<()> {
+        let is_entry_read = [LOG_INDEX, ENTRIES_INDEX].contains(&stream_index) && buffer.len() <= MAX_CACHED_READ_SIZE;
+        if !is_entry_read || !has_access() {
+            return self.read_segments(stream_index, offset, buffer);
+        }
+        let key = (stream_index, offset..offset + buffer.len() as u64);
+        if let Some(bytes) = self.entries.0.lock().get(&key) {
+            buffer.copy_from_slice(bytes);
+            return Some(());
+        }
+        self.read_segments(stream_index, offset, buffer)?;
+        self.entries.0.lock().put(key, Bytes::copy_from_slice(buffer));
+        Some(())
+    }
+
+    fn read_segments(&self, stream_index: usize, mut offset: u64, mut buffer: &mut [u8]) -> Option<()> {
         while !buffer.is_empty() {
             has_access().then_some(())?;
             let log_error = |error: &_| tracing::warn!(%error, "cannot read the archive's catalog");
