@@ -2,11 +2,12 @@
 
 use crate::{
     ImportError, Preparer,
+    archive::run_with_access,
     error::{Result, StoreError},
     gap::Gap,
     manifest::Snapshot,
     store::BlockSource,
-    streams::Streams,
+    streams::{LOG_INDEX, Streams},
     tables::Tables,
     write_batch::WriteBatch,
 };
@@ -15,7 +16,7 @@ use septet_ledger::{
     execution::{Block, ExecutorSnapshot, Verification},
     view::{BlockChunk, GetBlocks},
 };
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 /// The start of the gap is saved after this many bytes of log. A restart downloads at most this much again.
 const SAVE_INTERVAL_BYTES: u64 = 64 << 20;
@@ -61,6 +62,15 @@ impl Backfill {
         (!self.is_complete).then(|| GetBlocks { first_height: self.get_missing_heights().start })
     }
 
+    /// Returns whether the written blocks are older than `retention`, and over `max_size` bytes of them are not archived.
+    ///
+    /// The archive gets only blocks below the saved start of the gap, so later ones do not count.
+    pub fn is_ahead_of_archive(&self, retention: Duration, max_size: u64) -> bool {
+        let newest_time_ms = self.tables.certificates.get_newest().map_or(0, |newest| newest.checkpoint.time_ms);
+        let age = Duration::from_millis(newest_time_ms.saturating_sub(self.gap.start.get_checkpoint().time_ms));
+        age > retention && self.gap.start.log_size > self.tables.archive.get_deleted_size(LOG_INDEX) + max_size
+    }
+
     /// Verifies a chunk from another bank, and makes its missing blocks readable.
     pub fn import_chunk(&mut self, mut chunk: BlockChunk) -> Result<(), ImportError> {
         chunk.verify(&self.tables.committees.get_chain(), &self.executor.state)?;
@@ -100,11 +110,11 @@ impl Backfill {
         }
         self.index_tags(checkpoint.note_count)?;
         metrics::gauge!("septet_store_missing_blocks").set((self.gap.end.checkpoint.height - checkpoint.height) as f64);
-        if has_all_blocks {
+        if has_all_blocks && self.tables.tags.get_missing_values().is_empty() {
             Gap::remove_file(&self.tables.directory)?;
             *self.tables.gap_end_height.lock() = None;
             self.is_complete = true;
-        } else if log_size >= self.gap.start.log_size + SAVE_INTERVAL_BYTES {
+        } else if !has_all_blocks && log_size >= self.gap.start.log_size + SAVE_INTERVAL_BYTES {
             self.gap.start = Snapshot { executor: self.executor.clone(), log_size };
             self.gap.write_file(&self.tables.directory)?;
         }
@@ -112,6 +122,8 @@ impl Backfill {
     }
 
     /// Adds a run to the tag index for each complete group of missing notes below `note_count`.
+    ///
+    /// The notes may be archived by now. If the archive is unreachable, a later call adds the run.
     fn index_tags(&self, note_count: u64) -> Result<()> {
         loop {
             let missing = self.tables.tags.get_missing_values();
@@ -119,7 +131,11 @@ impl Backfill {
             if positions.is_empty() || positions.end > note_count {
                 return Ok(());
             }
-            let change = self.tables.tags.write_missing_values(self.tables.read_tag_entries([positions])?)?;
+            let entries = match run_with_access(|| self.tables.read_tag_entries([positions])) {
+                Err(StoreError::HistoryUnavailable { .. }) => return Ok(()),
+                entries => entries?,
+            };
+            let change = self.tables.tags.write_missing_values(entries)?;
             self.tables.commit_changes(None, vec![(&self.tables.tags, change)])?;
         }
     }

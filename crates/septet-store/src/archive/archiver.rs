@@ -95,11 +95,7 @@ impl Archiver {
         let is_complete = segment.get_object_size() >= self.options.segment_size;
         let delay = if is_complete { age.saturating_sub(self.options.retention) } else { Duration::ZERO };
         metrics::gauge!("septet_archive_delay_seconds").set(delay.as_secs_f64());
-        // The backfill reads the notes whose tags it has not indexed yet.
-        let missing_tags = tables.tags.get_missing_values();
-        Ok(is_complete
-            && age >= self.options.retention
-            && (missing_tags.is_empty() || last.note_count <= missing_tags.start))
+        Ok(is_complete && age >= self.options.retention)
     }
 
     /// Writes an object, and reads it back.

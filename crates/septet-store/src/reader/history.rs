@@ -6,7 +6,7 @@ use super::view::{
 use crate::{
     archive::{map_reads, map_reads_with},
     streams::MerkleLog,
-    tables::{EntryRecord, StoredEntry, Tables},
+    tables::{BlockRecord, EntryRecord, StoredEntry, Tables},
 };
 use septet_ledger::{
     Height, Sequence,
@@ -17,6 +17,8 @@ use septet_ledger::{
     },
 };
 use std::ops::Range;
+
+const MIN_RECORDS_PER_READ: u64 = 128;
 
 impl Answer for GetEntries {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<ProvenEntries> {
@@ -71,14 +73,29 @@ pub(super) fn read_block_chunk(tables: &Tables, GetBlocks { first_height }: GetB
     require_valid(first_height > Height::ZERO, || "first_height is 0, expected at least 1".into())?;
     let certified_checkpoint = tables.certificates.get_newest().ok_or(QueryError::NotCertified)?;
     let height = certified_checkpoint.checkpoint.height.0;
-    let mut records = tables.blocks.read_records(select_page(first_height.0, u32::MAX, height + 1))?;
-    truncate_to_result_size(&mut records, |record| record.log_range.end - record.log_range.start);
+    let records = read_chunk_records(tables, select_page(first_height.0, u32::MAX, height + 1))?;
     let mut get_node = create_node_reader(tables, MerkleLog::History);
     let path_builder = Frontier::from_nodes(height, &mut get_node)?.to_path_builder();
     let path =
         records.last().map(|last| path_builder.build_path(last.checkpoint.height.0 - 1, get_node)).transpose()?;
     let blocks = tables.log.read_blocks(&Vec::from_iter(records.into_iter().map(|record| record.log_range)))?;
     Ok(BlockChunk { certified_checkpoint, blocks, path: path.unwrap_or_default() })
+}
+
+/// Returns the first records within `heights` whose frames reach [`RESULT_SIZE_TARGET`].
+///
+/// Each read is larger than all before it. One read of all `heights` would make a request to every archived segment
+/// that they cover, which can be hundreds.
+fn read_chunk_records(tables: &Tables, mut heights: Range<u64>) -> ReadResult<Vec<BlockRecord>> {
+    let get_frame_size = |record: &BlockRecord| record.log_range.end - record.log_range.start;
+    let mut records = Vec::new();
+    while !heights.is_empty() && records.iter().map(get_frame_size).sum::<u64>() < RESULT_SIZE_TARGET as u64 {
+        let end_height = heights.end.min(heights.start + MIN_RECORDS_PER_READ + records.len() as u64);
+        records.extend(tables.blocks.read_records(heights.start..end_height)?);
+        heights.start = end_height;
+    }
+    truncate_to_result_size(&mut records, get_frame_size);
+    Ok(records)
 }
 
 impl CertifiedView {

@@ -4,12 +4,18 @@ use std::{convert::Infallible, time::Duration};
 
 use anyhow::Result;
 use septet_link::{Environment, run_blocking};
-use septet_store::{Backfill, ImportError, Reader};
+use septet_store::{ArchiveOptions, Backfill, ImportError, Reader};
 
-use super::{HEDGE_DELAY, RETRY_DELAY, chunks::fetch_chunk};
+use super::{RETRY_DELAY, downloads::ChunkDownloads};
 use crate::validator::Services;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A peer may have to read the chunk from its archive.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// History can be far larger than the disk, so the backfill waits while more segments than this are due for the archive.
+const MAX_DUE_SEGMENT_COUNT: u64 = 32;
+/// A segment ends with a whole block, which can exceed a small `segment_size` many times.
+const MIN_DUE_SIZE_LIMIT: u64 = 512 << 20;
 
 /// Fills each gap that an install leaves in the store of `reader`.
 pub(super) async fn fill_gaps<E: Environment>(
@@ -32,12 +38,17 @@ pub(super) async fn fill_gaps<E: Environment>(
 async fn fill_gap<E: Environment>(context: &E, services: &Services<E>, mut backfill: Backfill) -> Result<()> {
     let heights = backfill.get_missing_heights();
     tracing::info!(start_height = %heights.start, end_height = %heights.end, "restoring skipped blocks");
-    let mut faulty_banks = Vec::new();
+    let mut downloads = ChunkDownloads::new(context, services, HEDGE_DELAY);
     while let Some(query) = backfill.get_query() {
-        let Some((bank, chunk)) = fetch_chunk(context, services, query, HEDGE_DELAY, &faulty_banks).await else {
-            continue;
-        };
-        if chunk.blocks.is_empty() {
+        while services.config.archive.as_ref().is_some_and(|archive| must_wait_for_archive(&backfill, archive.options))
+        {
+            context.sleep(RETRY_DELAY).await;
+        }
+        let Some((bank, chunk)) = downloads.take_chunk(query).await? else { continue };
+        if backfill.get_missing_heights().is_empty() {
+            // Only tags remain to be indexed, and their notes are in an unreachable archive.
+            context.sleep(POLL_INTERVAL).await;
+        } else if chunk.blocks.is_empty() {
             context.sleep(RETRY_DELAY).await;
         }
         let result;
@@ -45,12 +56,13 @@ async fn fill_gap<E: Environment>(context: &E, services: &Services<E>, mut backf
         match result {
             Ok(()) => {}
             Err(ImportError::Store(error)) => return Err(error.into()),
-            Err(error) => {
-                services.faults.report_misbehavior(bank, &format!("its state transfer chunk is invalid: {error}"));
-                faulty_banks.push(bank);
-            }
+            Err(error) => downloads.exclude_bank(bank, &error),
         }
     }
     tracing::info!("restored all skipped blocks");
     Ok(())
+}
+
+fn must_wait_for_archive(backfill: &Backfill, ArchiveOptions { retention, segment_size }: ArchiveOptions) -> bool {
+    backfill.is_ahead_of_archive(retention, MIN_DUE_SIZE_LIMIT.max(MAX_DUE_SEGMENT_COUNT * segment_size))
 }
