@@ -19,6 +19,8 @@ use septet_ledger::{
 use std::ops::Range;
 
 const MIN_RECORDS_PER_READ: u64 = 128;
+/// Bodies with at most this many bytes between them share one read, and thus one request to the archive.
+const MAX_BODY_DISTANCE: u64 = 2_048;
 
 impl Answer for GetEntries {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<ProvenEntries> {
@@ -101,7 +103,22 @@ fn read_chunk_records(tables: &Tables, mut heights: Range<u64>) -> ReadResult<Ve
 impl CertifiedView {
     fn read_bodies(&self, mut records: Vec<(Sequence, EntryRecord)>) -> ReadResult<Vec<StoredEntry>> {
         truncate_to_result_size(&mut records, |(_, record)| record.body_size.into());
-        Ok(map_reads(records, |(sequence, record)| self.tables.read_body(sequence, &record))?)
+        let groups = records.chunk_by(|(_, left), (_, right)| {
+            right
+                .body_offset
+                .checked_sub(left.get_body_range().end)
+                .is_some_and(|distance| distance <= MAX_BODY_DISTANCE)
+        });
+        let read_group = |group: &[(Sequence, EntryRecord)]| {
+            let (start, end) = (group[0].1.body_offset, group[group.len() - 1].1.get_body_range().end);
+            let bytes = self.tables.log.file.read_bytes(start, (end - start) as usize)?;
+            let decode_body = |(sequence, record): &(Sequence, EntryRecord)| {
+                let body = &bytes[(record.body_offset - start) as usize..][..record.body_size as usize];
+                self.tables.decode_body(*sequence, record, body)
+            };
+            group.iter().map(decode_body).collect::<Result<Vec<_>, _>>()
+        };
+        Ok(map_reads(groups.collect(), read_group)?.into_iter().flatten().collect())
     }
 }
 
