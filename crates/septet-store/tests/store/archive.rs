@@ -17,7 +17,7 @@ use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
 const OPTIONS: ArchiveOptions = ArchiveOptions { retention: Duration::from_secs(1), segment_size: 12_000 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Fault {
+pub enum Fault {
     Unreachable,
     Full,
     /// A write succeeds, but its response is lost.
@@ -30,7 +30,7 @@ enum Fault {
 #[derive(Default)]
 pub struct MemoryStorage {
     pub objects: Mutex<BTreeMap<String, Bytes>>,
-    fault: Mutex<Option<Fault>>,
+    pub fault: Mutex<Option<Fault>>,
     pub read_count: Mutex<usize>,
 }
 
@@ -156,6 +156,24 @@ fn answers_every_query_from_archived_history_and_only_when_asked_to() {
     let mut new_bank = TestBank::at_genesis();
     new_bank.store.import_chunk(GetBlocks::extract_output(chunk.unwrap()).unwrap()).unwrap();
     assert_eq!(new_bank.store.get_checkpoint(), reference.store.get_checkpoint());
+}
+
+fn count_requests(bank: &TestBank, storage: &MemoryStorage, query: impl TypedQuery) -> usize {
+    let initial_count = *storage.read_count.lock();
+    bank.store.get_reader().answer_from_archive(query.into()).unwrap();
+    *storage.read_count.lock() - initial_count
+}
+
+#[test]
+fn reads_consecutive_bodies_with_one_request() {
+    let mut bank = TestBank::with_escrow_key();
+    for first_index in (0..1_500).step_by(500) {
+        bank.commit_block(2_000, bank.create_payments(first_index..first_index + 500));
+    }
+    let (bank, storage) = create_archived_bank(&bank);
+    let query = ListEntries { first_sequence: Sequence(10), max_count: 400 };
+    // The entries' records take one page or two.
+    assert!((2..=3).contains(&count_requests(&bank, &storage, query)));
 }
 
 #[test]

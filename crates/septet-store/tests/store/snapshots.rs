@@ -1,7 +1,7 @@
 //! Certified snapshots: their digests, their install from banks that may lie, and the backfill of skipped blocks.
 
 use crate::{
-    archive::{MemoryStorage, create_archiver},
+    archive::{Fault, MemoryStorage, archive_all, create_archiver},
     archived_snapshots::{install_archived, open_snapshot, upload_snapshot},
     consortium::*,
     recovery::{create_history, read_all_tables},
@@ -15,7 +15,7 @@ use septet_ledger::{
     view::*,
 };
 use septet_store::{Disk, ImportError, Install, InstallTask, MemoryDisk, Reader, Store, StoreOptions};
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 /// Hashes the newest snapshot of `reader`.
 fn hash_snapshot(reader: &Reader) -> SnapshotId {
@@ -86,6 +86,27 @@ pub fn fill_gap(bank: &TestBank, peer: &TestBank) -> Result<(), ImportError> {
         backfill.import_chunk(peer.run_query(query))?;
     }
     Ok(())
+}
+
+/// Archives the first blocks before their tags are indexed, and writes the others while the archive is unreachable.
+fn fill_gap_while_archiving(bank: &TestBank, peer: &TestBank) {
+    let (reader, storage) = (bank.store.get_reader(), Arc::<MemoryStorage>::default());
+    let (retention, max_size) = (Duration::from_secs(1), 32 << 20);
+    let mut backfill = reader.start_backfill().unwrap().unwrap();
+    while !backfill.is_ahead_of_archive(retention, max_size) {
+        backfill.import_chunk(peer.run_query(backfill.get_query().unwrap())).unwrap();
+    }
+    assert!(!backfill.is_ahead_of_archive(Duration::from_secs(60), max_size));
+    archive_all(&mut create_archiver(bank, &storage)).unwrap();
+    assert!(!backfill.is_ahead_of_archive(retention, max_size));
+    *storage.fault.lock() = Some(Fault::Unreachable);
+    while !backfill.get_missing_heights().is_empty() {
+        backfill.import_chunk(peer.run_query(backfill.get_query().unwrap())).unwrap();
+    }
+    assert!(reader.has_gap());
+    *storage.fault.lock() = None;
+    backfill.import_chunk(peer.run_query(backfill.get_query().unwrap())).unwrap();
+    assert!(!reader.has_gap());
 }
 
 /// Returns the bank of [`create_history`] after one more block, with its snapshot below that block.
@@ -256,10 +277,10 @@ fn installs_a_description_and_a_bucket_of_several_pages_and_restores_the_tag_ind
     assert_eq!(bank.store.get_reader().run_query(bucket.clone()), Err(QueryError::HistoryUnavailable));
     peer.commit_block(2_000, Vec::new());
     bank.commit_block(2_000, Vec::new());
-    fill_gap(&bank, &peer).unwrap();
+    fill_gap_while_archiving(&bank, &peer);
     let expected = peer.run_query(bucket.clone());
     assert_eq!(expected.entries.len(), MAX_BUCKET_ENTRIES);
-    assert_eq!(bank.run_query(bucket), expected);
+    assert_eq!(bank.store.get_reader().answer_from_archive(bucket.into()), Ok(GetBucket::wrap_output(expected)));
 
     let storage = Arc::<MemoryStorage>::default();
     peer.store.get_reader().record_certified_snapshot(certified).unwrap();
