@@ -21,7 +21,9 @@ const DURATION_BUCKETS: [f64; 14] = [0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1,
 pub fn install_logging() -> Result<()> {
     let directives = std::env::var("SEPTET_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
     let filter = EnvFilter::try_new(&directives).with_context(|| format!("SEPTET_LOG={directives:?} is invalid"))?;
-    tracing_subscriber::fmt().json().flatten_event(true).with_env_filter(filter).with_writer(LogWriter::new()).init();
+    // The subscriber would report a failed write with `eprintln!`, which panics if the log's disk is full.
+    let builder = tracing_subscriber::fmt().log_internal_errors(false);
+    builder.json().flatten_event(true).with_env_filter(filter).with_writer(LogWriter::new()).init();
     Ok(())
 }
 
