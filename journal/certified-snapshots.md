@@ -112,5 +112,6 @@ so these figures omit the sort by value that other keys need. The first snapshot
 
 - Catching up is faster than the ledger only through a snapshot. The blocks after it are executed as before, so a bank still
   cannot catch up at the ledger's capacity.
-- The backfill executes blocks, one chunk at a time. If a bank has lost its archive too, a year's bodies take weeks.
-- A snapshot and its keys come from peers, never from the bank's own archive.
+- The backfill executes blocks, even if the bank's archive is intact. A year's bodies take about two months.
+
+[archive-under-load.md](archive-under-load.md) has the later install from a bank's own archive, and the measured catch-up.
