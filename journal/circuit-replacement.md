@@ -27,7 +27,8 @@ parameters; only the small ceremony of `tests/operations/ceremony.rs` runs for a
 | The full-size ceremony at 300/s, with one bank cheating and one silent. After the retirement, real wallets spend funds that predate it | 126,516 of 126,516, 88 with real proofs | 389 ms | 0 |
 
 The ceremony took 902 s at a load average of up to 380, so the 420 s of payments covered only its start. One honest bank exceeded
-the turn timeout of 60 s, and the next one went ahead.
+the turn timeout of 60 s, and the next one went ahead. In a second run it took 562 s, and 126,634 of 126,634 payments
+were acknowledged, with a longest commit gap of 1.6 s and no violation.
 
 ## Upgrading the release under load
 
