@@ -56,3 +56,21 @@ a request on any, so the worker closed them as idle.
 - 0.1.0 recorded no batch name with a paid request. A reissued request for that batch looks like next month's, and is paid.
 - In a list without a header, a first row such as `not known` passes for the header. It is listed as skipped.
 - Not tried: a DNS name whose address changes, a slow disk, 100,000 customers, and the faults of consensus, storage and the benchmark.
+
+## On separate machines
+
+A model that wrote none of these fixes ran `a37ac67`, with the later change to request handlers, on four machines without AVX-512 IFMA at 3,000 payments/s.
+The two runs had 1,262,992 and 316,060 payments. All were certified, with no violation.
+
+| Variation | Result |
+|---|---|
+| One bank's disk is limited to 10 operations/s | Its validator and worker were `not_ready`, and `ready` without the limit. The message listed general causes and not the disk, because the bank had fallen behind |
+| That bank moves to another machine with an empty disk, and its name still resolves to the old one | All four processes were `not_ready`, and said that no bank reaches them |
+| The name then changes in the other machines' hosts files | All four were `ready` 2 s later, with no restart |
+| A payment to a bare address, among 2.7 million outputs | Refused, with both alternatives. A default `sync` found a payment to a request after 200,000 further outputs |
+| An unfreeze of a queued freeze, and of an unfreeze | The console refused both, so only the store's test reaches a queued unfreeze. The lifted account paid, and the frozen one could not |
+
+The second run had two freezes a second apart, a p99 of 1.8 s, and 125,073 `disconnected` requests. The two workers whose metrics were read had evicted no connection.
+
+One cluster test failed to open a console's database. SQLite runs SQLCipher's initialization after it releases its own lock, so a second thread's
+`PRAGMA key` can come too early. This was found in the source, and was not reproduced on purpose.
