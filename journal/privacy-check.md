@@ -72,3 +72,9 @@ survived. The cause was not isolated, and the limit of 16,384 connections was no
 | Unfreeze of a queued unfreeze | Only the store's own test was run: no panic under rule 1, and a rejection under rule 2 |
 | Console over TLS | Sign-in and a registration worked with a private issuer. An unknown issuer, a wrong name, plain HTTP and TLS 1.1 were refused |
 | Failing job | With three validators paused, the gauge counted a deposit after 90 s, which is three attempts, and the log gave the cause. It returned to 0 afterwards |
+
+## An observer of positions
+
+`tools/observer` ran on an overloaded machine. Against `0cf39a3` it linked 6 of 18 first payments to their registration, where chance gives 2.2. An earlier
+version, which guessed the nearest position, was at chance there. Against `634bfe1` it gave no result: the restores had not finished after 19 minutes, where the
+release's took 30 s. The cause is unknown.
