@@ -80,7 +80,8 @@ impl Gateways {
                 std::mem::replace(&mut urls[0], format!("http://localhost:{}", listener.local_addr().unwrap().port()));
             let gateways = gateways.clone();
             let handler = move |ConnectInfo(peer), method, uri: Uri, headers, body| async move {
-                let exchange = Exchange { bank, peer, path: uri.to_string(), headers, body, response_size: 0 };
+                let path = uri.path_and_query().unwrap().to_string();
+                let exchange = Exchange { bank, peer, path, headers, body, response_size: 0 };
                 gateways.handle_request(&bank_url, method, exchange).await
             };
             let service = axum::Router::new().fallback(handler).into_make_service_with_connect_info::<SocketAddr>();
