@@ -36,6 +36,7 @@ pub struct Workload {
     pub round_trip_ms: f64,
     #[serde(default)]
     pub round_trip_matrix_ms: Option<[[f64; BANK_COUNT]; BANK_COUNT]>,
+    #[serde(default)]
     pub wallet_round_trip_ms: f64,
     pub retry_timeout_ms: f64,
     pub deadline_ms: f64,
