@@ -4,7 +4,11 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use http_body_util::BodyExt as _;
-use hyper::{Method, Request, body::Body as _, header::CONTENT_TYPE};
+use hyper::{
+    Method, Request,
+    body::Body as _,
+    header::{ACCEPT, CONTENT_TYPE},
+};
 use parking_lot::Mutex;
 use septet_crypto::Digest;
 use septet_ledger::{CommitCertificate, NoteTag, Payment, view::CommittedOperation};
@@ -151,7 +155,7 @@ impl ApiClient {
         body: Option<Vec<u8>>,
         mut report_progress: impl FnMut(u64, Option<u64>),
     ) -> Result<Vec<u8>, ClientError> {
-        let mut request = Request::builder().uri(format!("{}{path}", self.get_url()));
+        let mut request = Request::builder().uri(format!("{}{path}", self.get_url())).header(ACCEPT, "*/*");
         if body.is_some() {
             request = request.method(Method::POST).header(CONTENT_TYPE, BINARY_MEDIA_TYPE);
         }

@@ -2,7 +2,7 @@
 
 use axum::body::{Body, Bytes};
 use axum::extract::ConnectInfo;
-use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use axum::http::{HeaderMap, Method, StatusCode, Uri, header::HOST};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use septet_api::endpoint::{PAYMENTS, READS};
@@ -79,7 +79,9 @@ impl Gateways {
             let bank_url =
                 std::mem::replace(&mut urls[0], format!("http://localhost:{}", listener.local_addr().unwrap().port()));
             let gateways = gateways.clone();
-            let handler = move |ConnectInfo(peer), method, uri: Uri, headers, body| async move {
+            let handler = move |ConnectInfo(peer), method, uri: Uri, mut headers: HeaderMap, body| async move {
+                // HTTP/2 carries the host in the URI.
+                headers.extend(uri.authority().map(|host| (HOST, host.as_str().parse().unwrap())));
                 let path = uri.path_and_query().unwrap().to_string();
                 let exchange = Exchange { bank, peer, path, headers, body, response_size: 0 };
                 gateways.handle_request(&bank_url, method, exchange).await
