@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from relay import Request
 
 Interval = tuple[int, int]
-ENDPOINTS_WITHOUT_POSITIONS = {"payments", "status", "freeze-list", "proving-keys", "committee-changes"}
+ENDPOINTS_WITHOUT_POSITIONS = {"payments", "status", "freeze-list", "proving-keys"}
 
 
 class Reader(io.BytesIO):
