@@ -59,6 +59,11 @@ impl ErrorCode {
     pub fn is_transient(self) -> bool {
         matches!(self.get_status(), 202 | 429 | 503)
     }
+
+    /// Returns whether a freeze or a retirement has invalidated the proof, so that a new one for the same inputs may commit.
+    pub fn is_outdated_proof(self) -> bool {
+        matches!(self, Self::StaleFreezeRoot | Self::RetiredCircuit)
+    }
 }
 
 impl fmt::Display for ErrorCode {

@@ -30,7 +30,7 @@ impl FreezeView {
         let index = get_freeze_shard_index(account);
         let (summary, shard) = match replay_changes(index, previous.map_or(&[], |view| &view.slots), &update) {
             Some(shard) => (update.summary, shard),
-            None => fetch_shard(&banks.isolate_connections()?, index, update.summary.account_count).await?,
+            None => fetch_shard(&banks.isolate_connections(), index, update.summary.account_count).await?,
         };
         let gap = shard.find_gap(account, &summary);
         let root = gap.as_ref().and_then(GapWitness::compute_root).unwrap_or_else(|| summary.compute_root());

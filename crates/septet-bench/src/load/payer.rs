@@ -263,8 +263,7 @@ impl Payer {
                 })
             };
             let Err(rejection) = settle_payment(self.banks, timeouts.retry, submit).await else { return };
-            if matches!(rejection.code, ErrorCode::StaleFreezeRoot | ErrorCode::RetiredCircuit) && self.draft.is_some()
-            {
+            if rejection.code.is_outdated_proof() && self.draft.is_some() {
                 if !self.prove_again(generator, rejection.code, Instant::now() + timeouts.retry).await {
                     return;
                 }

@@ -36,7 +36,7 @@ impl WalletClass {
     }
 
     fn start_session(&self) -> Banks {
-        self.banks.isolate_connections().expect("the settings were accepted before")
+        self.banks.isolate_connections()
     }
 }
 

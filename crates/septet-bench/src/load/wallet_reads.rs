@@ -34,7 +34,7 @@ impl WalletKnowledge {
     pub async fn read_before_payment(&self, banks: &Banks) -> Result<Anchor> {
         let checkpoint = banks.fetch_context(&ContextQuery::default()).await?.certified_checkpoint.checkpoint;
         if self.status_query.freeze_list.is_none_or(|(_, root)| root != checkpoint.freeze_root) {
-            banks.isolate_connections()?.fetch_status_update(&self.status_query).await?;
+            banks.isolate_connections().fetch_status_update(&self.status_query).await?;
         }
         Ok(checkpoint.anchor)
     }

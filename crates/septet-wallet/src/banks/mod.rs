@@ -133,15 +133,10 @@ impl Banks {
     }
 
     /// Returns a session that shares no connection, proxy circuit or choice of banks with this one.
-    pub fn isolate_connections(&self) -> Result<Self> {
+    pub fn isolate_connections(&self) -> Self {
         let workers =
             self.workers.iter().map(|clients| clients.lock().iter().map(ApiClient::isolate_connection).collect());
-        Ok(Self::from_clients(
-            self.network.clone(),
-            self.settings.clone(),
-            workers.collect(),
-            self.delay_handler.clone(),
-        ))
+        Self::from_clients(self.network.clone(), self.settings.clone(), workers.collect(), self.delay_handler.clone())
     }
 
     pub(crate) fn get_genesis(&self) -> &Genesis {

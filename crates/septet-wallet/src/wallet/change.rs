@@ -65,7 +65,7 @@ impl Wallet {
 
     /// Drops the payments that the ledger shows as committed, superseded or expired, and proves the stale ones again.
     pub(super) async fn recover_from_rejection(&mut self, code: ErrorCode) -> Result<()> {
-        if matches!(code, ErrorCode::StaleFreezeRoot | ErrorCode::RetiredCircuit) {
+        if code.is_outdated_proof() {
             let status = self.start_round().await?;
             let Checkpoint { freeze_root, time_ms, .. } = status.certified_checkpoint.checkpoint;
             let lifetime_ms = self.get_genesis().anchor_lifetime_ms;

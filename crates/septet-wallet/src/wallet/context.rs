@@ -28,7 +28,7 @@ pub(super) struct Horizon {
     pub time_ms: u64,
 }
 
-fn get_clock_time_ms() -> u64 {
+pub(super) fn get_clock_time_ms() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
@@ -97,8 +97,8 @@ impl Wallet {
             if delay_ms > 0 {
                 tokio::time::sleep(Duration::from_millis(delay_ms.min(PAYMENT_DELAYS_MS.end))).await;
             }
-            self.banks = self.banks.isolate_connections()?;
-            self.sync_banks = self.banks.isolate_connections()?;
+            self.banks = self.banks.isolate_connections();
+            self.sync_banks = self.banks.isolate_connections();
             let cached_key = self.read_proving_key();
             let certified_checkpoint = self.update_paths(&self.banks.clone(), 0).await?;
             let (checkpoint, arrival_time) = (certified_checkpoint.checkpoint, Instant::now());

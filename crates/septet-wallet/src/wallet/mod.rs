@@ -111,7 +111,7 @@ impl Wallet {
         let account = Account::new(files::read_json(&directory.join(NETWORK_FILE_NAME))?, content)?;
         let settings = files::read_json(&directory.join(SETTINGS_FILE_NAME))?;
         let banks = Banks::new(account.network.clone(), settings)?;
-        Self::from_parts(account, storage, banks)
+        Ok(Self::from_parts(account, storage, banks))
     }
 
     /// Closes the wallet, and keeps what it knows.
@@ -150,12 +150,12 @@ impl Wallet {
         self.circuit_hashes = circuit_hashes;
     }
 
-    fn from_parts(account: Account, storage: Storage, banks: Banks) -> Result<Self> {
+    fn from_parts(account: Account, storage: Storage, banks: Banks) -> Self {
         let prover: Prover = |key, inputs, witness| septet_proof::prove(key, inputs, witness, &mut rand::rng());
-        Ok(Self {
+        Self {
             account,
             storage,
-            sync_banks: banks.isolate_connections()?,
+            sync_banks: banks.isolate_connections(),
             banks,
             round_status: None,
             last_anchor: None,
@@ -165,7 +165,7 @@ impl Wallet {
             circuit_hashes: Circuit::SUPPORTED.iter().map(|circuit| circuit.hash).collect(),
             delivers_receipts: false,
             progress_handler: Box::new(drop),
-        })
+        }
     }
 
     fn create_files(
@@ -175,7 +175,7 @@ impl Wallet {
         account: Account,
     ) -> Result<Self> {
         let banks = Banks::new(account.network.clone(), settings.clone())?;
-        let wallet = Self::from_parts(account, Storage::create(directory, passphrase)?, banks)?;
+        let wallet = Self::from_parts(account, Storage::create(directory, passphrase)?, banks);
         files::write_json(&directory.join(NETWORK_FILE_NAME), &*wallet.network)?;
         files::write_json(&directory.join(SETTINGS_FILE_NAME), settings)?;
         wallet.save_state()?;

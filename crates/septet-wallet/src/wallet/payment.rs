@@ -249,6 +249,6 @@ impl Wallet {
                 _ => Err(reject_response("the entry is not the requested payment")),
             }
         };
-        self.banks.isolate_connections()?.request_verified(request).await
+        self.banks.isolate_connections().request_verified(request).await
     }
 }

@@ -141,7 +141,7 @@ impl Wallet {
             let bytes = client.download_proving_key(hash, report_progress).await?;
             Ok((ProvingKey::from_bytes(&bytes, hash).map_err(reject_response)?, bytes))
         };
-        let (key, bytes) = self.banks.isolate_connections()?.download_verified(download).await?;
+        let (key, bytes) = self.banks.isolate_connections().download_verified(download).await?;
         files::write_public_file(&self.get_proving_key_path(), &bytes)?;
         Ok(key)
     }

@@ -1,6 +1,7 @@
 //! Registration, payment requests and receipts.
 
 use super::change::POLL_INTERVAL;
+use super::context::get_clock_time_ms;
 use super::{SyncOptions, Wallet};
 use crate::keys::Keys;
 use crate::note_encryption::decrypt_note;
@@ -10,7 +11,7 @@ use crate::{
 };
 use septet_crypto::Amount;
 use septet_ledger::PaymentReference;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 /// The part of a request's grace period that a local clock may use up by being ahead.
 const MAX_CLOCK_LEAD: Duration = Duration::from_hours(24);
@@ -66,7 +67,7 @@ impl Wallet {
                 self.merge_note(None).await?;
             }
         }
-        let clock_time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let clock_time_ms = get_clock_time_ms();
         let time_ms = match check_issue_time(clock_time_ms, self.get_ledger_time_ms(), lifetime) {
             Some(time_ms) => time_ms,
             None => {
@@ -82,7 +83,7 @@ impl Wallet {
     ///
     /// The future needs no open wallet, and has no timeout. The next sync adds the payment to the balance.
     pub fn wait_for_payment(&self, request: &PaymentRequest) -> Result<impl Future<Output = HistoryEntry> + use<>> {
-        let (banks, tag) = (self.banks.isolate_connections()?, request.tag);
+        let (banks, tag) = (self.banks.isolate_connections(), request.tag);
         let (keys, min_amount) =
             (Keys::derive(&self.identity.seed, self.identity.home_bank), request.amount.unwrap_or(Amount(1)));
         Ok(async move {

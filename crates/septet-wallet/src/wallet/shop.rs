@@ -142,7 +142,7 @@ impl Wallet {
         let state = State { height: self.state.height, ..State::default() };
         let account = Account::new((*self.network).clone(), (identity, state))?;
         let directory = &self.storage.directory;
-        let wallet = Self::from_parts(account, Storage::create_volatile(directory), self.banks.isolate_connections()?)?;
+        let wallet = Self::from_parts(account, Storage::create_volatile(directory), self.banks.isolate_connections());
         Ok(RequestMonitor { wallet, start_position: self.state.synced_note_count })
     }
 }

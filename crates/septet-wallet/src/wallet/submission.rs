@@ -27,15 +27,13 @@ impl Wallet {
         // The deadline restarts whenever a payment commits.
         let mut first_rejection_times = BTreeMap::new();
         while let Some(rejection) = self.submit_once(settled).await? {
-            use ErrorCode::{ExpiredAnchor, RetiredCircuit, SpentNullifier, StaleFreezeRoot, UnknownAnchor};
-            if !matches!(
-                rejection.code,
-                StaleFreezeRoot | RetiredCircuit | SpentNullifier | ExpiredAnchor | UnknownAnchor
-            ) {
+            use ErrorCode::{ExpiredAnchor, SpentNullifier, UnknownAnchor};
+            if !rejection.code.is_outdated_proof()
+                && !matches!(rejection.code, SpentNullifier | ExpiredAnchor | UnknownAnchor)
+            {
                 return Err(WalletError::Rejected(rejection));
             }
-            let factor =
-                if matches!(rejection.code, StaleFreezeRoot | RetiredCircuit) { FREEZE_TIMEOUT_FACTOR } else { 1 };
+            let factor = if rejection.code.is_outdated_proof() { FREEZE_TIMEOUT_FACTOR } else { 1 };
             let elapsed = first_rejection_times.entry(settled.len()).or_insert_with(Instant::now).elapsed();
             if elapsed > self.banks.get_timeout() * factor {
                 return Err(WalletError::Pending(rejection.message));
@@ -53,14 +51,13 @@ impl Wallet {
             return Ok(None);
         }
         // A bank can link the payments of one session.
-        let get_session =
-            |_| if indexes.len() == 1 { Ok(self.banks.clone()) } else { self.banks.isolate_connections() };
-        let sessions = indexes.iter().map(get_session).collect::<Result<Vec<_>>>()?;
+        let get_session = |_| if indexes.len() == 1 { self.banks.clone() } else { self.banks.isolate_connections() };
+        let sessions = indexes.iter().map(get_session);
         let submit = |(banks, &index): (Banks, &usize)| {
             let payment = &self.state.pending[index].payment;
             async move { banks.submit_payment(payment).await }
         };
-        let submissions: Vec<_> = sessions.into_iter().zip(&indexes).map(submit).collect();
+        let submissions: Vec<_> = sessions.zip(&indexes).map(submit).collect();
         let mut outcome = Ok(None);
         for (result, index) in join_all(submissions).await.into_iter().zip(indexes) {
             match result {
