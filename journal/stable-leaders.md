@@ -97,3 +97,13 @@ The random scenario has no Byzantine leader.
 - Banks that started late were suspended before they could misbehave, and two tests of faulty leaders saw no fault. Terms before
   the first block of an epoch no longer count.
 - A new batch overtook those queued during an outage, because the leader listed it early while the old ones waited for a retry.
+
+## Batches with one recipient
+
+`settles_payments_whose_batches_reach_one_bank` asserted that no batch of the two faulty banks commits. It failed once, and `2088251`
+weakened it without a trace. In three later runs, bank 2 committed 0, 1 and 30 payments. Its own term had ended in the last two, in which
+every honest worker fetched three and two batches from a leader. In the first, none fetched any. The faulty worker withheld `GetBodies`
+but answered the newer `GetBatch`, so as leader it supplied its own batches. It now withholds both, and the test asserts zero for bank 2.
+
+Bank 3 sends to an honest bank, which may list those batches as leader. The simulation checks the exact counts of that case in
+`orders_a_batch_with_one_recipient_only_if_that_bank_leads`.

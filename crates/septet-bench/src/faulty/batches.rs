@@ -44,6 +44,9 @@ async fn withhold_bodies(
     caller: PublicKey,
     request: WorkerRequest,
 ) -> WorkerResponse {
+    if matches!(request, WorkerRequest::GetBatch(_)) {
+        return std::future::pending().await;
+    }
     let WorkerRequest::GetBodies(digest) = request else { return worker.handle_request(&caller, request).await };
     count_faulty_action();
     match worker.handle_request(&caller, request).await {

@@ -146,8 +146,11 @@ async fn settles_payments_whose_batches_reach_one_bank() {
     let run = execute_faulty_run([Behavior::SingleRecipient; 2]).await;
     let read_metric = async |banks, name| sum_metric(&run, banks, Role::Worker, name, "").await.unwrap();
     assert!(read_metric(&FAULTY_BANKS[..], "septet_worker_sealed_batches_total").await > 10);
-    // Such a batch can commit while its origin or recipient leads, because voters fetch the batches that a leader lists.
     let name = "septet_worker_committed_payments_total";
+    // Bank 2 sends to bank 3, so no honest bank can obtain its batches.
+    assert!(read_metric(&FAULTY_BANKS[..1], "septet_worker_sealed_batches_total").await > 0);
+    assert_eq!(read_metric(&FAULTY_BANKS[..1], name).await, 0);
+    // Bank 3 sends to the honest bank 4, from which voters fetch the batches that it lists as leader.
     assert!(read_metric(&FAULTY_BANKS[..], name).await < read_metric(&HONEST_BANKS[..], name).await);
     run.check_history().await;
 }

@@ -105,3 +105,23 @@ fn keeps_a_leader_that_alone_receives_the_batches_of_an_origin() {
         assert_term_completes(cluster, banks[0]).await
     });
 }
+
+#[test]
+fn orders_a_batch_with_one_recipient_only_if_that_bank_leads() {
+    run_scenario(0, async |cluster, clients| {
+        let banks = cluster.wait_for_next_term().await?;
+        let first_entry_count = count_entries(cluster, banks[0]).await;
+        for (recipient_index, expected_count) in [(1, 0), (2, 0), (3, 0), (4, 0), (5, 0), (0, 1)] {
+            let batch = create_batch(cluster, clients, banks[6], true).await;
+            let response = send_batch(cluster, &batch, banks[recipient_index]).await;
+            assert!(matches!(response, WorkerResponse::Acknowledged(_)));
+            cluster.context.sleep(Duration::from_millis(300)).await;
+            assert_eq!(count_entries(cluster, banks[0]).await, first_entry_count + expected_count);
+        }
+        // The next leader holds the first batch, which is now too old to list without a certificate.
+        assert_eq!(cluster.wait_for_next_term().await?[0], banks[1]);
+        assert_term_completes(cluster, banks[1]).await?;
+        assert_eq!(count_entries(cluster, banks[0]).await, first_entry_count + 1);
+        Ok(())
+    });
+}
