@@ -66,3 +66,11 @@ a bank at the same anchor can be behind. Such a bank now answers `unavailable`, 
 test's client is unchanged.
 
 It was the only failure among seeds 0 to 1,999. With the fix all 2,000 pass, with 121,321 operations.
+
+## 10,000 seeds, and seed 1467
+
+Of seeds 0 to 9,999 at `a37ac67`, 9,999 passed and none broke a safety check. In seed 1467, a bank with slow syncs recovered from an
+empty disk, reported readiness and lost power at once. It came back as an observer, and five banks that included it made no progress.
+The suspected cause is that the nonce rule marked the log `complete` in memory, and readiness did not wait for that record's sync. It now
+does. This is unconfirmed: `keeps_a_complete_log_when_power_fails_right_after_recovery` also passes without the wait, and no seed of the
+10,000 has been repeated with it.

@@ -276,3 +276,22 @@ fn serves_no_older_checkpoint_after_all_banks_lose_power() {
         anyhow::bail!("bank 1 never restarted with an old certificate")
     });
 }
+
+/// A ready bank no longer counts as faulty, so its log must be complete after a power loss.
+#[test]
+fn keeps_a_complete_log_when_power_fails_right_after_recovery() {
+    run_scenario(0, async |cluster, clients| {
+        let bank = BANKS[6];
+        cluster.set_sync_duration(&[bank], Duration::from_millis(200));
+        cluster.replace_disks(&[bank], &Default::default());
+        cluster.start_banks(&[bank]);
+        while !cluster.get_status(bank).await.is_some_and(|status| status.is_ready) {
+            cluster.context.sleep(Duration::from_millis(1)).await;
+        }
+        cluster.crash_banks(&BANKS[4..], CrashKind::PowerLoss);
+        cluster.reset_conditions();
+        cluster.start_banks(&[bank]);
+        cluster.wait_until_ready(&[bank]).await?;
+        clients.settle_payment().await.map(drop)
+    });
+}

@@ -81,6 +81,8 @@ impl<E: Environment> Orderer<E> {
                     self.log.change_state(|state| {
                         state.status = LogStatus::Complete { after_view: state.get_finalized_view() }
                     });
+                    // A bank that has reported readiness must be able to vote from its log after a power loss.
+                    self.log.wait_until_durable().await;
                 }
                 Transition::LogConfirmed => tracing::info!("voting, because four peers confirm the consensus log"),
             }
