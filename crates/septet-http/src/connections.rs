@@ -90,8 +90,7 @@ impl ConnectionTable {
         Arc::new(table)
     }
 
-    /// The caller must pass the connection to [`ConnectionHandle::unregister`] when it ends.
-    pub fn register_connection(self: &Arc<Self>) -> (ConnectionHandle, Arc<Signals>) {
+    pub fn register_connection(self: &Arc<Self>) -> Registration {
         let mut state = self.state.lock();
         let id = state.next_id;
         let entry = Entry {
@@ -106,7 +105,7 @@ impl ConnectionTable {
         state.idle_connections.insert((entry.idle_since, id));
         state.entries.insert(id, entry);
         self.connection_gauge.increment(1);
-        (ConnectionHandle { table: self.clone(), id }, signals)
+        Registration { handle: ConnectionHandle { table: self.clone(), id }, signals }
     }
 
     /// Closes the longest idle connection. If none is idle, drains the `drain_count` oldest that are not draining yet.
@@ -148,6 +147,25 @@ impl ConnectionTable {
     }
 }
 
+/// Removes its connection from the table when it is dropped, which includes a panic of a handler.
+pub(crate) struct Registration {
+    pub handle: ConnectionHandle,
+    pub signals: Arc<Signals>,
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        let ConnectionHandle { table, id } = &self.handle;
+        let state = &mut *table.state.lock();
+        state.remove_entry(*id);
+        if let Some(size) = state.closing_sizes.remove(id) {
+            state.closing_size -= size;
+            table.update_pause(state);
+        }
+        table.connection_gauge.decrement(1);
+    }
+}
+
 /// Identifies the connection of a request. Every request has one among its extensions.
 #[derive(Clone)]
 pub struct ConnectionHandle {
@@ -184,16 +202,6 @@ impl ConnectionHandle {
 
     pub(crate) fn close_stalled(&self) {
         self.table.close_connection(&mut self.table.state.lock(), self.id, "stalled");
-    }
-
-    pub(crate) fn unregister(&self) {
-        let state = &mut *self.table.state.lock();
-        state.remove_entry(self.id);
-        if let Some(size) = state.closing_sizes.remove(&self.id) {
-            state.closing_size -= size;
-            self.table.update_pause(state);
-        }
-        self.table.connection_gauge.decrement(1);
     }
 
     fn add_usage(&self, size: usize, request_count: usize) {
@@ -251,9 +259,9 @@ mod tests {
     fn closes_only_the_largest_connection() {
         const UNIT: usize = 1 << 20;
         let table = ConnectionTable::new(10 * UNIT + 3 * RETAINED_BYTES_PER_REQUEST, 0);
-        let connections = [(); 3].map(|()| table.register_connection().0);
+        let connections = [(); 3].map(|()| table.register_connection());
         let reservations = [(0, 4), (1, 3), (1, 3), (2, 2), (1, 9)]
-            .map(|(index, size): (usize, _)| connections[index].start_request(size * UNIT));
+            .map(|(index, size): (usize, _)| connections[index].handle.start_request(size * UNIT));
         assert_eq!(Vec::from_iter(table.state.lock().entries.keys().copied()), [0, 2]);
         assert_eq!(table.state.lock().reserved_size, 6 * UNIT + 2 * RETAINED_BYTES_PER_REQUEST);
         drop(reservations);
@@ -264,9 +272,10 @@ mod tests {
     #[test]
     fn counts_the_tables_that_finished_requests_leave_behind() {
         let table = ConnectionTable::new(250 * RETAINED_BYTES_PER_REQUEST, 0);
-        for connection in [(); 5].map(|()| table.register_connection().0) {
+        let connections = [(); 5].map(|()| table.register_connection());
+        for connection in &connections {
             for _ in 0..3 {
-                drop([(); 100].map(|()| connection.start_request(0)));
+                drop([(); 100].map(|()| connection.handle.start_request(0)));
             }
         }
         assert_eq!(table.state.lock().entries.len(), 2);

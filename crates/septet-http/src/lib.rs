@@ -110,12 +110,11 @@ impl HttpServer {
                 }
             };
             let permit = acquire_permit(&permits, evict_connections).await;
-            let (handle, signals) = connections.register_connection();
+            let registration = connections.register_connection();
             let service = service.clone();
             tokio::spawn(async move {
-                service.serve_stream(stream, &handle, &signals).await;
-                handle.unregister();
-                drop(permit);
+                service.serve_stream(stream, &registration.handle, &registration.signals).await;
+                drop((registration, permit));
             });
         }
     }

@@ -3,11 +3,11 @@
 use std::{net::SocketAddr, time::Duration};
 
 use axum::{
-    Router,
+    Extension, Router,
     routing::{get, post},
 };
 use reqwest::{Certificate, Client, Version};
-use septet_http::{HttpLimits, HttpServer, TlsIdentity};
+use septet_http::{ConnectionHandle, HttpLimits, HttpServer, TlsIdentity};
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
     net::{TcpSocket, TcpStream},
@@ -119,6 +119,21 @@ async fn admits_a_client_while_incomplete_requests_hold_every_connection() {
     let mut stream = TcpStream::connect(address).await.unwrap();
     stream.write_all(b"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\nabc").await.unwrap();
     assert_echo(Client::builder().timeout(TEST_TIMEOUT), &format!("http://{address}"), Version::HTTP_11).await;
+}
+
+#[tokio::test]
+async fn serves_clients_after_a_handler_panics_on_a_closed_connection() {
+    const BUDGET: usize = 1 << 20;
+    async fn exceed_budget_and_panic(Extension(connection): Extension<ConnectionHandle>) {
+        let _reservation = connection.reserve_bytes(2 * BUDGET);
+        panic!("a fault in the handler");
+    }
+    let limits = HttpLimits { max_buffered_bytes: BUDGET, ..HttpLimits::default() };
+    let server = HttpServer::bind(([127, 0, 0, 1], 0).into(), None, limits).unwrap();
+    let url = format!("http://{}", server.get_address());
+    tokio::spawn(server.serve(Router::new().route("/", get(exceed_budget_and_panic).post(async |body: String| body))));
+    assert!(Client::builder().no_proxy().build().unwrap().get(&url).send().await.is_err());
+    assert_echo(Client::builder().timeout(TEST_TIMEOUT), &url, Version::HTTP_11).await;
 }
 
 fn encode_frame(frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
