@@ -71,6 +71,8 @@ It was the only failure among seeds 0 to 1,999. With the fix all 2,000 pass, wit
 
 Of seeds 0 to 9,999 at `a37ac67`, 9,999 passed and none broke a safety check. In seed 1467, a bank with slow syncs recovered from an
 empty disk, reported readiness and lost power at once. It came back as an observer, and five banks that included it made no progress.
-The suspected cause is that the nonce rule marked the log `complete` in memory, and readiness did not wait for that record's sync. It now
-does. This is unconfirmed: `keeps_a_complete_log_when_power_fails_right_after_recovery` also passes without the wait, and no seed of the
-10,000 has been repeated with it.
+The nonce rule marked the log `complete` in memory, and readiness did not wait for that record's sync. It now does.
+
+The seed proves nothing about the fix: the scenario shares the runtime's random numbers, so any change to the code gives it other steps.
+The first version of `keeps_a_complete_log_when_power_fails_right_after_recovery` passed without the wait, because the test's own link
+took 1.8 s to reconnect, by which time a sync of 200 ms had finished. With syncs of 2 s it fails without the wait and passes with it.

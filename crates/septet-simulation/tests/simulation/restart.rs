@@ -282,7 +282,8 @@ fn serves_no_older_checkpoint_after_all_banks_lose_power() {
 fn keeps_a_complete_log_when_power_fails_right_after_recovery() {
     run_scenario(0, async |cluster, clients| {
         let bank = BANKS[6];
-        cluster.set_sync_duration(&[bank], Duration::from_millis(200));
+        // The sync must outlast the reconnection of the link on which the status is read.
+        cluster.set_sync_duration(&[bank], Duration::from_secs(2));
         cluster.replace_disks(&[bank], &Default::default());
         cluster.start_banks(&[bank]);
         while !cluster.get_status(bank).await.is_some_and(|status| status.is_ready) {
