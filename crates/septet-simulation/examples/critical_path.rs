@@ -9,7 +9,9 @@ use anyhow::Result;
 use commonware_runtime::Clock as _;
 use septet_bench::faulty::{FaultyLeader, LeaderFault};
 use septet_crypto::BankId;
-use septet_simulation::{Cluster, CrashKind, InitialState, measure_latency, run_simulation};
+use septet_simulation::{
+    Clients, Cluster, CrashKind, InitialState, create_batch, measure_latency, run_simulation, send_batch,
+};
 
 const PAYMENT_INTERVAL: Duration = Duration::from_millis(7);
 /// Every bank leads at least once in this time.
@@ -26,9 +28,11 @@ enum Condition {
     TwoWrongClocks,
     TwoPowerLosses,
     TwoLeaders(LeaderFault),
+    /// Two origins send their batches to the current leader alone.
+    TwoSelectiveSenders,
 }
 
-const CONDITIONS: [Condition; 13] = [
+const CONDITIONS: [Condition; 14] = [
     Condition::RoundTripMs(0),
     Condition::RoundTripMs(30),
     Condition::RoundTripMs(60),
@@ -42,9 +46,21 @@ const CONDITIONS: [Condition; 13] = [
     Condition::TwoLeaders(LeaderFault::FutureTime),
     Condition::TwoLeaders(LeaderFault::DelayedBatches(90)),
     Condition::TwoLeaders(LeaderFault::DelayedBatches(130)),
+    Condition::TwoSelectiveSenders,
 ];
 
-fn apply_condition(cluster: &Cluster, condition: Condition, faulty_banks: &[BankId]) {
+async fn send_selective_batches(cluster: &Cluster, clients: &Clients, origins: &[BankId]) {
+    let end_time = cluster.context.current() + DURATION;
+    for &origin in origins.iter().cycle().take_while(|_| cluster.context.current() < end_time) {
+        let batch = create_batch(cluster, clients, origin, true).await;
+        if let Some(leader) = cluster.get_leader().filter(|&leader| leader != origin) {
+            send_batch(cluster, &batch, leader).await;
+        }
+        cluster.context.sleep(PAYMENT_INTERVAL).await;
+    }
+}
+
+async fn apply_condition(cluster: &Cluster, clients: &Clients, condition: Condition, faulty_banks: &[BankId]) {
     match condition {
         Condition::RoundTripMs(round_trip_ms) => cluster.set_round_trip(Duration::from_millis(round_trip_ms)),
         Condition::SyncMs(sync_ms) => cluster.set_sync_duration(&BankId::ALL, Duration::from_millis(sync_ms)),
@@ -58,6 +74,7 @@ fn apply_condition(cluster: &Cluster, condition: Condition, faulty_banks: &[Bank
         Condition::TwoLeaders(fault) => {
             faulty_banks.iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(FaultyLeader::from(fault))))
         }
+        Condition::TwoSelectiveSenders => send_selective_batches(cluster, clients, faulty_banks).await,
     }
 }
 
@@ -72,7 +89,7 @@ fn measure_condition(condition: Condition) -> Result<String> {
         let first_view_count = cluster.count_voted_views(banks[6]);
         let start_fault = async {
             cluster.context.sleep(FAULT_START).await;
-            apply_condition(cluster, condition, &banks[..2]);
+            apply_condition(cluster, clients, condition, &banks[..2]).await;
         };
         let summary = futures::join!(measure_latency(clients, PAYMENT_INTERVAL, DURATION), start_fault).0?;
         let view_rate = (cluster.count_voted_views(banks[6]) - first_view_count) as u64 / DURATION.as_secs();

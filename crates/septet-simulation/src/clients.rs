@@ -13,8 +13,8 @@ use septet_bench::simulator::{Draft, PaymentDrafter, Roots};
 use septet_crypto::{AccountId, Amount, BankId, Digest, EscrowPlaintext, QUORUM};
 use septet_fixtures::{derive_link_key, derive_signing_key};
 use septet_ledger::{
-    Approvable as _, Approved, CaseReference, CommitCertificate, Operation, Order, OrderAction, Payment, Rejection,
-    Role, view::GetStatus,
+    Approvable as _, Approved, CaseReference, Checkpoint, CommitCertificate, Operation, Order, OrderAction, Payment,
+    Rejection, Role, view::GetStatus,
 };
 use septet_link::run_with_timeout;
 use septet_messages::worker::WorkerPool;
@@ -70,15 +70,14 @@ impl Clients {
     }
 
     /// Asks random banks until one has a certified checkpoint and the escrow key.
-    async fn fetch_roots(&self) -> (&PaymentDrafter, Roots) {
+    pub async fn fetch_checkpoint(&self) -> (&PaymentDrafter, Checkpoint) {
         loop {
             if let Ok(status) =
                 self.cluster.validators[self.draw_bank().to_index()].run_query(GetStatus, QUERY_TIMEOUT).await
                 && let Some(escrow_key) = status.parameters.escrow_key
             {
-                let checkpoint = status.certified_checkpoint.checkpoint;
                 let drafter = self.drafter.get_or_init(|| PaymentDrafter::new(GENESIS.get_ledger_id(), escrow_key));
-                return (drafter, Roots { anchor: checkpoint.anchor, freeze_root: checkpoint.freeze_root });
+                return (drafter, status.certified_checkpoint.checkpoint);
             }
             self.cluster.context.sleep(RETRY_DELAY).await;
         }
@@ -88,7 +87,7 @@ impl Clients {
         let mut rng = self.cluster.context.child("rng");
         let [sender, recipient] = rng.random::<[u64; 2]>().map(|value| AccountId(value.into()));
         let plaintext = EscrowPlaintext { sender, recipient, amount: Amount(rng.random()) };
-        let mut draft = self.fetch_roots().await.0.draft_payments(&[plaintext], &mut rng).remove(0);
+        let mut draft = self.fetch_checkpoint().await.0.draft_payments(&[plaintext], &mut rng).remove(0);
         // A run with seed 0 repeats the random numbers of the run that made its initial state, but not its times.
         let time_ms =
             self.cluster.context.current().duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_millis();
@@ -101,8 +100,8 @@ impl Clients {
     }
 
     async fn prove_payment(&self, draft: &Draft) -> Payment {
-        let (drafter, roots) = self.fetch_roots().await;
-        drafter.complete_drafts([(draft, roots)]).remove(0)
+        let (drafter, Checkpoint { anchor, freeze_root, .. }) = self.fetch_checkpoint().await;
+        drafter.complete_drafts([(draft, Roots { anchor, freeze_root })]).remove(0)
     }
 
     /// Returns a new valid payment without submitting it.

@@ -328,12 +328,17 @@ impl Cluster {
         self.monitor.lock().served_height
     }
 
+    /// Returns the bank that made the last proposal.
+    pub fn get_leader(&self) -> Option<BankId> {
+        self.monitor.lock().last_proposal.as_ref().map(|(bank, _)| *bank)
+    }
+
     /// Waits for the first proposal of another leader, and returns that bank with the next six in the order of their terms.
     pub async fn wait_for_next_term(&self) -> Result<[BankId; BANK_COUNT]> {
-        let get_leader = || self.monitor.lock().last_proposal.as_ref().map(|(bank, _)| *bank);
-        let old_leader = get_leader();
-        let leader =
-            self.wait_for("another leader", async || get_leader().filter(|&bank| Some(bank) != old_leader)).await?;
+        let old_leader = self.get_leader();
+        let leader = self
+            .wait_for("another leader", async || self.get_leader().filter(|&bank| Some(bank) != old_leader))
+            .await?;
         let mut banks = BankId::ALL;
         banks.rotate_left(leader.to_index());
         Ok(banks)

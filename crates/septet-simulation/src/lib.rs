@@ -3,6 +3,7 @@
 //! The production validator, worker and custodian run in one thread on simulated time, disks and network. A seed
 //! determines the scheduling, the traffic and the faults, so the same seed and source code repeat a run exactly.
 
+mod batches;
 mod checks;
 mod clients;
 mod cluster;
@@ -14,6 +15,7 @@ mod process;
 mod scenario;
 mod simulation;
 
+pub use batches::{create_batch, send_batch};
 pub use checks::{check_reveal, read_ledger};
 pub use clients::Clients;
 pub use cluster::{Cluster, DiskImages};

@@ -6,35 +6,12 @@ use anyhow::Result;
 use commonware_runtime::Clock as _;
 use septet_crypto::{BankId, Signature};
 use septet_fixtures::derive_link_key;
-use septet_ledger::{
-    Operation, Role,
-    batch::{Batch, BatchAcknowledgement, BatchBuilder, BatchKind},
-};
+use septet_ledger::{Role, batch::BatchAcknowledgement};
 use septet_link::EncodedRequest;
-use septet_messages::{
-    validator::Request,
-    worker::{WorkerRequest, WorkerResponse},
-};
-use septet_simulation::{Clients, Cluster, GENESIS, ProcessId, measure_latency};
+use septet_messages::{validator::Request, worker::WorkerResponse};
+use septet_simulation::{Cluster, GENESIS, create_batch, measure_latency, send_batch};
 
 use crate::{assert_within, run_scenario};
-
-/// Returns a batch of `origin` with one new payment, or an invalid one with none.
-async fn create_batch(cluster: &Cluster, clients: &Clients, origin: BankId, is_valid: bool) -> Batch {
-    let payment = clients.create_payment().await;
-    let mut builder = BatchBuilder::new(BatchKind::Payments);
-    if is_valid {
-        builder.add_operation(&Operation::Payment(payment.body.clone()), Some(payment.proof));
-    }
-    let time_ms = cluster.context.current().duration_since(std::time::UNIX_EPOCH).unwrap().as_millis() as u64;
-    builder.seal(&payment.body.ledger_id, origin, time_ms, &derive_link_key(origin, Role::Worker))
-}
-
-async fn send_batch(cluster: &Cluster, batch: &Batch, recipient: BankId) -> WorkerResponse {
-    let worker = cluster.find_worker(ProcessId::Worker(recipient, 0)).unwrap();
-    let key = derive_link_key(batch.header.origin, Role::Worker).get_public_key();
-    worker.handle_request(&key, WorkerRequest::StoreBatch(batch.clone().into())).await
-}
 
 async fn count_entries(cluster: &Cluster, bank: BankId) -> u64 {
     cluster.get_status(bank).await.unwrap().entry_count

@@ -54,6 +54,10 @@ struct RepeatingLeader {
 impl Hooks for RepeatingLeader {
     fn edit_proposal<'a>(&'a self, block: &'a mut Block) -> BoxFuture<'a, ()> {
         let repeated = &mut *self.repeated.lock();
+        // The notarization of a child would keep the block from being abandoned.
+        if repeated.block.as_ref().is_some_and(|repeated_block| repeated_block.compute_digest() == block.parent) {
+            return Box::pin(std::future::pending());
+        }
         if repeated.is_enabled && repeated.views.len() == self.earlier_count {
             let first_block = repeated.block.get_or_insert_with(|| block.clone());
             assert_eq!(first_block.parent, block.parent);

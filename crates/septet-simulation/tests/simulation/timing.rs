@@ -5,7 +5,7 @@ use std::time::Duration;
 use commonware_runtime::Clock as _;
 use septet_api::ErrorCode;
 use septet_crypto::FreezeRoot;
-use septet_simulation::{CrashKind, ProcessId};
+use septet_simulation::{CrashKind, ProcessId, measure_latency};
 
 use crate::{BANKS, assert_within, run_scenario, settle_payments};
 
@@ -20,6 +20,19 @@ fn makes_one_block_per_second_when_idle() {
         // Each of up to five changes of leader takes one view without a block.
         assert!(cluster.count_voted_views(BANKS[0]) - first_view_count <= 22 + 5);
         assert_within("latency without faults", settle_payments(clients, 20).await?, 200);
+        Ok(())
+    });
+}
+
+#[test]
+fn anchors_the_last_payment_of_a_burst_without_the_idle_interval() {
+    run_scenario(0, async |cluster, clients| {
+        for _ in 0..8 {
+            measure_latency(clients, Duration::from_millis(30), Duration::from_millis(120)).await?;
+            cluster.context.sleep(Duration::from_millis(200)).await;
+            let (_, checkpoint) = clients.fetch_checkpoint().await;
+            assert_eq!(checkpoint.anchor.note_count, checkpoint.note_count);
+        }
         Ok(())
     });
 }

@@ -3,7 +3,10 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use septet_crypto::{BANK_COUNT, BankId, Digest};
-use septet_ledger::{batch::BatchHeader, execution::ANCHOR_INTERVAL_MS};
+use septet_ledger::{
+    batch::BatchHeader,
+    execution::{ANCHOR_INTERVAL_MS, MIN_ANCHOR_INTERVAL_MS},
+};
 use septet_link::{Environment, run_with_timeout};
 use septet_messages::validator::{Block, BlockFormat, PeerMessage, Round, View};
 
@@ -124,7 +127,8 @@ impl<E: Environment> Orderer<E> {
 
     async fn wait_for_draft(&self, round: Round, ancestry: &Ancestry) -> Draft {
         // A wallet cannot spend its change before the next anchor, so an empty block is due then.
-        let next_anchor_ms = (ancestry.parent.time_ms + 1).next_multiple_of(ANCHOR_INTERVAL_MS);
+        let interval_ms = if ancestry.parent.batches.is_empty() { ANCHOR_INTERVAL_MS } else { MIN_ANCHOR_INTERVAL_MS };
+        let next_anchor_ms = (ancestry.parent.time_ms + 1).next_multiple_of(interval_ms);
         let anchor_delay = Duration::from_millis(next_anchor_ms.saturating_sub(self.get_time_ms()));
         // Within a term, the voters' idle time restarts when the parent is notarized, which has not happened yet.
         let idle_time =
