@@ -4,6 +4,7 @@
 //! decodes responses but trusts no bank: its caller verifies them against the genesis.
 
 mod client;
+mod committees;
 pub mod endpoint;
 mod error;
 mod openapi;
@@ -14,6 +15,7 @@ mod submission;
 pub mod transport;
 
 pub use client::{ApiClient, ClientOptions};
+pub use committees::fetch_committees;
 pub use error::{ApiError, ClientError, ErrorCode};
 pub use openapi::generate_openapi_document;
 pub use query::WalletQuery;

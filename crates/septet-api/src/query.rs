@@ -3,9 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::TileId;
 use septet_ledger::{
-    Sequence,
+    CommitteeEpoch, Sequence,
     view::{
-        FindPayment, GetBucket, GetFreezeExcerpt, GetFreezeUpdate, GetStatus, GetTile, GetWalletOperation, TypedQuery,
+        FindPayment, GetBucket, GetCommitteeChanges, GetFreezeExcerpt, GetFreezeUpdate, GetStatus, GetTile,
+        GetWalletOperation, TypedQuery,
     },
 };
 
@@ -47,6 +48,7 @@ macro_rules! impl_wallet_query {
 
 impl_wallet_query!(FindPayment, NULLIFIER, [nullifier], Self(nullifier));
 impl_wallet_query!(GetWalletOperation, OPERATION, [sequence], Self(Sequence(sequence)));
+impl_wallet_query!(GetCommitteeChanges, COMMITTEES, [first_epoch], Self { first_epoch: CommitteeEpoch(first_epoch) });
 impl_wallet_query!(GetTile, TILE, [level, index, width], Self(TileId { level, index, width }));
 impl_wallet_query!(GetFreezeUpdate, FREEZE_CHANGES, [since_version], Self { since_version });
 impl_wallet_query!(GetFreezeExcerpt, FREEZE_SHARDS, [first_shard, shard_count], Self { first_shard, shard_count });
@@ -85,6 +87,7 @@ mod tests {
         assert_round_trip::<GetStatus>("/v1/status");
         assert_round_trip::<FindPayment>(&format!("/v1/nullifiers/{}", "01".repeat(32)));
         assert_round_trip::<GetWalletOperation>("/v1/operations/9");
+        assert_round_trip::<GetCommitteeChanges>("/v1/committees/0");
         assert_round_trip::<GetTile>("/v1/tiles/1/2/256");
         assert_round_trip::<GetFreezeUpdate>("/v1/freeze-list/changes/3");
         assert_round_trip::<GetFreezeExcerpt>("/v1/freeze-list/shards/4/5");

@@ -128,6 +128,7 @@ impl Devnet {
         files::write_json(&path.join("genesis.json"), &genesis)?;
         // Written last: its presence marks a complete devnet.
         let network = NetworkFile {
+            committee_changes: Vec::new(),
             tls_certificates: members.each_ref().map(|member| member.tls_certificate.clone()),
             wallet_urls: members.map(|member| member.wallet_urls),
             genesis,

@@ -174,6 +174,13 @@ pub struct VerifiedShares {
 }
 
 impl SignedShareChunk {
+    /// Returns whether `signer` signed the chunk, whose shares may be bad.
+    #[must_use]
+    pub fn is_signed_by(&self, signer: &PublicKey) -> bool {
+        let digest = hash_shares(&self.chunk.header, &self.chunk.shares);
+        signer.verify(&self.chunk.compute_signed_digest(digest), &self.signature)
+    }
+
     /// Checks that the chunk has `expected_header`, that `signer` signed it, and that its shares are correct.
     ///
     /// `signer` is the custodian key of the header's bank.

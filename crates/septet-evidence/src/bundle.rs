@@ -3,7 +3,7 @@
 //! Both directions stream. They hold one chunk per thread in memory, whatever the size of the order.
 
 use crate::chunk::{JudgedChunk, decrypt_rows};
-use crate::frame::{EVIDENCE_SIGNATURE, check_signature, encode_frame, read_frame};
+use crate::frame::{CHAINED_EVIDENCE_SIGNATURE, EVIDENCE_SIGNATURE, check_signature, encode_frame, read_frame};
 use crate::sealed_bundle::{RecordKey, SealedBundle};
 use crate::summary::Verdict;
 use crate::{Row, Summary, VerifiedOrder};
@@ -12,8 +12,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use septet_crypto::{BANK_COUNT, BankId, QUORUM, decode, encode};
 use septet_escrow::{BadShareEvidence, CHUNK_SIZE, ChunkError, ResultSecretKey, SignedShareChunk};
-use septet_ledger::Genesis;
 use septet_ledger::view::{CertifiedKeyState, KeyState, ProvenEntries};
+use septet_ledger::{CommitteeChain, CommitteeChange};
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use std::{ops::Range, path::Path};
@@ -50,11 +50,16 @@ pub struct BundleReport {
 }
 
 impl BundleHeader {
-    fn verify(&self, genesis: &Genesis) -> Result<(VerifiedOrder, &KeyState)> {
-        let order = VerifiedOrder::verify(genesis, &self.order_proof)?;
-        self.key_state.verify(genesis).context("the key state is not certified")?;
+    fn verify(&self, committees: &CommitteeChain) -> Result<(VerifiedOrder, &KeyState)> {
+        let order = VerifiedOrder::verify(committees, &self.order_proof)?;
+        self.key_state.verify(committees).context("the key state is not certified")?;
         Ok((order, &self.key_state.key_state))
     }
+}
+
+fn extend_committees(mut committees: CommitteeChain, changes: Vec<CommitteeChange>) -> Result<CommitteeChain> {
+    committees.extend(changes).context("a committee change in the bundle is invalid")?;
+    Ok(committees)
 }
 
 /// Splits the order's chunk indexes into groups that are processed in parallel.
@@ -67,19 +72,25 @@ fn group_chunks(order: &VerifiedOrder) -> impl Iterator<Item = Range<u32>> {
 ///
 /// It checks every bank's response. After an error, what `output` has received is not a valid bundle.
 pub fn open_bundle(
-    genesis: &Genesis,
+    committees: impl Into<CommitteeChain>,
     result_key: &ResultSecretKey,
     sealed_path: &Path,
     output: &mut impl Write,
 ) -> Result<Summary> {
     let sealed = SealedBundle::open(sealed_path)?;
+    let committees = extend_committees(committees.into(), sealed.read_committee_changes()?)?;
     let header = BundleHeader {
         order_proof: sealed.read_entries(RecordKey::OrderProof, result_key)?,
         key_state: sealed.read_record(RecordKey::KeyState)?,
     };
-    let (order, key_state) = header.verify(genesis)?;
+    let (order, key_state) = header.verify(&committees)?;
     order.check_recipient(&result_key.get_public_key())?;
-    output.write_all(EVIDENCE_SIGNATURE)?;
+    if committees.get_changes().is_empty() {
+        output.write_all(EVIDENCE_SIGNATURE)?;
+    } else {
+        output.write_all(CHAINED_EVIDENCE_SIGNATURE)?;
+        output.write_all(&encode_frame(&encode(&committees.get_changes()))?)?;
+    }
     output.write_all(&encode_frame(&encode(&header))?)?;
     let mut summary = Summary::new(&order);
     for group in group_chunks(&order) {
@@ -135,18 +146,24 @@ fn open_chunk(
     Ok((encode_frame(&encode(&ChunkEvidence { entries, valid_shares, bad_shares, rows }))?, verdicts))
 }
 
-/// Verifies an evidence bundle against `genesis`, and passes each chunk's verified rows to `consume_rows`, in order.
+/// Verifies an evidence bundle against `committees`, a genesis or a chain, and passes each chunk's verified rows to
+/// `consume_rows`, in order.
 ///
 /// The rows are complete only if the result is `Ok`.
 pub fn verify_bundle(
-    genesis: &Genesis,
+    committees: impl Into<CommitteeChain>,
     input: &mut impl Read,
     mut consume_rows: impl FnMut(Vec<Row>),
 ) -> Result<BundleReport> {
-    check_signature(input, EVIDENCE_SIGNATURE)?;
+    let mut committees = committees.into();
+    if check_signature(input, &[EVIDENCE_SIGNATURE, CHAINED_EVIDENCE_SIGNATURE])? == CHAINED_EVIDENCE_SIGNATURE {
+        let changes = read_frame(input).context("the bundle is truncated or damaged in its committee changes")?;
+        let changes = decode(&changes).context("the bundle's committee changes are malformed")?;
+        committees = extend_committees(committees, changes)?;
+    }
     let header = read_frame(input).context("the bundle is truncated or damaged in its header")?;
     let header: BundleHeader = decode(&header).context("the bundle's header is malformed")?;
-    let (order, key_state) = header.verify(genesis)?;
+    let (order, key_state) = header.verify(&committees)?;
     let mut bad_share_evidence = BTreeMap::new();
     for group in group_chunks(&order) {
         let read = |index| {

@@ -34,7 +34,7 @@ impl VerifiedOrder {
         let actual = proven.entries.len();
         let expected = CHUNK_SIZE.min(disclosure.target_count as usize - chunk_index as usize * CHUNK_SIZE);
         ensure!(actual == expected, "the chunk has {actual} ledger entries, expected {expected}");
-        verify_entries(&self.genesis, proven)?;
+        verify_entries(&self.committees, proven)?;
         let convert_entry = |ProvenEntry { entry, operation, .. }: &ProvenEntry| {
             DisclosureTarget::from_operation(entry, operation)
                 .filter(|target| is_target_of(kind, &target.label))
@@ -56,14 +56,17 @@ impl VerifiedOrder {
         signed: &SignedShareChunk,
     ) -> Result<VerifiedShares, ChunkError> {
         let expected_header = ChunkHeader {
-            ledger_id: self.genesis.get_ledger_id(),
+            ledger_id: self.committees.get_genesis().get_ledger_id(),
             order_id: self.get_id(),
             epoch: key_set.epoch,
             bank,
             chunk_index,
             chunk_digest: self.get_disclosure().chunk_digests[chunk_index as usize],
         };
-        signed.verify(&expected_header, targets, key_set, &self.genesis.get_bank(bank).custodian_key)
+        let signers = self.list_keys(bank, |member| member.custodian_key);
+        let mut results = signers.iter().rev().map(|signer| signed.verify(&expected_header, targets, key_set, signer));
+        let is_signed = |result: &Result<_, _>| !matches!(result, Err(ChunkError::InvalidSignature));
+        results.find(is_signed).unwrap_or(Err(ChunkError::InvalidSignature))
     }
 
     /// Opens and verifies the response of `bank`. A response that the bank has not provably signed for this request

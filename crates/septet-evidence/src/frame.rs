@@ -4,6 +4,8 @@ use anyhow::{Context, Result, bail, ensure};
 use std::io::{self, Read};
 
 pub(crate) const EVIDENCE_SIGNATURE: &Signature = b"septet-evidence-v1\n";
+/// A frame with the committee changes precedes the frames of version 1.
+pub(crate) const CHAINED_EVIDENCE_SIGNATURE: &Signature = b"septet-evidence-v2\n";
 pub(crate) const SEALED_SIGNATURE: &Signature = b"septet-unopened-v1\n";
 pub(crate) const LENGTH_SIZE: usize = size_of::<u32>();
 /// A full chunk with inclusion paths of 64 hashes takes about 4 MiB.
@@ -11,17 +13,18 @@ const MAX_FRAME_SIZE: u32 = 8 << 20;
 
 type Signature = [u8; 19];
 
-pub(crate) fn check_signature(reader: &mut impl Read, expected: &Signature) -> Result<()> {
+/// Returns the file's signature, which must be one of `expected`.
+pub(crate) fn check_signature(reader: &mut impl Read, expected: &[&'static Signature]) -> Result<&'static Signature> {
     let mut actual = Vec::new();
-    reader.take(expected.len() as u64).read_to_end(&mut actual)?;
-    if actual == expected {
-        Ok(())
+    reader.take(size_of::<Signature>() as u64).read_to_end(&mut actual)?;
+    if let Some(signature) = expected.iter().find(|signature| actual == **signature) {
+        Ok(signature)
     } else if actual == SEALED_SIGNATURE {
         bail!("the file is a sealed bundle; `septet audit open` turns it into an evidence bundle")
-    } else if actual == EVIDENCE_SIGNATURE {
+    } else if actual == EVIDENCE_SIGNATURE || actual == CHAINED_EVIDENCE_SIGNATURE {
         bail!("the file is an evidence bundle, which is already open; `septet audit verify` checks it")
     } else {
-        bail!("the file is not a Septet bundle of format version 1")
+        bail!("the file is not a Septet bundle of format version 1 or 2")
     }
 }
 

@@ -3,16 +3,19 @@
 use anyhow::{Context, Result, ensure};
 use septet_crypto::{Digest, OrderId};
 use septet_ledger::view::{
-    CertifiedKeyState, FindAccounts, GetEntries, GetKeyState, GetOrder, GetStatus, ListResolutions, MAX_QUERY_ITEMS,
-    ProvenEntries, ProvenEntry, ReferenceError, ResolveReferences, TypedQuery,
+    CertifiedKeyState, FindAccounts, GetCommitteeChanges, GetEntries, GetKeyState, GetOrder, GetStatus,
+    ListResolutions, MAX_QUERY_ITEMS, ProvenEntries, ProvenEntry, ReferenceError, ResolveReferences, TypedQuery,
 };
-use septet_ledger::{CommitteeSource, DisclosureTarget, Operation, ResolutionAction, Sequence, TargetLabel};
+use septet_ledger::{
+    Approved, CommitteeChain, CommitteeEpoch, CommitteeSource, DisclosureTarget, Operation, ResolutionAction, Sequence,
+    TargetLabel,
+};
 use septet_messages::validator::ValidatorClient;
 use std::time::Duration;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
 /// This many resolutions of the largest kind fit in one answer.
-const RESOLUTION_PAGE_SIZE: usize = 256;
+const RESOLUTION_PAGE_SIZE: usize = 128;
 
 /// Something that answers ledger queries, normally the bank's validator.
 pub trait LedgerSource: Send + Sync {
@@ -107,12 +110,28 @@ pub async fn fetch_order_proof(ledger: &impl LedgerSource, order_id: OrderId) ->
     let Some(order) = ledger.query(GetOrder(order_id)).await? else { return Ok(None) };
     let order_sequence = order.certificate.entry.sequence;
     let replacements = fetch_resolutions(ledger).await?.into_iter().filter(|proven| {
-        matches!(&proven.operation, Operation::Resolution(resolution)
-            if matches!(resolution.content.action, ResolutionAction::ReplaceApprovalKey { .. }))
+        let Operation::Resolution(Approved { content, .. }) = &proven.operation else { return false };
+        matches!(content.action, ResolutionAction::ReplaceApprovalKey { .. })
+            || content.get_replacement().is_some_and(|replacement| replacement.keys.approval_key.is_some())
     });
     let sequences = replacements.map(|proven| proven.entry.sequence).filter(|sequence| *sequence < order_sequence);
     let sequences = sequences.chain([order_sequence]).collect();
     fetch_entries(ledger, sequences).await.map(Some)
+}
+
+/// Extends `committees` with the changes that `ledger` has, until it knows `epoch`.
+pub async fn update_committees(
+    ledger: &impl LedgerSource,
+    committees: &mut CommitteeChain,
+    epoch: CommitteeEpoch,
+) -> Result<()> {
+    while let first_epoch = committees.get_newest().get_epoch()
+        && first_epoch < epoch
+    {
+        let changes = ledger.query(GetCommitteeChanges { first_epoch }).await?;
+        ensure!(committees.extend(changes)?, "the validator has no change of committee epoch {first_epoch}");
+    }
+    Ok(())
 }
 
 /// Fetches and verifies the key state.

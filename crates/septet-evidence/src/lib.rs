@@ -21,7 +21,7 @@ pub use chunk::is_target_of;
 pub use collector::{Collector, Event, Recipient};
 pub use ledger_source::{
     LedgerSource, TargetError, fetch_key_state, fetch_key_state_update, fetch_order_proof, fetch_resolutions,
-    resolve_targets,
+    resolve_targets, update_committees,
 };
 pub use order::{ApprovedKeys, VerifiedOrder};
 pub use row::{Row, format_time};

@@ -1,15 +1,17 @@
 //! Verification of a committed order, and of its approvals, from the genesis alone.
 
 use anyhow::{Context, Result, bail, ensure};
-use septet_crypto::{BANK_COUNT, OrderId, PublicKey};
+use septet_crypto::{BANK_COUNT, BankId, OrderId, PublicKey};
 use septet_escrow::{EncryptionKey, ResultPublicKey};
 use septet_ledger::view::{ProvenEntries, ProvenEntry};
-use septet_ledger::{ApprovedOrder, Committee, Disclosure, Genesis, LedgerEntry, Operation, ResolutionAction};
+use septet_ledger::{
+    ApprovedOrder, Committee, CommitteeChain, Disclosure, Genesis, LedgerEntry, Member, Operation, ResolutionAction,
+};
 use std::collections::BTreeMap;
 
-/// Checks that the ledger of `genesis` committed every one of `proven.entries`.
-pub(crate) fn verify_entries(genesis: &Genesis, proven: &ProvenEntries) -> Result<()> {
-    proven.certified_checkpoint.verify(genesis)?;
+/// Checks that the ledger of `committees` committed every one of `proven.entries`.
+pub(crate) fn verify_entries(committees: &CommitteeChain, proven: &ProvenEntries) -> Result<()> {
+    proven.certified_checkpoint.verify(committees)?;
     let checkpoint = &proven.certified_checkpoint.checkpoint;
     Ok(proven.entries.iter().try_for_each(|entry| entry.verify_inclusion(checkpoint))?)
 }
@@ -87,7 +89,7 @@ impl ApprovedKeys {
 /// A reveal or identify order whose commit certificate and five approvals have been checked.
 #[derive(Clone, Debug)]
 pub struct VerifiedOrder {
-    pub(crate) genesis: Genesis,
+    pub(crate) committees: CommitteeChain,
     order_id: OrderId,
     order: ApprovedOrder,
     entry: LedgerEntry,
@@ -95,8 +97,10 @@ pub struct VerifiedOrder {
 
 impl VerifiedOrder {
     /// Verifies `proof`: the replacements of approval keys that precede the order, and then the order.
-    pub fn verify(genesis: &Genesis, proof: &ProvenEntries) -> Result<Self> {
-        verify_entries(genesis, proof).context("the order is not committed")?;
+    pub fn verify(committees: impl Into<CommitteeChain>, proof: &ProvenEntries) -> Result<Self> {
+        let committees = committees.into();
+        let genesis = committees.get_genesis();
+        verify_entries(&committees, proof).context("the order is not committed")?;
         let is_ascending = proof.entries.is_sorted_by(|left, right| left.entry.sequence < right.entry.sequence);
         ensure!(is_ascending, "the entries of the order proof are not in ledger order");
         let Some((ProvenEntry { entry, operation: Operation::Order(order), .. }, resolutions)) =
@@ -110,7 +114,12 @@ impl VerifiedOrder {
         order.content.validate()?;
         let kind = order.content.get_kind();
         ensure!(order.content.get_disclosure().is_some(), "the order's kind is {kind}, expected reveal or identify");
-        Ok(Self { genesis: genesis.clone(), order_id: order.content.compute_id(), order: order.clone(), entry: *entry })
+        Ok(Self { committees, order_id: order.content.compute_id(), order: order.clone(), entry: *entry })
+    }
+
+    /// Returns the committees against which the order was verified.
+    pub fn get_committees(&self) -> &CommitteeChain {
+        &self.committees
     }
 
     /// Returns the order's id.
@@ -133,10 +142,15 @@ impl VerifiedOrder {
         self.order.content.get_disclosure().expect("verification admits only reveal and identify orders")
     }
 
+    /// Lists one kind of key of `bank`, oldest first. A key that was replaced before the order counts for nothing.
+    pub(crate) fn list_keys<K: PartialEq>(&self, bank: BankId, get_key: impl Fn(&Member) -> K) -> Vec<K> {
+        self.committees.list_keys_since(bank, self.entry.time_ms, get_key)
+    }
+
     pub(crate) fn check_recipient(&self, key: &ResultPublicKey) -> Result<()> {
         let recipients = &self.get_disclosure().recipients;
-        let bank_keys = recipients.banks.iter().map(|bank| &self.genesis.get_bank(*bank).result_key);
-        let is_recipient = bank_keys.chain(&recipients.court_key).any(|recipient| recipient == key);
+        let bank_keys = recipients.banks.iter().flat_map(|&bank| self.list_keys(bank, |member| member.result_key));
+        let is_recipient = bank_keys.chain(recipients.court_key).any(|recipient| recipient == *key);
         ensure!(is_recipient, "the key {key} is not a recipient of order {}", self.order_id);
         Ok(())
     }

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use septet_crypto::{BankId, Digest, Hasher, KeyEpoch, decode, encode};
 use septet_escrow::{ResultPublicKey, ResultSecretKey};
-use septet_ledger::view::ProvenEntries;
+use septet_ledger::{CommitteeChange, view::ProvenEntries};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufReader, ErrorKind};
@@ -30,6 +30,8 @@ pub enum RecordKey {
     Response { chunk_index: u32, epoch: KeyEpoch, bank: BankId },
     /// The `OrderId`, by which a collector without the recipient's key recognizes the bundle.
     OrderId,
+    /// A `Vec<CommitteeChange>`, unless the ledger is in its first epoch.
+    CommitteeChanges,
 }
 
 /// One sync of a whole large bundle would stall the ledger's syncs on the same disk.
@@ -94,7 +96,7 @@ impl SealedBundle {
     /// Indexes the records that precede the first damaged one.
     fn scan(file: File) -> Result<Self> {
         let mut reader = BufReader::new(&file);
-        check_signature(&mut reader, SEALED_SIGNATURE)?;
+        check_signature(&mut reader, &[SEALED_SIGNATURE])?;
         let mut index = Index { locations: BTreeMap::new(), end_offset: SEALED_SIGNATURE.len() as u64 };
         loop {
             let payload = match read_frame(&mut reader) {
@@ -149,6 +151,15 @@ impl SealedBundle {
                 result_key.get_public_key()
             )
         })
+    }
+
+    /// Returns whether the bundle's order is encrypted to `result_key`.
+    pub fn is_sealed_to(&self, result_key: &ResultSecretKey) -> bool {
+        self.read_entries(RecordKey::OrderProof, result_key).is_ok()
+    }
+
+    pub fn read_committee_changes(&self) -> Result<Vec<CommitteeChange>> {
+        Ok(self.find_record(RecordKey::CommitteeChanges)?.unwrap_or_default())
     }
 
     pub fn has_record(&self, key: RecordKey) -> bool {

@@ -96,6 +96,11 @@ impl CommitCertificate {
         self.certified_checkpoint.verify(committees)
     }
 
+    /// Returns the epoch of the committee that signed.
+    pub fn get_epoch(&self) -> CommitteeEpoch {
+        self.certified_checkpoint.checkpoint.committee_epoch
+    }
+
     /// The part of [`Self::verify`] that remains for a caller that has already verified `certified_checkpoint`.
     pub fn verify_inclusion(&self, operation_hash: &Digest) -> Result<(), CertificateError> {
         let (actual, expected) = (self.entry.operation_hash, *operation_hash);

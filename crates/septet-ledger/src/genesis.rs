@@ -228,15 +228,3 @@ impl Deref for Genesis {
         &self.content
     }
 }
-
-/// The public `network.json` from which a wallet learns a ledger and its banks' addresses.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct NetworkFile {
-    /// For each bank, the base URLs of its workers' wallet API.
-    pub wallet_urls: [Vec<String>; BANK_COUNT],
-    /// For each bank, a PEM root certificate that wallets trust for that bank's URLs only.
-    pub tls_certificates: [Option<String>; BANK_COUNT],
-    /// The ledger's genesis, whose `format_version` also versions this file.
-    pub genesis: Genesis,
-}

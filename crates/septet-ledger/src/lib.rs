@@ -15,6 +15,7 @@ mod height;
 mod key_replacement;
 pub mod merkle_log;
 pub mod merkle_range;
+mod network;
 mod operation;
 mod order;
 mod payment;
@@ -33,14 +34,15 @@ pub use certificate::{CertificateError, CommitCertificate, LedgerEntry, Sequence
 pub use checkpoint::{Anchor, CertifiedCheckpoint, Checkpoint};
 pub use committee::{
     Committee, CommitteeChain, CommitteeChange, CommitteeEpoch, CommitteeSource, Endpoints, Member, MemberReplacement,
-    NewKeys,
+    NewKeys, WithChanges,
 };
 pub use court_keys::CourtKeys;
 pub use currency::{AmountError, Currency};
 pub use descriptor::{BankDescriptor, KeyId};
 pub use disclosure::{DisclosureTarget, TargetLabel};
-pub use genesis::{CircuitParameters, Genesis, GenesisContent, GenesisError, NetworkFile, Role, TestNetwork};
+pub use genesis::{CircuitParameters, Genesis, GenesisContent, GenesisError, Role, TestNetwork};
 pub use height::Height;
+pub use network::NetworkFile;
 pub use operation::{BankAction, Deposit, Operation, Registration, SignedAction};
 pub use order::{
     CaseReference, Disclosure, MAX_CASE_TEXT_BYTES, MAX_DISCLOSURE_TARGETS, MAX_FREEZE_ACCOUNTS, MIN_RECIPIENT_BANKS,

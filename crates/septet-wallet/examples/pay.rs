@@ -6,8 +6,8 @@
 //! ```
 
 use anyhow::{Context, Result, bail};
-use septet_ledger::{CommitCertificate, Genesis};
-use septet_wallet::{Instruction, PaymentRequest, SettledPayment, Wallet};
+use septet_ledger::{CommitCertificate, CommitteeChain, Genesis, PaymentBody, WithChanges};
+use septet_wallet::{Instruction, PaymentRequest, Wallet};
 use std::{env, path::Path};
 
 #[tokio::main]
@@ -22,15 +22,17 @@ async fn main() -> Result<()> {
     // The request determines the payment's id, so running this program again pays nothing more.
     let instruction = Instruction::for_request(&uri.parse::<PaymentRequest>()?, None)?;
     // A wallet's futures are `Send`, so a server can run each wallet in a task of its own.
-    let payment = tokio::spawn(async move { wallet.pay(&instruction).await }).await??;
+    let (payment, wallet) = tokio::spawn(async move { (wallet.pay(&instruction).await, wallet) }).await?;
+    let payment = payment?;
 
-    verify_offline(&genesis, &payment)?;
+    let certificate = wallet.get_committees().attach_changes(&payment.certificate, payment.certificate.get_epoch());
+    verify_offline(&genesis, &payment.body, &certificate.to_bytes())?;
     println!("{} is committed", payment.reference);
     Ok(())
 }
 
 /// Needs no wallet and no bank: only the genesis, the payment's body and the bytes of its certificate.
-fn verify_offline(genesis: &Genesis, payment: &SettledPayment) -> Result<()> {
-    let certificate = CommitCertificate::from_bytes(&payment.certificate.to_bytes())?;
-    Ok(certificate.verify(genesis, &payment.body.compute_hash())?)
+fn verify_offline(genesis: &Genesis, body: &PaymentBody, bytes: &[u8]) -> Result<()> {
+    let WithChanges::<CommitCertificate> { value: certificate, changes } = WithChanges::from_bytes(bytes)?;
+    Ok(certificate.verify(&CommitteeChain::from(genesis).to_extended(&changes)?, &body.compute_hash())?)
 }

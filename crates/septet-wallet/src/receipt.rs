@@ -2,11 +2,9 @@
 
 use crate::{Result, WalletError};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{EscrowKeystream, EscrowPlaintext, EscrowPoint, Note, encoding};
-use septet_ledger::{CommitCertificate, Genesis, PaymentBody};
+use septet_crypto::{EscrowKeystream, EscrowPlaintext, EscrowPoint, Note};
+use septet_ledger::{CommitCertificate, CommitteeChain, CommitteeChange, PaymentBody, WithChanges};
 use std::fmt::Display;
-
-const FORMAT_VERSION: u8 = 1;
 
 /// Shows anyone the sender, recipient and amount of one committed payment, and nothing of any other.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -19,6 +17,8 @@ pub struct Receipt {
     pub shared_point: EscrowPoint,
     /// The position of output 1, where the payee looks for it. Only the payee's wallet checks it.
     pub position: u64,
+    /// The changes that lead from genesis to the committee of `certificate`.
+    pub committee_changes: Vec<CommitteeChange>,
 }
 
 fn create_error(cause: impl Display) -> WalletError {
@@ -26,14 +26,17 @@ fn create_error(cause: impl Display) -> WalletError {
 }
 
 impl Receipt {
-    /// Verifies the receipt offline. The commitment of output 1 fixes its blinding, and so fixes `shared_point`.
-    pub fn verify(&self, genesis: &Genesis) -> Result<EscrowPlaintext> {
-        Ok(self.verify_output(genesis)?.0)
+    /// Verifies the receipt offline against a genesis or a chain.
+    ///
+    /// The commitment of output 1 fixes its blinding, and so fixes `shared_point`.
+    pub fn verify(&self, committees: impl Into<CommitteeChain>) -> Result<EscrowPlaintext> {
+        Ok(self.verify_output(&committees.into())?.0)
     }
 
     /// Like [`Self::verify`], and also returns the note of output 1.
-    pub(crate) fn verify_output(&self, genesis: &Genesis) -> Result<(EscrowPlaintext, Note)> {
-        self.certificate.verify(genesis, &self.body.compute_hash()).map_err(create_error)?;
+    pub(crate) fn verify_output(&self, committees: &CommitteeChain) -> Result<(EscrowPlaintext, Note)> {
+        let committees = committees.to_extended(&self.committee_changes).map_err(create_error)?;
+        self.certificate.verify(&committees, &self.body.compute_hash()).map_err(create_error)?;
         let keystream = EscrowKeystream::derive(&self.shared_point.to_affine());
         let plaintext = keystream.decrypt(&self.body.escrow).map_err(create_error)?;
         let (owner, amount, blinding) = (plaintext.recipient, plaintext.amount, keystream.get_output_blinding());
@@ -46,11 +49,14 @@ impl Receipt {
 
     /// Returns the versioned encoding of a receipt file.
     pub fn to_bytes(&self) -> Vec<u8> {
-        encoding::encode_versioned(FORMAT_VERSION, self)
+        let value = (&self.body, &self.certificate, self.shared_point, self.position);
+        WithChanges { value, changes: self.committee_changes.clone() }.to_bytes()
     }
 
     /// Decodes the output of [`Self::to_bytes`].
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        encoding::decode_versioned(FORMAT_VERSION, bytes).map_err(create_error)
+        let WithChanges { value: (body, certificate, shared_point, position), changes } =
+            WithChanges::from_bytes(bytes).map_err(create_error)?;
+        Ok(Self { body, certificate, shared_point, position, committee_changes: changes })
     }
 }

@@ -3,12 +3,13 @@
 //! Every save replaces the file atomically, so a reader needs no lock and a crash leaves the old or the new content.
 //! A symbolic link to the file is followed and kept. A hard link keeps the old content, like any other copy.
 
-use crate::{Result, WalletError, migration};
+use crate::{Result, WalletError, account::NETWORK_FILE_NAME, migration};
 use anyhow::{Context, anyhow};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use septet_config::files;
 use septet_crypto::{PassphraseKey, SealedBytes, decode, encoding};
+use septet_ledger::{CommitteeChain, CommitteeEpoch, NetworkFile};
 use std::fs::{File, TryLockError};
 use std::io::{ErrorKind, Read as _};
 use std::os::unix::fs::MetadataExt as _;
@@ -86,6 +87,8 @@ struct WalletFile {
     /// The result of [`read_header`] after the last open or save.
     expected_header: Mutex<Option<Vec<u8>>>,
     key: PassphraseKey,
+    /// An epoch that the network file is known to have.
+    saved_epoch: Mutex<CommitteeEpoch>,
     _lock: File,
 }
 
@@ -114,7 +117,13 @@ impl Storage {
                 let path = directory.join(WALLET_FILE_NAME);
                 Ok(Self {
                     directory,
-                    file: Some(WalletFile { path, expected_header: Mutex::new(None), key, _lock: lock }),
+                    file: Some(WalletFile {
+                        path,
+                        expected_header: Mutex::new(None),
+                        key,
+                        saved_epoch: Mutex::default(),
+                        _lock: lock,
+                    }),
                 })
             }
             Err(error) => Err(error),
@@ -131,7 +140,7 @@ impl Storage {
         let lock = acquire_lock(path.parent().unwrap_or(directory), LOCK_TIMEOUT)?;
         let expected_header = Mutex::new(read_header(&path)?);
         let (key, content) = decrypt_file(&path, passphrase)?;
-        let file = Some(WalletFile { path, expected_header, key, _lock: lock });
+        let file = Some(WalletFile { path, expected_header, key, saved_epoch: Mutex::default(), _lock: lock });
         Ok((Self { directory: directory.to_owned(), file }, content))
     }
 
@@ -139,6 +148,22 @@ impl Storage {
     pub fn delete_file(self) -> Result<()> {
         let Some(WalletFile { path, .. }) = &self.file else { return Ok(()) };
         Ok(std::fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))?)
+    }
+
+    /// Adds the changes of `committees` that the network file lacks. It reads the file again, to keep a user's edits.
+    pub fn save_committees(&self, committees: &CommitteeChain) -> Result<()> {
+        let Some(file) = &self.file else { return Ok(()) };
+        let (mut saved_epoch, epoch) = (file.saved_epoch.lock(), committees.get_newest().get_epoch());
+        if *saved_epoch < epoch {
+            let path = self.directory.join(NETWORK_FILE_NAME);
+            let mut network: NetworkFile = files::read_json(&path)?;
+            if network.committee_changes.len() < committees.get_changes().len() {
+                network.apply_changes(committees);
+                files::write_json(&path, &network)?;
+            }
+            *saved_epoch = epoch;
+        }
+        Ok(())
     }
 
     /// Replaces the content durably.

@@ -23,9 +23,6 @@ pub struct CounterpartyTotal {
     pub withdrawn_amount: u128,
 }
 
-/// The first byte of an [`OrderFile::Certificate`]. An encoded [`septet_ledger::view::CommittedOrder`] follows.
-pub const ORDER_CERTIFICATE_VERSION: u8 = 1;
-
 define_text_enum! {
     /// A file that belongs to an order.
     OrderFile {

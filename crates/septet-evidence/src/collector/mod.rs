@@ -10,7 +10,7 @@ use crate::{LedgerSource, Row, Summary};
 use anyhow::Result;
 use septet_crypto::{BANK_COUNT, OrderId};
 use septet_escrow::{BadShareEvidence, ResultSecretKey};
-use septet_ledger::{Genesis, TargetLabel};
+use septet_ledger::{CommitteeChain, TargetLabel};
 use septet_link::{Client, Environment};
 use septet_messages::custodian::CustodianProtocol;
 use std::path::Path;
@@ -43,8 +43,8 @@ pub enum Event {
 /// The connections and the key with which a bank's console collects results.
 #[derive(Clone)]
 pub struct Collector<L> {
-    /// The ledger's genesis.
-    pub genesis: Genesis,
+    /// The ledger's committees.
+    pub committees: CommitteeChain,
     /// The bank's own validator.
     pub ledger: L,
     /// The custodians in bank order, called with the console's key.

@@ -91,11 +91,15 @@ fn prepare_bundle(
         }
         None => bundle.append_record(RecordKey::OrderId, &expected)?,
     }
+    let changes = order.committees.get_changes();
+    if bundle.read_committee_changes()?.len() < changes.len() {
+        bundle.append_record(RecordKey::CommitteeChanges, &changes)?;
+    }
     if !bundle.has_record(RecordKey::OrderProof) {
         bundle.append_entries(RecordKey::OrderProof, order_proof, recipient_key)?;
     }
     match bundle.find_record(RecordKey::KeyState)?.filter(|stored| get_epoch(stored) >= get_epoch(&key_state)) {
-        Some(stored) => Ok(stored.verify(&order.genesis).map(|()| (bundle, stored))?),
+        Some(stored) => Ok(stored.verify(&order.committees).map(|()| (bundle, stored))?),
         None => bundle.append_record(RecordKey::KeyState, &key_state).map(|()| (bundle, key_state)),
     }
 }
@@ -108,11 +112,11 @@ impl<'a, E: Environment, L: LedgerSource> Session<'a, E, L> {
         sealed_path: &Path,
         on_event: &'a mut (dyn FnMut(Event) + Send),
     ) -> Result<Self> {
-        let Collector { genesis, ledger, recipient, .. } = collector;
+        let Collector { committees, ledger, recipient, .. } = collector;
         let fetch_order = || async { fetch_order_proof(ledger, order_id).await?.context("the order is not committed") };
         let order_proof = retry_query(context, fetch_order).await;
-        let key_state = retry_query(context, || fetch_key_state(ledger, genesis)).await;
-        let order = VerifiedOrder::verify(genesis, &order_proof)?;
+        let key_state = retry_query(context, || fetch_key_state(ledger, committees)).await;
+        let order = VerifiedOrder::verify(committees, &order_proof)?;
         let recipient_key = match recipient {
             Recipient::Bank(result_key) => result_key.get_public_key(),
             Recipient::Court => order.get_disclosure().recipients.court_key.context("the order has no court key")?,
@@ -187,7 +191,8 @@ impl<'a, E: Environment, L: LedgerSource> Session<'a, E, L> {
         let mut known_hash = self.key_state.lock().status.parameters.key_state_hash;
         loop {
             self.context.sleep(LEDGER_POLL_INTERVAL).await;
-            let fetch_update = || fetch_key_state_update(&self.collector.ledger, &self.collector.genesis, known_hash);
+            let fetch_update =
+                || fetch_key_state_update(&self.collector.ledger, &self.collector.committees, known_hash);
             let Some(update) = retry_query(self.context, fetch_update).await else { continue };
             known_hash = update.status.parameters.key_state_hash;
             if get_epoch(&update) > self.get_current_epoch() {
@@ -286,8 +291,12 @@ impl<'a, E: Environment, L: LedgerSource> Session<'a, E, L> {
         Ok(())
     }
 
+    /// A stored response may be signed by a key that has since been replaced, which the ledger does not accept as blame.
     fn report_evidence(&self, evidence: BadShareEvidence) {
-        if self.summary.lock().banks[evidence.get_header().bank.to_index()].bad_chunk_count == 0 {
+        let bank = evidence.get_header().bank;
+        let custodian_key = &self.collector.committees.get_newest().get_bank(bank).custodian_key;
+        let is_first = self.summary.lock().banks[bank.to_index()].bad_chunk_count == 0;
+        if is_first && evidence.signed_chunk.is_signed_by(custodian_key) {
             self.on_event.lock()(Event::BadShares(Box::new(evidence)));
         }
     }

@@ -1,11 +1,11 @@
 //! The proof of each epoch's committee, from genesis.
 
-use super::{Committee, CommitteeEpoch, MemberReplacement};
+use super::{Committee, CommitteeEpoch, Member, MemberReplacement};
 use crate::{
     ApprovedResolution, CertificateError, Checkpoint, CommitCertificate, Genesis, Operation, ResolutionAction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{DecodeError, encoding};
+use septet_crypto::{BankId, DecodeError, encoding};
 use std::sync::Arc;
 
 const FORMAT_VERSION: u8 = 1;
@@ -36,6 +36,7 @@ impl<T: CommitteeSource> CommitteeSource for Arc<T> {
     }
 }
 
+/// Accepts only epoch 0. It suits a verifier that has nothing else, since it cannot know of a replaced key.
 impl CommitteeSource for Genesis {
     fn find_signers(&self, checkpoint: &Checkpoint) -> Result<&Committee, CertificateError> {
         self.get_first_committee().find_signers(checkpoint)
@@ -85,7 +86,22 @@ pub struct CommitteeChain {
     committees: Arc<Vec<Committee>>,
 }
 
+impl From<&Genesis> for CommitteeChain {
+    fn from(genesis: &Genesis) -> Self {
+        Self::new(genesis.clone())
+    }
+}
+
+impl From<&Self> for CommitteeChain {
+    fn from(chain: &Self) -> Self {
+        chain.clone()
+    }
+}
+
 impl CommitteeChain {
+    /// The most that a reader of a file accepts for a chain, which is several thousand changes.
+    pub const MAX_BYTES: usize = 16 << 20;
+
     /// Returns the chain that knows only epoch 0.
     pub fn new(genesis: Genesis) -> Self {
         Self { committees: Arc::new(vec![Committee::from_genesis(&genesis)]), changes: Arc::default(), genesis }
@@ -124,6 +140,21 @@ impl CommitteeChain {
     /// Returns the changes, oldest first.
     pub fn get_changes(&self) -> &[CommitteeChange] {
         &self.changes
+    }
+
+    /// Lists the replacements of `bank`, oldest first, each with the time of its block in Unix milliseconds.
+    pub fn list_replacements(&self, bank: BankId) -> impl DoubleEndedIterator<Item = (u64, &MemberReplacement)> {
+        let replacements =
+            self.changes.iter().filter_map(|change| Some((change.get_checkpoint().time_ms, change.get_replacement()?)));
+        replacements.filter(move |(_, replacement)| replacement.bank == bank)
+    }
+
+    /// Lists the distinct values of `get_key` for `bank`, oldest first, from the block at `time_ms` on.
+    pub fn list_keys_since<K: PartialEq>(&self, bank: BankId, time_ms: u64, get_key: impl Fn(&Member) -> K) -> Vec<K> {
+        let committees = &self.committees[self.get_committee_at(time_ms).epoch.0.into()..];
+        let mut keys = Vec::from_iter(committees.iter().map(|committee| get_key(committee.get_bank(bank))));
+        keys.dedup();
+        keys
     }
 
     /// Verifies and appends those of `changes` that are new, and returns whether there were any.

@@ -2,10 +2,12 @@
 
 mod chain;
 mod endpoints;
+mod export;
 mod replacement;
 
 pub use chain::{CommitteeChain, CommitteeChange, CommitteeSource};
 pub use endpoints::Endpoints;
+pub use export::WithChanges;
 pub use replacement::{MemberReplacement, NewKeys};
 
 use crate::{BankDescriptor, Genesis, Role};

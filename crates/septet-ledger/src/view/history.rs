@@ -80,7 +80,12 @@ pub struct GetCommitteeChanges {
 
 impl GetCommitteeChanges {
     /// Most changes in one result. A change has about 2 kB, and at most 32 kB.
-    pub const MAX_COUNT: usize = 32;
+    pub const MAX_COUNT: usize = 128;
+
+    /// Returns the query for the page that has the end of `epoch`. It shows a bank no more than that page.
+    pub fn for_page_of(epoch: CommitteeEpoch) -> Self {
+        Self { first_epoch: CommitteeEpoch(epoch.0 - epoch.0 % Self::MAX_COUNT as u16) }
+    }
 
     /// Returns the result of a bank that has `chain`.
     pub fn select_changes(self, chain: &CommitteeChain) -> Vec<CommitteeChange> {

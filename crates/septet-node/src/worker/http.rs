@@ -84,6 +84,7 @@ pub fn create_router<E: Environment>(worker: Arc<Worker<E>>, directory: &BankDir
     let query_routes = [
         create_query_route::<E, view::FindPayment>(UNCACHEABLE),
         create_query_route::<E, view::GetWalletOperation>(UNCACHEABLE),
+        create_query_route::<E, view::GetCommitteeChanges>(UNCACHEABLE),
         create_query_route::<E, view::GetTile>(IMMUTABLE),
         create_query_route::<E, view::GetBucket>(IMMUTABLE),
         create_query_route::<E, view::GetFreezeUpdate>(UNCACHEABLE),

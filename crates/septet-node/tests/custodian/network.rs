@@ -235,7 +235,7 @@ impl Network {
             ),
             custodians: BankId::ALL.map(|bank| self.connect_to_custodian(number, bank)),
             recipient: Recipient::Bank(directory.secrets.read_result_key().unwrap()),
-            genesis,
+            committees: (&genesis).into(),
         }
     }
 

@@ -25,12 +25,16 @@ impl Banks {
     ) -> (CommittedOperation, T) {
         let request = |_, client: ApiClient| async move {
             let start = Instant::now();
-            Ok((client.wait_for_tag(&tag).await?, start.elapsed() >= MIN_HOLD_TIME))
+            let operations = client.wait_for_tag(&tag).await?;
+            for CommittedOperation { certificate, .. } in &operations {
+                self.learn_committees(&client, &certificate.certified_checkpoint).await?;
+            }
+            Ok((operations, start.elapsed() >= MIN_HOLD_TIME))
         };
         let open_payment = |payment: CommittedOperation| {
             let Operation::Payment(body) = &payment.operation else { return None };
             let content = open_output(&body.outputs[1]).filter(|_| body.outputs[1].tag == tag)?;
-            payment.verify(self.get_genesis()).is_ok().then_some((payment, content))
+            payment.verify(&self.get_committees()).is_ok().then_some((payment, content))
         };
         let mut queue: VecDeque<_> = self.preference.lock().iter().copied().map(Attempt::from).collect();
         let mut calls = FuturesUnordered::new();

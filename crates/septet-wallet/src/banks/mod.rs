@@ -1,6 +1,7 @@
 //! Requests to seven banks, of which two may lie, stall or be down.
 
 mod collection;
+mod committees;
 mod failures;
 mod long_poll;
 mod schedule;
@@ -9,14 +10,15 @@ mod spare_connections;
 mod submission;
 
 use crate::{Result, WalletError};
+use committees::{KnownNetwork, has_moved};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use schedule::{Attempt, RequestKind};
 use septet_api::transport::{Dialer, create_dialer};
-use septet_api::{ApiClient, ClientError, ClientOptions};
-use septet_crypto::{BANK_COUNT, BankId, MAX_FAULTY_BANKS, QUORUM};
-use septet_ledger::{Genesis, NetworkFile};
+use septet_api::{ApiClient, ClientError};
+use septet_crypto::{BankId, MAX_FAULTY_BANKS, QUORUM};
+use septet_ledger::NetworkFile;
 use septet_ledger::{
     Height,
     view::{GetStatus, LedgerStatus},
@@ -70,7 +72,9 @@ pub(crate) fn is_outdated(time_ms: u64) -> bool {
 /// One session: connections to the banks, each of which can link the requests that it receives through them.
 #[derive(Clone)]
 pub struct Banks {
-    network: Arc<NetworkFile>,
+    known_network: Arc<Mutex<KnownNetwork>>,
+    /// The addresses of `workers`.
+    session_network: Arc<Mutex<Arc<NetworkFile>>>,
     settings: ConnectionSettings,
     /// Each bank's workers, the preferred one first.
     workers: Arc<[Mutex<VecDeque<ApiClient>>]>,
@@ -96,22 +100,15 @@ impl Banks {
         settings: ConnectionSettings,
         dialer: Arc<dyn Dialer>,
     ) -> Result<Self> {
-        let create_clients = |index: usize| {
-            let options = ClientOptions {
-                proxy_address: settings.proxy_address.clone(),
-                allow_direct_connection: settings.allow_direct_connection,
-                root_certificates: network.tls_certificates[index].clone().map(String::into_bytes),
-                ..ClientOptions::default()
-            };
-            network.wallet_urls[index].iter().map(|url| ApiClient::with_dialer(url, &options, dialer.clone())).collect()
-        };
-        let workers: Result<Vec<_>, _> = (0..BANK_COUNT).map(create_clients).collect();
-        let workers = workers.map_err(WalletError::from_invalid_input)?;
-        Ok(Self::from_clients(network, settings, workers, Arc::new(|_| {})))
+        let known = KnownNetwork::verify_file(network.clone(), dialer)?;
+        let create_clients = |bank| known.check_clients(bank, known.create_clients(&network, &settings, bank));
+        let workers = BankId::ALL.into_iter().map(create_clients).collect::<Result<_>>()?;
+        Ok(Self::from_clients(Arc::new(Mutex::new(known)), network, settings, workers, Arc::new(|_| {})))
     }
 
     /// Puts the banks, and the `workers` of each, in a random order.
     fn from_clients(
+        known_network: Arc<Mutex<KnownNetwork>>,
         network: Arc<NetworkFile>,
         settings: ConnectionSettings,
         mut workers: Vec<Vec<ApiClient>>,
@@ -127,20 +124,24 @@ impl Banks {
             failed_groups: Arc::default(),
             has_connected: Arc::default(),
             delay_handler,
-            network,
+            known_network,
+            session_network: Arc::new(Mutex::new(network)),
             settings,
         }
     }
 
     /// Returns a session that shares no connection, proxy circuit or choice of banks with this one.
     pub fn isolate_connections(&self) -> Self {
+        let session_network = self.session_network.lock();
         let workers =
             self.workers.iter().map(|clients| clients.lock().iter().map(ApiClient::isolate_connection).collect());
-        Self::from_clients(self.network.clone(), self.settings.clone(), workers.collect(), self.delay_handler.clone())
-    }
-
-    pub(crate) fn get_genesis(&self) -> &Genesis {
-        &self.network.genesis
+        Self::from_clients(
+            self.known_network.clone(),
+            session_network.clone(),
+            self.settings.clone(),
+            workers.collect(),
+            self.delay_handler.clone(),
+        )
     }
 
     pub(crate) fn get_timeout(&self) -> Duration {
@@ -195,7 +196,8 @@ impl Banks {
         let get_height = |status: &LedgerStatus| status.certified_checkpoint.checkpoint.height;
         let request = |client: ApiClient| async move {
             let status = client.send_query(&GetStatus).await?;
-            status.verify(&self.network.genesis).map_err(reject_response)?;
+            let committees = self.learn_committees(&client, &status.certified_checkpoint).await?;
+            status.verify(&committees).map_err(reject_response)?;
             if get_height(&status) < min_height {
                 Err(reject_response("the checkpoint is outdated"))
             } else {
@@ -236,8 +238,15 @@ impl Banks {
         if !delay.is_zero() {
             sleep(delay).await;
         }
-        let client = self.workers[bank.to_index()].lock()[0].clone();
+        let network = self.update_workers();
+        let Some(client) = self.workers[bank.to_index()].lock().front().cloned() else {
+            return (attempt, Err(reject_response("the bank has published no usable address")));
+        };
         let answer = request(bank, client.clone()).await;
+        // A former operator must not count as one of three agreeing banks.
+        if has_moved(bank, &network, &self.update_workers()) {
+            return (attempt, Err(reject_response("the answer is from the bank's former address")));
+        }
         if answer.is_err() {
             self.workers[bank.to_index()]
                 .lock()

@@ -175,7 +175,14 @@ impl Banks {
         let request = |bank, client: ApiClient| async move {
             let share_index = assignment.lock().assign_share(bank);
             if let Some(index) = share_index {
-                let response = client.send_reads(&requests[index]).await.inspect_err(|_| {
+                let send_share = async {
+                    let response = client.send_reads(&requests[index]).await?;
+                    if let Some(context) = &response.context {
+                        self.learn_committees(&client, &context.certified_checkpoint).await?;
+                    }
+                    Ok::<_, ClientError>(response)
+                };
+                let response = send_share.await.inspect_err(|_| {
                     assignment.lock().failed_banks.insert(bank);
                     failure.notify_one();
                 });

@@ -26,7 +26,8 @@ impl Banks {
     /// to the banks after the three preferred ones, and sends them nothing.
     pub(super) async fn run_with_spare_connections<T>(&self, failure: &Notify, read: impl Future<Output = T>) -> T {
         let banks = self.preference.lock().clone();
-        let clients = Vec::from_iter(banks.iter().map(|bank| self.workers[bank.to_index()].lock()[0].clone()));
+        let clients =
+            Vec::from_iter(banks.iter().filter_map(|bank| self.workers[bank.to_index()].lock().front().cloned()));
         let (preferred, spares) = clients.split_at(AGREEMENT_COUNT.min(clients.len()));
         let open_spares = async {
             if self.has_connected.swap(true, Ordering::Relaxed) || !detect_slow_handshake(preferred).await {

@@ -21,7 +21,7 @@ impl Banks {
         let failures = Mutex::new(Failures::default());
         let submit = async |bank: BankId, hold| {
             let verify = |certificate: CommitCertificate| {
-                certificate.verify(&self.network.genesis, &payment.body.compute_hash()).map_err(reject_response)?;
+                certificate.verify(&self.get_committees(), &payment.body.compute_hash()).map_err(reject_response)?;
                 Ok(certificate)
             };
             failures.lock().record_attempt(Attempt::from(bank));
@@ -38,7 +38,7 @@ impl Banks {
     /// Returns the banks in the order in which [`Self::submit_payment`] uses them for `payment`.
     pub fn rank_entry_banks(&self, payment: &Payment) -> Vec<BankId> {
         let mut banks = self.preference.lock().clone();
-        let reports = banks.iter().map(|bank| self.workers[bank.to_index()].lock()[0].get_healthy_banks());
+        let reports = banks.iter().map(|bank| self.workers[bank.to_index()].lock().front()?.get_healthy_banks());
         let reports = Vec::from_iter(reports.flatten());
         rank_banks(&mut banks, &reports);
         banks.iter().for_each(|&bank| self.prefer_entry_worker(bank, payment));
@@ -54,13 +54,17 @@ impl Banks {
         verify: impl Fn(CommitCertificate) -> Result<T, ClientError>,
     ) -> Result<T, ClientError> {
         let verify = &verify;
-        let request = |_, client: ApiClient| async move { verify(client.submit_with_hold(payment, hold).await?) };
+        let request = |_, client: ApiClient| async move {
+            let certificate = client.submit_with_hold(payment, hold).await?;
+            self.learn_committees(&client, &certificate.certified_checkpoint).await?;
+            verify(certificate)
+        };
         self.call_bank(Attempt::from(bank), &request).await.1
     }
 
     /// Makes the next call of `bank` go to the worker that sees other banks' batches with `payment`.
     fn prefer_entry_worker(&self, bank: BankId, payment: &Payment) {
-        let urls = &self.network.wallet_urls[bank.to_index()];
+        let urls = &self.update_workers().wallet_urls[bank.to_index()];
         let url = urls[select_entry_worker(&payment.body.nullifiers[0], urls.len())].trim_end_matches('/');
         self.workers[bank.to_index()].lock().make_contiguous().sort_by_key(|client| client.get_url() != url);
     }

@@ -23,7 +23,7 @@ use crate::{Account, ConnectionSettings, DelayHandler, Mnemonic, PaymentId, Prov
 use septet_config::files;
 use septet_crypto::{BankId, Digest};
 use septet_ledger::view::LedgerStatus;
-use septet_ledger::{Anchor, NetworkFile};
+use septet_ledger::{Anchor, CommitteeChain, NetworkFile};
 use septet_proof::{ProvingKey, circuit::Circuit};
 use std::{collections::BTreeMap, time::Instant};
 use std::{ops::Deref, path::Path, sync::Arc};
@@ -114,6 +114,11 @@ impl Wallet {
         Ok(Self::from_parts(account, storage, banks))
     }
 
+    /// Returns the committees that the wallet has verified, which include that of every certificate it has returned.
+    pub fn get_committees(&self) -> CommitteeChain {
+        self.banks.get_committees()
+    }
+
     /// Closes the wallet, and keeps what it knows.
     pub fn into_account(self) -> Account {
         self.account
@@ -183,6 +188,7 @@ impl Wallet {
     }
 
     fn save_state(&self) -> Result<()> {
+        self.storage.save_committees(&self.get_committees())?;
         self.storage.save(&(&self.identity, &self.state))
     }
 

@@ -243,7 +243,8 @@ impl Wallet {
                 Some(CommittedOperation { operation: Operation::Payment(body), certificate })
                     if certificate.entry.to_reference() == reference =>
                 {
-                    certificate.verify(self.get_genesis(), &body.compute_hash()).map_err(reject_response)?;
+                    let committees = self.banks.learn_committees(&client, &certificate.certified_checkpoint).await?;
+                    certificate.verify(&committees, &body.compute_hash()).map_err(reject_response)?;
                     Ok(SettledPayment { reference, body, certificate, was_already_paid: true })
                 }
                 _ => Err(reject_response("the entry is not the requested payment")),

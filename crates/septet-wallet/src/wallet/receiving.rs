@@ -122,6 +122,7 @@ impl Wallet {
         };
         let shared_point = self.keys.derive_escrow_randomness(&sent.salt).derive_shared_point(&escrow_key);
         Ok(Receipt {
+            committee_changes: self.get_committees().get_changes_before(payment.certificate.get_epoch()).to_vec(),
             body: payment.body,
             certificate: payment.certificate,
             shared_point,
@@ -131,7 +132,7 @@ impl Wallet {
 
     /// Credits the payment of `receipt`, once. A restore finds it without a scan only after [`Self::merge_note`].
     pub async fn import_receipt(&mut self, receipt: &Receipt) -> Result<HistoryEntry> {
-        let note = receipt.verify_output(self.get_genesis())?.1;
+        let note = receipt.verify_output(&self.get_committees())?.1;
         if note.owner != self.keys.address.account_id {
             return Err(WalletError::from_invalid_input("the receipt is of a payment to another account"));
         }

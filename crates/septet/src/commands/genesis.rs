@@ -116,6 +116,7 @@ impl CreateOptions {
         std::fs::create_dir_all(&self.output_directory)?;
         files::write_json(&path, &genesis)?;
         let network = NetworkFile {
+            committee_changes: Vec::new(),
             tls_certificates: members.each_ref().map(|member| member.tls_certificate.clone()),
             wallet_urls: members.map(|member| member.wallet_urls),
             genesis,

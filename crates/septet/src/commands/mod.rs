@@ -4,6 +4,7 @@ mod audit;
 mod bank;
 mod ceremony;
 mod circuits;
+mod committee;
 mod console;
 mod console_access;
 mod customer;
@@ -14,6 +15,7 @@ mod key;
 mod officer;
 mod order;
 mod recovery;
+mod replacement;
 mod resolution;
 mod wallet;
 
@@ -45,6 +47,9 @@ pub enum Command {
     /// Create or verify a consortium's genesis
     #[command(subcommand)]
     Genesis(genesis::GenesisCommand),
+    /// Show the current banks and their keys, and export the changes since genesis
+    #[command(subcommand)]
+    Committee(committee::CommitteeCommand),
     /// Produce or verify the proof parameters
     #[command(subcommand)]
     Ceremony(ceremony::CeremonyCommand),
@@ -78,6 +83,7 @@ impl Command {
             Self::Devnet(command) => block_on(command.run(output)),
             Self::Bank(command) => command.run(output),
             Self::Console(command) => command.run(output),
+            Self::Committee(command) => command.run(output),
             Self::Genesis(command) => command.run(output),
             Self::Ceremony(command) => command.run(output),
             Self::Resolution(command) => command.run(output),

@@ -1,8 +1,9 @@
 //! `septet resolution`: changes that take five banks. Operators pass a public file around and each adds an approval.
 
 use super::bank::DirectoryOption;
+use super::replacement::{MemberChanges, check_replacement, describe_replacement, propose_successor};
 use crate::output::Output;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use jiff::Timestamp;
 use septet_config::{BankDirectory, SecretName, SecretStore, files};
@@ -10,8 +11,8 @@ use septet_console::is_control_character;
 use septet_crypto::{BankId, Digest, PublicKey, QUORUM, Signature, SigningKey, hash_value};
 use septet_escrow::ResultPublicKey;
 use septet_ledger::{
-    Approvable, Approved, ApprovedResolution, BankSignatures, Committee, CourtKeys, Genesis, Height,
-    MAX_CASE_TEXT_BYTES, Operation, Resolution, ResolutionAction, Role, RuleVersion,
+    Approvable, Approved, ApprovedResolution, BankSignatures, CommitteeChain, CourtKeys, Height, MAX_CASE_TEXT_BYTES,
+    Operation, Resolution, ResolutionAction, Role, RuleVersion,
     view::{GetCourtKeys, GetRules, GetStatus, PublicParameters, TypedQuery},
 };
 use septet_process::BankConnection;
@@ -35,7 +36,13 @@ pub enum ResolutionCommand {
     /// Print what a resolution changes and which banks have approved it
     Show(FileOptions),
     /// Add this bank's approval to the file. Run it on the console's machine
-    Approve(FileOptions),
+    Approve {
+        #[command(flatten)]
+        options: FileOptions,
+        /// The resolution's id, from its author over a separate channel. A change of the committee requires it
+        #[arg(long, value_name = "ID")]
+        expected_id: Option<Digest>,
+    },
     /// Commit a resolution. Run it on the console's machine; repeating it is harmless
     Submit {
         #[command(flatten)]
@@ -84,6 +91,15 @@ pub enum Proposal {
     },
     /// Generate a new approval key for this bank. It is installed when this bank runs `submit`
     ApprovalKey(ProposalOptions),
+    /// Replace some of this bank's keys, its name or its addresses
+    Member {
+        #[command(flatten)]
+        options: ProposalOptions,
+        #[command(flatten)]
+        changes: MemberChanges,
+    },
+    /// Replace a bank and all its keys. The new operator runs it after `septet bank join --successor`
+    Successor(ProposalOptions),
     /// Register a court's key, so that the court's orders can name it as a recipient
     CourtKey {
         #[command(flatten)]
@@ -148,8 +164,9 @@ fn compute_request_digest(resolution: &Resolution) -> Digest {
 
 impl ResolutionFile {
     /// Refuses the faulty proposals that an operator cannot recognize by reading them.
-    fn check_approvable(&self, genesis: &Genesis) -> Result<()> {
-        let content = &self.resolution.content;
+    fn check_approvable(&self, committees: &CommitteeChain) -> Result<()> {
+        let (content, genesis, committee) =
+            (&self.resolution.content, committees.get_genesis(), committees.get_newest());
         ensure!(
             !matches!(content.action, ResolutionAction::AddCircuit { .. }),
             "the resolution adds proof parameters, with which its author could forge payments; \
@@ -169,24 +186,34 @@ impl ResolutionFile {
             | ResolutionAction::RetireCircuit { .. }
             | ResolutionAction::RemoveCourtKey { .. } => return Ok(()),
             ResolutionAction::ReplaceMember(ref replacement) => {
-                (replacement.bank, replacement.verify_possession(&content.ledger_id, content.approval_deadline_ms))
+                let is_signed = replacement.verify_possession(&content.ledger_id, content.approval_deadline_ms);
+                ensure!(is_signed, septet_ledger::Rejection::InvalidPossession);
+                return check_replacement(replacement);
             }
             ResolutionAction::OpenCeremony { circuit_hash, .. } => {
                 return Ok(Circuit::find_supported(&circuit_hash).map(drop)?);
             }
             ResolutionAction::RegisterCourtKey { ref court, .. } => return check_court_name(court),
             ResolutionAction::ActivateRules { rule_version, .. } => return check_rule_version(rule_version),
-            ResolutionAction::ReplaceEncryptionKey { bank, .. } => {
-                (bank, content.verify_owner_signature(&Committee::from_genesis(genesis)))
-            }
+            ResolutionAction::ReplaceEncryptionKey { bank, .. } => (bank, content.verify_owner_signature(committee)),
             ResolutionAction::ReplaceApprovalKey { bank, .. } => {
-                let (key, digest) = (genesis.get_bank(bank).console_key, compute_request_digest(content));
+                let (key, digest) = (committee.get_bank(bank).console_key, compute_request_digest(content));
                 (bank, self.request_signature.is_some_and(|signature| key.verify(&digest, &signature)))
             }
         };
         ensure!(is_requested, "the resolution replaces a key of bank {bank}, but that bank did not sign this request");
         Ok(())
     }
+}
+
+/// No key of the old committee signs a replacement, so only its id shows an operator who wrote it.
+fn check_resolution_id(resolution: &Resolution, expected_id: Option<Digest>) -> Result<()> {
+    if let Some(expected) = expected_id {
+        ensure!(resolution.compute_approval_digest() == expected, "the resolution's id is not {expected}");
+    } else if let Some(replacement) = resolution.get_replacement() {
+        bail!("--expected-id is required; get the id from the intended operator of bank {}", replacement.bank);
+    }
+    Ok(())
 }
 
 fn check_rule_version(rule_version: RuleVersion) -> Result<()> {
@@ -232,7 +259,7 @@ fn print_resolution(directory: &BankDirectory, resolution: &ApprovedResolution, 
              orders, so approve only a key that this bank has received from the court itself"
         ),
         ResolutionAction::RemoveCourtKey { court_key } => format!("Remove the court key {court_key}"),
-        ResolutionAction::ReplaceMember(replacement) => format!("Replace bank {}", replacement.bank),
+        ResolutionAction::ReplaceMember(replacement) => describe_replacement(replacement),
         ResolutionAction::Reshare => "Refresh the shares of the escrow key".into(),
         ResolutionAction::AddCircuit { transcript_hash, .. } => format!("Add the parameters of {transcript_hash}"),
         ResolutionAction::OpenCeremony { circuit_version, circuit_hash } => {
@@ -259,6 +286,11 @@ fn print_resolution(directory: &BankDirectory, resolution: &ApprovedResolution, 
 }
 
 impl ProposalOptions {
+    pub fn check_output_path(&self) -> Result<()> {
+        ensure!(!self.output.exists(), "{} exists; select another --output", self.output.display());
+        Ok(())
+    }
+
     /// Writes and prints a resolution. `create_action` receives its approval deadline in Unix milliseconds.
     pub fn write_proposal(
         &self,
@@ -266,7 +298,7 @@ impl ProposalOptions {
         create_action: impl FnOnce(u64) -> ResolutionAction,
         output: Output,
     ) -> Result<()> {
-        ensure!(!self.output.exists(), "{} exists; select another --output", self.output.display());
+        self.check_output_path()?;
         let deadline = Timestamp::now() + Duration::from_millis(Resolution::APPROVAL_PERIOD_MS);
         let approval_deadline_ms = deadline.as_millisecond().try_into()?;
         let action = create_action(approval_deadline_ms);
@@ -291,6 +323,8 @@ fn get_pending_key_path(directory: &BankDirectory, approval_key: &PublicKey) -> 
 impl Proposal {
     fn run(&self, output: Output) -> Result<()> {
         let (Self::Reshare(options)
+        | Self::Member { options, .. }
+        | Self::Successor(options)
         | Self::IssuanceLimit { options, .. }
         | Self::ApprovalKey(options)
         | Self::CourtKey { options, .. }
@@ -300,6 +334,8 @@ impl Proposal {
         | Self::Rules { options, .. }) = self;
         let directory = options.bank.open()?;
         let action = match self {
+            Self::Member { changes, .. } => return changes.write_proposal(&directory, options, output),
+            Self::Successor(_) => return propose_successor(&directory, options, output),
             Self::Reshare(_) => ResolutionAction::Reshare,
             Self::IssuanceLimit { bank, limit, .. } => ResolutionAction::SetIssuanceLimit {
                 bank: *bank,
@@ -337,7 +373,10 @@ async fn query_validator<Q: TypedQuery>(connection: &BankConnection, query: Q) -
 
 async fn fetch_parameters(directory: &BankDirectory, connection: &BankConnection) -> Result<PublicParameters> {
     let status = query_validator(connection, GetStatus).await?;
-    status.verify(&directory.genesis)?;
+    let (mut committees, epoch) =
+        (directory.committees.clone(), status.certified_checkpoint.checkpoint.committee_epoch);
+    septet_evidence::update_committees(&connection.validator, &mut committees, epoch).await?;
+    status.verify(&committees)?;
     Ok(status.parameters)
 }
 
@@ -383,10 +422,12 @@ fn submit_resolution(options: &FileOptions, other_files: &[PathBuf], output: Out
             }
             approvals.0.extend(candidates);
         }
+        // After a change of the committee, the processes start again and install their own keys.
+        let changes_committee = content.get_replacement().is_some();
         let operation = Operation::Resolution(Approved { content, approvals });
         let result = connection.workers.submit_operation(operation, COMMIT_TIMEOUT).await;
         let sequence = result.context(failure_context)?.entry.sequence;
-        let is_key_installed = install_approval_key(&directory, &connection).await?;
+        let is_key_installed = !changes_committee && install_approval_key(&directory, &connection).await?;
         let note = if is_key_installed { " The new approval key is installed; run `septet key backup`." } else { "" };
         output.print(
             &json!({ "sequence": sequence, "is_approval_key_installed": is_key_installed }),
@@ -425,12 +466,13 @@ impl ResolutionCommand {
             Self::Submit { options, other_files } => return submit_resolution(options, other_files, output),
             Self::ShowRules(bank) => return print_rules(&bank.open()?, output),
             Self::ShowCourtKeys(bank) => return print_court_keys(&bank.open()?, output),
-            Self::Show(options) | Self::Approve(options) => options,
+            Self::Show(options) | Self::Approve { options, .. } => options,
         };
         let directory = options.bank.open()?;
         let mut file = read_resolution(&directory, &options.file)?;
-        file.check_approvable(&directory.genesis)?;
-        if matches!(self, Self::Approve(_)) {
+        file.check_approvable(&directory.committees)?;
+        if let Self::Approve { expected_id, .. } = self {
+            check_resolution_id(&file.resolution.content, expected_id)?;
             let approval = file.resolution.content.sign_approval(&directory.secrets.read_approval_key()?);
             file.resolution.approvals.0.insert(directory.get_bank(), approval);
             files::write_json(&options.file, &file)?;

@@ -2,6 +2,7 @@
 
 mod archive;
 mod commands;
+mod committees;
 #[path = "../common/mod.rs"]
 mod common;
 mod faults;

@@ -44,7 +44,7 @@ impl Console {
         require!(order.target_error.is_none(), Unavailable, "the order's target list has not reached this bank yet");
         let labels = self.load_targets(order.order_id)?;
         let collector = Collector {
-            genesis: self.genesis.clone(),
+            committees: self.directory.committees.clone(),
             ledger: self.get_validator().clone(),
             custodians: self.custodians.clone(),
             recipient,

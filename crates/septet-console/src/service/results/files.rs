@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use septet_crypto::{OrderId, encoding::encode_versioned};
+use septet_crypto::OrderId;
 use septet_evidence::open_bundle;
 use septet_ledger::view::GetOrder;
 use septet_table::{Cell, write_csv, write_xlsx};
@@ -16,7 +16,7 @@ use super::{SHARES_EXTENSION, check_collected};
 use crate::{
     ErrorCode, Result,
     error::require,
-    model::{ORDER_CERTIFICATE_VERSION, OrderFile, OrderRecord, ResultRow},
+    model::{OrderFile, OrderRecord, ResultRow},
     service::{Console, Officer, Permission, orders::load_order},
 };
 
@@ -85,7 +85,8 @@ impl Console {
     async fn export_certificate(&self, order_id: OrderId) -> Result<Vec<u8>> {
         let committed = self.query_ledger(GetOrder(order_id)).await?;
         let committed = committed.ok_or_else(|| ErrorCode::Conflict.with_message("the order is not committed"))?;
-        Ok(encode_versioned(ORDER_CERTIFICATE_VERSION, &committed))
+        let epoch = committed.certificate.get_epoch();
+        Ok(self.directory.committees.attach_changes(committed, epoch).to_bytes())
     }
 
     fn export_rows(&self, order: &OrderRecord, file: OrderFile) -> Result<Vec<u8>> {

@@ -102,11 +102,9 @@ pub struct VerifyOptions {
 
 impl VerifyOptions {
     pub fn run(self, output: Output) -> Result<()> {
-        let (genesis, bytes) = (self.genesis.read_genesis()?, files::read_file(&self.file)?);
+        let (committees, bytes) = (self.genesis.read_committees()?, files::read_file(&self.file)?);
         let message = format!("{} is not evidence of an invalid batch", self.file.display());
-        let verify_file = || {
-            Finding::from_evidence(&BatchEvidence::from_bytes(&bytes)?, &CommitteeChain::new(genesis), Some(self.file))
-        };
+        let verify_file = || Finding::from_evidence(&BatchEvidence::from_bytes(&bytes)?, &committees, Some(self.file));
         let finding = verify_file().context(CodedError { code: "invalid_evidence".into(), message })?;
         output.print(&finding, &finding)
     }

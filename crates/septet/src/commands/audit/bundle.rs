@@ -67,9 +67,10 @@ pub struct OpenOptions {
 
 impl OpenOptions {
     pub fn run(self, output: Output) -> Result<()> {
-        let (genesis, key) = (self.genesis.read_genesis()?, read_result_key(&self.key)?);
+        let (committees, key) = (self.genesis.read_committees()?, read_result_key(&self.key)?);
         let progress = output.start_progress("Checking shares and decrypting", None);
-        let summary = create_result_file(&self.output, |file| open_bundle(&genesis, &key, &self.sealed_bundle, file))?;
+        let summary =
+            create_result_file(&self.output, |file| open_bundle(&committees, &key, &self.sealed_bundle, file))?;
         drop(progress);
         let silent_banks = summary.banks.iter().filter(|bank| bank.missing_chunk_count > 0).map(|bank| bank.bank);
         let text = format!(
@@ -98,14 +99,15 @@ pub struct VerifyOptions {
 
 impl VerifyOptions {
     pub fn run(self, output: Output) -> Result<()> {
-        let (genesis, path) = (self.genesis.read_genesis()?, self.bundle.display());
+        let (committees, path) = (self.genesis.read_committees()?, self.bundle.display());
+        let genesis = committees.get_genesis();
         let file = File::open(&self.bundle).with_context(|| format!("cannot read {path}"))?;
         let progress = output.start_progress("Verifying bytes", Some(file.metadata()?.len()));
         let mut input = BufReader::new(progress.wrap_read(file));
         let mut verify = |mut csv_file: Option<&mut File>| {
             // A failure to write the rows is kept apart, because it says nothing about the evidence.
             let mut write_result = Ok(());
-            let report = verify_bundle(&genesis, &mut input, |rows| {
+            let report = verify_bundle(&committees, &mut input, |rows| {
                 if let (Some(file), Ok(())) = (&mut csv_file, &write_result) {
                     write_result = append_csv_rows(file, &rows, &genesis.currency);
                 }
@@ -119,7 +121,7 @@ impl VerifyOptions {
             None => verify(None)?,
         };
         progress.finish_and_clear();
-        print_report(&genesis, &report, output)
+        print_report(genesis, &report, output)
     }
 }
 

@@ -6,11 +6,11 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use septet_crypto::Digest;
 use septet_evidence::format_time;
-use septet_ledger::{CommitCertificate, Genesis, PaymentReference};
+use septet_ledger::{CommitCertificate, CommitteeChain, PaymentReference, WithChanges};
 use std::{fs::File, io::Read, path::PathBuf};
 
-/// A certificate with the longest possible path has less than 8 KiB in hexadecimal.
-const MAX_CERTIFICATE_SIZE: u64 = 8192;
+/// A certificate with the longest possible path has less than 8 KiB in hexadecimal, without its committee changes.
+const MAX_CERTIFICATE_SIZE: u64 = 8192 + 2 * CommitteeChain::MAX_BYTES as u64;
 
 #[derive(Args)]
 pub struct CertificateOptions {
@@ -28,7 +28,7 @@ pub struct CertificateOptions {
 
 impl CertificateOptions {
     pub fn run(self, output: Output) -> Result<()> {
-        let (genesis, path) = (self.genesis.read_genesis()?, self.certificate.display());
+        let (committees, path) = (self.genesis.read_committees()?, self.certificate.display());
         let mut bytes = Vec::new();
         let read_result =
             File::open(&self.certificate).and_then(|file| file.take(MAX_CERTIFICATE_SIZE).read_to_end(&mut bytes));
@@ -36,17 +36,19 @@ impl CertificateOptions {
         let invalid =
             CodedError { code: "invalid_certificate".into(), message: format!("{path} is not a valid certificate") };
         let CommitCertificate { entry, certified_checkpoint, .. } =
-            self.verify_certificate(&genesis, &bytes).context(invalid)?;
+            self.verify_certificate(&committees, &bytes).context(invalid)?;
 
-        let (ledger_id, signing_banks) = (genesis.get_ledger_id(), certified_checkpoint.signatures.list_banks());
+        let (ledger_id, signing_banks) =
+            (committees.get_genesis().get_ledger_id(), certified_checkpoint.signatures.list_banks());
         let (reference, height) = (entry.to_reference(), certified_checkpoint.checkpoint.height);
+        let epoch = certified_checkpoint.checkpoint.committee_epoch;
         let text = format!(
             "The certificate is valid.\n\
              Ledger:          {ledger_id}\n\
              Sequence:        {} (reference {reference} if it is a payment)\n\
              Operation hash:  {}\n\
              Committed at:    {}\n\
-             Signed by banks: {} (checkpoint {height})",
+             Signed by banks: {} (checkpoint {height}, committee epoch {epoch})",
             entry.sequence,
             entry.operation_hash,
             format_time(entry.time_ms),
@@ -54,16 +56,23 @@ impl CertificateOptions {
         );
         let value = serde_json::json!({
             "ledger_id": ledger_id, "entry": entry, "reference": reference, "height": height, "signing_banks": signing_banks,
+            "committee_epoch": epoch,
         });
         output.print(&value, text)
     }
 
-    fn verify_certificate(&self, genesis: &Genesis, bytes: &[u8]) -> Result<CommitCertificate> {
+    fn verify_certificate(&self, committees: &CommitteeChain, bytes: &[u8]) -> Result<CommitCertificate> {
         // The binary form starts with its version byte, which is not a hexadecimal digit.
         let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).trim_ascii();
         let bytes = if text.first().is_some_and(u8::is_ascii_hexdigit) { &hex::decode(text)? } else { bytes };
-        let certificate = CommitCertificate::from_bytes(bytes)?;
-        certificate.verify(genesis, &self.operation_hash.unwrap_or(certificate.entry.operation_hash))?;
+        let WithChanges::<CommitCertificate> { value: certificate, changes } = WithChanges::from_bytes(bytes)?;
+        let committees = committees.to_extended(&changes).context("a committee change is invalid")?;
+        let epoch = certificate.get_epoch();
+        ensure!(
+            committees.get_committee(epoch).is_some(),
+            "the file lacks the changes that lead to committee epoch {epoch}; supply them with --committees"
+        );
+        certificate.verify(&committees, &self.operation_hash.unwrap_or(certificate.entry.operation_hash))?;
         let actual = certificate.entry.to_reference();
         let expected = self.reference.unwrap_or(actual);
         ensure!(actual == expected, "the certificate is for {actual}, expected {expected}");

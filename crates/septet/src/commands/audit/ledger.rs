@@ -6,10 +6,10 @@ use crate::output::Output;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use septet_evidence::LedgerSource;
-use septet_evidence::format_time;
+use septet_evidence::{format_time, update_committees};
 use septet_ledger::execution::Outcome;
 use septet_ledger::view::{GetOrder, GetSnapshotPart, GetStatus};
-use septet_ledger::{CertifiedCheckpoint, Genesis, Height, Rejection, Role};
+use septet_ledger::{CertifiedCheckpoint, CommitteeChain, Genesis, Height, Rejection, Role};
 use septet_process::BankConnection;
 use septet_store::{Install, LocalDisk, Store};
 use std::fmt::Write;
@@ -33,10 +33,13 @@ impl LedgerOptions {
             (&directory.genesis, self.work_directory.as_deref().unwrap_or(temporary_directory.path()));
         BankConnection::run(&directory, Role::Console, async |BankConnection { ref validator, .. }| {
             let status = validator.query(GetStatus).await?;
-            status.verify(genesis)?;
+            let mut committees = directory.committees.clone();
+            update_committees(validator, &mut committees, status.certified_checkpoint.checkpoint.committee_epoch)
+                .await?;
+            status.verify(&committees)?;
             download_base_state(validator, genesis, path).await?;
             let mut store = Store::open(path, genesis.clone())?;
-            replay_blocks(validator, genesis, &mut store, status.certified_checkpoint, output).await?;
+            replay_blocks(validator, committees, &mut store, status.certified_checkpoint, output).await?;
             print_report(&store, output)
         })
     }
@@ -58,7 +61,7 @@ async fn download_base_state(ledger: &impl LedgerSource, genesis: &Genesis, path
 /// Executes the blocks up to `target` with every signature, dealing and rule checked again.
 async fn replay_blocks(
     ledger: &impl LedgerSource,
-    genesis: &Genesis,
+    mut committees: CommitteeChain,
     store: &mut Store,
     target: CertifiedCheckpoint,
     output: Output,
@@ -71,7 +74,9 @@ async fn replay_blocks(
     let progress = output.start_progress("Executing blocks", Some(target_height.0));
     while store.get_checkpoint().height < target_height {
         let mut chunk = ledger.query(store.get_transfer_query()).await?;
-        chunk.verify(genesis, store.get_state())?;
+        update_committees(ledger, &mut committees, chunk.certified_checkpoint.checkpoint.committee_epoch).await?;
+        store.get_reader().add_committee_changes(committees.get_changes().to_vec())?;
+        chunk.verify(&committees, store.get_state())?;
         chunk.blocks.retain(|block| block.height <= target_height);
         ensure!(!chunk.blocks.is_empty(), "the bank withholds the blocks up to height {target_height}");
         for block in store.execute_blocks(chunk.blocks)? {
@@ -87,6 +92,12 @@ async fn replay_blocks(
     ensure!(
         store.get_checkpoint() == target.checkpoint,
         "execution does not give certified checkpoint {target_height}"
+    );
+    let executed = store.get_state().get_committee(committees.get_genesis());
+    let epoch = executed.get_epoch();
+    ensure!(
+        committees.get_committee(epoch).is_none_or(|certified| certified == executed),
+        "execution does not give the certified committee of epoch {epoch}"
     );
     Ok(store.get_reader().record_certified(target)?)
 }

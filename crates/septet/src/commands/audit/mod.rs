@@ -6,11 +6,12 @@ mod certificate;
 mod ledger;
 
 use crate::output::Output;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use septet_config::files;
 use septet_crypto::BankId;
-use septet_ledger::Genesis;
+use septet_ledger::CommitteeChain;
+use septet_table::read_bounded_file;
 use std::path::PathBuf;
 
 #[derive(Subcommand)]
@@ -46,15 +47,21 @@ impl AuditCommand {
 }
 
 #[derive(Args)]
-struct GenesisOption {
+pub struct GenesisOption {
     /// The ledger's genesis.json, which is the only trusted input
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
+    /// A file from `septet committee export`. It exposes what a replaced committee has signed after its epoch
+    #[arg(long, value_name = "FILE")]
+    committees: Option<PathBuf>,
 }
 
 impl GenesisOption {
-    fn read_genesis(&self) -> Result<Genesis> {
-        files::read_json(&self.genesis)
+    pub fn read_committees(&self) -> Result<CommitteeChain> {
+        let genesis = files::read_json(&self.genesis)?;
+        let Some(path) = &self.committees else { return Ok(CommitteeChain::new(genesis)) };
+        CommitteeChain::from_bytes(genesis, &read_bounded_file(path, CommitteeChain::MAX_BYTES)?)
+            .with_context(|| format!("{} is not a committee chain of this genesis", path.display()))
     }
 }
 

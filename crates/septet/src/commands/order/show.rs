@@ -4,15 +4,15 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
 use clap::Args;
-use septet_config::files;
 use septet_console::{
-    model::{COURT_KEY_WARNING, ORDER_CERTIFICATE_VERSION, OrderDetail, OrderRecord, OrderReview, OrderStatus, Page},
+    model::{COURT_KEY_WARNING, OrderDetail, OrderRecord, OrderReview, OrderStatus, Page},
     time::{format_time, format_time_with_seconds},
 };
-use septet_crypto::{BankId, encoding::decode_versioned};
-use septet_ledger::{LedgerEntry, OrderKind, view::CommittedOrder};
+use septet_crypto::BankId;
+use septet_ledger::{CommitteeChain, LedgerEntry, OrderKind, WithChanges, view::CommittedOrder};
 use septet_table::read_bounded_file;
 
+use crate::commands::audit::GenesisOption;
 use crate::{
     commands::console_access::{format_page, format_table, sanitize_cell},
     output::Output,
@@ -139,18 +139,18 @@ pub fn format_review(order: &OrderRecord, review: &OrderReview) -> String {
 pub struct VerifyOptions {
     /// The file from `septet order download ORDER_ID certificate` or from the console
     certificate: PathBuf,
-    /// The ledger's genesis.json, which is the only trusted input
-    #[arg(long, value_name = "FILE")]
-    genesis: PathBuf,
+    #[command(flatten)]
+    genesis: GenesisOption,
 }
 
 impl VerifyOptions {
     pub fn verify_certificate(self, output: Output) -> Result<()> {
         let describe_failure = || format!("{} is not a valid order certificate", self.certificate.display());
-        let bytes = read_bounded_file(&self.certificate, MAX_CERTIFICATE_BYTES)?;
-        let committed: CommittedOrder =
-            decode_versioned(ORDER_CERTIFICATE_VERSION, &bytes).with_context(describe_failure)?;
-        committed.verify(&files::read_json::<septet_ledger::Genesis>(&self.genesis)?).with_context(describe_failure)?;
+        let bytes = read_bounded_file(&self.certificate, MAX_CERTIFICATE_BYTES + CommitteeChain::MAX_BYTES)?;
+        let WithChanges::<CommittedOrder> { value: committed, changes } =
+            WithChanges::from_bytes(&bytes).with_context(describe_failure)?;
+        let committees = self.genesis.read_committees()?.to_extended(&changes).with_context(describe_failure)?;
+        committed.verify(&committees).with_context(describe_failure)?;
 
         let (order, approvers) = (&committed.order.content, committed.order.approvals.list_banks());
         let (order_id, LedgerEntry { sequence, time_ms, .. }) = (order.compute_id(), committed.certificate.entry);

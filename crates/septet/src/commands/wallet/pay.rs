@@ -140,7 +140,8 @@ async fn pay_instruction(
     let mut value = json!(row);
     value["was_already_paid"] = was_already_paid.into();
     value["body_hash"] = json!(payment.certificate.entry.operation_hash);
-    value["certificate"] = hex::encode(payment.certificate.to_bytes()).into();
+    let certificate = wallet.get_committees().attach_changes(&payment.certificate, payment.certificate.get_epoch());
+    value["certificate"] = hex::encode(certificate.to_bytes()).into();
     value["balance"] = json!(balance);
     context.output.print(&value, text)?;
     Ok(wallet.acknowledge_payment(id)?)

@@ -7,13 +7,13 @@ use clap::Args;
 use septet_config::files;
 use septet_crypto::EscrowPlaintext;
 use septet_evidence::format_time;
-use septet_ledger::{NetworkFile, PaymentReference};
+use septet_ledger::{CommitteeChain, NetworkFile, PaymentReference};
 use septet_table::read_bounded_file;
 use septet_wallet::{Receipt, Wallet};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 
-const MAX_RECEIPT_BYTES: usize = 16 << 10;
+const MAX_RECEIPT_BYTES: usize = (16 << 10) + CommitteeChain::MAX_BYTES;
 
 fn read_receipt(path: &Path) -> Result<Receipt> {
     Ok(Receipt::from_bytes(&read_bounded_file(path, MAX_RECEIPT_BYTES)?)?)
@@ -106,8 +106,9 @@ pub struct VerifyReceipt {
 
 impl VerifyReceipt {
     pub(super) fn run(self, context: &Context) -> Result<()> {
-        let (receipt, NetworkFile { genesis, .. }) = (read_receipt(&self.file)?, files::read_json(&self.network)?);
-        let EscrowPlaintext { sender, recipient, amount } = receipt.verify(&genesis)?;
+        let (receipt, network): (_, NetworkFile) = (read_receipt(&self.file)?, files::read_json(&self.network)?);
+        let (genesis, committees) = (&network.genesis, network.verify_committees().context("--network is invalid")?);
+        let EscrowPlaintext { sender, recipient, amount } = receipt.verify(committees)?;
         let (reference, time) =
             (receipt.certificate.entry.to_reference(), format_time(receipt.certificate.entry.time_ms));
         let (amount, currency) = (genesis.currency.format_number(amount), &genesis.currency.code);
