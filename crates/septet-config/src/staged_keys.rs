@@ -2,7 +2,7 @@
 
 use crate::{SecretName, SecretStore, Seed};
 use anyhow::{Context, Result};
-use septet_crypto::hash_value;
+use septet_crypto::{PublicKey, SigningKey, hash_value};
 use std::{fs, io::ErrorKind, path::PathBuf};
 
 impl SecretStore {
@@ -41,6 +41,29 @@ impl SecretStore {
             seeds.push(self.read_seed(name)?);
         }
         Ok(seeds)
+    }
+
+    /// Returns the approval key whose public key is `expected`, after installing it if it is staged.
+    pub fn install_approval_key(&self, expected: &PublicKey) -> Result<Option<SigningKey>> {
+        let mut seeds = self.list_seeds(SecretName::Approval)?.into_iter();
+        let seed = seeds.find(|seed| SigningKey::from_seed(seed).get_public_key() == *expected);
+        seed.map(|seed| self.install_seed(SecretName::Approval, &seed).map(|()| SigningKey::from_seed(&seed)))
+            .transpose()
+    }
+
+    fn get_storage_seed_path(&self) -> PathBuf {
+        self.get_path(SecretName::Result).with_file_name("storage.key")
+    }
+
+    /// Reads the seed that encrypts the console's disk, which is that of the operator's first result key.
+    pub fn read_storage_seed(&self) -> Result<Seed> {
+        let path = self.get_storage_seed_path();
+        if path.try_exists()? { Self::read_seed_file(&path) } else { self.read_seed(SecretName::Result) }
+    }
+
+    /// Gives the storage seed its own file, so that the result key can be replaced.
+    pub fn preserve_storage_seed(&self) -> Result<()> {
+        Self::write_seed_file(&self.get_storage_seed_path(), &self.read_storage_seed()?)
     }
 
     /// Makes `seed` the key `name` if it is staged. The previous key is lost.

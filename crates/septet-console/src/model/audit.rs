@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use septet_crypto::{BankId, Digest, PublicKey, Signature, hash_value};
-use septet_ledger::{Genesis, LedgerEntry};
+use septet_ledger::{CommitteeChain, Genesis, LedgerEntry};
 use serde::{Deserialize, Serialize};
 
 use crate::time::format_time_with_seconds;
@@ -59,15 +59,32 @@ impl AuditHead {
         Self { entry_count: 0, hash: hash_value("septet/audit-log/v1", &(genesis.get_ledger_id(), bank)) }
     }
 
+    /// Lists the console keys that `bank` has had, oldest first.
+    pub fn list_console_keys(committees: &CommitteeChain, bank: BankId) -> Vec<PublicKey> {
+        let mut keys =
+            Vec::from_iter(committees.get_committees().iter().map(|committee| committee.get_bank(bank).console_key));
+        keys.dedup();
+        keys
+    }
+
     /// Verifies that `entries` continue the log, and advances the head past them.
-    pub fn verify_entries(&mut self, console_key: &PublicKey, entries: &[AuditEntry]) -> Result<(), BrokenChain> {
-        let unsigned_index =
-            entries.par_iter().position_first(|entry| !console_key.verify(&entry.hash, &entry.signature));
-        for (index, entry) in entries.iter().enumerate() {
+    ///
+    /// `console_keys` are the bank's, oldest first. An entry removes the keys that precede its signer's.
+    pub fn verify_entries(
+        &mut self,
+        console_keys: &mut Vec<PublicKey>,
+        entries: &[AuditEntry],
+    ) -> Result<(), BrokenChain> {
+        let find_signer =
+            |entry: &AuditEntry| console_keys.iter().copied().find(|key| key.verify(&entry.hash, &entry.signature));
+        let signers: Vec<_> = entries.par_iter().map(find_signer).collect();
+        for (entry, signer) in entries.iter().zip(signers) {
             let number = self.entry_count + 1;
-            if entry.number != number || entry.hash != entry.compute_hash(&self.hash) || unsigned_index == Some(index) {
+            if entry.number != number || entry.hash != entry.compute_hash(&self.hash) {
                 return Err(BrokenChain(number));
             }
+            let key_index = console_keys.iter().position(|key| Some(*key) == signer).ok_or(BrokenChain(number))?;
+            console_keys.drain(..key_index);
             *self = Self { entry_count: number, hash: entry.hash };
         }
         Ok(())

@@ -168,10 +168,10 @@ impl Console {
         self.log_export(officer, "verify_audit_log", "", "")?;
         let mut head = AuditHead::new(&self.genesis, self.bank);
         let mut gaps = Vec::new();
-        let public_key = self.console_key.get_public_key();
+        let mut console_keys = AuditHead::list_console_keys(&self.directory.committees, self.bank);
         loop {
             let entries = self.read_entries_after(head.entry_count)?;
-            let verdict = tokio::task::block_in_place(|| head.verify_entries(&public_key, &entries));
+            let verdict = tokio::task::block_in_place(|| head.verify_entries(&mut console_keys, &entries));
             verdict.map_err(|error| ErrorCode::Conflict.with_message(error))?;
             gaps.extend(entries.iter().filter(|entry| entry.action == MISSING_ENTRIES_ACTION).cloned());
             if entries.len() < ENTRIES_PER_READ {

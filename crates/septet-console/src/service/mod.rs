@@ -8,6 +8,7 @@ mod failures;
 mod health;
 mod identity_escrow;
 mod jobs;
+mod member_keys;
 mod officers;
 mod open_payouts;
 mod operations;
@@ -86,8 +87,10 @@ impl Console {
         let peers = members.iter().filter(|(_, keys)| keys.bank != own_bank).map(|(addresses, keys)| {
             (keys.bank, Client::new(context.child("peer"), key.clone(), addresses.console, keys.console_key))
         });
+        let storage = Storage::open(directory)?;
+        member_keys::install_result_key(directory, &storage)?;
         Ok(Self {
-            storage: Storage::open(directory)?,
+            storage,
             validators: members.map(|(addresses, keys)| {
                 ValidatorClient::new(context.child("validator"), key.clone(), addresses.validator, keys.consensus_key)
             }),
@@ -146,14 +149,6 @@ impl Console {
 
     async fn query_status(&self) -> Result<LedgerStatus> {
         self.query_ledger(GetStatus).await
-    }
-
-    /// Reads the approval key for each use, so that a replaced key needs no restart.
-    fn read_approval_key(&self) -> Result<SigningKey> {
-        let key = self.directory.secrets.read_approval_key()?;
-        let is_current = key.get_public_key() == self.approval_keys.lock()[self.bank.to_index()];
-        require!(is_current, Conflict, "the bank's approval key file does not match its approval key on the ledger");
-        Ok(key)
     }
 }
 

@@ -81,7 +81,7 @@ impl Console {
     /// Returns the withdrawal that the entry with `sequence` makes, if any.
     pub(super) async fn find_withdrawal(&self, sequence: Sequence) -> Result<Option<Withdrawal>> {
         let Some(committed) = self.query_ledger(GetWalletOperation(sequence)).await? else { return Ok(None) };
-        committed.verify(&self.genesis).map_err(anyhow::Error::from)?;
+        committed.verify(&self.directory.committees).map_err(anyhow::Error::from)?;
         let Operation::Payment(payment) = committed.operation else { return Ok(None) };
         Ok(payment.withdrawal.map(|terms| Withdrawal { reference: committed.certificate.entry.to_reference(), terms }))
     }

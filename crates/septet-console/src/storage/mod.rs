@@ -18,7 +18,7 @@ use anyhow::ensure;
 pub use backup::{BackupManifest, create_backup, restore_backup};
 pub(crate) use database::{Database, RowExt, query_rows};
 pub(crate) use search::Search;
-use septet_config::{BankDirectory, SecretName, files};
+use septet_config::{BankDirectory, files};
 use septet_crypto::OrderId;
 use septet_ledger::Role;
 pub(crate) use storage_key::StorageKey;
@@ -39,7 +39,7 @@ fn check_no_restore(path: &Path) -> anyhow::Result<()> {
 }
 
 fn read_storage_key(directory: &BankDirectory) -> anyhow::Result<StorageKey> {
-    Ok(StorageKey::derive(&directory.secrets.read_seed(SecretName::Result)?))
+    Ok(StorageKey::derive(&directory.secrets.read_storage_seed()?))
 }
 
 /// Opens the records database of the console of `directory` directly, so that a test can inspect or alter its state.
@@ -83,6 +83,17 @@ impl Storage {
     /// Creates a directory on the console's disk that is deleted when the value is dropped.
     pub fn create_temporary_directory(&self) -> std::io::Result<tempfile::TempDir> {
         tempfile::tempdir_in(&self.results_directory)
+    }
+
+    /// Durably removes the file with `extension` of every order's result.
+    pub fn remove_result_files(&self, extension: &str) -> std::io::Result<()> {
+        for entry in self.results_directory.read_dir()? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|other| other == extension) {
+                std::fs::remove_file(path)?;
+            }
+        }
+        std::fs::File::open(&self.results_directory)?.sync_all()
     }
 
     /// Returns the path of an encrypted file of the order's result.

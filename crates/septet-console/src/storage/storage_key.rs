@@ -1,4 +1,4 @@
-//! Encryption at rest, under a key that derives from the bank's result key.
+//! Encryption at rest, under a key that derives from the operator's first result key.
 
 use anyhow::{Context as _, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::{Args, Subcommand};
-use septet_config::{BankDirectory, files};
+use septet_config::BankDirectory;
 use septet_console::{
     ConsoleClient, Credentials, generate_totp_code,
     model::{
@@ -19,7 +19,6 @@ use septet_console::{
     time::format_time,
 };
 use septet_crypto::{BankId, Digest};
-use septet_ledger::Genesis;
 use serde_json::json;
 
 use super::console_access::{CredentialsOption, create_enum_parser, format_table, save_download};
@@ -135,9 +134,8 @@ struct VerifyLogOptions {
     gap_options: GapOptions,
     /// The exported log
     log: PathBuf,
-    /// The ledger's genesis.json, which is the only trusted input
-    #[arg(long, value_name = "FILE")]
-    genesis: PathBuf,
+    #[command(flatten)]
+    genesis: super::audit::GenesisOption,
     /// The number of the bank whose log it is
     #[arg(long)]
     bank: BankId,
@@ -296,20 +294,26 @@ impl GapOptions {
 
 impl VerifyLogOptions {
     fn verify_log(self, output: Output) -> Result<()> {
-        let genesis: Genesis = files::read_json(&self.genesis)?;
+        let committees = self.genesis.read_committees()?;
+        let genesis = committees.get_genesis();
+        let mut console_keys = AuditHead::list_console_keys(&committees, self.bank);
         let describe_failure = || format!("cannot read the audit log {}", self.log.display());
         let reader = BufReader::new(File::open(&self.log).with_context(describe_failure)?);
         let mut entries = serde_json::Deserializer::from_reader(reader).into_iter::<AuditEntry>().peekable();
-        let (mut head, mut has_expected_hash) = (AuditHead::new(&genesis, self.bank), self.expected_hash.is_none());
+        let (mut head, mut has_expected_hash) = (AuditHead::new(genesis, self.bank), self.expected_hash.is_none());
         while entries.peek().is_some() {
             let chunk: Vec<_> =
                 entries.by_ref().take(ENTRIES_PER_CHECK).collect::<Result<_, _>>().with_context(describe_failure)?;
-            head.verify_entries(&genesis.get_bank(self.bank).console_key, &chunk)?;
+            head.verify_entries(&mut console_keys, &chunk)?;
             let gaps: Vec<_> = chunk.iter().filter(|entry| entry.action == MISSING_ENTRIES_ACTION).cloned().collect();
             self.gap_options.check_gaps(&gaps)?;
             has_expected_hash |= chunk.iter().any(|entry| Some(entry.hash) == self.expected_hash);
         }
         ensure!(head.entry_count > 0, "the log is empty");
+        ensure!(
+            console_keys.len() == 1 || self.expected_hash == Some(head.hash),
+            "a replaced console key signed the last entry; export the log again, or give its hash as --expected-hash"
+        );
         ensure!(has_expected_hash, "no entry has the expected hash: the log was truncated or replaced");
         output.print(
             &head,

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::{BankId, OrderId};
 use septet_evidence::{is_target_of, resolve_targets};
-use septet_ledger::{Order, OrderAction, OrderKind, TargetLabel, view::GetOrder};
+use septet_ledger::{Committee, Order, OrderAction, OrderKind, TargetLabel, view::GetOrder};
 use septet_link::find_first_success;
 use septet_messages::console::{ConsoleRequest, ConsoleResponse, SignedProposal};
 
@@ -177,6 +177,14 @@ impl Console {
         Ok(OrderContent { order_id, signed_proposal, targets, document })
     }
 
+    /// Returns whether the order is committed or approved by `proposer`, so that a replaced console key adds nothing.
+    fn is_confirmed(&self, order_id: OrderId, proposer: BankId) -> Result<bool> {
+        let sql = "SELECT 1 FROM statements WHERE order_id = ?1 AND bank = ?2 AND approval NOTNULL
+                   UNION ALL SELECT 1 FROM orders WHERE order_id = ?1 AND sequence NOTNULL";
+        let key = (order_id.to_string(), proposer.get());
+        self.storage.records.read(|connection| Ok(connection.prepare_cached(sql)?.exists(key)?))
+    }
+
     fn verify_proposal(&self, order_id: OrderId, signed_proposal: SignedProposal) -> Result<SignedProposal> {
         let SignedProposal { mut proposal, signature } = signed_proposal;
         // If this changes any text, the signature check fails.
@@ -190,8 +198,12 @@ impl Console {
             "the details do not match details_hash"
         );
         require!(order.ledger_id == self.genesis.get_ledger_id(), InvalidInput, "the order is for another ledger");
-        let is_signed =
-            self.genesis.get_bank(order.proposer).console_key.verify(&proposal.compute_digest(), &signature);
+        let digest = proposal.compute_digest();
+        let is_signer =
+            |committee: &Committee| committee.get_bank(order.proposer).console_key.verify(&digest, &signature);
+        let is_signed = is_signer(self.directory.get_committee())
+            || (self.is_confirmed(order_id, order.proposer)?
+                && self.directory.committees.get_committees().iter().any(is_signer));
         require!(is_signed, InvalidInput, "bank {} did not sign the proposal", order.proposer);
         Ok(SignedProposal { proposal, signature })
     }

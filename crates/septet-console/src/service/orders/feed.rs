@@ -184,7 +184,7 @@ impl Console {
     }
 
     async fn remove_invalid_statements(&self, author: BankId, statements: &mut Vec<SignedStatement>) -> Result<()> {
-        let console_key = &self.genesis.get_bank(author).console_key;
+        let console_key = &self.directory.get_committee().get_bank(author).console_key;
         let is_valid = |signed: &SignedStatement| match &signed.statement.kind {
             StatementKind::Approval(signature) => self.is_valid_approval(author, signed.statement.order_id, signature),
             StatementKind::Rejection(reason) | StatementKind::Withdrawal(reason) => {

@@ -114,7 +114,7 @@ fn render_recipient_inputs(session: &Session, fields: &Fields) -> Markup {
     html! {
         fieldset { legend { "Banks that may read the result" }
             .choices {
-                @for bank in &session.console.genesis.banks { label.choice {
+                @for bank in session.console.directory.get_committee().get_members() { label.choice {
                     input type="checkbox" name="recipient" value=(bank.bank)
                         checked[fields.has_value("recipient", bank.bank)];
                     (bank.name)
