@@ -45,6 +45,21 @@ fn print_time(name: &str, seconds: f64, item_count: usize) {
     print!("  {name} {:>7.1} us", seconds * 1e6 / item_count as f64);
 }
 
+/// Prints the times of another bank's batch, without hints and with them.
+fn print_relayed_times(verifiers: &[(String, BatchVerifier)], items: &[BatchItem], rng: &mut StdRng) {
+    print!("relayed, batch {:>3}:", items.len());
+    for (name, verifier) in verifiers {
+        let hints: Vec<_> = verifier.verify_each_item(items, rng).into_iter().flatten().collect();
+        for (label, hints) in [("no hints", Vec::new()), ("hints", hints.iter().collect())] {
+            let measure_round = |_| measure_mean(|| verifier.verify_relayed_batch(items, &hints, rng));
+            let mut samples: Vec<_> = (0..ROUND_COUNT).map(measure_round).collect();
+            samples.sort_by(f64::total_cmp);
+            print_time(&format!("{name}, {label}"), samples[ROUND_COUNT / 2], items.len());
+        }
+    }
+    println!();
+}
+
 fn print_search(verifiers: &[(String, BatchVerifier)], mut items: Vec<OwnedItem>, percent: usize, rng: &mut StdRng) {
     let invalid_count = items.len() * percent / 100;
     for index in index::sample(rng, items.len(), invalid_count) {
@@ -92,6 +107,7 @@ fn main() {
             print!(" ({:.2}x)", library_seconds / samples[ROUND_COUNT / 2]);
         }
         println!();
+        print_relayed_times(&verifiers, &items, &mut rng);
     }
     if requested_sizes.is_empty() {
         for percent in [1, 10, 50, 100] {

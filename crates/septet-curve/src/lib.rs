@@ -22,4 +22,4 @@ pub use multiplication::{
 };
 pub use prover::{Assignment, Density, create_proof};
 pub use septet_simd::BackendKind;
-pub use verifier::{BatchItem, BatchVerifier, PROOF_SIZE};
+pub use verifier::{BatchItem, BatchVerifier, PROOF_SIZE, RootHints};

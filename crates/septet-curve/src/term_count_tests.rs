@@ -142,7 +142,10 @@ fn run_all_formulas<F: BaseLanes>() {
     assert_eq!(BatchVerifier::with_lanes::<F>(&key).find_invalid_items(&items, &mut rand::rng()), [1]);
     // This many proofs take the affine steps.
     let valid_items = vec![items[0]; 9 * F::LANE_COUNT];
-    assert!(BatchVerifier::with_lanes::<F>(&key).verify_batch(&valid_items, &mut rand::rng()));
+    let verifier = BatchVerifier::with_lanes::<F>(&key);
+    assert!(verifier.verify_batch(&valid_items, &mut rand::rng()));
+    let hints = verifier.verify_each_item(&items, &mut rand::rng())[0].unwrap();
+    assert!(verifier.verify_relayed_batch(&valid_items, &vec![&hints; valid_items.len()], &mut rand::rng()));
 
     let (scalars, total) = ([Scalar::from(3); 1_000], Scalar::from(3_000));
     assert_eq!(sum_with_buckets::<G1<F>>(&[g1; 1_000], &scalars), g1 * total);

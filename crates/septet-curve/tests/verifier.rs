@@ -6,7 +6,7 @@ use std::{ops::Range, sync::LazyLock};
 
 use blstrs::{Bls12, G1Affine, G2Affine, Scalar};
 use common::{INPUT_COUNT, OwnedItem, Simulator, borrow_items};
-use ff::Field;
+use ff::{Field, PrimeField};
 use group::{Curve, CurveAffine, Group};
 use num_bigint::BigUint;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -44,10 +44,46 @@ fn verify_with_library(item: &OwnedItem) -> bool {
         .is_ok_and(|proof| groth16::verify_proof(&FIXTURE.library_key, &proof, &item.inputs).is_ok())
 }
 
+/// Returns the component in G1 of the curve point that `encoding` holds, unless it holds none or the identity.
+fn project_to_g1(encoding: &[u8]) -> Option<G1Affine> {
+    let point = G1Affine::from_compressed_unchecked(encoding.try_into().unwrap()).into_option();
+    // The library refuses to decode the two points of order three.
+    let is_order_three = encoding[0] & !0x20 == 0x80 && encoding[1..] == [0; 47];
+    if is_order_three {
+        return Some(G1Affine::identity());
+    }
+    let point = point.filter(|point| !bool::from(point.is_identity()))?;
+    let cofactor = u128::from_str_radix(G1_COFACTOR, 16).unwrap();
+    let multiple = multiply_by_integer(point.to_curve(), &cofactor.into());
+    Some((multiple * Scalar::from_u128(cofactor).invert().unwrap()).to_affine())
+}
+
+/// Returns whether the library accepts the components of `A` and `C` in G1, with the original `B`.
+fn verify_projection_with_library(item: &OwnedItem) -> bool {
+    let b = G2Affine::from_compressed(item.proof[B_RANGE].try_into().unwrap()).into_option();
+    let b = b.filter(|b| !bool::from(b.is_identity()));
+    let points = project_to_g1(&item.proof[A_RANGE]).zip(b).zip(project_to_g1(&item.proof[C_RANGE]));
+    points.is_some_and(|((a, b), c)| {
+        groth16::verify_proof(&FIXTURE.library_key, &groth16::Proof { a, b, c }, &item.inputs).is_ok()
+    })
+}
+
+/// Asserts that the result for relayed `items` is `expected`, with their own hints and with those of other items.
+fn assert_relayed_result(verifier: &BatchVerifier, items: &[OwnedItem], expected: bool) {
+    let items = borrow_items(items);
+    let results = verifier.verify_each_item(&items, &mut rand::rng());
+    let mut hints: Vec<_> = results.iter().map(|hints| hints.as_ref().unwrap_or(&[0xff; PROOF_SIZE])).collect();
+    assert_eq!(verifier.verify_relayed_batch(&items, &hints, &mut rand::rng()), expected);
+    hints.reverse();
+    assert_eq!(verifier.verify_relayed_batch(&items, &hints, &mut rand::rng()), expected);
+}
+
 /// Asserts that every backend agrees with the library, and returns the number of invalid items.
 fn compare_with_library(items: &[OwnedItem]) -> usize {
     let expected: Vec<_> = (0..items.len()).filter(|&index| !verify_with_library(&items[index])).collect();
+    let has_valid_projections = expected.iter().all(|&index| verify_projection_with_library(&items[index]));
     for verifier in &FIXTURE.verifiers {
+        assert_relayed_result(verifier, items, has_valid_projections);
         assert_eq!(verifier.find_invalid_items(&borrow_items(items), &mut rand::rng()), expected);
         assert_eq!(verifier.verify_batch(&borrow_items(items), &mut rand::rng()), expected.is_empty());
     }
@@ -146,6 +182,28 @@ fn rejects_points_outside_the_subgroups() {
     assert_each_rejected(list_wrong_subgroup_items::<G1Affine>(A_RANGE, G1_COFACTOR, &g1_primes));
     assert_each_rejected(list_wrong_subgroup_items::<G1Affine>(C_RANGE, G1_COFACTOR, &g1_primes));
     assert_each_rejected(list_wrong_subgroup_items::<G2Affine>(B_RANGE, G2_COFACTOR, &[13, 23, 2713, 11_953, 262_069]));
+}
+
+#[test]
+fn accepts_a_relayed_proof_whose_components_in_g1_are_valid() {
+    for range in [A_RANGE, C_RANGE] {
+        let items = list_wrong_subgroup_items::<G1Affine>(range, G1_COFACTOR, &[3, 11]);
+        let offset_items: Vec<_> = items.into_iter().skip(1).step_by(2).collect();
+        FIXTURE.verifiers.iter().for_each(|verifier| assert_relayed_result(verifier, &offset_items, true));
+    }
+}
+
+#[test]
+fn returns_the_coordinates_of_the_library_as_hints() {
+    let items = &FIXTURE.valid_items[..11];
+    for verifier in &FIXTURE.verifiers {
+        for (item, hints) in items.iter().zip(verifier.verify_each_item(&borrow_items(items), &mut rand::rng())) {
+            let groth16::Proof::<Bls12> { a, b, c } = groth16::Proof::read(&item.proof[..]).unwrap();
+            let expected =
+                [&a.to_uncompressed()[48..], &b.to_uncompressed()[96..], &c.to_uncompressed()[48..]].concat();
+            assert_eq!(hints.unwrap()[..], expected);
+        }
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ pub mod committees;
 mod consensus;
 pub mod console;
 pub mod custodian;
+mod packed_batch;
 pub mod proving_key;
 pub mod validator;
 pub mod worker;

@@ -7,6 +7,7 @@ use septet_ledger::{
     batch::{Batch, BatchError, BatchHeader, MAX_BATCH_BYTES},
 };
 
+pub use super::packed_batch::{PackedBatch, PackedBodies};
 use super::proving_key::ProvingKeyPart;
 pub use super::worker_pool::{SubmitError, WorkerPool, select_worker_index};
 use septet_link::{CallerLimits, Protocol};
@@ -36,7 +37,7 @@ impl Protocol for WorkerProtocol {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum WorkerRequest {
     /// From a worker of the batch's origin: verify, store and acknowledge the batch.
-    StoreBatch(Box<Batch>),
+    StoreBatch(Box<PackedBatch>),
     /// From any worker: return the bodies of the batch with this digest, if this worker stores it.
     GetBodies(Digest),
     /// From the same bank: return the bodies of ordered batches, from other workers if necessary.
@@ -87,7 +88,7 @@ pub enum WorkerResponse {
     /// The batch as its origin signed it.
     Batch(Box<Batch>),
     /// Answers [`WorkerRequest::FetchBodies`], in order.
-    BodiesList(Vec<Vec<u8>>),
+    BodiesList(Vec<PackedBodies>),
     /// The order waits for the end of the freeze interval, and can no longer fail. Submit it again for its certificate.
     Queued,
     /// Answers [`WorkerRequest::GetProvingKeyPart`].

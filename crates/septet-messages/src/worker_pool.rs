@@ -9,7 +9,7 @@ use septet_ledger::{
     batch::{BatchHeader, MAX_BATCH_BYTES},
 };
 
-use super::worker::{WorkerProtocol, WorkerRequest, WorkerResponse};
+use super::worker::{PackedBodies, WorkerProtocol, WorkerRequest, WorkerResponse};
 use septet_link::{Client, EncodedRequest, Environment, PeerAddress, find_first_success};
 
 /// Exceeds the time for which a worker holds any request. The link detects a dead worker much sooner.
@@ -86,7 +86,7 @@ impl WorkerPool {
     /// Returns the bodies of each batch of `headers` from the caller's own bank, whose worker checks their digests.
     ///
     /// `digest` selects the first worker. The bodies must fit in one message together.
-    pub async fn fetch_bodies(&self, digest: &Digest, headers: &[BatchHeader]) -> Option<Vec<Vec<u8>>> {
+    pub async fn fetch_bodies(&self, digest: &Digest, headers: &[BatchHeader]) -> Option<Vec<PackedBodies>> {
         let request = EncodedRequest::new(&WorkerRequest::FetchBodies(headers.to_vec())).ok()?;
         let accept_response = |response| match response {
             WorkerResponse::BodiesList(bodies) if bodies.len() == headers.len() => Some(bodies),

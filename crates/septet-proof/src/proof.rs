@@ -14,6 +14,10 @@ impl Proof {
     pub const SIZE: usize = septet_curve::PROOF_SIZE;
 }
 
+/// The coordinates that a [`Proof`] omits. They make its verification faster, and false ones change no result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProofHints(pub septet_curve::RootHints);
+
 impl From<groth16::Proof<Bls12>> for Proof {
     fn from(points: groth16::Proof<Bls12>) -> Self {
         let mut bytes = [0; Self::SIZE];

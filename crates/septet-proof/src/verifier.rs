@@ -1,6 +1,6 @@
 //! Batch verification.
 
-use crate::{Proof, PublicInputs, VerifyingKey};
+use crate::{Proof, ProofHints, PublicInputs, VerifyingKey};
 use rand_core::CryptoRng;
 use septet_curve::BatchItem;
 
@@ -18,6 +18,30 @@ pub fn find_invalid_proofs(
     rng: &mut impl CryptoRng,
 ) -> Vec<usize> {
     with_batch_items(items, |items| key.get_batch_verifier().find_invalid_items(items, rng))
+}
+
+/// Like [`find_invalid_proofs`], but returns the hints of each valid proof and `None` for each other.
+pub fn verify_each_proof(
+    key: &VerifyingKey,
+    items: &[(PublicInputs, Proof)],
+    rng: &mut impl CryptoRng,
+) -> Vec<Option<ProofHints>> {
+    let results = with_batch_items(items, |items| key.get_batch_verifier().verify_each_item(items, rng));
+    results.into_iter().map(|hints| hints.map(ProofHints)).collect()
+}
+
+/// Like [`verify_batch`], for proofs that another bank has accepted. `hints` are those of the first items.
+///
+/// It also accepts a valid proof to whose `A` or `C` a point of cofactor order was added, which proves the same statement.
+#[must_use]
+pub fn verify_relayed_batch(
+    key: &VerifyingKey,
+    items: &[(PublicInputs, Proof)],
+    hints: &[&ProofHints],
+    rng: &mut impl CryptoRng,
+) -> bool {
+    let hints: Vec<_> = hints.iter().map(|hints| &hints.0).collect();
+    with_batch_items(items, |items| key.get_batch_verifier().verify_relayed_batch(items, &hints, rng))
 }
 
 fn with_batch_items<R>(items: &[(PublicInputs, Proof)], verify: impl FnOnce(&[BatchItem]) -> R) -> R {

@@ -22,7 +22,7 @@ use orders::OrderChecker;
 use payments::PaymentChecker;
 use septet_crypto::BankId;
 use septet_ledger::{LedgerEntry, Operation, OrderKind, Sequence};
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use total_order::TotalOrderChecker;
 use violation::Violations;
 
@@ -95,7 +95,7 @@ impl<'a> Checker<'a> {
     }
 
     /// Consumes the next range of sequence numbers from each bank. A bank whose ledger ends has fewer rows.
-    pub fn check_pages(&mut self, pages: &[(BankId, Vec<LedgerRow>)]) {
+    pub fn check_pages(&mut self, pages: &[(BankId, Arc<[LedgerRow]>)]) {
         let violations = &mut self.violations;
         for row @ (entry, operation) in self.total_order.compare_pages(pages, violations) {
             self.total_order.check_row(row, violations);

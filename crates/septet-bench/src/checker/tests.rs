@@ -162,9 +162,9 @@ impl Scenario {
         };
         let (histories, mut first_pages) = ([self.history], BANKS.map(|bank| (bank, self.rows.clone())));
         edit_ledger(&mut first_pages[0].1);
-        let second_pages = first_pages.each_mut().map(|(bank, rows)| (*bank, rows.split_off(4)));
+        let second_pages = first_pages.each_mut().map(|(bank, rows)| (*bank, rows.split_off(4).into()));
         let mut checker = Checker::new(&histories, &assumptions);
-        checker.check_pages(&first_pages);
+        checker.check_pages(&first_pages.map(|(bank, rows)| (bank, rows.into())));
         checker.check_pages(&second_pages);
         checker.finish().iter().map(|violation| violation.rule).collect()
     }

@@ -7,7 +7,10 @@ use super::{
 use crate::history::{History, Settlement};
 use septet_crypto::{BankId, Digest};
 use septet_ledger::merkle_log::Frontier;
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 #[derive(Default)]
 pub struct TotalOrderChecker {
@@ -33,13 +36,16 @@ impl TotalOrderChecker {
     /// Checks that every page is a prefix of the longest one, which it returns.
     pub fn compare_pages<'a>(
         &mut self,
-        pages: &'a [(BankId, Vec<LedgerRow>)],
+        pages: &'a [(BankId, Arc<[LedgerRow]>)],
         violations: &mut Violations,
     ) -> &'a [LedgerRow] {
         let Some((longest_bank, longest_rows)) = pages.iter().max_by_key(|(_, rows)| rows.len()) else { return &[] };
         for (bank, rows) in pages {
             *self.row_counts.entry(*bank).or_default() += rows.len() as u64;
-            for (row, other) in rows.iter().zip(longest_rows) {
+            if Arc::ptr_eq(rows, longest_rows) {
+                continue;
+            }
+            for (row, other) in rows.iter().zip(longest_rows.iter()) {
                 let entries = (row.0, other.0);
                 require!(violations, row == other, DivergentLedgers, "banks {bank} and {longest_bank}: {entries:?}");
             }

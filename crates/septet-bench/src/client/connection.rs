@@ -6,10 +6,11 @@ use h2::client::SendRequest;
 use http::{Method, Request, Uri, header::CONTENT_TYPE, response::Parts, uri::PathAndQuery};
 use septet_api::{
     endpoint::BINARY_MEDIA_TYPE,
-    transport::{ByteStream, CircuitId, Route},
+    transport::{CircuitId, Route},
 };
 use std::time::Duration;
 use tokio::{
+    io::{copy_bidirectional_with_sizes, duplex},
     sync::watch,
     time::{Instant, sleep_until, timeout},
 };
@@ -18,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RESPONSE_BYTES: u32 = 16 << 20;
+const BUFFER_SIZE: usize = 256 << 10;
 
 /// Requests take no asynchronous lock, because a wallet does not poll its open requests while it proves again, and an
 /// unpolled waiter of a fair lock would block every other wallet.
@@ -82,7 +84,11 @@ async fn maintain_connection(route: Route, state: watch::Sender<State>) {
             Ok((sender, connection)) => {
                 state.send_replace(State::Connected(sender));
                 // Each open request receives the connection's error.
-                let _ = connection.await;
+                if let Err(error) = connection.await
+                    && error.is_go_away()
+                {
+                    eprintln!("warning: a connection to a worker has ended: {error}");
+                }
                 state.send_replace(State::Connecting)
             }
             Err(_) => state.send_replace(State::Unreachable),
@@ -91,9 +97,22 @@ async fn maintain_connection(route: Route, state: watch::Sender<State>) {
     }
 }
 
-async fn open_connection(route: &Route) -> Result<(SendRequest<Bytes>, h2::client::Connection<Box<dyn ByteStream>>)> {
-    let stream = timeout(CONNECT_TIMEOUT, route.open_stream(CircuitId::generate())).await??.stream;
+async fn open_connection(route: &Route) -> Result<(SendRequest<Bytes>, impl Future<Output = Result<(), h2::Error>>)> {
+    let mut stream = timeout(CONNECT_TIMEOUT, route.open_stream(CircuitId::generate())).await??.stream;
     let mut builder = h2::client::Builder::new();
     builder.initial_window_size(MAX_RESPONSE_BYTES).initial_connection_window_size(MAX_RESPONSE_BYTES);
-    Ok(builder.handshake(stream).await?)
+    // A late response to a cancelled backup can count as such an error, and the default limit closes the connection.
+    builder.max_local_error_reset_streams(None);
+    // The library flushes after each body. This buffer turns the requests of one poll into one system call.
+    let (library_end, mut socket_end) = duplex(BUFFER_SIZE);
+    let (sender, connection) = builder.handshake(library_end).await?;
+    let run_connection = async move {
+        tokio::select! {
+            biased;
+            // With the runtime's budget, a connection would send a few requests per pass over all runnable wallets.
+            result = tokio::task::unconstrained(connection) => result,
+            _ = copy_bidirectional_with_sizes(&mut socket_end, &mut stream, BUFFER_SIZE, BUFFER_SIZE) => Ok(()),
+        }
+    };
+    Ok((sender, run_connection))
 }

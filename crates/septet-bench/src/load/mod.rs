@@ -27,6 +27,7 @@ use septet_ledger::{NetworkFile, Payment};
 use sessions::Sessions;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
+    sync::Semaphore,
     task::spawn_blocking,
     time::{sleep, sleep_until},
 };
@@ -55,6 +56,8 @@ pub struct Generator {
     /// `None` unless the workload has a `[wallets]` table.
     sessions: Option<Sessions>,
     payers: TaskTracker,
+    /// Bounds the queued proof completions, behind which the connections' tasks would otherwise wait.
+    completion_permits: Arc<Semaphore>,
     _view_task: AbortOnDropHandle<()>,
 }
 
@@ -75,6 +78,7 @@ impl Generator {
             drafter: spawn_blocking(create_drafter).await?,
             records: Mutex::default(),
             payers: TaskTracker::new(),
+            completion_permits: Arc::new(Semaphore::new(2 * rayon::current_num_threads())),
             _view_task: AbortOnDropHandle::new(tokio::spawn(view.clone().follow_ledger())),
             view,
         }))
@@ -93,7 +97,7 @@ impl Generator {
                 sleep(Duration::from_millis(1)).await;
             }
             arrival.schedule.arrival_us = self.client.clock.read_us();
-            self.start_payers(vec![arrival], PRELOAD_TIMEOUTS);
+            self.start_payers(vec![arrival], PRELOAD_TIMEOUTS).await;
             progress.inc(1);
         }
         self.wait_for_payers().await;
@@ -119,7 +123,7 @@ impl Generator {
             arrival.schedule.arrival_us += start_us;
             let is_due = arrival.schedule.arrival_us <= self.client.clock.read_us();
             if !is_due || batch.len() == MAX_BATCH_SIZE {
-                self.start_payers(std::mem::take(&mut batch), timeouts);
+                self.start_payers(std::mem::take(&mut batch), timeouts).await;
             }
             if !is_due {
                 sleep_until(self.client.clock.to_instant(arrival.schedule.arrival_us)).await;
@@ -129,7 +133,7 @@ impl Generator {
                 None => batch.push(arrival),
             }
         }
-        self.start_payers(batch, timeouts);
+        self.start_payers(batch, timeouts).await;
         self.wait_for_payers().await;
         Ok(())
     }

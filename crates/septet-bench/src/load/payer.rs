@@ -20,12 +20,14 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 impl Generator {
     /// Completes the proofs of `arrivals` together, and then runs one task for each arrival.
-    pub(super) fn start_payers(self: &Arc<Self>, arrivals: Vec<Arrival>, timeouts: Timeouts) {
+    pub(super) async fn start_payers(self: &Arc<Self>, arrivals: Vec<Arrival>, timeouts: Timeouts) {
         if arrivals.is_empty() {
             return;
         }
         let generator = self.clone();
+        let permit = self.completion_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         self.payers.spawn(async move {
+            let _permit = permit;
             for payers in generator.create_payers(arrivals, None) {
                 generator.payers.spawn(generator.clone().run_payers(payers, timeouts));
             }

@@ -22,6 +22,7 @@ use std::{
 use tokio::{task::spawn_blocking, time::Instant};
 
 const PROTOCOL_VERSION: u8 = 2;
+const BUFFER_SIZE: usize = 256 << 10;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// A blocking connection on which the two sides take turns, so that a read never consumes part of the next message.
@@ -36,7 +37,7 @@ impl Channel {
     }
 
     fn send(&self, message: &impl BorshSerialize) -> Result<()> {
-        let mut writer = BufWriter::new(&self.0);
+        let mut writer = BufWriter::with_capacity(BUFFER_SIZE, &self.0);
         (PROTOCOL_VERSION, message)
             .serialize(&mut writer)
             .and_then(|()| writer.flush())
@@ -44,7 +45,7 @@ impl Channel {
     }
 
     fn receive<T: BorshDeserialize>(&self) -> Result<T> {
-        let mut reader = BufReader::new(&self.0);
+        let mut reader = BufReader::with_capacity(BUFFER_SIZE, &self.0);
         let version = u8::deserialize_reader(&mut reader).context("another generator closed its connection")?;
         ensure!(version == PROTOCOL_VERSION, "generator protocol version is {version}, expected {PROTOCOL_VERSION}");
         T::deserialize_reader(&mut reader).context("invalid message from another generator")
@@ -78,7 +79,10 @@ impl Followers {
     }
 
     pub fn receive_results(&self) -> Result<Vec<(History, RoleUsage)>> {
-        self.0.iter().map(Channel::receive).collect()
+        std::thread::scope(|scope| {
+            let downloads: Vec<_> = self.0.iter().map(|channel| scope.spawn(|| channel.receive())).collect();
+            downloads.into_iter().map(|download| download.join().expect("decoding does not panic")).collect()
+        })
     }
 }
 

@@ -80,7 +80,7 @@ impl MockWorker {
     }
 
     pub async fn send_batch(&self, bank: BankId, batch: &Batch) -> WorkerResponse {
-        self.call_worker(bank, WorkerRequest::StoreBatch(Box::new(batch.clone()))).await
+        self.call_worker(bank, WorkerRequest::StoreBatch(batch.clone().into())).await
     }
 
     pub async fn submit_operation(&self, operation: Operation) -> CommitCertificate {

@@ -26,26 +26,44 @@ const HALF_MODULUS: [u64; 6] = divide_words(Fp::MODULUS, 2);
 /// `(p - 3) / 4`.
 const INVERSE_ROOT_EXPONENT: [u64; 6] = divide_words(Fp::MODULUS, 4);
 
-pub fn decompress_g1<F: BaseLanes>(encodings: &[&[u8]]) -> (Affine<G1<F>>, Mask) {
+/// Each of `hints` may be the `y` of its point, as [`write_coordinate`] encodes it. They never change the result.
+pub fn decompress_g1<F: BaseLanes>(encodings: &[&[u8]], hints: Option<&[&[u8]]>) -> (Affine<G1<F>>, Mask) {
     let (x, is_canonical) = read_coordinate::<F>(encodings, 0, ALL_FLAGS);
     let y_squared = evaluate_curve::<G1<F>>(x);
-    let mut point = Affine::<G1<F>> { x, y: compute_base_root(y_squared) };
-    let is_on_curve = (point.y.square() - y_squared).is_zero();
+    let hint = hints.map(|hints| read_coordinate::<F>(hints, 0, 0).0);
+    let (y, is_on_curve) = find_root(y_squared, encodings.len(), hint, compute_base_root);
+    let mut point = Affine::<G1<F>> { x, y };
     point.negate_lanes(is_larger_root(point.y) ^ read_flag(encodings, LARGER_ROOT_FLAG));
     (point, has_finite_flags(encodings) & is_canonical & is_on_curve)
 }
 
-pub fn decompress_g2<F: BaseLanes>(encodings: &[&[u8]]) -> (Affine<G2<F>>, Mask) {
+/// Each of `hints` may be the imaginary and then the real part of its point's `y`. They never change the result.
+pub fn decompress_g2<F: BaseLanes>(encodings: &[&[u8]], hints: Option<&[&[u8]]>) -> (Affine<G2<F>>, Mask) {
     let (imaginary, is_imaginary_canonical) = read_coordinate::<F>(encodings, 0, ALL_FLAGS);
     let (real, is_real_canonical) = read_coordinate::<F>(encodings, G1_SIZE, 0);
     let x = Quadratic::new(real, imaginary);
-    let y_squared = evaluate_curve::<G2<F>>(x);
-    let y = compute_quadratic_root(y_squared);
-    let is_on_curve = (y.square() - y_squared).is_zero();
+    let hint = hints.map(|hints| Quadratic::new(read_coordinate(hints, G1_SIZE, 0).0, read_coordinate(hints, 0, 0).0));
+    let (y, is_on_curve) = find_root(evaluate_curve::<G2<F>>(x), encodings.len(), hint, compute_quadratic_root);
     let is_larger = is_larger_root(y.imaginary) | y.imaginary.is_zero() & is_larger_root(y.real);
     let mut point = Affine { x, y };
     point.negate_lanes(is_larger ^ read_flag(encodings, LARGER_ROOT_FLAG));
     (point, has_finite_flags(encodings) & is_imaginary_canonical & is_real_canonical & is_on_curve)
+}
+
+/// Returns a root of `square` and the lanes that have one. `hint` is used if it is a root in `lane_count` lanes.
+fn find_root<L: Lanes>(square: L, lane_count: usize, hint: Option<L>, compute_root: impl Fn(L) -> L) -> (L, Mask) {
+    let check_root = |root: L| (root, (root.square() - square).is_zero());
+    let covers_lanes = |(_, is_root): &(L, Mask)| is_root.trailing_ones() as usize >= lane_count;
+    hint.map(check_root).filter(covers_lanes).unwrap_or_else(|| check_root(compute_root(square)))
+}
+
+/// Returns each lane of `coordinate` as a big-endian integer.
+pub fn write_coordinate<F: BaseLanes>(coordinate: F) -> impl Iterator<Item = [u8; G1_SIZE]> {
+    coordinate.to_integers().map(|words| {
+        let mut bytes = [0; G1_SIZE];
+        bytes.as_chunks_mut().0.iter_mut().rev().zip(words).for_each(|(chunk, word)| *chunk = word.to_be_bytes());
+        bytes
+    })
 }
 
 fn read_flag(encodings: &[&[u8]], flag: u8) -> Mask {

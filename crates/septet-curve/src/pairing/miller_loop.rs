@@ -96,8 +96,8 @@ impl<F: BaseLanes> PreparedLines<F> {
 /// Returns each lane's product of the Miller functions of all pairs, and the lanes where every second point of `pairs`
 /// is in G2. The sign of `z` is ignored, which inverts the pairing value.
 ///
-/// First points must be in G1, and second points on the curve and not the identity. A first point that is the identity
-/// leaves only a factor in `Fp4`, which the final exponentiation removes.
+/// All points must be on their curves, and no second point the identity. The final exponentiation removes the part of a
+/// first point that is outside G1, and the factor in `Fp4` that a first point leaves if it is the identity.
 pub fn run_miller_loop<F: BaseLanes>(pairs: &[PointPair<F>], prepared_pairs: &[PreparedPair<F>]) -> (Fp12<F>, Mask) {
     // One inversion of all lanes costs about as much as affine steps save in `LANE_COUNT` items of `pairs`.
     if pairs.len() > F::LANE_COUNT {

@@ -12,7 +12,7 @@ use blstrs::{Bls12, Scalar};
 use ff::Field;
 use septet_simd::{BaseLanes, Mask};
 
-use super::decode::WeightedProof;
+use super::decode::{WeightedPair, WeightedProof};
 use crate::{
     bls::{
         curve::{G1, G2},
@@ -64,16 +64,25 @@ impl<F: BaseLanes> PreparedKey<F> {
 
     /// Returns whether the equation holds for `proofs`, using all lanes for this one equation.
     pub fn check_set(&self, proofs: &[WeightedProof<F>]) -> bool {
-        let scalars = self.fold_inputs(proofs);
+        let c_sum = self
+            .sum_c_points(proofs.len().div_ceil(F::LANE_COUNT), |group, lane| proofs.get(group * F::LANE_COUNT + lane));
+        self.check_equation(proofs.iter().map(|proof| &proof.pair), c_sum)
+    }
+
+    /// Like [`Self::check_set`], for the proofs with `pairs`. The lanes of `c_sum` add up to their weighted sum of `C`.
+    pub fn check_equation<'a>(
+        &self,
+        pairs: impl Iterator<Item = &'a WeightedPair<'a, F>> + Clone,
+        c_sum: Projective<G1<F>>,
+    ) -> bool {
+        let scalars = self.fold_inputs(pairs.clone());
         let alpha_sum = add_fixed_products(Projective::identity(), &[(&self.alpha_table, scalars[0])]);
         let terms: Vec<_> = self.input_tables.iter().zip(scalars).collect();
         let input_sum = terms.chunks(F::LANE_COUNT).fold(Projective::identity(), add_fixed_products);
-        let c_sum = self
-            .sum_c_points(proofs.len().div_ceil(F::LANE_COUNT), |group, lane| proofs.get(group * F::LANE_COUNT + lane));
         let sums = normalize_points(&[alpha_sum, input_sum.sum_lanes(), c_sum.sum_lanes()]);
         let sums: Vec<_> = sums.iter().flat_map(|sum| sum.pack().take(1)).collect();
 
-        let mut pairs: Vec<PackedPair<F>> = proofs.iter().map(|proof| (&proof.weighted_a, &proof.b)).collect();
+        let mut pairs: Vec<PackedPair<F>> = pairs.map(|pair| (&pair.weighted_a, &pair.b)).collect();
         let mut prepared_pairs = Vec::new();
         // The key pairs cost nothing in unused lanes of the last group.
         if pairs.len().next_multiple_of(F::LANE_COUNT) - pairs.len() >= KEY_PAIR_COUNT {
@@ -90,7 +99,8 @@ impl<F: BaseLanes> PreparedKey<F> {
 
     /// Checks up to one set per lane, and returns the lanes whose equation holds.
     pub fn check_sets(&self, sets: &[&[WeightedProof<F>]]) -> Mask {
-        let scalars: Vec<_> = sets.iter().map(|proofs| self.fold_inputs(proofs)).collect();
+        let scalars: Vec<_> =
+            sets.iter().map(|proofs| self.fold_inputs(proofs.iter().map(|proof| &proof.pair))).collect();
         let add_products = |sum, (input_index, table): (usize, _)| {
             add_fixed_products(sum, &scalars.iter().map(|scalars| (table, scalars[input_index])).collect::<Vec<_>>())
         };
@@ -101,20 +111,21 @@ impl<F: BaseLanes> PreparedKey<F> {
         let sums = normalize_points(&[alpha_sum, input_sum, self.sum_c_points(group_count, get_proof)]);
 
         let prepared_pairs: Vec<_> = sums.into_iter().zip(&self.repeated_lines).collect();
-        let gather =
-            |group| self.gather_pairs(|lane| get_proof(group, lane).map(|proof| (&proof.weighted_a, &proof.b)));
+        let gather = |group| {
+            self.gather_pairs(|lane| get_proof(group, lane).map(|proof| (&proof.pair.weighted_a, &proof.pair.b)))
+        };
         let pairs: Vec<_> = (0..group_count).map(gather).collect();
         let (miller_value, is_in_subgroup) = run_miller_loop(&pairs, &prepared_pairs);
         is_in_subgroup & is_each_lane_one(&miller_value)
     }
 
     /// Returns the sum of the weights, then the weighted sum of each public input.
-    fn fold_inputs(&self, proofs: &[WeightedProof<F>]) -> Vec<Scalar> {
+    fn fold_inputs<'a>(&self, pairs: impl Iterator<Item = &'a WeightedPair<'a, F>>) -> Vec<Scalar> {
         let mut sums = vec![Scalar::ZERO; self.input_tables.len()];
-        for proof in proofs {
-            sums[0] += proof.weight;
-            for (sum, input) in sums[1..].iter_mut().zip(proof.inputs) {
-                *sum += proof.weight * input;
+        for pair in pairs {
+            sums[0] += pair.weight;
+            for (sum, input) in sums[1..].iter_mut().zip(pair.inputs) {
+                *sum += pair.weight * input;
             }
         }
         sums

@@ -70,11 +70,16 @@ impl Weight {
             let magnitude = pass_factor << (index % WINDOWS_PER_PASS * WINDOW_BITS + usize::from(digit.shift));
             coefficients[usize::from(digit.rotation)] += if digit.is_negative { -magnitude } else { magnitude };
         }
-        // 1 + lambda + lambda^2 = 0, so adding 2^126 to each coefficient makes it positive and keeps the sum.
-        let [constant, linear, quadratic] = coefficients.map(|value| convert_to_scalar((value + (1 << 126)) as u128));
-        let lambda = -convert_to_scalar(u128::from(PARAMETER).pow(2));
-        (quadratic * lambda + linear) * lambda + constant
+        combine_coefficients(coefficients)
     }
+}
+
+/// Returns the scalar with these coefficients of 1, `lambda` and `lambda^2`, whose magnitudes are below `2^126`.
+pub fn combine_coefficients(coefficients: [i128; 3]) -> Scalar {
+    // 1 + lambda + lambda^2 = 0, so adding 2^126 to each coefficient makes it positive and keeps the sum.
+    let [constant, linear, quadratic] = coefficients.map(|value| convert_to_scalar((value + (1 << 126)) as u128));
+    let lambda = -convert_to_scalar(u128::from(PARAMETER).pow(2));
+    (quadratic * lambda + linear) * lambda + constant
 }
 
 fn convert_to_scalar(value: u128) -> Scalar {
@@ -170,7 +175,7 @@ fn compute_multiples<P: Clone>(
 }
 
 /// Returns `[1, beta, beta^2]`.
-fn get_rotations<F: BaseLanes>() -> [F; 3] {
+pub fn get_rotations<F: BaseLanes>() -> [F; 3] {
     let beta = F::splat(get_cube_root());
     [F::one(), beta, beta.square()]
 }
@@ -213,7 +218,7 @@ impl DigitLanes {
 
 /// Takes the lanes in `masks[i]` from `get_value(i + 1)`, and the others from `get_value(0)`.
 #[inline(always)]
-fn select_lanes<'a, F: BaseLanes>(masks: [Mask; 2], get_value: impl Fn(usize) -> &'a F) -> F {
+pub fn select_lanes<'a, F: BaseLanes>(masks: [Mask; 2], get_value: impl Fn(usize) -> &'a F) -> F {
     fuse!(F, F::select(masks[1], *get_value(2), F::select(masks[0], *get_value(1), *get_value(0))))
 }
 

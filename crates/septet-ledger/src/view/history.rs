@@ -9,7 +9,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
-use septet_crypto::{Digest, Signature, encoding::DecodeError};
+use septet_crypto::{Digest, Signature, encoding::DecodeError, hash_value};
 use std::{io, ops::Range};
 
 /// Asks for entries with their inclusion paths under one checkpoint.
@@ -60,6 +60,17 @@ pub struct ListEntries {
     pub first_sequence: Sequence,
     /// The largest number of entries to return.
     pub max_count: u32,
+}
+
+/// Asks for the hash of the result of [`ListEntries`], so that comparing several banks' ledgers takes one download.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HashEntries(pub ListEntries);
+
+impl HashEntries {
+    /// Returns the answer of a bank that lists `entries`, whose `operation_hash` it has computed from each operation.
+    pub fn compute_hash(entries: &[LedgerEntry]) -> Digest {
+        hash_value("septet/entry-page/v1", entries)
+    }
 }
 
 /// Asks for consecutive checkpoints. Each one's hash is in the next, up to the certified one.

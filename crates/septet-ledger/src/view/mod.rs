@@ -19,7 +19,7 @@ pub use wallet::*;
 
 use crate::{Checkpoint, CommitteeChange, CourtKeys, LedgerEntry, Operation, RuleSchedule, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{BANK_COUNT, EscrowPoint, FieldElement, FreezeExcerpt, FreezeUpdate};
+use septet_crypto::{BANK_COUNT, Digest, EscrowPoint, FieldElement, FreezeExcerpt, FreezeUpdate};
 
 /// Most items that one query names or one result lists.
 pub const MAX_QUERY_ITEMS: usize = 16_384;
@@ -120,6 +120,7 @@ define_queries! {
     ListCeremonyEntries -> CeremonyPage,
     GetEntries -> ProvenEntries,
     ListEntries -> Vec<(LedgerEntry, Operation)>,
+    HashEntries -> Digest,
     ListCheckpoints -> Vec<Checkpoint>,
     GetBlocks -> BlockChunk,
     GetSnapshotStatus -> SnapshotStatus,

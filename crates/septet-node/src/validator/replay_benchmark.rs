@@ -28,7 +28,7 @@ use septet_ledger::{
 use septet_link::{AllowedCaller, TokioContext, run_process};
 use septet_messages::{
     validator::{Block, BlockFormat, Round, ValidatorClient, View, VotingMode},
-    worker::{WorkerProtocol, WorkerRequest, WorkerResponse},
+    worker::{PackedBodies, WorkerProtocol, WorkerRequest, WorkerResponse},
 };
 use septet_store::{LocalDisk, Reader, StoreOptions};
 
@@ -158,9 +158,9 @@ async fn run_mock_workers(
         let bodies = input.clone();
         let handler = move |_, request| {
             std::future::ready(match request {
-                WorkerRequest::FetchBodies(headers) => {
-                    WorkerResponse::BodiesList(headers.iter().map(|header| bodies.create_bodies(header)).collect())
-                }
+                WorkerRequest::FetchBodies(headers) => WorkerResponse::BodiesList(
+                    headers.iter().map(|header| PackedBodies::pack(&bodies.create_bodies(header))).collect(),
+                ),
                 _ => WorkerResponse::Forbidden,
             })
         };

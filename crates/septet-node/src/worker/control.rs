@@ -114,7 +114,7 @@ impl<E: Environment> Worker<E> {
                 for queued in &operations {
                     builder.add_operation(&queued.operation, None);
                 }
-                let outcomes = worker.commit_batch(builder, || {}).await.map(|result| result.outcomes);
+                let outcomes = worker.commit_batch(builder, Vec::new(), || {}).await.map(|result| result.outcomes);
                 for (queued, outcome) in operations.into_iter().zip(outcomes.unwrap_or_default()) {
                     let _ = queued.outcome_sender.send(outcome);
                 }

@@ -13,7 +13,8 @@ use futures::{StreamExt as _, stream::FuturesUnordered};
 use septet_crypto::{BankId, Digest, QUORUM, Signature};
 use septet_ledger::batch::{BATCH_LIFETIME_MS, Batch, BatchBuilder, BatchCertificate, BatchHeader};
 use septet_link::{EncodedRequest, Environment, run_with_timeout};
-use septet_messages::worker::{WorkerProtocol, WorkerRequest, WorkerResponse, select_worker_index};
+use septet_messages::worker::{PackedBatch, WorkerProtocol, WorkerRequest, WorkerResponse, select_worker_index};
+use septet_proof::ProofHints;
 
 use super::{
     Worker, WorkerConfig,
@@ -36,6 +37,7 @@ impl<E: Environment> Worker<E> {
     pub(super) async fn commit_batch(
         &self,
         builder: BatchBuilder,
+        hints: Vec<ProofHints>,
         on_acknowledged: impl FnOnce(),
     ) -> Option<BatchResult> {
         let batch = self.seal_batch(builder, self.ledger.get_last_view()?.estimate_time_ms(self.get_time_ms()));
@@ -44,7 +46,7 @@ impl<E: Environment> Worker<E> {
         let result = tokio::select! {
             biased;
             result = self.ledger.subscribe_to_batch(digest, batch.header.get_expiry_ms()) => result.ok(),
-            None = self.disseminate_batch(digest, batch, on_acknowledged) => None,
+            None = self.disseminate_batch(digest, batch, hints, on_acknowledged) => None,
             () = self.context.sleep(BATCH_LIFETIME) => None,
         };
         self.ledger.unsubscribe_from_batch(&digest);
@@ -75,10 +77,12 @@ impl<E: Environment> Worker<E> {
         &self,
         digest: Digest,
         batch: Batch,
+        hints: Vec<ProofHints>,
         on_acknowledged: impl FnOnce(),
     ) -> Option<Infallible> {
         let header = batch.header;
-        let request = EncodedRequest::new(&WorkerRequest::StoreBatch(Box::new(batch.clone()))).ok()?;
+        let request =
+            EncodedRequest::new(&WorkerRequest::StoreBatch(Box::new(PackedBatch::pack(&batch, hints)))).ok()?;
         let batch = Arc::new(batch);
         let delay = self.context.sleep(FIRST_CERTIFICATE_DELAY);
         let request_acknowledgement = async |bank| {

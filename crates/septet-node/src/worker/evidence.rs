@@ -56,7 +56,7 @@ impl BatchEvidence {
         let keys = ProofKeys::new(&self.status.parameters);
         let items =
             keys.create_items(&operations, &self.batch.proofs).context("the parameters lack a payment's key")?;
-        anyhow::ensure!(!keys.verify_items(&items, rng), "the batch is valid");
+        anyhow::ensure!(!keys.verify_relayed_items(&items, rng), "the batch is valid");
         Ok(BatchError::InvalidProof)
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use septet_crypto::{BANK_COUNT, BankId, Digest};
 use septet_ledger::batch::BatchHeader;
 use septet_link::{EncodedRequest, Environment, ReadLimiter, find_first_success};
-use septet_messages::worker::{WorkerRequest, WorkerResponse};
+use septet_messages::worker::{PackedBodies, WorkerRequest, WorkerResponse};
 
 use super::Worker;
 
@@ -34,8 +34,9 @@ impl<E: Environment> Worker<E> {
         self.read_limits[bank.to_index()].run_read(&self.context, read).await.ok()
     }
 
-    pub(super) async fn fetch_bodies_list(&self, headers: &[BatchHeader]) -> Option<Vec<Vec<u8>>> {
-        futures::future::join_all(headers.iter().map(|header| self.fetch_bodies(header))).await.into_iter().collect()
+    pub(super) async fn fetch_bodies_list(&self, headers: &[BatchHeader]) -> Option<Vec<PackedBodies>> {
+        let fetch_packed = async |header| Some(PackedBodies::pack(&self.fetch_bodies(header).await?));
+        futures::future::join_all(headers.iter().map(fetch_packed)).await.into_iter().collect()
     }
 
     /// Returns the bodies that match `header`, from the own log or from any other worker.

@@ -12,6 +12,7 @@ use septet_ledger::{
     view::{CheckPayments, PaymentCheck, PaymentProbe},
 };
 use septet_link::Environment;
+use septet_proof::ProofHints;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
@@ -88,21 +89,27 @@ impl<E: Environment> Worker<E> {
         if self.peer_health.count_refusals(now_ms) > max_refusal_count { Err(ErrorCode::Unavailable) } else { Ok(view) }
     }
 
-    pub(super) fn get_seal_interval_ms(&self) -> u64 {
-        (self.count_own_workers() as u64 * MIN_SEAL_INTERVAL_MS).min(MAX_SEAL_INTERVAL_MS)
+    /// Returns the first time from `time_ms` on at which this worker closes a group.
+    ///
+    /// The workers of a bank take turns, so that the validator's load is even.
+    pub(super) fn find_next_seal_ms(&self, time_ms: u64) -> u64 {
+        let worker_count = self.count_own_workers() as u64;
+        let interval_ms = (worker_count * MIN_SEAL_INTERVAL_MS).min(MAX_SEAL_INTERVAL_MS);
+        let lead_ms = interval_ms * self.config.worker_index as u64 / worker_count;
+        (time_ms + lead_ms).next_multiple_of(interval_ms) - lead_ms
     }
 
     /// Wallets' proofs get at most half of the threads. When those are busy, groups grow instead of queueing.
     pub(super) async fn group_payments(self: &Arc<Self>) -> Infallible {
         let permits = Arc::new(Semaphore::new(self.config.thread_count.div_ceil(2)));
-        let interval_ms = self.get_seal_interval_ms();
         loop {
             let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
             let mut interval_count = 0;
             while self.submissions.wait_for_payments().await < MAX_BATCH_OPERATIONS
                 && interval_count <= self.submissions.count_groups() / GROUPS_PER_ADDED_INTERVAL
             {
-                self.context.sleep(Duration::from_millis(interval_ms - self.get_time_ms() % interval_ms)).await;
+                let now_ms = self.get_time_ms();
+                self.context.sleep(Duration::from_millis(self.find_next_seal_ms(now_ms + 1) - now_ms)).await;
                 interval_count += 1;
             }
             let Some(group) = self.submissions.take_group() else { continue };
@@ -120,7 +127,7 @@ impl<E: Environment> Worker<E> {
         let seal_time = self.context.current();
         let admissible = self.check_payments(submissions, ErrorCode::Unavailable).await;
         let check_time = self.context.current();
-        let verified = self.verify_proofs(admissible).await;
+        let (verified, hints) = self.verify_proofs(admissible).await;
         drop(permit);
         if verified.is_empty() {
             return false;
@@ -135,7 +142,7 @@ impl<E: Environment> Worker<E> {
             acknowledgement_time = Some(self.context.current());
             self.submissions.acknowledge_group(id, verified.len(), self.get_time_ms());
         };
-        let (is_executed, unresolved) = match self.commit_batch(builder, on_acknowledged).await {
+        let (is_executed, unresolved) = match self.commit_batch(builder, hints, on_acknowledged).await {
             Some(result) => (true, self.apply_result(verified, &result)),
             None => (false, verified),
         };
@@ -187,8 +194,8 @@ impl<E: Environment> Worker<E> {
         admissible
     }
 
-    /// Completes the payments with an invalid proof, and returns the others.
-    async fn verify_proofs(&self, submissions: Vec<Submission>) -> Vec<Submission> {
+    /// Completes the payments with an invalid proof, and returns the others with their hints.
+    async fn verify_proofs(&self, submissions: Vec<Submission>) -> (Vec<Submission>, Vec<ProofHints>) {
         let keys = self.ledger.get_last_view().expect("a payment is admitted only after the first view").keys.clone();
         let (mut items, mut candidates) =
             (Vec::with_capacity(submissions.len()), Vec::with_capacity(submissions.len()));
@@ -202,10 +209,11 @@ impl<E: Environment> Worker<E> {
                 None => self.submissions.fail_payments([submission], ErrorCode::Unavailable),
             }
         }
-        let mut results = self.verifier.verify_submissions(&self.context, keys, items).await.into_iter();
-        let invalid = candidates.extract_if(.., |_| results.next() != Some(true));
+        let results = self.verifier.verify_submissions(&self.context, keys, items).await;
+        let mut validity = results.iter().map(Option::is_some);
+        let invalid = candidates.extract_if(.., |_| validity.next() != Some(true));
         self.submissions.fail_payments(invalid, ErrorCode::InvalidProof);
-        candidates
+        (candidates, results.into_iter().flatten().collect())
     }
 
     /// Returns the payments whose nullifier was already spent, since an earlier copy of the same payment may have spent it.

@@ -121,7 +121,7 @@ impl<E: Environment> Worker<E> {
         }
         // A payment waits for the next seal anyway, and backups that end together share one wake-up.
         let end_ms = now_ms + hold_ms.min(MAX_HOLD_MS);
-        Duration::from_millis((end_ms + 2).next_multiple_of(self.get_seal_interval_ms()) - 2 - now_ms)
+        Duration::from_millis(self.find_next_seal_ms(end_ms + 2) - 2 - now_ms)
     }
 
     /// Returns whether every bank's batch reaches the worker of this bank that wallets select for its payments.

@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use rand_core::CryptoRng;
 use septet_crypto::{Digest, EscrowPoint};
 use septet_ledger::{Operation, PaymentBody, view::PublicParameters};
-use septet_proof::{Proof, PublicInputs, VerifyingKey};
+use septet_proof::{Proof, ProofHints, PublicInputs, VerifyingKey};
 
 /// A proof with the statement that it must prove.
 pub struct ProofItem {
     circuit_version: u8,
     statement: (PublicInputs, Proof),
+    /// Zeros unless the proof's origin has supplied them.
+    pub hints: ProofHints,
 }
 
 impl ProofItem {
@@ -48,7 +50,7 @@ impl ProofKeys {
     pub fn create_item(&self, body: &PaymentBody, body_hash: Digest, proof: Proof) -> Option<ProofItem> {
         let escrow_key = self.escrow_key.filter(|_| self.verifying_keys.contains_key(&body.circuit_version))?;
         let statement = (body.to_public_inputs(body_hash, escrow_key), proof);
-        Some(ProofItem { circuit_version: body.circuit_version, statement })
+        Some(ProofItem { circuit_version: body.circuit_version, statement, hints: ProofHints([0; Proof::SIZE]) })
     }
 
     /// Pairs the decoded `operations` of a batch with its `proofs`. Returns `None` if a key is missing.
@@ -62,22 +64,22 @@ impl ProofKeys {
         Some(items)
     }
 
-    /// Returns whether every proof is valid.
-    pub fn verify_items<'a>(&self, items: impl IntoIterator<Item = &'a ProofItem>, rng: &mut impl CryptoRng) -> bool {
-        group_by_circuit(items).into_iter().all(|(version, group)| {
+    /// Returns whether every proof is valid by the rule for other banks' batches, which ignores components outside G1.
+    pub fn verify_relayed_items(&self, items: &[ProofItem], rng: &mut impl CryptoRng) -> bool {
+        group_by_circuit(items).into_iter().all(|(version, CircuitGroup { indexes, statements })| {
+            let hints: Vec<_> = indexes.iter().map(|&index| &items[index].hints).collect();
             let key = self.verifying_keys.get(&version);
-            key.is_some_and(|key| septet_proof::verify_batch(key, &group.statements, rng))
+            key.is_some_and(|key| septet_proof::verify_relayed_batch(key, &statements, &hints, rng))
         })
     }
 
-    /// Returns whether each proof is valid.
-    pub fn verify_each_item(&self, items: &[ProofItem], rng: &mut impl CryptoRng) -> Vec<bool> {
-        let mut results = vec![false; items.len()];
+    /// Returns the hints of each valid proof, and `None` for each other.
+    pub fn verify_each_item(&self, items: &[ProofItem], rng: &mut impl CryptoRng) -> Vec<Option<ProofHints>> {
+        let mut results = vec![None; items.len()];
         for (version, CircuitGroup { indexes, statements }) in group_by_circuit(items) {
             let Some(key) = self.verifying_keys.get(&version) else { continue };
-            indexes.iter().for_each(|&index| results[index] = true);
-            for position in septet_proof::find_invalid_proofs(key, &statements, rng) {
-                results[indexes[position]] = false;
+            for (index, hints) in indexes.into_iter().zip(septet_proof::verify_each_proof(key, &statements, rng)) {
+                results[index] = hints;
             }
         }
         results

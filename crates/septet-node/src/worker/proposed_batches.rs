@@ -37,7 +37,7 @@ impl<E: Environment> Worker<E> {
                 self.credits.lock().reserve_credit(digest, &batch, Account::Leader(leader), self.get_time_ms());
             match reservation {
                 Reservation::Granted(ticket) => {
-                    return self.acknowledge_batch(digest, &batch, ticket, leader, &view).await?.ok();
+                    return self.acknowledge_batch(digest, &batch, Vec::new(), ticket, leader, &view).await?.ok();
                 }
                 Reservation::Held(_) => {}
                 Reservation::Refused | Reservation::Suspended => return None,

@@ -6,7 +6,8 @@ use metrics::counter;
 use septet_crypto::{BankId, Digest, Signature};
 use septet_ledger::batch::{Batch, BatchError, BatchHeader, BatchKind, MAX_BATCH_CLOCK_SKEW_MS};
 use septet_link::{Environment, run_blocking};
-use septet_messages::worker::WorkerResponse;
+use septet_messages::worker::{PackedBatch, WorkerResponse};
+use septet_proof::ProofHints;
 
 use super::{
     Worker,
@@ -26,18 +27,20 @@ fn is_timely(header: &BatchHeader, view: &LedgerView, now_ms: u64) -> bool {
 
 impl<E: Environment> Worker<E> {
     /// Returns `None` if the batch cannot be taken now, or needs no acknowledgement any more.
-    pub(super) async fn receive_batch(&self, batch: Batch) -> Option<WorkerResponse> {
+    pub(super) async fn receive_batch(&self, batch: PackedBatch) -> Option<WorkerResponse> {
         let (header, now_ms, view) = (batch.header, self.get_time_ms(), self.ledger.get_last_view()?);
         if !is_timely(&header, &view, now_ms) {
             counter!("septet_worker_refused_batches_total", "cause" => "time").increment(1);
             return None;
         }
-        let (digest, batch) = (header.compute_digest(), Arc::new(batch));
+        let digest = header.compute_digest();
+        let (batch, hints) = batch.unpack();
+        let batch = Arc::new(batch);
         let account = Account::Origin(header.origin, header.kind);
         let reservation = self.credits.lock().reserve_credit(digest, &batch, account, now_ms);
         let result = match reservation {
             Reservation::Granted(ticket) => match batch.verify_authenticity(self.config.get_committee()) {
-                Ok(()) => self.acknowledge_batch(digest, &batch, ticket, header.origin, &view).await?,
+                Ok(()) => self.acknowledge_batch(digest, &batch, hints, ticket, header.origin, &view).await?,
                 Err(error) => {
                     self.record_invalid_batch(&batch, &error).await;
                     Err(error)
@@ -66,6 +69,7 @@ impl<E: Environment> Worker<E> {
         &self,
         digest: Digest,
         batch: &Arc<Batch>,
+        hints: Vec<ProofHints>,
         Ticket { release, acknowledgement }: Ticket,
         sender: BankId,
         view: &LedgerView,
@@ -74,7 +78,7 @@ impl<E: Environment> Worker<E> {
         let result = tokio::select! {
             biased;
             _ = release => return None,
-            result = self.verify_and_store(digest, batch, peer_batch, sender, &view.keys) => result,
+            result = self.verify_and_store(digest, batch, hints, peer_batch, sender, &view.keys) => result,
         };
         if result == Some(Ok(())) {
             self.queue_acknowledgement(digest, batch.clone());
@@ -91,6 +95,7 @@ impl<E: Environment> Worker<E> {
         &self,
         digest: Digest,
         batch: &Arc<Batch>,
+        hints: Vec<ProofHints>,
         peer_batch: PeerBatch,
         sender: BankId,
         keys: &Arc<ProofKeys>,
@@ -102,10 +107,11 @@ impl<E: Environment> Worker<E> {
                 run_blocking(&self.context, move || batch.decode_operations()).await
             }
         };
-        let items = match operations {
+        let mut items = match operations {
             Ok(operations) => keys.create_items(&operations, &batch.proofs)?,
             Err(error) => return Some(Err(error)),
         };
+        items.iter_mut().zip(hints).for_each(|(item, hints)| item.hints = hints);
         self.peer_payments.lock().record_batch(peer_batch, items.iter().map(ProofItem::get_body_hash));
         // The verifier starts the write, so that the batches of one call share a sync.
         let sync = self.log.queue_batch(digest, batch.clone());

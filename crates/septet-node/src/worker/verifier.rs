@@ -13,6 +13,7 @@ use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRng, SeedableRng as _};
 use septet_crypto::{BankId, Digest};
 use septet_link::{Environment, Watched, run_blocking, run_with_timeout};
+use septet_proof::ProofHints;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::{
@@ -63,13 +64,13 @@ impl Verifier {
         }
     }
 
-    /// Returns whether each of the wallets' proofs is valid.
+    /// Returns the hints of each of the wallets' proofs that is valid, and `None` for each other.
     pub async fn verify_submissions(
         &self,
         context: &impl Environment,
         keys: Arc<ProofKeys>,
         items: Vec<ProofItem>,
-    ) -> Vec<bool> {
+    ) -> Vec<Option<ProofHints>> {
         if items.is_empty() {
             return Vec::new();
         }
@@ -122,7 +123,7 @@ impl Verifier {
         let Some(keys) = jobs.last().map(|job| job.keys.clone()) else { return };
         let item_counts: Vec<_> = jobs.iter().map(|job| job.items.len()).collect();
         let items: Arc<[_]> = jobs.iter_mut().flat_map(|job| std::mem::take(&mut job.items)).collect();
-        let verify_part = move |items: &[ProofItem], rng: &mut _| keys.verify_items(items, rng);
+        let verify_part = move |items: &[ProofItem], rng: &mut _| keys.verify_relayed_items(items, rng);
         let are_all_valid =
             !self.verify_in_parts(context, &self.bank_counters, permit, &items, verify_part).await.contains(&false);
         if are_all_valid || jobs.len() == 1 {
@@ -134,7 +135,7 @@ impl Verifier {
             let mut remaining = &items[..];
             for (job, item_count) in jobs.into_iter().zip(item_counts) {
                 let items = remaining.split_off(..item_count).expect("items holds the proofs of all jobs");
-                let _ = job.result_sender.send(job.keys.verify_items(items, &mut rng));
+                let _ = job.result_sender.send(job.keys.verify_relayed_items(items, &mut rng));
             }
         };
         run_blocking(context, verify_separately).await;

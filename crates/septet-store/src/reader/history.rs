@@ -12,8 +12,8 @@ use septet_ledger::{
     Height, Sequence,
     merkle_log::Frontier,
     view::{
-        BlockChunk, GetBlocks, GetCommitteeChanges, GetEntries, ListCheckpoints, ListEntries, MAX_QUERY_ITEMS,
-        ProvenEntries, ProvenEntry, QueryError, RESULT_SIZE_TARGET,
+        BlockChunk, GetBlocks, GetCommitteeChanges, GetEntries, HashEntries, ListCheckpoints, ListEntries,
+        MAX_QUERY_ITEMS, ProvenEntries, ProvenEntry, QueryError, RESULT_SIZE_TARGET,
     },
 };
 use std::ops::Range;
@@ -51,9 +51,29 @@ impl Answer for GetEntries {
 impl Answer for ListEntries {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<Self::Output> {
         let sequences = select_page(self.first_sequence.0, self.max_count, view.state.checkpoint.entry_count);
-        let records = view.tables.entries.read_records(sequences.clone())?;
-        let stored_entries = view.read_bodies(sequences.map(Sequence).zip(records).collect())?;
-        Ok(stored_entries.into_iter().map(|stored| (stored.entry, stored.operation)).collect())
+        let mut records = view.tables.entries.read_records(sequences.clone())?;
+        truncate_to_result_size(&mut records, |record| record.body_size.into());
+        let mut sequences = sequences.map(Sequence);
+        let mut entries = Vec::with_capacity(records.len());
+        // The bodies of a block are mostly adjacent, and then take one read.
+        for adjacent in records.chunk_by(|left, right| left.get_body_range().end == right.body_offset) {
+            let size = adjacent.iter().map(|record| record.body_size as usize).sum();
+            let bytes = view.tables.log.file.read_bytes(adjacent[0].body_offset, size)?;
+            let mut remaining = bytes.as_slice();
+            for (record, sequence) in adjacent.iter().zip(&mut sequences) {
+                let body = remaining.split_off(..record.body_size as usize).expect("size covers every body");
+                let stored = view.tables.decode_body(sequence, record, body)?;
+                entries.push((stored.entry, stored.operation));
+            }
+        }
+        Ok(entries)
+    }
+}
+
+impl Answer for HashEntries {
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<Self::Output> {
+        let entries: Vec<_> = self.0.compute_answer(view)?.into_iter().map(|(entry, _)| entry).collect();
+        Ok(Self::compute_hash(&entries))
     }
 }
 

@@ -61,6 +61,7 @@ impl CertifiedView {
             Query::ListCeremonyEntries(query) => self.wrap_answer(query),
             Query::GetEntries(query) => self.wrap_answer(query),
             Query::ListEntries(query) => self.wrap_answer(query),
+            Query::HashEntries(query) => self.wrap_answer(query),
             Query::ListCheckpoints(query) => self.wrap_answer(query),
             Query::GetBlocks(query) => self.wrap_answer(query),
             Query::GetSnapshotStatus(query) => self.wrap_answer(query),

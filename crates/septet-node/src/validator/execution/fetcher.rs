@@ -99,7 +99,7 @@ async fn fetch_group(context: &impl Environment, workers: &WorkerPool, group: &B
         if let Some(bodies) = workers.fetch_bodies(&group.digest, &group.headers).await {
             let headers = group.headers.clone();
             let decode = move || -> Result<_, BatchError> {
-                headers.iter().zip(bodies).map(|(header, bodies)| header.decode_operations(&bodies)).collect()
+                headers.iter().zip(bodies).map(|(header, bodies)| header.decode_operations(&bodies.unpack())).collect()
             };
             let result =
                 if group.bodies_size < MIN_BYTES_PER_TASK { decode() } else { run_blocking(context, decode).await };
