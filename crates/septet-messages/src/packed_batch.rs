@@ -102,19 +102,17 @@ impl From<Batch> for Box<PackedBatch> {
 #[cfg(test)]
 mod tests {
     use proptest::{collection::vec, prelude::*};
+    use septet_fixtures::{create_genesis, create_payment_body};
+    use septet_ledger::{Operation, execution::Executor};
 
     use super::*;
 
     #[test]
     fn omits_the_fields_that_payments_share() {
-        let executor =
-            septet_ledger::execution::Executor::new(septet_fixtures::create_genesis(None), Default::default());
-        let state = executor.get_state();
-        let encode_payment = |index| {
-            septet_crypto::encode(&septet_ledger::Operation::Payment(septet_fixtures::create_payment_body(
-                state, index,
-            )))
-        };
+        let mut state = Executor::new(create_genesis(None), Default::default()).get_state().clone();
+        std::sync::Arc::make_mut(&mut state.parameters).escrow_key =
+            septet_crypto::get_escrow_generator().try_into().ok();
+        let encode_payment = |index| septet_crypto::encode(&Operation::Payment(create_payment_body(&state, index)));
         let bodies: Vec<u8> = (0..3).flat_map(encode_payment).collect();
         assert_eq!(PackedBodies::pack(&bodies).0.len(), 820 + 2 * 673);
     }
