@@ -1,12 +1,12 @@
 //! Which tags a wallet looks up, and from which positions.
 
-use crate::Account;
-use crate::reads::round_start;
-use crate::state::Watch;
-use septet_api::reads::WINDOW_SIZE;
+use crate::reads::{Directory, round_start};
+use crate::state::{State, Watch};
+use septet_api::reads::{MAX_TABLES, WINDOW_SIZE, get_window};
 use septet_ledger::NoteTag;
 use septet_ledger::view::BucketKey;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 /// A sync that covers at most this many positions also looks for the change tags of unspent notes among them.
 const MAX_OPTIONAL_POSITIONS: u64 = 1 << 18;
@@ -24,23 +24,33 @@ pub(super) enum Scope {
     Deposits,
 }
 
-/// The tags of payments that remain to be looked up.
+/// The next step of a lookup of payments' tags.
 #[derive(Default)]
 pub(super) struct Lookup {
     pub watches: BTreeMap<NoteTag, Watch>,
     /// The watches whose lookup omits earlier positions, so that they must not advance.
-    pub partial_watches: BTreeSet<Watch>,
+    partial_watches: BTreeSet<Watch>,
     /// For each key, the first position at which a note is new.
     pub exact_starts: BTreeMap<BucketKey, u64>,
     /// For each key, an earlier position that banks may learn.
     pub rounded_starts: BTreeMap<BucketKey, u64>,
+    pub max_directory_count: usize,
 }
 
-impl Account {
-    /// Returns the tags of `scope` that are not looked up to `note_count`. The previous step ended at `previous_end`.
-    pub(super) fn plan_lookup(&self, scope: Scope, note_count: u64, previous_end: Option<u64>) -> Lookup {
-        let (mut lookup, sync_start) = (Lookup::default(), self.state.synced_note_count);
-        for (&watch, &watch_start) in &self.state.watches {
+impl State {
+    /// Returns the next step for the tags of `scope`, unless all are looked up to `note_count`.
+    ///
+    /// The previous step ended at `previous_end`. Only a watch that starts before it makes this step start before it,
+    /// so the steps end after the last new watch.
+    pub(super) fn plan_lookup(
+        &self,
+        scope: Scope,
+        note_count: u64,
+        previous_end: Option<u64>,
+        derive_tag: impl Fn(Watch) -> NoteTag,
+    ) -> Option<Lookup> {
+        let (mut lookup, sync_start) = (Lookup::default(), self.synced_note_count);
+        for (&watch, &watch_start) in &self.watches {
             let is_optional = self.is_optional(scope, watch);
             let start = if is_optional { previous_end.unwrap_or_default().max(sync_start) } else { watch_start };
             let is_too_costly = is_optional && note_count.saturating_sub(sync_start) > MAX_OPTIONAL_POSITIONS;
@@ -48,29 +58,65 @@ impl Account {
                 continue;
             }
             lookup.partial_watches.extend((start > watch_start).then_some(watch));
-            // A watch that is newer than the previous sync starts at one of the wallet's payments, which must not show.
-            let is_routine = scope == Scope::Sync && !self.state.is_restoring;
-            let mut rounded_start =
-                round_start(if is_routine { start.min(sync_start) } else { start }..note_count).start;
-            // A restore has just read the window of the note from which it continues.
-            if previous_end == Some(start) {
-                rounded_start = start;
-            } else if self.state.is_restoring {
-                rounded_start = rounded_start.max(start / WINDOW_SIZE * WINDOW_SIZE);
-            }
-            let tag = self.derive_tag(watch);
+            let rounded_start = self.round_watch_start(scope, start..note_count);
+            let rounded_start = rounded_start.max(previous_end.filter(|&end| end <= start).unwrap_or_default());
+            let tag = derive_tag(watch);
             lookup.watches.insert(tag, watch);
             for (starts, start) in [(&mut lookup.exact_starts, start), (&mut lookup.rounded_starts, rounded_start)] {
                 let other_start = starts.entry(BucketKey::for_payment(&tag)).or_insert(start);
                 *other_start = start.min(*other_start);
             }
         }
-        lookup
+        // The next payment that a restore finds is usually near the previous one.
+        let first_start = *lookup.exact_starts.values().min()?;
+        let is_near = self.is_restoring && Some(first_start) != previous_end;
+        Some(Lookup { max_directory_count: if is_near { 1 } else { MAX_TABLES }, ..lookup })
+    }
+
+    /// Removes the `matches` of `lookup` that the wallet reads next, and returns their positions.
+    ///
+    /// They are in at most [`MAX_TABLES`] windows, so that an interruption loses little. One output has a true change
+    /// tag, so the wallet reads no later one. A bank could otherwise recognize the wallet by copies of that tag.
+    pub(super) fn take_next_positions(&self, lookup: &Lookup, matches: &mut Directory, note_count: u64) -> Vec<u64> {
+        // The keys of the remaining watches, each with whether several outputs can be true.
+        let mut keys = BTreeMap::new();
+        for (tag, watch) in lookup.watches.iter().filter(|(_, watch)| self.watches.contains_key(watch)) {
+            *keys.entry(BucketKey::for_payment(tag)).or_insert(false) |= matches!(watch, Watch::Request(_));
+        }
+        matches.retain(|(key, _)| keys.contains_key(key));
+        let (mut window_starts, mut taken_keys) = (BTreeSet::new(), BTreeSet::new());
+        let next_matches = matches.extract_if(.., |&mut (key, position)| {
+            (taken_keys.insert(key) || keys[&key]) && {
+                window_starts.insert(get_window(position, note_count).start);
+                window_starts.len() <= MAX_TABLES
+            }
+        });
+        next_matches.map(|(_, position)| position).collect()
+    }
+
+    /// Records that the notes of `lookup` before position `end` are applied.
+    pub(super) fn advance_watches(&mut self, lookup: &Lookup, end: u64) {
+        for watch in lookup.watches.values().filter(|watch| !lookup.partial_watches.contains(watch)) {
+            self.watches.entry(*watch).and_modify(|start| *start = end.max(*start));
+        }
+    }
+
+    /// Returns the start that banks may learn of a lookup at `positions`.
+    fn round_watch_start(&self, scope: Scope, Range { start, end }: Range<u64>) -> u64 {
+        if self.is_restoring {
+            // A restore has just read the window of the note from which it continues.
+            round_start(start..end).start.max(start / WINDOW_SIZE * WINDOW_SIZE)
+        } else if scope == Scope::Sync {
+            // A watch that is newer than the previous sync starts at one of the wallet's payments, which must not show.
+            round_start(start.min(self.synced_note_count)..end).start
+        } else {
+            round_start(start..end).start
+        }
     }
 
     pub(super) fn is_in_scope(&self, scope: Scope, watch: Watch) -> bool {
         match (scope, watch) {
-            _ if self.state.is_restoring => true,
+            _ if self.is_restoring => true,
             (Scope::Sync, _) | (Scope::Deposits, Watch::Account) | (Scope::AllChange, Watch::Change(_)) => true,
             (Scope::PendingChange, Watch::Change(position)) => self.is_pending_input(position),
             _ => false,
@@ -79,15 +125,68 @@ impl Account {
 
     fn is_optional(&self, scope: Scope, watch: Watch) -> bool {
         let Watch::Change(position) = watch else { return false };
-        let may_have_foreign_payment =
-            self.state.synced_time_ms.unwrap_or_default() < self.state.foreign_payment_deadline_ms;
-        !(self.state.is_restoring
-            || scope == Scope::AllChange
-            || may_have_foreign_payment
-            || self.is_pending_input(position))
+        let may_have_foreign_payment = self.synced_time_ms.unwrap_or_default() < self.foreign_payment_deadline_ms;
+        !(self.is_restoring || scope == Scope::AllChange || may_have_foreign_payment || self.is_pending_input(position))
     }
 
     fn is_pending_input(&self, position: u64) -> bool {
-        self.state.pending.iter().any(|pending| pending.inputs.0 == position)
+        self.pending.iter().any(|pending| pending.inputs.0 == position)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use septet_api::reads::list_directories;
+
+    fn derive_tag(watch: Watch) -> NoteTag {
+        match watch {
+            Watch::Request(index) => NoteTag([index as u8 + 1; 16]),
+            _ => NoteTag([u8::MAX; 16]),
+        }
+    }
+
+    #[test]
+    fn reads_few_windows_at_once_and_no_copy_of_a_found_change_tag() {
+        let (note_count, watches) = (100 * WINDOW_SIZE, [Watch::Request(0), Watch::Change(0)]);
+        let mut state = State { watches: watches.map(|watch| (watch, 0)).into(), ..State::default() };
+        let lookup = state.plan_lookup(Scope::AllChange, note_count, None, derive_tag).unwrap();
+        let [request_key, change_key] = watches.map(|watch| BucketKey::for_payment(&derive_tag(watch)));
+        let mut matches = vec![(change_key, 5), (change_key, 9), (change_key, 50_000)];
+        assert_eq!(state.take_next_positions(&lookup, &mut matches, note_count), [5]);
+        assert_eq!(state.take_next_positions(&lookup, &mut matches, note_count), [9]);
+        state.watches.remove(&Watch::Change(0));
+        assert!(state.take_next_positions(&lookup, &mut matches, note_count).is_empty());
+
+        let lookup = state.plan_lookup(Scope::Sync, note_count, None, derive_tag).unwrap();
+        let mut matches = (0..20).map(|index| (request_key, index * WINDOW_SIZE / 2)).collect();
+        let counts = [(); 3].map(|()| state.take_next_positions(&lookup, &mut matches, note_count).len());
+        assert_eq!(counts, [16, 4, 0]);
+    }
+
+    proptest! {
+        #[test]
+        fn searches_no_directory_twice(
+            note_count in prop_oneof![1u64..1 << 22, 1u64..1 << 31],
+            fractions in prop::collection::vec(0.0..1.0f64, 1..5),
+            is_restoring: bool,
+        ) {
+            let starts = fractions.iter().map(|fraction| (fraction * note_count as f64) as u64);
+            let watches: BTreeMap<_, _> = (0..).map(Watch::Request).zip(starts).collect();
+            let synced_note_count = *watches.values().min().unwrap();
+            let mut state = State { watches, synced_note_count, is_restoring, ..State::default() };
+            let (mut previous_end, mut searched_starts) = (None, BTreeSet::new());
+            while let Some(lookup) = state.plan_lookup(Scope::Sync, note_count, previous_end, derive_tag) {
+                let start = *lookup.rounded_starts.values().min().unwrap();
+                for directory in list_directories(start..note_count).take(lookup.max_directory_count) {
+                    prop_assert!(searched_starts.insert(directory.start), "{:?} is searched again", directory);
+                    previous_end = Some(directory.end);
+                }
+                state.advance_watches(&lookup, previous_end.unwrap());
+            }
+            let mut expected = list_directories(synced_note_count..note_count);
+            prop_assert!(expected.all(|directory| searched_starts.contains(&directory.start)));
+        }
     }
 }

@@ -3,10 +3,10 @@
 use super::Wallet;
 use super::lookup::{Lookup, Scope};
 use crate::banks::is_outdated;
-use crate::reads::round_start;
+use crate::reads::{Directory, round_start};
 use crate::state::{PAGE_SIZE, SCANNED_PREFIX_LENGTH, Watch};
 use crate::{HistoryEntry, Result, Transfer};
-use septet_api::reads::{MAX_PUBLIC_ROWS, MAX_TABLES, WINDOW_SIZE, get_window};
+use septet_api::reads::{MAX_PUBLIC_ROWS, WINDOW_SIZE, get_window};
 use septet_crypto::EscrowPoint;
 use septet_ledger::view::{BucketEntry, BucketKey};
 use septet_ledger::{Anchor, Sequence};
@@ -102,15 +102,12 @@ impl Wallet {
         self.account.rewind_account_watch();
         let (mut completed, mut last_save, mut previous_end) = (0, Instant::now(), None);
         loop {
-            if self.is_in_scope(scope, Watch::Account) {
+            if self.state.is_in_scope(scope, Watch::Account) {
                 self.find_public_notes(&horizon.anchor, &escrow_key, &mut last_save).await?;
             }
-            let lookup = self.plan_lookup(scope, horizon.anchor.note_count, previous_end);
-            let Some(&first_start) = lookup.exact_starts.values().min() else { break };
-            // The next payment that a restore finds is usually near the previous one.
-            let is_near = self.state.is_restoring && Some(first_start) != previous_end;
-            let max_directory_count = if is_near { 1 } else { MAX_TABLES };
-            previous_end = Some(self.apply_lookup(&lookup, max_directory_count, &horizon.anchor, &escrow_key).await?);
+            let (note_count, derive_tag) = (horizon.anchor.note_count, |watch| self.derive_tag(watch));
+            let Some(lookup) = self.state.plan_lookup(scope, note_count, previous_end, derive_tag) else { break };
+            previous_end = Some(self.apply_lookup(&lookup, &horizon.anchor, &escrow_key, &mut last_save).await?);
             self.save_periodically(&mut last_save)?;
             completed += 1;
             if scope == Scope::Sync {
@@ -123,7 +120,7 @@ impl Wallet {
             was_restoring = self.state.is_restoring;
         }
         self.find_expected_notes(&horizon.anchor).await?;
-        if self.is_in_scope(scope, Watch::Account) {
+        if self.state.is_in_scope(scope, Watch::Account) {
             self.delay_next_payment(&horizon);
         }
         let state = &mut self.account.state;
@@ -166,26 +163,34 @@ impl Wallet {
         Ok(())
     }
 
-    /// Looks up the tags in the first `max_directory_count` directories, and returns the end of these.
+    /// Applies the notes that `lookup` finds, and returns the end of its directories.
     async fn apply_lookup(
         &mut self,
-        Lookup { watches, partial_watches, exact_starts, rounded_starts }: &Lookup,
-        max_directory_count: usize,
+        lookup: &Lookup,
         anchor: &Anchor,
         escrow_key: &EscrowPoint,
+        last_save: &mut Instant,
     ) -> Result<u64> {
+        let Lookup { rounded_starts, max_directory_count, .. } = lookup;
         let (directory, end) =
-            self.sync_banks.look_up_keys(rounded_starts, anchor.note_count, max_directory_count).await?;
-        let new_notes = directory.into_iter().filter(|(key, position)| *position >= exact_starts[key]);
-        for entry in self.fetch_notes(anchor, new_notes.map(|(_, position)| position)).await? {
-            if let Some(&watch) = watches.get(&entry.output.tag).filter(|watch| self.state.watches.contains_key(watch))
-            {
-                self.account.apply_tagged_entry(watch, &entry, escrow_key);
+            self.sync_banks.look_up_keys(rounded_starts, anchor.note_count, *max_directory_count).await?;
+        let mut matches: Directory =
+            directory.into_iter().filter(|(key, position)| *position >= lookup.exact_starts[key]).collect();
+        while let positions = self.state.take_next_positions(lookup, &mut matches, anchor.note_count)
+            && !positions.is_empty()
+        {
+            for entry in self.fetch_notes(anchor, positions).await? {
+                let watch = lookup.watches.get(&entry.output.tag);
+                if let Some(&watch) = watch.filter(|watch| self.state.watches.contains_key(watch)) {
+                    self.account.apply_tagged_entry(watch, &entry, escrow_key);
+                }
+            }
+            if let Some(&(_, next_position)) = matches.first() {
+                self.account.state.advance_watches(lookup, next_position);
+                self.save_periodically(last_save)?;
             }
         }
-        for watch in watches.values().filter(|watch| !partial_watches.contains(watch)) {
-            self.account.state.watches.entry(*watch).and_modify(|start| *start = end.max(*start));
-        }
+        self.account.state.advance_watches(lookup, end);
         Ok(end)
     }
 

@@ -4,7 +4,7 @@ use crate::common::wait_until;
 use crate::gateway::Exchange;
 use crate::network::Network;
 use crate::traffic::{create_output, simulate_proof};
-use crate::user::{User, select_after};
+use crate::user::{RESTORE_WITHOUT_SCAN, User, select_after};
 use septet_api::{endpoint::PAYMENTS, reads::Table};
 use septet_proof::circuit::synthesize_assignment;
 use std::{collections::BTreeSet, fs};
@@ -97,6 +97,21 @@ async fn bounds_requests_and_bytes_on_a_large_ledger() {
     payee.write_file("septet-wallet/wallet.bin", restored_file);
     network.wait_for_all_banks().await;
     assert_eq!(payee.sync_balance().await, "19.00");
+}
+
+/// The window of the change starts in the previous directory, which the restore must not search repeatedly.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restores_change_that_follows_a_directory_boundary() {
+    const MAX_REQUEST_COUNT: usize = 1_000;
+    let network = Network::start_with_notes(1 << 16).await;
+    let user = User::create(&network, 1_000).await;
+    user.open_wallet().merge_note(None).await.unwrap();
+    network.commit_outputs(&[None; 300]).await;
+    network.wait_for_anchor().await;
+    user.delete_wallet().await;
+    let is_interrupted = user.interrupt_command(&RESTORE_WITHOUT_SCAN, select_after(MAX_REQUEST_COUNT, "/")).await;
+    assert!(!is_interrupted, "the restore sent {MAX_REQUEST_COUNT} requests");
+    assert_eq!(user.run_command(&["balance"]).await["available"], "10.00");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
