@@ -29,6 +29,7 @@ use super::Worker;
 
 /// Limits the submissions that await a result, over all connections.
 const MAX_OPEN_SUBMISSIONS: usize = 1 << 16;
+const INCOMPLETE_BODY_MESSAGE: &str = "the request body is incomplete";
 const UNCACHEABLE: &str = "no-store";
 const IMMUTABLE: &str = "public, max-age=31536000, immutable";
 
@@ -38,6 +39,7 @@ struct Api<E: Environment> {
     submission_permits: Semaphore,
     proving_keys: Mutex<BTreeMap<Digest, Bytes>>,
     error_counters: BTreeMap<ErrorCode, Counter>,
+    cancellation_counter: Counter,
 }
 
 /// The context of one request.
@@ -65,6 +67,7 @@ pub fn create_router<E: Environment>(worker: Arc<Worker<E>>, directory: &BankDir
         submission_permits: Semaphore::new(MAX_OPEN_SUBMISSIONS),
         proving_keys: Mutex::default(),
         error_counters: ErrorCode::ALL.iter().map(create_counter).collect(),
+        cancellation_counter: counter!("septet_worker_api_cancellations_total"),
     };
     let submit_payment =
         async |call: Call<E>, uri: Uri, body: Body| call.finish_response(call.submit_payment(uri, body).await);
@@ -137,7 +140,10 @@ fn create_response(media_type: &'static str, cache_control: &'static str, body: 
 impl<E: Environment> Call<E> {
     fn finish_response(&self, result: Result<Response<Bytes>, ApiError>) -> Response {
         let mut response = result.unwrap_or_else(|error| {
-            self.api.error_counters[&error.code].increment(1);
+            // A wallet cancels its other requests as soon as it has a result, possibly before their bodies are sent.
+            let is_cancelled = error.message == INCOMPLETE_BODY_MESSAGE;
+            if is_cancelled { &self.api.cancellation_counter } else { &self.api.error_counters[&error.code] }
+                .increment(1);
             let mut response = create_response(JSON_MEDIA_TYPE, UNCACHEABLE, encode_json(&error));
             *response.status_mut() =
                 StatusCode::from_u16(error.code.get_status()).expect("every code has a valid status");
@@ -222,7 +228,7 @@ async fn read_payment(body: Body) -> Result<Payment, ApiError> {
 async fn read_body(body: Body, size_limit: usize, incomplete_code: ErrorCode) -> Result<Vec<u8>, ApiError> {
     let (mut frames, mut bytes) = (body.into_data_stream(), Vec::with_capacity(size_limit));
     while let Some(frame) = frames.next().await {
-        let frame = frame.map_err(|_| ApiError::new(incomplete_code, "the request body is incomplete"))?;
+        let frame = frame.map_err(|_| ApiError::new(incomplete_code, INCOMPLETE_BODY_MESSAGE))?;
         if bytes.len() + frame.len() > size_limit {
             return Err(ApiError::new(
                 ErrorCode::RequestTooLarge,
