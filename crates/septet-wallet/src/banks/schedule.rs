@@ -3,7 +3,7 @@
 use super::AGREEMENT_COUNT;
 use crate::backoff::{Backoff, increase_repeat_delay, is_busy};
 use septet_api::ClientError;
-use septet_crypto::BankId;
+use septet_crypto::{BankId, MAX_FAULTY_BANKS};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -12,8 +12,15 @@ use tokio::time::Instant;
 const HEDGE_DELAY: Duration = Duration::from_millis(750);
 /// Three banks are asked, so at least one answers. The others may then take this long, and a quarter of its time.
 const STRAGGLER_DELAY: Duration = Duration::from_millis(40);
+/// A first answer that takes longer was probably queued. More requests would only lengthen the banks' queues.
+const MAX_UNQUEUED_LATENCY: Duration = Duration::from_millis(250);
 /// Time without any of three answers after which one more bank is asked. It exceeds a bank's wait for a checkpoint.
 const SILENCE_DELAY: Duration = Duration::from_secs(2);
+
+/// Returns how much longer than the first of three banks, which took `latency`, the others may take.
+pub(super) fn compute_straggler_delay(latency: Duration) -> Duration {
+    STRAGGLER_DELAY + latency / 4 + latency.saturating_sub(MAX_UNQUEUED_LATENCY)
+}
 
 /// How a request uses the banks.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,9 +64,8 @@ pub(super) struct Schedule {
     pub due_time: Instant,
     due_count: usize,
     start: Instant,
-    /// The time between attempts while none ends.
-    hedge_delay: Duration,
-    has_answer: bool,
+    /// The time that the first answer took.
+    first_latency: Option<Duration>,
     retry_backoff: Backoff,
 }
 
@@ -73,12 +79,7 @@ impl Schedule {
             due_time: now,
             due_count: kind.get_initial_count(),
             start: now,
-            hedge_delay: if let RequestKind::AgreedQuery(allowance) = kind {
-                SILENCE_DELAY + allowance
-            } else {
-                HEDGE_DELAY
-            },
-            has_answer: false,
+            first_latency: None,
             retry_backoff: Backoff::default(),
         }
     }
@@ -90,8 +91,17 @@ impl Schedule {
         }
         let attempts: Vec<_> = self.queue.drain(..self.due_count.min(self.queue.len())).collect();
         self.active_banks.extend(attempts.iter().map(|attempt| attempt.bank));
-        (self.due_time, self.due_count) = (now + self.hedge_delay, 1);
+        (self.due_time, self.due_count) = (now + self.compute_hedge_delay(), 1);
         attempts
+    }
+
+    /// Returns the time until the next attempt, if none ends meanwhile.
+    fn compute_hedge_delay(&self) -> Duration {
+        let RequestKind::AgreedQuery(allowance) = self.kind else { return HEDGE_DELAY };
+        let Some(latency) = self.first_latency else { return SILENCE_DELAY + allowance };
+        // More than two silent banks include a slow honest one, so the delay doubles with each.
+        let excess_count = self.active_banks.len().saturating_sub(MAX_FAULTY_BANKS);
+        (latency + compute_straggler_delay(latency)) * (1 << excess_count) + allowance
     }
 
     /// Records that `attempt` ended at `now`, with `error` or with an answer that did not complete the request.
@@ -112,11 +122,11 @@ impl Schedule {
             && error.is_none()
             && !self.active_banks.is_empty()
         {
-            if !std::mem::replace(&mut self.has_answer, true) {
+            if self.first_latency.is_none() {
+                let latency = *self.first_latency.insert(now - self.start);
                 // Two more banks suffice: they replace two faulty ones, or one of them replaces the only faulty one.
-                let straggler_delay = STRAGGLER_DELAY + (now - self.start) / 4 + allowance;
-                (self.due_time, self.due_count) = (now + straggler_delay, 2);
-                self.hedge_delay = now - self.start + straggler_delay;
+                (self.due_time, self.due_count) =
+                    (now + compute_straggler_delay(latency) + allowance, MAX_FAULTY_BANKS);
             }
             return;
         }
@@ -191,6 +201,21 @@ mod tests {
         schedule.finish_attempt(attempts[0], None, start + latency);
         assert_eq!(schedule.due_time - start, latency + Duration::from_millis(65));
         assert_eq!((attempts.len(), schedule.start_attempts(schedule.due_time).len()), (3, 2));
+    }
+
+    #[test]
+    fn adds_few_requests_while_all_banks_are_slow() {
+        let (start, latency) = (Instant::now(), Duration::from_secs(1));
+        let mut schedule = Schedule::new(RequestKind::AgreedQuery(Duration::ZERO), BankId::ALL, start);
+        let attempts = schedule.start_attempts(start);
+        schedule.finish_attempt(attempts[0], None, start + latency);
+        let mut count_attempts = |end_factor: u32| {
+            while schedule.due_time <= start + end_factor * latency {
+                schedule.start_attempts(schedule.due_time);
+            }
+            1 + schedule.active_banks.len()
+        };
+        assert_eq!([2, 10, 20].map(&mut count_attempts), [3, 5, 6]);
     }
 
     #[test]

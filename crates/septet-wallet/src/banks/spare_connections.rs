@@ -1,29 +1,27 @@
-//! Connects to the other banks at the first sign of a fault, so that replacing a bank costs no handshake.
+//! Connects to two more banks at the first sign of a fault, so that replacing a bank costs no handshake.
 
-use super::{AGREEMENT_COUNT, Banks};
+use super::{AGREEMENT_COUNT, Banks, schedule::compute_straggler_delay};
 use futures::{StreamExt as _, TryStreamExt as _, future::join_all, stream::FuturesUnordered};
 use septet_api::ApiClient;
-use std::{sync::atomic::Ordering, time::Duration};
+use septet_crypto::MAX_FAULTY_BANKS;
+use std::sync::atomic::Ordering;
 use tokio::{
     sync::Notify,
     time::{Instant, timeout},
 };
-
-/// After the first handshake, the other two may take this long, and a quarter of its time.
-const HANDSHAKE_STRAGGLER_DELAY: Duration = Duration::from_millis(20);
 
 /// Returns whether one of `clients` fails to connect, or is much slower than the fastest.
 async fn detect_slow_handshake(clients: &[ApiClient]) -> bool {
     let start = Instant::now();
     let mut handshakes: FuturesUnordered<_> = clients.iter().map(ApiClient::open_connection).collect();
     let Some(Ok(())) = handshakes.next().await else { return true };
-    let delay = HANDSHAKE_STRAGGLER_DELAY + start.elapsed() / 4;
+    let delay = compute_straggler_delay(start.elapsed());
     !matches!(timeout(delay, handshakes.try_collect::<()>()).await, Ok(Ok(())))
 }
 
 impl Banks {
     /// Runs `read`. If one of the session's first handshakes is slow, or `failure` is notified, it meanwhile connects
-    /// to the banks after the three preferred ones, and sends them nothing.
+    /// to the two banks after the three preferred ones, and sends them nothing. Three of those five are honest.
     pub(super) async fn run_with_spare_connections<T>(&self, failure: &Notify, read: impl Future<Output = T>) -> T {
         let banks = self.preference.lock().clone();
         let clients =
@@ -33,7 +31,7 @@ impl Banks {
             if self.has_connected.swap(true, Ordering::Relaxed) || !detect_slow_handshake(preferred).await {
                 failure.notified().await;
             }
-            join_all(spares.iter().map(ApiClient::open_connection)).await;
+            join_all(spares.iter().take(MAX_FAULTY_BANKS).map(ApiClient::open_connection)).await;
             std::future::pending().await
         };
         tokio::select! {
