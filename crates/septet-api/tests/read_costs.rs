@@ -13,7 +13,7 @@ use septet_ledger::view::{BucketEntry, BucketKey, BucketKeys};
 use std::{hint::black_box, sync::Arc, time::Instant};
 
 fn measure_computation<T>(label: &str, compute: impl Fn() -> T) {
-    let durations = (0..50).map(|_| {
+    let durations = (0..20).map(|_| {
         let start = Instant::now();
         black_box(compute());
         start.elapsed()
@@ -37,7 +37,7 @@ fn measure_reads() {
         tiles.compute_result(&window, groups.map(|index| window.start + 4 * index).collect())
     });
     let table = RowTable::from_rows(vec![vec![1; size_of::<BucketEntry>()]; row_count]);
-    let shares: Vec<_> = (0..MAX_SHARES).map(|_| Share::Seed(rand::random())).collect();
+    let shares: Vec<_> = (0..8 * MAX_SHARES).map(|_| Share::Seed(rand::random())).collect();
     measure_computation("One entry of a cached window", || table.compute_results(&shares[..1]));
 
     let (mut paths, note_counts) = (RecentPaths::default(), [note_count, note_count - 600, note_count - 1_200]);
@@ -53,7 +53,7 @@ fn measure_reads() {
         let table = builder.build_table();
         let (duration, result_size) = (start.elapsed(), table.compute_results(&shares[..1])[0].len());
         println!("{key_count} keys: built in {duration:.1?}, {} bytes, {result_size} per result", table.count_bytes());
-        for count in [1, MAX_SHARES] {
+        for count in [1, 2, 3, MAX_SHARES, 8 * MAX_SHARES] {
             measure_computation(&format!("{count} tags among {key_count} keys"), || {
                 table.compute_results(&shares[..count])
             });

@@ -11,6 +11,7 @@ mod directory;
 mod paths;
 mod recent_paths;
 mod rows;
+mod scan;
 mod share;
 
 pub use directory::{DirectoryBuilder, DirectoryLayout, MAX_DIRECTORY_POSITIONS, MAX_SLOT_BITS, list_directories};

@@ -3,13 +3,17 @@
 //! A result is the row's path, which is the XOR of the two siblings at each height, then the row, and then the byte 1.
 
 use super::Share;
+use super::scan::{BLOCK_SIZE, Scan};
 use super::share::{trim_zeros, xor_bytes, xor_paths};
 use septet_crypto::{Digest, Hasher};
-use std::sync::Arc;
+use septet_simd::BackendKind;
+use std::{array::from_fn, sync::Arc};
 
 const CHUNK_HEIGHT: usize = 8;
 pub(super) const NODE_BYTES: usize = 32;
 const END_MARKER: u8 = 1;
+/// One pass over all rows costs about as much as this many single shares.
+const MIN_SCAN_SHARES: usize = 3;
 
 type Node = [u8; NODE_BYTES];
 
@@ -59,6 +63,14 @@ impl RowChunk {
         Self { max_row_size: rows.iter().map(Vec::len).fold(0, usize::max), rows, levels }
     }
 
+    /// Returns the XOR of the two siblings at each height above the row with `row_index`, or zeros if there are none.
+    fn get_path(&self, row_index: usize) -> [Node; CHUNK_HEIGHT] {
+        from_fn(|height| {
+            let pair = self.levels[height].as_chunks().0.get(row_index >> (height + 1));
+            pair.map_or([0; NODE_BYTES], |[left, right]| from_fn(|index| left[index] ^ right[index]))
+        })
+    }
+
     /// Returns the rows.
     pub fn list_rows(&self) -> impl Iterator<Item = &[u8]> {
         self.rows.iter().map(|row| &row[..row.len() - 1])
@@ -102,32 +114,62 @@ impl RowTable {
 
     /// Returns, for each of `shares`, the XOR of the results of the rows that it selects.
     pub fn compute_results(&self, shares: &[Share]) -> Vec<Vec<u8>> {
-        let path_size = count_heights(self.row_count) * NODE_BYTES;
-        let size = path_size + self.chunks.iter().map(|chunk| chunk.max_row_size).fold(0, usize::max);
-        let selections: Vec<_> = shares.iter().map(|share| share.list_rows(self.row_count)).collect();
-        let mut results = vec![vec![0; size]; shares.len()];
-        // A chunk stays in the processor's cache for all shares, so the table is read from memory once.
-        let mut remainders: Vec<_> = selections.iter().map(|indexes| indexes.iter().peekable()).collect();
+        if shares.len() < MIN_SCAN_SHARES {
+            return shares.iter().map(|share| self.compute_result(share)).collect();
+        }
+        self.scan_rows(shares, BackendKind::detect())
+    }
+
+    /// Reads only the rows that `share` selects.
+    fn compute_result(&self, share: &Share) -> Vec<u8> {
+        let indexes = share.list_rows(self.row_count);
+        let mut row_sum = vec![0; self.chunks.iter().map(|chunk| chunk.max_row_size).fold(0, usize::max)];
+        for &index in &indexes {
+            let (chunk_index, offset) = (index as usize / RowChunk::SIZE, index as usize % RowChunk::SIZE);
+            xor_bytes(&mut row_sum, &self.chunks[chunk_index].rows[offset]);
+        }
+        trim_zeros([self.compute_path_sum(0, indexes), row_sum].concat())
+    }
+
+    /// Reads every row once for all `shares`.
+    fn scan_rows(&self, shares: &[Share], backend: BackendKind) -> Vec<Vec<u8>> {
+        let bits: Vec<_> = shares.iter().map(|share| share.to_bits(self.chunks.len() * RowChunk::SIZE)).collect();
+        let (mut row_scan, mut path_scan) = (Scan::new(backend), Scan::new(backend));
+        // For each share, the chunks of which it selects an odd number of rows.
+        let mut odd_chunks = vec![Vec::new(); shares.len()];
         for (chunk_index, chunk) in self.chunks.iter().enumerate() {
-            for (result, indexes) in results.iter_mut().zip(&mut remainders) {
-                while let Some(&index) = indexes.next_if(|&&index| index as usize / RowChunk::SIZE == chunk_index) {
-                    xor_bytes(&mut result[path_size..], &chunk.rows[index as usize % RowChunk::SIZE]);
-                }
+            let mut parities = vec![0; shares.len()];
+            for (block_index, rows) in chunk.rows.chunks(BLOCK_SIZE).enumerate() {
+                let offset = block_index * BLOCK_SIZE;
+                let word_index = (chunk_index * RowChunk::SIZE + offset) / BLOCK_SIZE;
+                let mask = u32::MAX >> (BLOCK_SIZE - rows.len());
+                let get_selection = |bits: &Vec<u8>| u32::from_le_bytes(bits.as_chunks().0[word_index]) & mask;
+                let selections: Vec<_> = bits.iter().map(get_selection).collect();
+                row_scan.add_rows(&from_fn(|index| rows.get(index).map_or(&[][..], Vec::as_slice)), &selections);
+                let paths: [_; BLOCK_SIZE / 2] = from_fn(|index| chunk.get_path(offset + 2 * index));
+                path_scan.add_rows(&from_fn(|index| paths[index / 2].as_flattened()), &selections);
+                parities.iter_mut().zip(selections).for_each(|(parity, selection)| *parity ^= selection);
+            }
+            for (indexes, parity) in odd_chunks.iter_mut().zip(parities) {
+                indexes.extend((parity.count_ones() % 2 == 1).then_some(chunk_index as u64));
             }
         }
-        let add_path = |(mut result, indexes): (Vec<u8>, Vec<u64>)| {
-            xor_paths::<2>(
-                indexes,
-                result[..path_size].chunks_exact_mut(NODE_BYTES),
-                |target, height, parent_index| {
-                    self.get_nodes(height, 2 * parent_index as usize)[..2]
-                        .iter()
-                        .for_each(|node| xor_bytes(target, node));
-                },
-            );
-            trim_zeros(result)
+        let lower_size = count_heights(self.row_count).min(CHUNK_HEIGHT) * NODE_BYTES;
+        let join_sums = |(index, odd_chunks)| {
+            let upper_path = self.compute_path_sum(CHUNK_HEIGHT, odd_chunks);
+            trim_zeros([&path_scan.get_sum(index)[..lower_size], &upper_path, &row_scan.get_sum(index)].concat())
         };
-        results.into_iter().zip(selections).map(add_path).collect()
+        odd_chunks.into_iter().enumerate().map(join_sums).collect()
+    }
+
+    /// Returns the XOR of the paths of the nodes at `first_height` with the ascending `indexes`.
+    fn compute_path_sum(&self, first_height: usize, indexes: Vec<u64>) -> Vec<u8> {
+        let mut sum = vec![0; count_heights(self.row_count).saturating_sub(first_height) * NODE_BYTES];
+        xor_paths::<2>(indexes, sum.chunks_exact_mut(NODE_BYTES), |target, offset, parent_index| {
+            let pair = &self.get_nodes(first_height + offset, 2 * parent_index as usize)[..2];
+            pair.iter().for_each(|node| xor_bytes(target, node));
+        });
+        sum
     }
 
     /// Returns the nodes at `height` from `index` to the end of their chunk or level.
@@ -176,6 +218,19 @@ mod tests {
             for row_index in [0, row_count / 2, row_count - 1] {
                 let row = verify_row(read_row(&table, row_index), row_index, row_count, &table.get_root());
                 assert_eq!(row, Some(create_row(row_index)), "row {row_index} of {row_count}");
+            }
+        }
+    }
+
+    #[test]
+    fn scans_to_the_results_of_single_shares() {
+        let shares = [Share::Seed([1; 32]), Share::Seed([2; 32]), Share::Bits(vec![255; 300]), Share::Bits(Vec::new())];
+        for row_count in [1, 2, 5, 31, 32, 33, 255, 256, 257, 1_025] {
+            let create_row = |_| Vec::from_iter((0..rand::random_range(0..600)).map(|_| rand::random()));
+            let table = RowTable::from_rows((0..row_count).map(create_row));
+            let expected = shares.each_ref().map(|share| table.compute_result(share));
+            for &backend in BackendKind::list_supported() {
+                assert_eq!(table.scan_rows(&shares, backend), expected, "{row_count} rows on {backend}");
             }
         }
     }

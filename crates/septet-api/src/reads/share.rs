@@ -68,8 +68,12 @@ pub fn combine_results(results: [&[u8]; SHARE_COUNT]) -> Vec<u8> {
 }
 
 /// Applies `source` to the start of `target`.
+#[inline(always)]
 pub(super) fn xor_bytes(target: &mut [u8], source: &[u8]) {
-    target.iter_mut().zip(source).for_each(|(byte, source)| *byte ^= source);
+    let size = target.len().min(source.len());
+    for index in 0..size {
+        target[index] ^= source[index];
+    }
 }
 
 /// Results are sent without their trailing zeros.

@@ -7,12 +7,16 @@ use metrics::counter;
 use parking_lot::Mutex;
 use septet_api::{
     ApiError,
-    reads::{DirectoryBuilder, DirectoryLayout, RowTable},
+    reads::{DirectoryBuilder, DirectoryLayout, RowTable, Share, TableAnswer},
 };
 use septet_ledger::view::{GetBucket, GetBucketKeys};
 use septet_link::Environment;
 use tokio::sync::{OnceCell, Semaphore};
 
+use super::{
+    scans::SharedTable,
+    tables::{compute_answer, create_answer},
+};
 use crate::worker::Worker;
 
 /// A directory of fewer positions is at the end of the ledger, and is replaced within seconds.
@@ -23,7 +27,7 @@ const MAX_CONCURRENT_BUILDS: usize = 2;
 /// A cell whose build has failed takes no part of the capacity in bytes.
 const MAX_CELLS: usize = 4_096;
 
-type Cell = Arc<OnceCell<Arc<RowTable>>>;
+type Cell = Arc<OnceCell<Arc<SharedTable>>>;
 
 struct Cells {
     /// Each cell with the size of its table, which is 0 until that is built.
@@ -50,14 +54,14 @@ impl DirectoryCache {
         &self,
         layout: &DirectoryLayout,
         build: impl Future<Output = Result<RowTable, ApiError>>,
-    ) -> Result<Arc<RowTable>, ApiError> {
+    ) -> Result<Arc<SharedTable>, ApiError> {
         let cell = self.cells.lock().sized_cells.get_or_insert_ref(layout, Default::default).0.clone();
         let build_table = || async {
             let _permit = self.build_permits.acquire().await;
             counter!("septet_worker_read_cache_misses_total", "cache" => "directories").increment(1);
             let table = build.await?;
             self.record_size(layout, table.count_bytes());
-            Ok(Arc::new(table))
+            Ok(SharedTable::new(table))
         };
         cell.get_or_try_init(build_table).await.cloned()
     }
@@ -92,20 +96,35 @@ impl Directories {
 }
 
 impl<E: Environment> Worker<E> {
-    pub(super) async fn load_directory(&self, bucket: GetBucket, slot_bits: u8) -> Result<Arc<RowTable>, ApiError> {
+    pub(super) async fn answer_keys(
+        &self,
+        bucket: GetBucket,
+        slot_bits: u8,
+        shares: Vec<Share>,
+    ) -> Result<TableAnswer, ApiError> {
         let layout = DirectoryLayout { positions: bucket.positions.clone(), slot_bits };
-        if bucket.prefix_bits > 0 {
-            let _permit = self.reads.scan_permits.acquire().await;
-            let (page, mut builder) = (self.answer_query(GetBucketKeys(bucket)).await?, DirectoryBuilder::new(layout));
-            let build_table = move || {
-                builder.insert_keys(page);
-                Arc::new(builder.build_table())
+        if bucket.prefix_bits == 0 && layout.positions.end - layout.positions.start >= MIN_LARGE_POSITIONS {
+            let table =
+                self.reads.directories.large.get_or_build(&layout, self.build_directory(layout.clone())).await?;
+            let schedule_pass = || async {
+                let (_permit, table) = (self.reads.pass_permits.acquire().await, table.clone());
+                self.run_computation(move || table.run_pass()).await
             };
-            return Ok(self.run_computation(build_table).await);
+            return Ok(create_answer(&table.rows, table.compute_results(shares, schedule_pass).await));
         }
-        let is_large = layout.positions.end - layout.positions.start >= MIN_LARGE_POSITIONS;
-        let cache = if is_large { &self.reads.directories.large } else { &self.reads.directories.small };
-        cache.get_or_build(&layout, self.build_directory(layout.clone())).await
+        let _permit = self.reads.sync_permits.acquire().await;
+        if bucket.prefix_bits == 0 {
+            let table =
+                self.reads.directories.small.get_or_build(&layout, self.build_directory(layout.clone())).await?;
+            return Ok(self.run_computation(move || compute_answer(&table.rows, &shares)).await);
+        }
+        let _permit = self.reads.scan_permits.acquire().await;
+        let (page, mut builder) = (self.answer_query(GetBucketKeys(bucket)).await?, DirectoryBuilder::new(layout));
+        let compute = move || {
+            builder.insert_keys(page);
+            compute_answer(&builder.build_table(), &shares)
+        };
+        Ok(self.run_computation(compute).await)
     }
 
     async fn build_directory(&self, layout: DirectoryLayout) -> Result<RowTable, ApiError> {

@@ -3,6 +3,7 @@
 mod cache;
 mod context;
 mod directories;
+mod scans;
 mod tables;
 mod tags;
 
@@ -58,6 +59,8 @@ pub struct ReadService {
     payment_permits: Semaphore,
     sync_permits: Semaphore,
     scan_permits: Semaphore,
+    /// Passes over large directories take at most half of the reads' threads. A longer wait only makes a pass larger.
+    pass_permits: Semaphore,
     thread_permits: Arc<Semaphore>,
 }
 
@@ -74,6 +77,7 @@ impl ReadService {
             payment_permits: Semaphore::new(MAX_CONCURRENT_LOADS),
             sync_permits: Semaphore::new(MAX_CONCURRENT_LOADS),
             scan_permits: Semaphore::new(MAX_CONCURRENT_SCANS),
+            pass_permits: Semaphore::new((thread_count / 4).max(1)),
             thread_permits: Arc::new(Semaphore::new((thread_count / 2).max(1))),
         }
     }

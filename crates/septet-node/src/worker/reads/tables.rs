@@ -13,14 +13,17 @@ use septet_ledger::{
 };
 use septet_link::Environment;
 
-use super::run_loads;
+use super::{ReadService, run_loads};
 use crate::worker::Worker;
 
 const PAGE_SIZE: u64 = TILE_WIDTH as u64;
 
-fn compute_answer(table: &RowTable, shares: &[Share]) -> TableAnswer {
-    let rows = table.compute_results(shares);
+pub(super) fn create_answer(table: &RowTable, rows: Vec<Vec<u8>>) -> TableAnswer {
     TableAnswer { root: table.get_root(), rows, common_nodes: Vec::new(), paths: Vec::new() }
+}
+
+pub(super) fn compute_answer(table: &RowTable, shares: &[Share]) -> TableAnswer {
+    create_answer(table, table.compute_results(shares))
 }
 
 /// Returns whether the ledger at `checkpoint` holds all of `table`.
@@ -42,31 +45,27 @@ impl<E: Environment> Worker<E> {
         if !is_certified(&table, &checkpoint) {
             return Err(ErrorCode::NotCertified.into());
         }
-        // A change can wait for a later checkpoint, during which it must hold no permit.
-        let is_for_payment = matches!(table, Table::Change { .. } | Table::FreezeUpdate { .. });
-        let change_position = match table {
-            Table::Change { sequence, since_note_count, awaits_subtree } => {
-                self.wait_for_change(sequence, since_note_count, awaits_subtree).await?
-            }
-            _ => 0,
-        };
-        let _permit =
-            if is_for_payment { &self.reads.payment_permits } else { &self.reads.sync_permits }.acquire().await;
-        let row = match table {
-            Table::Keys { bucket, slot_bits } => {
-                let table = self.load_directory(bucket, slot_bits).await?;
-                return Ok(self.run_computation(move || compute_answer(&table, &shares)).await);
-            }
+        let ReadService { payment_permits, sync_permits, .. } = &self.reads;
+        let (_permit, row) = match table {
+            Table::Keys { bucket, slot_bits } => return self.answer_keys(bucket, slot_bits, shares).await,
             Table::Notes { bucket, note_count } => return self.answer_notes(bucket, note_count, shares).await,
-            Table::Outputs { positions } => self.load_outputs(positions).await?,
-            Table::Change { since_note_count, awaits_subtree, .. } => {
-                encode(&self.load_change(change_position, since_note_count, awaits_subtree).await?)
+            Table::Outputs { positions } => (sync_permits.acquire().await, self.load_outputs(positions).await?),
+            Table::Change { sequence, since_note_count, awaits_subtree } => {
+                // A change can wait for a later checkpoint, during which it must hold no permit.
+                let position = self.wait_for_change(sequence, since_note_count, awaits_subtree).await?;
+                let _permit = payment_permits.acquire().await;
+                let row = encode(&self.load_change(position, since_note_count, awaits_subtree).await?);
+                // Hashing a short row takes less time than a switch to another thread.
+                return Ok(compute_answer(&RowTable::from_rows([row]), &shares));
             }
-            Table::FreezeUpdate { known_root, .. } if known_root == Some(checkpoint.freeze_root) => encode(&None::<()>),
+            Table::FreezeUpdate { known_root, .. } if known_root == Some(checkpoint.freeze_root) => {
+                return Ok(compute_answer(&RowTable::from_rows([encode(&None::<()>)]), &shares));
+            }
             Table::FreezeUpdate { since_version, .. } => {
-                encode(&Some(self.answer_query(GetFreezeUpdate { since_version }).await?))
+                let permit = payment_permits.acquire().await;
+                (permit, encode(&Some(self.answer_query(GetFreezeUpdate { since_version }).await?)))
             }
-            Table::FreezeExcerpt(query) => encode(&self.answer_query(query).await?),
+            Table::FreezeExcerpt(query) => (sync_permits.acquire().await, encode(&self.answer_query(query).await?)),
         };
         Ok(self.run_computation(move || compute_answer(&RowTable::from_rows([row]), &shares)).await)
     }
@@ -77,7 +76,7 @@ impl<E: Environment> Worker<E> {
         note_count: u64,
         shares: Vec<Share>,
     ) -> Result<TableAnswer, ApiError> {
-        let range = bucket.positions.clone();
+        let (_permit, range) = (self.reads.sync_permits.acquire().await, bucket.positions.clone());
         let (table, positions, tiles) = if bucket.prefix_bits == 0 {
             let tiles = self.load_tiles(range.clone().step_by(TILE_WIDTH), note_count).await?;
             (RowTable::from_chunks(self.load_pages(range.clone()).await?), range.clone().collect(), tiles)
