@@ -21,6 +21,7 @@ mod token;
 use std::{convert::Infallible, net::SocketAddr, path::Path, sync::Arc};
 
 use anyhow::{Result, ensure};
+use rayon::ThreadPoolBuilder;
 use septet_http::{HttpLimits, HttpServer};
 use septet_wallet::{Memo, RequestMonitor, Wallet};
 use tokio::{runtime::Handle, sync::watch, task::JoinSet};
@@ -31,6 +32,7 @@ use self::{database::Database, spender::Spender, state::Shop, token::Token};
 const DATABASE_FILE_NAME: &str = "shop.sqlite";
 /// Each long poll holds a connection.
 const MAX_CONNECTIONS: usize = 4096;
+const MONITOR_THREAD_COUNT: usize = 2;
 
 /// A shop whose files are open and whose address is bound.
 pub struct ShopServer {
@@ -74,10 +76,13 @@ impl ShopServer {
         let synced_time_ms = wallet.get_synced_time_ms().unwrap_or_default();
         let spender = Spender::create(shop, wallet).await?;
         let mut tasks = JoinSet::new();
-        spawn_thread(&mut tasks, stop_receiver.clone(), async move || {
+        // In the global pool, the monitor's work would wait for a whole round of the spender's proofs.
+        let monitor_threads = ThreadPoolBuilder::new().num_threads(MONITOR_THREAD_COUNT).build()?;
+        let run_monitor = create_blocking_task(stop_receiver.clone(), async move || {
             monitor::run_monitor(monitored_shop, monitor, synced_time_ms).await
         });
-        spawn_thread(&mut tasks, stop_receiver, async || spender.run().await);
+        tasks.spawn_blocking(move || monitor_threads.install(run_monitor));
+        tasks.spawn_blocking(create_blocking_task(stop_receiver, async || spender.run().await));
         let result = tokio::select! {
             () = stop_signal => Ok(()),
             Some(result) = tasks.join_next() => result?,
@@ -89,18 +94,18 @@ impl ShopServer {
     }
 }
 
-/// Runs a wallet's task on a thread of its own, since a wallet computes and writes files between its awaits.
-fn spawn_thread(
-    tasks: &mut JoinSet<Result<()>>,
+/// Prepares a wallet's task for a thread of its own, since a wallet computes and writes files between its awaits.
+fn create_blocking_task(
     mut stop_receiver: watch::Receiver<()>,
     task: impl AsyncFnOnce() -> Result<Infallible> + Send + 'static,
-) {
-    tasks.spawn_blocking(move || {
-        Handle::current().block_on(async {
+) -> impl FnOnce() -> Result<()> + Send + 'static {
+    let runtime = Handle::current();
+    move || {
+        runtime.block_on(async {
             tokio::select! {
                 _ = stop_receiver.changed() => Ok(()),
                 Err(error) = task() => Err(error),
             }
         })
-    });
+    }
 }
