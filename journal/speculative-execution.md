@@ -50,3 +50,7 @@ Both rules were removed in one build. The second result is a check of the simula
 
 The first version of the first test dropped all votes for the block, and no bank signed it at all: a bank learns of a proposal from its
 leader's vote. The test now asserts exactly who signed, so it cannot pass in that way.
+
+When leaders began to anchor a burst's last payment with an empty block, the first test's set-up failed: the repeating leader proposed that
+child, and its notarization kept the block alive. The leader now proposes no child, and the assertions are unchanged. Since stable terms,
+the check of a block's suspensions rejects the repeated block too. With both checks of the round removed, a third honest bank signs and the test fails.
