@@ -41,6 +41,19 @@ Stable terms win except against leaders that stay just within the deadline, whos
 needs less than half the blocks. Its figures without a fault are worse than I expected. A handoff should give about 50 views/s, so
 some leaders were probably skipped or waited; I did not trace it.
 
+## Early listing against confirmed batches
+
+The alternative is [`experiments/confirmed-batches-only`](../experiments/confirmed-batches-only/README.md). The two selective senders give
+their batches to the current leader alone, which is their best attack on early listing.
+
+| p50, p99, longest gap | Early listing | Confirmed batches only |
+|---|--:|--:|
+| No fault | 84, 102, 38 | 101, 120, 39 |
+| Two selective senders | 84, 139, 94 | 102, 120, 37 |
+
+Early listing gains 17 ms for every payment. Under attack it still has the better median, and loses 19 ms at p99: each sender costs one
+fetch per term before it is demoted. That is within the target of 250 ms for two Byzantine banks, so early listing stays.
+
 ## Under faults
 
 | | Before: p50, p99, longest gap | After |
@@ -54,7 +67,9 @@ some leaders were probably skipped or waited; I did not trace it.
 In the later runs the faults start under load, at the current leader and the next, which is the worst case for the gap. Each
 gap occurs once per suspension. Two censoring leaders miss the goal of 250 ms, because each uses a whole deadline. A separate
 deadline for listing would save about 100 ms by my calculation, and would leave no margin for an honest leader that has to be sent
-the certificate first.
+the certificate first. Two leaders whose blocks are from the future give 351 ms in the same way. Refusing such a block at once would not
+help, because a leader can get the same wait by sending its block to too few banks. The bound for two consecutive faulty leaders is
+two view timeouts and one commit, and 250 ms would need a timeout of about 90 ms, which one bank at 90 ms already exceeds.
 
 ## Decisions
 
