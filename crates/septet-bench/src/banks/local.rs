@@ -48,6 +48,8 @@ pub struct LocalBanks {
     network: NetworkEmulator,
     state: Mutex<FaultState>,
     quorum_changes: Mutex<Vec<QuorumChange>>,
+    /// Their workers report that they are not ready.
+    wrong_clock_banks: BTreeSet<BankId>,
     _ports: PortReservation,
 }
 
@@ -100,10 +102,13 @@ impl LocalBanks {
         state.byzantine = workload.list_byzantine_banks();
         cluster.start_all()?;
         let quorum_changes = Mutex::new(vec![QuorumChange { time_us: 0, has_quorum: state.has_quorum() }]);
-        Ok((devnet, Self { cluster: cluster.into(), network, state: state.into(), quorum_changes, _ports: ports }))
+        let wrong_clocks = workload.impairments.iter().filter(|impairment| impairment.clock_offset_ms != 0);
+        let wrong_clock_banks = wrong_clocks.flat_map(|impairment| impairment.banks.clone()).collect();
+        let (cluster, state) = (cluster.into(), state.into());
+        Ok((devnet, Self { cluster, network, state, quorum_changes, wrong_clock_banks, _ports: ports }))
     }
 
-    /// Waits until every process of the banks that order honestly is ready.
+    /// Waits until every process of the banks that order honestly is ready, except workers with a wrong clock.
     pub async fn wait_until_ready(&self, devnet: &Devnet) -> Result<()> {
         let _progress = start_progress("Waiting for the banks", None);
         let byzantine = self.state.lock().byzantine.clone();
@@ -111,7 +116,10 @@ impl LocalBanks {
         septet_process::wait_until_ready(
             &devnet.banks,
             READINESS_TIMEOUT,
-            |process| !byzantine.contains(&process.bank),
+            |process| {
+                let has_wrong_clock = process.role == Role::Worker && self.wrong_clock_banks.contains(&process.bank);
+                !byzantine.contains(&process.bank) && !has_wrong_clock
+            },
             check_alive,
         )
         .await

@@ -46,7 +46,6 @@ impl FromIterator<Option<u64>> for Percentiles {
 struct Outcome {
     /// A real wallet's last payment can arrive after the last phase, and counts as arriving at its end.
     arrival_us: u64,
-    unclamped_arrival_us: u64,
     latency_us: Option<u64>,
     source: ProofSource,
     /// The bank of the first submission. `None` for a real wallet.
@@ -67,7 +66,7 @@ impl Outcomes {
         for history in histories {
             outcomes.add_history(history, workload);
         }
-        outcomes.payments.sort_unstable_by_key(|outcome| outcome.unclamped_arrival_us);
+        outcomes.payments.sort_unstable_by_key(|outcome| outcome.arrival_us);
         outcomes.certificate_times_us.sort_unstable();
         outcomes.refusal_times_us.sort_unstable();
         outcomes
@@ -88,7 +87,6 @@ impl Outcomes {
             let latency_us = certificate_us.map(|time_us| time_us - arrival_us);
             self.payments.push(Outcome {
                 arrival_us: arrival_us.min(duration_us - 1),
-                unclamped_arrival_us: arrival_us,
                 latency_us,
                 source: group[0].source,
                 entry_bank: group[0].submissions.first().and_then(|submission| submission.bank),
@@ -135,23 +133,18 @@ impl Outcomes {
         last_arrival_us.max(self.certificate_times_us.last().copied()).unwrap_or(0)
     }
 
-    /// Returns the longest interval without a new certificate between the first arrival and [`Self::get_last_time_us`].
+    /// Returns the longest interval without a new certificate between the first arrival and the last arrival or certificate.
     ///
-    /// The idle time before a payment that arrives after the last phase is not a gap.
+    /// It omits the real wallets, whose last `pay` returns after the load has ended.
     pub fn find_max_commit_gap_us(&self) -> u64 {
-        let mut previous_us = self.payments.first().map_or(0, |outcome| outcome.arrival_us);
-        let mut payments = self.payments.iter().peekable();
-        let times_us = self.certificate_times_us.iter().copied().chain([self.get_last_time_us()]);
-        let gaps_us = times_us.filter_map(|time_us| {
-            let start_us = std::mem::replace(&mut previous_us, time_us);
-            let is_certified = |outcome: &&Outcome| {
-                outcome.latency_us.is_some_and(|latency_us| outcome.unclamped_arrival_us + latency_us <= start_us)
-            };
-            while payments.next_if(is_certified).is_some() {}
-            let late_payment = payments.peek().filter(|oldest| oldest.unclamped_arrival_us > oldest.arrival_us);
-            time_us.checked_sub(late_payment.map_or(start_us, |oldest| oldest.unclamped_arrival_us.max(start_us)))
-        });
-        gaps_us.max().unwrap_or(0)
+        let payments = self.payments.iter().filter(|outcome| outcome.entry_bank.is_some());
+        let certificate_times_us =
+            payments.clone().filter_map(|outcome| Some(outcome.arrival_us + outcome.latency_us?));
+        let mut arrival_times_us = payments.map(|outcome| outcome.arrival_us);
+        let mut times_us =
+            arrival_times_us.next().into_iter().chain(certificate_times_us).sorted_unstable().collect_vec();
+        times_us.extend(arrival_times_us.next_back().max(times_us.last().copied()));
+        times_us.array_windows().map(|[earlier_us, later_us]| later_us - earlier_us).max().unwrap_or(0)
     }
 }
 

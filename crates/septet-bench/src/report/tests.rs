@@ -15,7 +15,7 @@ fn create_record(kind: PaymentKind, arrival_ms: u64, latency_ms: Option<u64>) ->
         plaintext: EscrowPlaintext { sender: AccountId(1.into()), recipient: AccountId(2.into()), amount: Amount(3) },
         nullifiers: [Nullifier(4.into()); 2],
         submissions: vec![Submission {
-            bank: None,
+            bank: Some(BankId::ALL[0]),
             body_hash: Digest::default(),
             sent_us: arrival_us + 500,
             received_us: arrival_us + latency_ms.unwrap_or(0) * 1_000,
@@ -64,9 +64,11 @@ fn measures_a_commit_gap_that_lasts_until_the_last_arrival() {
 }
 
 #[test]
-fn counts_no_commit_gap_while_the_ledger_is_idle_after_the_last_phase() {
-    let payments = [(19_900, Some(100)), (21_500, Some(200)), (19_950, None)];
-    let records = payments.map(|(arrival_ms, latency_ms)| create_record(PaymentKind::Valid, arrival_ms, latency_ms));
-    assert_eq!(create_report(records[..2].to_vec()).max_commit_gap_ms, 200.0);
-    assert_eq!(create_report(records.to_vec()).max_commit_gap_ms, 1_700.0);
+fn counts_no_commit_gap_while_a_real_wallet_finishes_after_the_last_phase() {
+    let payments = [(19_900, Some(100)), (19_990, Some(1_200))];
+    let mut records =
+        payments.map(|(arrival_ms, latency_ms)| create_record(PaymentKind::Valid, arrival_ms, latency_ms));
+    assert_eq!(create_report(records.to_vec()).max_commit_gap_ms, 1_190.0);
+    records[1].submissions[0].bank = None;
+    assert_eq!(create_report(records.to_vec()).max_commit_gap_ms, 100.0);
 }

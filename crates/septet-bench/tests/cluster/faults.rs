@@ -4,6 +4,7 @@ use crate::harness::{BANKS, create_deadline, create_workload, run_workload, star
 use septet_bench::{
     history::{PaymentKind, Response},
     retry::retry_until,
+    workload::Impairment,
 };
 use septet_crypto::Amount;
 use septet_ledger::Role;
@@ -128,4 +129,13 @@ async fn catches_up_under_load() {
     let is_finished = || has_caught_up.get();
     tokio::join!(send_load(&is_finished), wait_for_catch_up);
     run.check_history().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn settles_payments_with_two_wrong_clocks() {
+    let mut workload = create_workload(3, 100, &[]);
+    workload.impairments = [(BANKS[0], 5_000), (BANKS[1], -60_000)]
+        .map(|(bank, clock_offset_ms)| Impairment { banks: vec![bank], clock_offset_ms, sync_delay_ms: 0 })
+        .into();
+    assert_eq!(run_workload(workload).await.total.deadline_miss_count, 0);
 }
