@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use septet_crypto::{Digest, OrderId};
 use septet_ledger::view::{
-    CertifiedKeyState, FindAccounts, GetCommitteeChanges, GetEntries, GetKeyState, GetOrder, GetStatus,
+    CertifiedKeyState, FindRegistrations, GetCommitteeChanges, GetEntries, GetKeyState, GetOrder, GetStatus,
     ListResolutions, MAX_QUERY_ITEMS, ProvenEntries, ProvenEntry, ReferenceError, ResolveReferences, TypedQuery,
 };
 use septet_ledger::{
@@ -26,6 +26,15 @@ pub trait LedgerSource: Send + Sync {
 impl LedgerSource for ValidatorClient {
     async fn query<Q: TypedQuery + Send>(&self, query: Q) -> Result<Q::Output> {
         Ok(self.run_query(query, QUERY_TIMEOUT).await?)
+    }
+}
+
+/// A validator that tells no other bank what it is asked, and so fails if it lacks the history.
+pub struct PrivateLedger<'a>(pub &'a ValidatorClient);
+
+impl LedgerSource for PrivateLedger<'_> {
+    async fn query<Q: TypedQuery + Send>(&self, query: Q) -> Result<Q::Output> {
+        Ok(self.0.run_private_query(query, QUERY_TIMEOUT).await?)
     }
 }
 
@@ -54,7 +63,7 @@ pub async fn resolve_targets(
             let result = match label {
                 TargetLabel::Payment(_) => payments.next().map(|result| Ok(result?)),
                 TargetLabel::Account(_) => {
-                    accounts.next().map(|status| Ok(status.registration.ok_or(TargetError::NotRegistered)?.1))
+                    accounts.next().map(|registration| Ok(registration.ok_or(TargetError::NotRegistered)?.1))
                 }
             };
             let result = result.context("the validator's answer has too few items")?;
@@ -64,7 +73,7 @@ pub async fn resolve_targets(
     Ok(targets)
 }
 
-fn split_labels(labels: &[TargetLabel]) -> (ResolveReferences, FindAccounts) {
+fn split_labels(labels: &[TargetLabel]) -> (ResolveReferences, FindRegistrations) {
     let (mut references, mut accounts) = (Vec::new(), Vec::new());
     for label in labels {
         match *label {
@@ -72,7 +81,7 @@ fn split_labels(labels: &[TargetLabel]) -> (ResolveReferences, FindAccounts) {
             TargetLabel::Account(account) => accounts.push(account),
         }
     }
-    (ResolveReferences(references), FindAccounts(accounts))
+    (ResolveReferences(references), FindRegistrations(accounts))
 }
 
 /// Fetches the entries of one chunk's `labels`, which are all of one kind.
@@ -80,7 +89,7 @@ pub(crate) async fn fetch_target_entries(ledger: &impl LedgerSource, labels: &[T
     let (references, accounts) = split_labels(labels);
     let mut sequences: Vec<_> = references.0.iter().map(|reference| reference.sequence).collect();
     if !accounts.0.is_empty() {
-        sequences.extend(ledger.query(accounts).await?.iter().filter_map(|status| Some(status.registration?.0)));
+        sequences.extend(ledger.query(accounts).await?.iter().flatten().map(|(sequence, _)| sequence));
     }
     fetch_entries(ledger, sequences).await
 }

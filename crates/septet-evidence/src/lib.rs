@@ -20,8 +20,8 @@ pub use bundle::{BundleHeader, BundleReport, ChunkEvidence, open_bundle, verify_
 pub use chunk::is_target_of;
 pub use collector::{Collector, Event, Recipient};
 pub use ledger_source::{
-    LedgerSource, TargetError, fetch_key_state, fetch_key_state_update, fetch_order_proof, fetch_resolutions,
-    resolve_targets, update_committees,
+    LedgerSource, PrivateLedger, TargetError, fetch_key_state, fetch_key_state_update, fetch_order_proof,
+    fetch_resolutions, resolve_targets, update_committees,
 };
 pub use order::{ApprovedKeys, VerifiedOrder};
 pub use row::{Row, format_time};

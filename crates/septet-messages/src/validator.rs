@@ -66,7 +66,7 @@ impl Protocol for ValidatorProtocol {
                 ResponseLimit { max_size: if is_small { 1 << 16 } else { Self::MAX_MESSAGE_SIZE }, prefix }
             }
             // Only the own bank's validator gets these.
-            Request::GetResults { .. } | Request::Query(_) | Request::WalletQueries(_) => {
+            Request::GetResults { .. } | Request::Query(_) | Request::PrivateQuery(_) | Request::WalletQueries(_) => {
                 ResponseLimit::from_size(Self::MAX_MESSAGE_SIZE)
             }
         }
@@ -88,6 +88,8 @@ pub enum Request {
         worker_index: Option<u32>,
     },
     /// The own bank: any query. Other validators: the queries of state transfer.
+    ///
+    /// A validator that lacks the history for a console's or a custodian's query asks its peers for the entries.
     Query(Box<Query>),
     /// The own bank's workers: public queries.
     WalletQueries(#[borsh(deserialize_with = "deserialize_bounded_list::<MAX_REQUEST_ITEMS, _>")] Vec<Query>),
@@ -113,6 +115,8 @@ pub enum Request {
     SubmitAcknowledgements(
         #[borsh(deserialize_with = "deserialize_bounded_list::<MAX_REQUEST_ITEMS, _>")] Vec<BatchAcknowledgement>,
     ),
+    /// The own bank: any query, of which no other bank may learn.
+    PrivateQuery(Box<Query>),
 }
 
 /// A validator's response.
@@ -122,7 +126,7 @@ pub enum Response {
     Done,
     /// Answers [`Request::GetResults`]; `None` after [`RESULTS_POLL_TIMEOUT`].
     Results(Option<Box<CertifiedResults>>),
-    /// Answers [`Request::Query`].
+    /// Answers [`Request::Query`] and [`Request::PrivateQuery`].
     Query(Result<QueryResult, QueryError>),
     /// Answers [`Request::WalletQueries`], in order.
     WalletQueries(
@@ -281,7 +285,20 @@ impl ValidatorClient {
 
     /// The untyped form of [`Self::run_query`].
     pub async fn send_query(&self, query: Query, timeout: Duration) -> Result<QueryResult, ValidatorError> {
-        match self.call(Request::Query(Box::new(query)), timeout).await? {
+        self.call_with_query(Request::Query(Box::new(query)), timeout).await
+    }
+
+    /// Calls [`Request::PrivateQuery`].
+    pub async fn run_private_query<Q: TypedQuery>(
+        &self,
+        query: Q,
+        timeout: Duration,
+    ) -> Result<Q::Output, ValidatorError> {
+        Ok(Q::extract_output(self.call_with_query(Request::PrivateQuery(Box::new(query.into())), timeout).await?)?)
+    }
+
+    async fn call_with_query(&self, request: Request, timeout: Duration) -> Result<QueryResult, ValidatorError> {
+        match self.call(request, timeout).await? {
             Response::Query(result) => Ok(result?),
             _ => Err(ValidatorError::Refused),
         }

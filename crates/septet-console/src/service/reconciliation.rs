@@ -74,7 +74,11 @@ impl Console {
             })?;
         let end_sequence = self.query_status().await?.certified_checkpoint.checkpoint.entry_count;
         while first_sequence < end_sequence {
-            let query = ListBankActions { bank: self.bank, first_sequence: Sequence(first_sequence) };
+            let query = ListBankActions {
+                bank: self.bank,
+                first_sequence: Sequence(first_sequence),
+                end_sequence: Sequence(end_sequence),
+            };
             let BankActionPage { actions, next_sequence } = self.query_ledger(query).await?;
             require!(
                 next_sequence.0 > first_sequence,

@@ -11,14 +11,16 @@ pub struct ListBankActions {
     pub bank: BankId,
     /// The first entry to examine.
     pub first_sequence: Sequence,
+    /// The entry after the last to examine. The certified ledger must have all before it.
+    pub end_sequence: Sequence,
 }
 
-/// The result of [`ListBankActions`].
+/// The result of [`ListBankActions`], which is the same at every honest bank.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BankActionPage {
     /// Every action of the bank from `first_sequence` to just before `next_sequence`.
     pub actions: Vec<(LedgerEntry, BankAction)>,
-    /// The first entry that was not examined. It equals `first_sequence` only past the end of the certified ledger.
+    /// The first entry that was not examined. It equals `first_sequence` only if none is left to examine.
     pub next_sequence: Sequence,
 }
 

@@ -98,7 +98,7 @@ pub enum ReferenceError {
     WrongChecksum,
 }
 
-/// Asks for the registration and the freezes of each account.
+/// Asks whether each account is registered, and for its freezes. It reads no history.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FindAccounts(pub Vec<AccountId>);
 
@@ -107,12 +107,13 @@ pub struct FindAccounts(pub Vec<AccountId>);
 pub struct AccountStatus {
     /// Whether the account can pay and take deposits.
     pub is_registered: bool,
-    /// The entry that registered the account, and the ephemeral key `R` of its identity record. An account of a test
-    /// network's base state has neither.
-    pub registration: Option<(Sequence, EscrowPoint)>,
     /// The active freezes that cover the account.
     pub freeze_order_ids: Vec<OrderId>,
 }
+
+/// Asks for the entry that registered each account, and the ephemeral key `R` of its identity record.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FindRegistrations(pub Vec<AccountId>);
 
 /// Asks for the committed orders in ledger order, up to [`MAX_QUERY_ITEMS`](super::MAX_QUERY_ITEMS) at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,9 +1,9 @@
 //! The queries of auditors, and of banks that catch up.
 
-use super::{AnswerError, MAX_QUERY_ITEMS, RESULT_SIZE_TARGET};
+use super::{AnswerError, CommittedOperation, MAX_QUERY_ITEMS, RESULT_SIZE_TARGET};
 use crate::{
-    CertificateError, CertifiedCheckpoint, CertifiedSnapshot, Checkpoint, CommitteeChain, CommitteeChange,
-    CommitteeEpoch, CommitteeSource, Height, LedgerEntry, Operation, Sequence, SnapshotId,
+    CertificateError, CertifiedCheckpoint, CertifiedSnapshot, Checkpoint, CommitCertificate, CommitteeChain,
+    CommitteeChange, CommitteeEpoch, CommitteeSource, Height, LedgerEntry, Operation, Sequence, SnapshotId,
     execution::{Block, LedgerState},
     merkle_log::compute_path_root,
 };
@@ -43,6 +43,12 @@ pub struct ProvenEntry {
 }
 
 impl ProvenEntry {
+    /// Returns the operation with its certificate. The path must lead to `certified_checkpoint`.
+    pub fn into_committed(self, certified_checkpoint: CertifiedCheckpoint) -> CommittedOperation {
+        let Self { entry, operation, path } = self;
+        CommittedOperation { operation, certificate: CommitCertificate { entry, path, certified_checkpoint } }
+    }
+
     /// Checks that the operation is under the ledger root of `checkpoint`.
     pub fn verify_inclusion(&self, checkpoint: &Checkpoint) -> Result<(), CertificateError> {
         let (actual, expected) = (self.entry.operation_hash, self.operation.compute_hash());

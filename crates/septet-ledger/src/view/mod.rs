@@ -126,6 +126,7 @@ define_queries! {
     GetSnapshotStatus -> SnapshotStatus,
     GetSnapshotPart -> Vec<u8>,
     GetCommitteeChanges -> Vec<CommitteeChange>,
+    FindRegistrations -> Vec<Option<(Sequence, EscrowPoint)>>,
 }
 
 impl Query {
@@ -135,6 +136,7 @@ impl Query {
             self,
             Self::GetBlocks(_)
                 | Self::GetEntries(_)
+                | Self::ListBankActions(_)
                 | Self::GetSnapshotStatus(_)
                 | Self::GetSnapshotPart(_)
                 | Self::GetCommitteeChanges(_)

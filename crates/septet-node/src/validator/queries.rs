@@ -5,12 +5,12 @@
 use std::time::Duration;
 
 use septet_crypto::{BANK_COUNT, BankId};
-use septet_ledger::view::{GetEntries, Query, QueryError, QueryResult, TypedQuery as _};
+use septet_ledger::view::{Query, QueryError, QueryResult};
 use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_store::Reader;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::{Services, transfer::fetch_dealings};
+use super::{Services, transfer::answer_from_peers};
 
 /// A query that has waited this long behind others for the archive fails, so that requests do not accumulate.
 const ARCHIVE_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -59,14 +59,20 @@ impl<E: Environment> QueryService<E> {
         }
         let archive_permits =
             if query.is_public() { &self.wallet_archive_permits } else { &self.own_bank_archive_permits };
-        let entries_query = if let Query::GetEntries(query) = &query { Some(query.clone()) } else { None };
-        let answer = self.answer_with_archive(&self.own_bank_permits, archive_permits, query).await;
-        if let (Err(QueryError::HistoryUnavailable), Some(query)) = (&answer, entries_query)
-            && let Some(entries) = fetch_dealings(&self.context, &self.services, self.reader.clone(), query).await
-        {
-            return Ok(GetEntries::wrap_output(entries));
+        self.answer_with_archive(&self.own_bank_permits, archive_permits, query).await
+    }
+
+    /// Like [`Self::answer_own_bank`], but the peers supply the entries that this bank cannot read.
+    pub async fn answer_own_bank_with_peers(&self, query: Query) -> Answer {
+        let may_lack_history = self.reader.has_gap() || self.reader.has_archived_history();
+        let copy = (may_lack_history && !matches!(query, Query::CheckPayments(_))).then(|| query.clone());
+        match (self.answer_own_bank(query).await, copy) {
+            (Err(QueryError::HistoryUnavailable), Some(query)) => {
+                let result = answer_from_peers(&self.context, &self.services, self.reader.clone(), query).await;
+                result.ok_or(QueryError::HistoryUnavailable)
+            }
+            (answer, _) => answer,
         }
-        answer
     }
 
     pub async fn answer_peer(&self, bank: BankId, query: Query) -> Answer {

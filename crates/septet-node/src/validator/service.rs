@@ -81,7 +81,12 @@ impl<E: Environment> LinkService<E> {
                 );
                 Response::Results(run_with_timeout(&self.context, RESULTS_POLL_TIMEOUT, results).await.map(Box::new))
             }
-            Request::Query(query) if is_own_bank => {
+            // A worker's public query is a wallet's, of which only the banks that the wallet asks may learn.
+            Request::Query(query) if is_own_bank && !(role == Role::Worker && query.is_public()) => {
+                progress.wait_until_readable().await;
+                Response::Query(self.queries.answer_own_bank_with_peers(*query).await)
+            }
+            Request::Query(query) | Request::PrivateQuery(query) if is_own_bank => {
                 progress.wait_until_readable().await;
                 Response::Query(self.queries.answer_own_bank(*query).await)
             }

@@ -80,10 +80,10 @@ impl Archiver {
         if !self.is_due(&tables, &segment)? {
             return Ok(false);
         }
-        let VerifiedSegment { object, position, upper_nodes } = read_segment(&tables, &position, &segment, &stable)?;
+        let VerifiedSegment { object, summary } = read_segment(&tables, &position, &segment, &stable)?;
         let hashes = hash_pages(&object);
         self.store_object(segment.format_name(&catalog.ledger_id), object.into())?;
-        catalog.append_segment(position, &hashes, &upper_nodes).inspect_err(|error| tables.record_failure(error))?;
+        catalog.append_segment(summary, &hashes).inspect_err(|error| tables.record_failure(error))?;
         self.discard_archived_bytes(&tables)?;
         Ok(true)
     }

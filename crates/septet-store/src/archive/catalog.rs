@@ -1,4 +1,5 @@
-//! What stays on the local disk for the archived segments: their boundaries, page hashes and upper Merkle nodes.
+//! What stays on the local disk for the archived segments: their boundaries, page hashes, upper Merkle nodes and
+//! control entries.
 
 use super::{
     PerStream,
@@ -8,13 +9,16 @@ use crate::{
     disk::Directory,
     error::{Result, StoreError},
     frame::{encode_frame, read_frame_file},
-    record_array::RecordArray,
+    record_array::{Record, RecordArray},
     streams::{MerkleLog, count_deletable_bytes},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use septet_crypto::{Digest, LedgerId};
-use septet_ledger::merkle_log::{Frontier, count_nodes, get_post_order_index};
+use septet_ledger::{
+    Sequence,
+    merkle_log::{Frontier, count_nodes, get_post_order_index},
+};
 use std::{
     io,
     ops::Range,
@@ -36,6 +40,18 @@ pub(super) struct Position {
     pub block_hash: Digest,
     /// By [`MerkleLog`].
     pub frontiers: [Frontier; 2],
+    /// Number of entries that are no payments.
+    pub control_entry_count: u64,
+}
+
+/// What the catalog keeps of one verified segment.
+pub(super) struct SegmentSummary {
+    /// The position after the segment.
+    pub position: Position,
+    /// The nodes from [`MIN_UPPER_LEVEL`] up that it completes, by [`MerkleLog`].
+    pub upper_nodes: [Vec<Digest>; 2],
+    /// Its entries that are no payments.
+    pub control_entries: Vec<Sequence>,
 }
 
 pub(super) struct Catalog {
@@ -50,6 +66,12 @@ pub(super) struct Catalog {
     pub page_hashes: RecordArray<Digest>,
     /// By [`MerkleLog`], in post-order.
     upper_nodes: [RecordArray<Digest>; 2],
+    /// The entries that are no payments, in ascending order.
+    control_entries: RecordArray<Sequence>,
+}
+
+impl Record for Sequence {
+    const SIZE: usize = 8;
 }
 
 impl Catalog {
@@ -64,6 +86,7 @@ impl Catalog {
             boundary: Boundary::default(),
             block_hash: ledger_id.0,
             frontiers: Default::default(),
+            control_entry_count: 0,
         });
         let catalog = Self {
             directory: directory.clone(),
@@ -75,10 +98,12 @@ impl Catalog {
                 RecordArray::open(directory, "archive-ledger-nodes")?,
                 RecordArray::open(directory, "archive-history-nodes")?,
             ],
+            control_entries: RecordArray::open(directory, "archive-control-entries")?,
             position: RwLock::new(Arc::new(position.clone())),
         };
         catalog.boundaries.truncate(position.segment_count)?;
         catalog.page_hashes.truncate(position.boundary.page_count)?;
+        catalog.control_entries.truncate(position.control_entry_count)?;
         for (array, frontier) in catalog.upper_nodes.iter().zip(&position.frontiers) {
             array.truncate(count_nodes(frontier.get_leaf_count() >> MIN_UPPER_LEVEL))?;
         }
@@ -93,14 +118,17 @@ impl Catalog {
         count_deletable_bytes(stream_index, self.archived_sizes[stream_index].load(Ordering::SeqCst))
     }
 
-    /// Durably adds the segment that ends at `position`, and directs its reads to the archive.
-    pub fn append_segment(&self, position: Position, hashes: &[Digest], upper_nodes: &[Vec<Digest>; 2]) -> Result<()> {
+    /// Durably adds the segment that has `summary` and the page `hashes`, and directs its reads to the archive.
+    pub fn append_segment(&self, summary: SegmentSummary, hashes: &[Digest]) -> Result<()> {
+        let SegmentSummary { position, upper_nodes, control_entries } = summary;
         // The file exists before any boundary, so that its loss is not taken for an empty archive.
         if self.boundaries.len() == 0 {
             self.directory.replace_file(FILE_NAME, &encode_frame(&*self.get_position()))?;
         }
         self.boundaries.append(&[position.boundary])?;
         self.boundaries.file.sync_data()?;
+        self.control_entries.append(&control_entries)?;
+        self.control_entries.file.sync_data()?;
         for (array, records) in
             self.upper_nodes.iter().zip(upper_nodes.iter().map(Vec::as_slice)).chain([(&self.page_hashes, hashes)])
         {
@@ -124,6 +152,19 @@ impl Catalog {
         find_first(0..self.get_position().segment_count, |index| {
             Ok(self.boundaries.read_record(index)?.stream_sizes[stream_index] > offset)
         })
+    }
+
+    /// Returns up to `max_count` archived entries within `sequences` that are no payments, and the end of the archived
+    /// part of `sequences`.
+    pub fn list_control_entries(&self, sequences: Range<u64>, max_count: usize) -> Result<(Vec<Sequence>, u64)> {
+        let position = self.get_position();
+        let count = position.control_entry_count;
+        let first_index =
+            find_first(0..count, |index| Ok(self.control_entries.read_record(index)?.0 >= sequences.start))?;
+        let mut entries = self.control_entries.read_records(first_index..count.min(first_index + max_count as u64))?;
+        entries.retain(|sequence| sequence.0 < sequences.end);
+        let archived_count = position.frontiers[MerkleLog::Ledger as usize].get_leaf_count();
+        Ok((entries, archived_count.clamp(sequences.start, sequences.end)))
     }
 
     /// Returns the local copy of an archived node, if there is an intact one.

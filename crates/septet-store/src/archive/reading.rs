@@ -10,6 +10,7 @@ use bytes::Bytes;
 use lru::LruCache;
 use parking_lot::Mutex;
 use septet_crypto::Digest;
+use septet_ledger::Sequence;
 use std::{
     io,
     num::NonZeroUsize,
@@ -70,6 +71,13 @@ impl Archive {
     /// Returns the local copy of an archived node of a Merkle log, if there is one.
     pub fn find_node(&self, log: MerkleLog, level: u32, index: u64) -> Option<Digest> {
         self.catalog.find_node(log, level, index)
+    }
+
+    /// Returns the first `max_count` entries that are no payments in a prefix of `sequences`, and the end of that prefix.
+    ///
+    /// The prefix is the archived part, or empty if the local list is damaged. The entry records tell the rest.
+    pub fn list_control_entries(&self, sequences: Range<u64>, max_count: usize) -> (Vec<Sequence>, u64) {
+        self.catalog.list_control_entries(sequences.clone(), max_count).unwrap_or((Vec::new(), sequences.start))
     }
 
     /// Fills `buffer` from the archived `offset` of stream `stream_index`, or returns `None` if it cannot at present.

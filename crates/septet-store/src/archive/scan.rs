@@ -57,7 +57,7 @@ impl Archiver {
         let Some(segment) = plan_segment(tables, position, &stable, self.options.segment_size)? else {
             return Ok(None);
         };
-        Ok(Some(read_segment(tables, position, &segment, &stable)?.position))
+        Ok(Some(read_segment(tables, position, &segment, &stable)?.summary.position))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::{
     Damage,
-    catalog::{MIN_UPPER_LEVEL, Position, find_first},
+    catalog::{MIN_UPPER_LEVEL, Position, SegmentSummary, find_first},
     segment::Segment,
 };
 use crate::{
@@ -23,10 +23,7 @@ use std::ops::Range;
 
 pub(super) struct VerifiedSegment {
     pub object: Vec<u8>,
-    /// The position after the segment.
-    pub position: Position,
-    /// The nodes from [`MIN_UPPER_LEVEL`] up that it completes, by [`MerkleLog`].
-    pub upper_nodes: [Vec<Digest>; 2],
+    pub summary: SegmentSummary,
 }
 
 /// Returns the newest certified checkpoint below which no stream is ever written again, nor read by a restart.
@@ -64,8 +61,8 @@ pub(super) fn read_segment(
         for (file, (_, range)) in tables.list_files().zip(segment.list_ranges()) {
             object.extend(file.read_bytes(range.start, (range.end - range.start) as usize)?);
         }
-        let (position, upper_nodes) = Verifier { tables, segment, object: &object }.verify_segment(position, stable)?;
-        Ok(VerifiedSegment { object, position, upper_nodes })
+        let summary = Verifier { tables, segment, object: &object }.verify_segment(position, stable)?;
+        Ok(VerifiedSegment { object, summary })
     };
     read_and_verify().inspect_err(|_| tables.archive.report_damage(Damage::Local(segment.list_ranges())))
 }
@@ -77,13 +74,14 @@ struct Verifier<'a> {
 }
 
 impl Verifier<'_> {
-    fn verify_segment(&self, start: &Position, stable: &Checkpoint) -> Result<(Position, [Vec<Digest>; 2])> {
+    fn verify_segment(&self, start: &Position, stable: &Checkpoint) -> Result<SegmentSummary> {
         let mut position =
             Position { segment_count: start.segment_count + 1, boundary: self.segment.end, ..start.clone() };
         let block_hashes = self.hash_blocks(start.block_hash)?;
         position.block_hash = block_hashes.last().copied().unwrap_or(start.block_hash);
         let [ledger, history] = &mut position.frontiers;
-        let entry_hashes = self.hash_entries(ledger.get_leaf_count())?;
+        let (entry_hashes, control_entries) = self.hash_entries(ledger.get_leaf_count())?;
+        position.control_entry_count += control_entries.len() as u64;
         let upper_nodes = [
             self.verify_log(MerkleLog::Ledger, ledger, &entry_hashes, stable.entry_count, stable.ledger_root)?,
             self.verify_log(MerkleLog::History, history, &block_hashes, stable.height.0, stable.history_root)?,
@@ -91,7 +89,7 @@ impl Verifier<'_> {
         // Notes and tiles follow from the bodies, and wallets verify them. They have only their checksums checked.
         self.decode_records::<NoteRecord>(NOTES_INDEX)?;
         (FIRST_TILES_INDEX..STREAM_COUNT).try_for_each(|index| self.decode_records::<Digest>(index).map(drop))?;
-        Ok((position, upper_nodes))
+        Ok(SegmentSummary { position, upper_nodes, control_entries })
     }
 
     fn hash_blocks(&self, mut block_hash: Digest) -> Result<Vec<Digest>> {
@@ -107,12 +105,16 @@ impl Verifier<'_> {
         records.into_iter().filter(|record| record.checkpoint.height > Height::ZERO).map(hash_block).collect()
     }
 
-    fn hash_entries(&self, first_sequence: u64) -> Result<Vec<Digest>> {
-        let hash_entry = |(record, sequence): (EntryRecord, u64)| {
+    /// Returns the hashes of all entries, and those entries that are no payments.
+    fn hash_entries(&self, first_sequence: u64) -> Result<(Vec<Digest>, Vec<Sequence>)> {
+        let (mut hashes, mut control_entries) = (Vec::new(), Vec::new());
+        for (record, sequence) in self.decode_records::<EntryRecord>(ENTRIES_INDEX)?.iter().zip(first_sequence..) {
             let body = self.get_log_bytes(record.get_body_range())?;
-            Ok(self.tables.decode_body(Sequence(sequence), &record, body)?.entry.compute_hash())
-        };
-        self.decode_records(ENTRIES_INDEX)?.into_iter().zip(first_sequence..).map(hash_entry).collect()
+            let stored = self.tables.decode_body(Sequence(sequence), record, body)?;
+            hashes.push(stored.entry.compute_hash());
+            control_entries.extend((!matches!(stored.operation, Operation::Payment(_))).then_some(Sequence(sequence)));
+        }
+        Ok((hashes, control_entries))
     }
 
     /// Appends `leaves` to `frontier`, checks them against the `root` of `leaf_count` leaves and the segment's

@@ -1,73 +1,76 @@
 //! Finds one bank's actions, or a ceremony's entries, without reading the bodies of payments.
+//!
+//! A page depends only on the ledger and on the query, not on what is archived, so banks can compare their answers.
 
-use super::view::{Answer, CertifiedView, ReadResult};
+use super::view::{Answer, CertifiedView, ReadResult, require_certified};
+use crate::{archive::map_reads, tables::StoredEntry};
 use septet_ledger::{
-    BankAction, LedgerEntry, Operation, Sequence, SignedAction,
-    view::{BankActionPage, CeremonyPage, ListBankActions, ListCeremonyEntries, RESULT_SIZE_TARGET},
+    BankAction, Operation, Sequence, SignedAction,
+    view::{BankActionPage, CeremonyPage, ListBankActions, ListCeremonyEntries},
 };
+use std::ops::Range;
 
-/// One query reads 2 MiB of entry records.
-const MAX_SCANNED_ENTRIES: u64 = 1 << 16;
-/// Bounds the separate disk reads of one query.
+/// One page reads at most 144 MiB of entry records.
+const MAX_SCANNED_ENTRIES: u64 = 1 << 22;
+const ENTRIES_PER_READ: u64 = 1 << 16;
+/// Bounds the separate reads of one page.
 const MAX_READ_BODIES: usize = 1024;
 /// Every other operation creates at most one note.
 const NOTES_PER_PAYMENT: u64 = 2;
 
-/// Calls `visit` for each entry of one page that may be no payment, and returns the first sequence number after the page.
-fn scan_page(
-    view: &CertifiedView,
-    first_sequence: Sequence,
-    mut visit: impl FnMut(LedgerEntry, Operation),
-) -> ReadResult<Sequence> {
-    let mut next_sequence = first_sequence;
-    let start = first_sequence.0;
-    let end = view.state.checkpoint.entry_count.min(start.saturating_add(MAX_SCANNED_ENTRIES));
-    if start >= end {
-        return Ok(next_sequence);
-    }
-    let records = view.tables.entries.read_records(start..end)?;
-    let mut body_count = 0;
-    let mut byte_count = 0;
-    for (index, record) in records.iter().enumerate() {
-        let note_count = records.get(index + 1).map(|next| next.first_note_position - record.first_note_position);
-        if note_count != Some(NOTES_PER_PAYMENT) {
-            let stored = view.tables.read_body(next_sequence, record)?;
-            visit(stored.entry, stored.operation);
-            body_count += 1;
-            byte_count += record.body_size as usize;
+impl CertifiedView {
+    /// Returns the entries of the first page of `sequences` that are no payments, and the end of that page.
+    fn read_control_page(&self, sequences: Range<u64>) -> ReadResult<(Vec<StoredEntry>, Sequence)> {
+        let end = sequences.end.clamp(sequences.start, sequences.start.saturating_add(MAX_SCANNED_ENTRIES));
+        let (mut control_sequences, mut start) =
+            self.tables.archive.list_control_entries(sequences.start..end, MAX_READ_BODIES + 1);
+        while start < end && control_sequences.len() <= MAX_READ_BODIES {
+            control_sequences.extend(self.scan_control_entries(start..end.min(start + ENTRIES_PER_READ))?);
+            start += ENTRIES_PER_READ;
         }
-        next_sequence = Sequence(next_sequence.0 + 1);
-        if body_count == MAX_READ_BODIES || byte_count >= RESULT_SIZE_TARGET {
-            break;
-        }
+        let read_record =
+            |&sequence: &Sequence| self.tables.entries.read_record(sequence.0).map(|record| (sequence, record));
+        let entries =
+            self.read_bodies(map_reads(control_sequences.iter().take(MAX_READ_BODIES).collect(), read_record)?)?;
+        let next_sequence = control_sequences.get(entries.len()).copied().unwrap_or(Sequence(end));
+        Ok((entries, next_sequence))
     }
-    Ok(next_sequence)
+
+    /// Returns those of the certified `sequences` whose records show that they are no payments.
+    fn scan_control_entries(&self, sequences: Range<u64>) -> ReadResult<Vec<Sequence>> {
+        let checkpoint = &self.state.checkpoint;
+        let records =
+            self.tables.entries.read_records(sequences.start..checkpoint.entry_count.min(sequences.end + 1))?;
+        let end_positions = records.iter().skip(1).map(|next| next.first_note_position).chain([checkpoint.note_count]);
+        let note_counts = records.iter().zip(end_positions).map(|(record, end)| end - record.first_note_position);
+        let entries = sequences.map(Sequence).zip(note_counts);
+        Ok(entries.filter(|&(_, note_count)| note_count != NOTES_PER_PAYMENT).map(|(sequence, _)| sequence).collect())
+    }
 }
 
 impl Answer for ListBankActions {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<BankActionPage> {
-        let mut actions = Vec::new();
-        let next_sequence = scan_page(view, self.first_sequence, |entry, operation| {
-            if let Operation::Bank(signed_action) = operation
-                && signed_action.bank == self.bank
-            {
-                actions.push((entry, signed_action.action));
-            }
-        })?;
-        Ok(BankActionPage { actions, next_sequence })
+        require_certified(self.end_sequence.0 <= view.state.checkpoint.entry_count)?;
+        let (entries, next_sequence) = view.read_control_page(self.first_sequence.0..self.end_sequence.0)?;
+        let select_action = |stored: StoredEntry| match stored.operation {
+            Operation::Bank(SignedAction { bank, action, .. }) if bank == self.bank => Some((stored.entry, action)),
+            _ => None,
+        };
+        Ok(BankActionPage { actions: entries.into_iter().filter_map(select_action).collect(), next_sequence })
     }
 }
 
 impl Answer for ListCeremonyEntries {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<CeremonyPage> {
-        let mut entries = Vec::new();
-        let next_sequence = scan_page(view, self.first_sequence, |entry, operation| {
-            if let Operation::Resolution(_)
-            | Operation::Bank(SignedAction { action: BankAction::PostCeremonyPart(_), .. }) = operation
-            {
-                entries.push((entry, operation));
-            }
-        })?;
-        Ok(CeremonyPage { entries, next_sequence })
+        let (entries, next_sequence) =
+            view.read_control_page(self.first_sequence.0..view.state.checkpoint.entry_count)?;
+        let entries = entries.into_iter().map(|stored| (stored.entry, stored.operation)).filter(|(_, operation)| {
+            matches!(
+                operation,
+                Operation::Resolution(_)
+                    | Operation::Bank(SignedAction { action: BankAction::PostCeremonyPart(_), .. })
+            )
+        });
+        Ok(CeremonyPage { entries: entries.collect(), next_sequence })
     }
 }

@@ -9,9 +9,9 @@ use septet_ledger::{
     execution::{IndexKey, KeyOrigin},
     view::{
         AccountStatus, CertifiedKeyState, CheckPayments, CommittedOperation, CommittedOrder, FindAccounts,
-        FindOperations, GetCircuitHistory, GetCourtKeys, GetIssuance, GetKeyState, GetOrder, GetRules, GetStatus,
-        ListBlames, ListFreezes, ListOrders, ListResolutions, MAX_QUERY_ITEMS, OperationStatus, PaymentCheck,
-        PaymentProbe, ReferenceError, ResolveReferences,
+        FindOperations, FindRegistrations, GetCircuitHistory, GetCourtKeys, GetIssuance, GetKeyState, GetOrder,
+        GetRules, GetStatus, ListBlames, ListFreezes, ListOrders, ListResolutions, MAX_QUERY_ITEMS, OperationStatus,
+        PaymentCheck, PaymentProbe, ReferenceError, ResolveReferences,
     },
 };
 
@@ -48,10 +48,8 @@ impl Answer for FindOperations {
 
 impl Answer for GetOrder {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<Self::Output> {
-        let Some(summary) = view.state.orders.iter().rfind(|summary| summary.order_id == self.0) else {
-            return Ok(None);
-        };
-        let CommittedOperation { operation, certificate } = view.read_committed_operation(summary.sequence)?;
+        let Some(sequence) = view.find_order_sequence(self.0) else { return Ok(None) };
+        let CommittedOperation { operation, certificate } = view.read_committed_operation(sequence)?;
         let Operation::Order(order) = operation else { unreachable!("an order summary names the entry of an order") };
         Ok(Some(CommittedOrder { order, certificate }))
     }
@@ -75,14 +73,21 @@ impl Answer for FindAccounts {
         check_item_count(self.0.len())?;
         let origins = view.find_keys(self.0.iter().map(IndexKey::from_account))?;
         let coverage = view.state.freezes.find_coverage(&self.0.iter().copied().collect()).into_group_map();
-        map_reads(self.0.into_iter().zip(origins).collect(), |(account, origin)| {
-            let registration = match origin {
-                Some(KeyOrigin::Entry(sequence)) => view.read_registration(account, sequence)?,
-                _ => None,
-            };
-            let is_registered = registration.is_some() || origin == Some(KeyOrigin::BaseState);
-            let freeze_order_ids = coverage.get(&account).cloned().unwrap_or_default();
-            Ok(AccountStatus { is_registered, registration, freeze_order_ids })
+        let get_status = |(account, origin): (_, Option<_>)| AccountStatus {
+            is_registered: origin.is_some(),
+            freeze_order_ids: coverage.get(account).cloned().unwrap_or_default(),
+        };
+        Ok(self.0.iter().zip(origins).map(get_status).collect())
+    }
+}
+
+impl Answer for FindRegistrations {
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<Self::Output> {
+        check_item_count(self.0.len())?;
+        let origins = view.find_keys(self.0.iter().map(IndexKey::from_account))?;
+        map_reads(self.0.into_iter().zip(origins).collect(), |(account, origin)| match origin {
+            Some(KeyOrigin::Entry(sequence)) => view.read_registration(account, sequence),
+            _ => Ok(None),
         })
     }
 }
@@ -136,6 +141,10 @@ impl Answer for GetIssuance {
 }
 
 impl CertifiedView {
+    pub(super) fn find_order_sequence(&self, order_id: OrderId) -> Option<Sequence> {
+        self.state.orders.iter().rfind(|summary| summary.order_id == order_id).map(|summary| summary.sequence)
+    }
+
     /// Checks the nullifiers first, so that a committed payment is recognized after its anchor has expired.
     fn check_payment(&self, probe: &PaymentProbe, origins: [Option<KeyOrigin>; 2]) -> ReadResult<PaymentCheck> {
         if origins == [None, None] {
@@ -157,9 +166,9 @@ impl CertifiedView {
         if !self.is_certified(reference.sequence) {
             return Ok(Err(ReferenceError::UnknownSequence));
         }
-        let stored = self.tables.read_entry(reference.sequence)?;
-        Ok(match stored.operation {
-            Operation::Payment(body) if stored.entry.to_reference() == reference => Ok(body.escrow.ephemeral_key),
+        let (entry, operation) = self.read_operation(reference.sequence)?;
+        Ok(match operation {
+            Operation::Payment(body) if entry.to_reference() == reference => Ok(body.escrow.ephemeral_key),
             Operation::Payment(_) => Err(ReferenceError::WrongChecksum),
             _ => Err(ReferenceError::NotPayment),
         })
@@ -167,7 +176,7 @@ impl CertifiedView {
 
     /// Compares the whole account id, so that a collision of index keys cannot name another customer.
     fn read_registration(&self, account: AccountId, sequence: Sequence) -> ReadResult<Option<(Sequence, EscrowPoint)>> {
-        let operation = self.tables.read_entry(sequence)?.operation;
+        let (_, operation) = self.read_operation(sequence)?;
         let Operation::Bank(SignedAction { bank, action: BankAction::Register(registration), .. }) = operation else {
             return Ok(None);
         };

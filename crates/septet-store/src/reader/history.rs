@@ -121,7 +121,8 @@ fn read_chunk_records(tables: &Tables, mut heights: Range<u64>) -> ReadResult<Ve
 }
 
 impl CertifiedView {
-    fn read_bodies(&self, mut records: Vec<(Sequence, EntryRecord)>) -> ReadResult<Vec<StoredEntry>> {
+    /// Returns the first of the entries of `records`, up to the one that reaches [`RESULT_SIZE_TARGET`].
+    pub(super) fn read_bodies(&self, mut records: Vec<(Sequence, EntryRecord)>) -> ReadResult<Vec<StoredEntry>> {
         truncate_to_result_size(&mut records, |(_, record)| record.body_size.into());
         let groups = records.chunk_by(|(_, left), (_, right)| {
             right

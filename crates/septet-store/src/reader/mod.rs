@@ -2,6 +2,7 @@
 
 mod actions;
 mod bank;
+mod fetched;
 mod history;
 mod index_repair;
 mod snapshots;
@@ -21,7 +22,10 @@ use septet_ledger::{
     execution::LedgerState,
     view::{GetBlocks, GetCommitteeChanges, Query, QueryError, QueryResult, TypedQuery},
 };
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+};
 use view::{CertifiedView, ReadError};
 
 /// The farthest that execution can be ahead of a certificate from which queries are then answered.
@@ -93,12 +97,17 @@ impl Reader {
             Query::GetCommitteeChanges(query) => {
                 Ok(GetCommitteeChanges::wrap_output(query.select_changes(&self.get_committees())))
             }
-            query => {
-                let view = self.0.certified.read().clone();
-                view.ok_or(QueryError::NotCertified)?.answer_query(query)
-            }
+            query => self.get_view()?.answer_query(query),
         };
-        result.map_err(|error| match error {
+        result.map_err(|error| self.convert_error(error))
+    }
+
+    fn get_view(&self) -> Result<Arc<CertifiedView>, QueryError> {
+        self.0.certified.read().clone().ok_or(QueryError::NotCertified)
+    }
+
+    fn convert_error(&self, error: ReadError) -> QueryError {
+        match error {
             ReadError::Query(error) => error,
             // Damage is marked, and a background task repairs it.
             ReadError::Store(
@@ -110,7 +119,7 @@ impl Reader {
                 self.get_tables().record_failure(&error);
                 QueryError::StorageFailure
             }
-        })
+        }
     }
 
     /// Returns whether [`Self::answer_from_archive`] can answer more than [`Self::answer`]. It does not block.
@@ -184,7 +193,8 @@ impl Reader {
         }
         let mut executed = self.0.executed.lock();
         let Some(state) = executed.advance_to(height) else { return Ok(()) };
-        let view = CertifiedView { tables: self.get_tables(), certified_checkpoint, state };
+        let view =
+            CertifiedView { tables: self.get_tables(), certified_checkpoint, state, fetched_entries: HashMap::new() };
         let _replaced = self.0.certified.write().replace(Arc::new(view));
         drop(executed);
         Ok(())

@@ -5,16 +5,19 @@
 use crate::{StoreError, streams::MerkleLog, tables::Tables};
 use septet_crypto::Digest;
 use septet_ledger::{
-    CertifiedCheckpoint, CommitCertificate, LedgerEntry, Sequence,
+    CertifiedCheckpoint, CommitCertificate, LedgerEntry, Operation, Sequence,
     execution::{IndexKey, KeyOrigin, LedgerIndex, LedgerState},
     view::{CommittedOperation, MAX_QUERY_ITEMS, Query, QueryError, QueryResult, TypedQuery},
 };
 use std::collections::HashMap;
 
+#[derive(Clone)]
 pub(super) struct CertifiedView {
     pub tables: std::sync::Arc<Tables>,
     pub certified_checkpoint: CertifiedCheckpoint,
     pub state: LedgerState,
+    /// Verified entries from other banks, which take the place of the stored ones.
+    pub fetched_entries: HashMap<Sequence, CommittedOperation>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +52,7 @@ impl CertifiedView {
             Query::GetKeyState(query) => self.wrap_answer(query),
             Query::ResolveReferences(query) => self.wrap_answer(query),
             Query::FindAccounts(query) => self.wrap_answer(query),
+            Query::FindRegistrations(query) => self.wrap_answer(query),
             Query::ListOrders(query) => self.wrap_answer(query),
             Query::ListFreezes(query) => self.wrap_answer(query),
             Query::ListResolutions(query) => self.wrap_answer(query),
@@ -91,7 +95,18 @@ impl CertifiedView {
         Ok(CommitCertificate { entry, path, certified_checkpoint: self.certified_checkpoint.clone() })
     }
 
+    pub fn read_operation(&self, sequence: Sequence) -> ReadResult<(LedgerEntry, Operation)> {
+        if let Some(CommittedOperation { operation, certificate }) = self.fetched_entries.get(&sequence) {
+            return Ok((certificate.entry, operation.clone()));
+        }
+        let stored = self.tables.read_entry(sequence)?;
+        Ok((stored.entry, stored.operation))
+    }
+
     pub fn read_committed_operation(&self, sequence: Sequence) -> ReadResult<CommittedOperation> {
+        if let Some(fetched) = self.fetched_entries.get(&sequence) {
+            return Ok(fetched.clone());
+        }
         let stored = self.tables.read_entry(sequence)?;
         Ok(CommittedOperation { operation: stored.operation, certificate: self.build_certificate(stored.entry)? })
     }

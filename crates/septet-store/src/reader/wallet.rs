@@ -190,7 +190,9 @@ impl Answer for GetWalletOperation {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<Option<CommittedOperation>> {
         // A payment is the largest wallet operation. The size check keeps a public query from reading a large order.
         let max_size = 1 + septet_ledger::PaymentBody::ENCODED_SIZE as u32;
-        if !view.is_certified(self.0) || view.tables.entries.read_record(self.0.0)?.body_size > max_size {
+        let is_fetched = view.fetched_entries.contains_key(&self.0);
+        if !view.is_certified(self.0) || !is_fetched && view.tables.entries.read_record(self.0.0)?.body_size > max_size
+        {
             return Ok(None);
         }
         let committed = view.read_committed_operation(self.0)?;

@@ -10,7 +10,7 @@ use crate::{
 use rayon::prelude::*;
 use septet_crypto::{BankId, Digest, Nullifier};
 use septet_ledger::{
-    CertifiedSnapshot, Height, Operation, Rejection, Role, Sequence, SnapshotId,
+    CertifiedSnapshot, Height, Operation, PaymentReference, Rejection, Role, Sequence, SnapshotId,
     execution::{Block, Outcome, PaymentProbe},
     view::*,
 };
@@ -204,6 +204,34 @@ fn executes_and_certifies_before_the_backfill_and_never_answers_from_the_gap() {
     fill_gap(&bank, &peer).unwrap();
     assert!(read_all_tables(&bank) == read_all_tables(&peer));
     assert!(read_streams(&bank.disk) == read_streams(&peer.disk));
+}
+
+#[test]
+fn answers_from_fetched_entries_before_the_backfill() {
+    let (peer, certified) = create_peer();
+    let reader = catch_up(TestBank::at_genesis(), &peer, &certified).unwrap().store.get_reader();
+    let accounts = vec![derive_account(0), derive_account(1)];
+    assert_eq!(reader.run_query(FindAccounts(accounts.clone())), Ok(peer.run_query(FindAccounts(accounts.clone()))));
+
+    let order_id = peer.run_query(ListOrders { first_index: 0 })[0].order_id;
+    let entries = peer.run_query(ListEntries { first_sequence: Sequence(0), max_count: 100 });
+    let mut references = Vec::from_iter(entries.iter().map(|(entry, _)| entry.to_reference()));
+    references.push(PaymentReference { sequence: Sequence(1_000), ..references[0] });
+    let queries: [Query; 5] = [
+        FindOperations(vec![order_id.0, Digest::default()]).into(),
+        FindRegistrations(accounts).into(),
+        GetOrder(order_id).into(),
+        GetWalletOperation(Sequence(6)).into(),
+        ResolveReferences(references).into(),
+    ];
+    for query in queries {
+        assert_eq!(reader.answer(query.clone()), Err(QueryError::HistoryUnavailable));
+        let sequences = reader.list_required_entries(&query).unwrap().unwrap();
+        let ProvenEntries { certified_checkpoint, entries } =
+            peer.run_query(GetEntries { sequences, certified_checkpoint: None });
+        let entries = entries.into_iter().map(|proven| proven.into_committed(certified_checkpoint.clone())).collect();
+        assert_eq!(reader.answer_with_entries(query.clone(), entries), peer.store.get_reader().answer(query));
+    }
 }
 
 #[test]

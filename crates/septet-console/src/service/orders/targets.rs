@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use septet_crypto::{AccountId, Address};
+use septet_evidence::{PrivateLedger, resolve_targets};
 use septet_ledger::{Disclosure, DisclosureTarget, OrderAction, OrderKind, Recipients, TargetLabel};
 use septet_table::{ListFormat, ReportedRow, RowLocation, Table};
 
@@ -149,7 +150,8 @@ impl Console {
     /// Reports the targets that this bank's ledger does not have as invalid rows.
     pub(super) async fn check_targets(&self, request: &OrderRequest, targets: &mut TargetList) -> Result<()> {
         if request.kind != OrderKind::Freeze {
-            let outcomes = septet_evidence::resolve_targets(self.get_validator(), &targets.labels).await;
+            // No other bank knows the targets of a draft.
+            let outcomes = resolve_targets(&PrivateLedger(self.get_validator()), &targets.labels).await;
             targets.resolved_targets = targets.retain_valid(outcomes.map_err(to_ledger_error)?);
             return Ok(());
         }

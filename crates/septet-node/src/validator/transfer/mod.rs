@@ -5,11 +5,11 @@
 mod archived;
 mod backfill;
 mod chunks;
-mod dealings;
 mod downloads;
 mod index_repair;
 mod install;
 mod parts;
+mod peer_history;
 mod snapshots;
 mod sources;
 
@@ -27,10 +27,10 @@ use septet_store::{ImportError, Reader, Store};
 
 use self::downloads::ChunkDownloads;
 pub(super) use self::{
-    dealings::fetch_dealings,
     index_repair::open_store,
     install::{install_base, resume_install},
     parts::{fetch_equal_parts, fetch_part},
+    peer_history::answer_from_peers,
     snapshots::certify_snapshots,
 };
 use super::{Services, certifier::Certifier, ordering::FinalizedChain};

@@ -1,0 +1,60 @@
+//! Answers queries from entries that other banks have proven, while this bank cannot read its own.
+
+use super::{
+    Reader,
+    view::{CertifiedView, ReadResult},
+};
+use septet_ledger::{
+    Sequence,
+    execution::{IndexKey, KeyOrigin},
+    view::{
+        CommittedOperation, FindOperations, FindRegistrations, GetOrder, GetWalletOperation, Query, QueryError,
+        QueryResult, ResolveReferences,
+    },
+};
+
+impl Reader {
+    /// Returns the entries that [`Self::answer_with_entries`] needs for `query`, in ascending order.
+    ///
+    /// Returns `None` if the query needs more of the history than single entries.
+    pub fn list_required_entries(&self, query: &Query) -> Result<Option<Vec<Sequence>>, QueryError> {
+        self.get_view()?.list_required_entries(query).map_err(|error| self.convert_error(error))
+    }
+
+    /// Like [`Self::answer`], but it reads none of `entries` from the store. The caller must have verified them.
+    pub fn answer_with_entries(
+        &self,
+        query: Query,
+        entries: Vec<CommittedOperation>,
+    ) -> Result<QueryResult, QueryError> {
+        let fetched_entries = entries.into_iter().map(|entry| (entry.certificate.entry.sequence, entry)).collect();
+        let view = CertifiedView { fetched_entries, ..CertifiedView::clone(&*self.get_view()?) };
+        view.answer_query(query).map_err(|error| self.convert_error(error))
+    }
+}
+
+impl CertifiedView {
+    fn list_required_entries(&self, query: &Query) -> ReadResult<Option<Vec<Sequence>>> {
+        let find_entries = |keys: Vec<IndexKey>| -> ReadResult<Vec<Sequence>> {
+            Ok(self.find_keys(keys)?.into_iter().flatten().filter_map(KeyOrigin::to_sequence).collect())
+        };
+        let mut sequences = match query {
+            Query::FindOperations(FindOperations(ids)) => {
+                find_entries(ids.iter().map(IndexKey::from_operation_id).collect())?
+            }
+            Query::FindRegistrations(FindRegistrations(accounts)) => {
+                find_entries(accounts.iter().map(IndexKey::from_account).collect())?
+            }
+            Query::GetOrder(GetOrder(order_id)) => Vec::from_iter(self.find_order_sequence(*order_id)),
+            Query::GetWalletOperation(GetWalletOperation(sequence)) => vec![*sequence],
+            Query::ResolveReferences(ResolveReferences(references)) => {
+                references.iter().map(|reference| reference.sequence).collect()
+            }
+            _ => return Ok(None),
+        };
+        sequences.retain(|&sequence| self.is_certified(sequence));
+        sequences.sort_unstable();
+        sequences.dedup();
+        Ok(Some(sequences))
+    }
+}
