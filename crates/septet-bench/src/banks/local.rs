@@ -1,6 +1,9 @@
 //! Seven banks as child processes.
 
-use super::{create_network, fault_state::FaultState, impairment::impair_program, network_emulator::NetworkEmulator};
+use super::{
+    create_network, fault_state::FaultState, impairment::impair_program, network_emulator::NetworkEmulator,
+    s3_archive::configure_s3_archives,
+};
 use crate::{
     base_state::BaseState,
     faulty,
@@ -39,6 +42,9 @@ pub struct LocalOptions {
     /// Computation threads per bank process [default: a quarter of the cores, and at least 2]
     #[arg(long, value_name = "COUNT")]
     pub thread_count: Option<NonZeroUsize>,
+    /// The content of an `[archive.s3]` table, for the workload's `s3_banks`. Bank N uses the bucket BUCKET-N
+    #[arg(long, env = "SEPTET_TEST_S3_CONFIG", value_name = "FILE")]
+    pub s3_config: Option<PathBuf>,
 }
 
 /// The local banks and their faults. The processes are killed on drop.
@@ -71,6 +77,9 @@ impl LocalBanks {
         }
 
         let mut network = NetworkEmulator::default();
+        if let Some(policy) = &workload.archive {
+            configure_s3_archives(&mut layouts, policy, options.s3_config.as_deref(), &mut network)?;
+        }
         let has_partition = workload.events.iter().any(|event| matches!(event.action, Action::Partition { .. }));
         let mut proxy_result = Ok(());
         let devnet = create_network(path, workload, layouts, base, |source, destination, address| {

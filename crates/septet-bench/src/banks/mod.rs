@@ -5,6 +5,7 @@ mod fault_state;
 mod impairment;
 mod local;
 mod network_emulator;
+mod s3_archive;
 
 pub use fault_log::FaultLog;
 pub use local::{LocalBanks, LocalOptions};
@@ -24,10 +25,13 @@ const ANCHOR_LIFETIME_MS: u64 = 24 * 3_600_000;
 pub fn create_network(
     path: &Path,
     workload: &Workload,
-    layouts: Vec<BankLayout>,
+    mut layouts: Vec<BankLayout>,
     base: &BaseState,
     map_address: impl FnMut(BankId, BankId, SocketAddr) -> SocketAddr,
 ) -> Result<Devnet> {
+    if let Some(policy) = &workload.archive {
+        layouts.iter_mut().for_each(|layout| layout.config.archive.retention_seconds = policy.retention_seconds);
+    }
     let options = DevnetOptions {
         seed: Some(workload.seed),
         has_wallet_tls: workload.wallets.is_some(),

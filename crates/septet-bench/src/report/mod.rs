@@ -13,6 +13,7 @@ use crate::{
     checker::Violation,
     history::{History, OrderRecord, PaymentKind, PaymentRecord, ProofSource, Response},
     resources::RoleUsage,
+    run::StorageMeasurements,
     stages::StageTimes,
     workload::Workload,
 };
@@ -67,6 +68,8 @@ pub struct Measurements {
     pub stages: StageTimes,
     /// Growth of all local bank directories during the run.
     pub disk_bytes: Option<u64>,
+    #[serde(flatten)]
+    pub storage: StorageMeasurements,
 }
 
 /// The outcome of one court order.

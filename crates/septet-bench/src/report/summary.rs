@@ -22,6 +22,13 @@ impl fmt::Display for Report {
         for orders in self.orders.chunk_by(|left, right| left.action == right.action) {
             write_orders(formatter, orders)?;
         }
+        for restart in &self.measurements.storage.restarts {
+            let (bank, validator_ms, bank_ms) = (restart.bank, restart.validator_ready_ms, restart.bank_ready_ms);
+            writeln!(
+                formatter,
+                "Restart    bank {bank}: validator ready in {validator_ms:.0} ms, all in {bank_ms:.0} ms"
+            )?;
+        }
         for (role, usage) in &self.measurements.resources {
             let (cpu_us, memory) = (usage.cpu_us_per_payment, HumanBytes(usage.peak_memory_bytes));
             writeln!(formatter, "{role:>10} {cpu_us:.0} us of CPU per payment in all, largest process {memory}")?;

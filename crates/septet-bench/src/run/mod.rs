@@ -3,10 +3,12 @@
 mod coordination;
 mod recording;
 mod setup;
+mod storage_monitor;
 
 pub use coordination::join_run;
 pub use recording::{CheckResult, Recording};
 pub use setup::RunOptions;
+pub use storage_monitor::StorageMeasurements;
 
 use crate::{
     banks::LocalBanks,
@@ -95,13 +97,18 @@ impl Run {
         let orders_finished = Notify::new();
         let send_load = async {
             let load = ResourceMonitor::measure(self.generator.send_load(arrivals, start_us), list_processes);
-            let ((status_queries, resources), faults) = tokio::join!(load, self.inject_scheduled_faults(start));
+            let storage = Mutex::default();
+            let ((status_queries, resources), faults) = tokio::select! {
+                outputs = async { tokio::join!(load, self.inject_scheduled_faults(start)) } => outputs,
+                never = self.monitor_storage(start, &storage) => match never {},
+            };
+            let storage = storage.into_inner();
             faults?;
             let disk_bytes = measure_disk().zip(initial_disk_bytes).map(|(end, start)| end.saturating_sub(start));
             let proving_time_ms = self.generator.assignment.proving_time.as_secs_f64() * 1e3;
             let history = History { start_us, status_queries: status_queries?, ..History::default() };
             let stages = read_stage_totals().await.compute_means(&initial_stage_totals);
-            *self.results.lock() = (history, Measurements { proving_time_ms, resources, stages, disk_bytes });
+            *self.results.lock() = (history, Measurements { proving_time_ms, resources, stages, disk_bytes, storage });
             // An order must complete despite the remaining faults, unless it needs a bank that they have stopped.
             let _ = timeout(ORDER_GRACE_PERIOD, orders_finished.notified()).await;
             self.remove_faults()

@@ -1,11 +1,13 @@
 //! The workload file: an open-loop run against banks 1 to 7.
 
+mod archive;
 mod event;
 mod impairment;
 mod schedule;
 mod traffic;
 mod wallets;
 
+pub use archive::ArchivePolicy;
 pub use event::{Action, Event};
 pub use impairment::Impairment;
 pub use schedule::{Companions, Ranking, ScheduledPayment};
@@ -44,6 +46,7 @@ pub struct Workload {
     pub is_within_capacity: bool,
     pub traffic: Traffic,
     pub wallets: Option<WalletActivity>,
+    pub archive: Option<ArchivePolicy>,
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
     #[serde(rename = "event", default)]
@@ -162,6 +165,7 @@ impl Workload {
         check_range("deadline_ms", self.deadline_ms, 1.0, MAX_DURATION_S * 1e3)?;
         self.traffic.validate().context("[traffic]")?;
         self.wallets.iter().try_for_each(WalletActivity::validate).context("[wallets]")?;
+        self.archive.iter().try_for_each(ArchivePolicy::validate).context("[archive]")?;
         let faulty_count = BANK_COUNT - self.list_honest_banks().len();
         check_range("the number of faulty banks", faulty_count as f64, 0.0, MAX_FAULTY_BANKS as f64)?;
         ensure!(!self.phases.is_empty(), "the workload has no [[phase]]");
