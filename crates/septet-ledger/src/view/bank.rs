@@ -3,10 +3,9 @@
 use super::{AnswerError, KeyState, LedgerStatus, PaymentProbe};
 use crate::{
     ApprovedOrder, CertificateError, CommitCertificate, CommitteeSource, Operation, PaymentReference, Rejection,
-    Sequence,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{AccountId, Digest, EscrowPoint, OrderId};
+use septet_crypto::{AccountId, Digest, OrderId};
 
 /// Asks what execution would do with each payment on its own.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

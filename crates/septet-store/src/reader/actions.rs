@@ -3,7 +3,7 @@
 //! A page depends only on the ledger and on the query, not on what is archived, so banks can compare their answers.
 
 use super::view::{Answer, CertifiedView, ReadResult, require_certified};
-use crate::{archive::map_reads, tables::StoredEntry};
+use crate::tables::StoredEntry;
 use septet_ledger::{
     BankAction, Operation, Sequence, SignedAction,
     view::{BankActionPage, CeremonyPage, ListBankActions, ListCeremonyEntries},
@@ -28,10 +28,7 @@ impl CertifiedView {
             control_sequences.extend(self.scan_control_entries(start..end.min(start + ENTRIES_PER_READ))?);
             start += ENTRIES_PER_READ;
         }
-        let read_record =
-            |&sequence: &Sequence| self.tables.entries.read_record(sequence.0).map(|record| (sequence, record));
-        let entries =
-            self.read_bodies(map_reads(control_sequences.iter().take(MAX_READ_BODIES).collect(), read_record)?)?;
+        let entries = self.read_sorted_entries(&control_sequences[..control_sequences.len().min(MAX_READ_BODIES)])?;
         let next_sequence = control_sequences.get(entries.len()).copied().unwrap_or(Sequence(end));
         Ok((entries, next_sequence))
     }

@@ -5,6 +5,7 @@ use super::view::{
 };
 use crate::{
     archive::{map_reads, map_reads_with},
+    record_array::{Record, RecordArray},
     streams::MerkleLog,
     tables::{BlockRecord, EntryRecord, StoredEntry, Tables},
 };
@@ -19,8 +20,8 @@ use septet_ledger::{
 use std::ops::Range;
 
 const MIN_RECORDS_PER_READ: u64 = 128;
-/// Bodies with at most this many bytes between them share one read, and thus one request to the archive.
-const MAX_BODY_DISTANCE: u64 = 2_048;
+/// Bodies or records with at most this many bytes between them share one read, and thus one request to the archive.
+const MAX_READ_DISTANCE: u64 = 2_048;
 
 impl Answer for GetEntries {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<ProvenEntries> {
@@ -120,15 +121,34 @@ fn read_chunk_records(tables: &Tables, mut heights: Range<u64>) -> ReadResult<Ve
     Ok(records)
 }
 
+/// Returns the records at the ascending `indexes`. Those that are close to each other share one read.
+pub(super) fn read_sorted_records<T: Record + Send + Sync>(
+    array: &RecordArray<T>,
+    indexes: impl Iterator<Item = u64>,
+) -> ReadResult<Vec<T>> {
+    let indexes = Vec::from_iter(indexes);
+    let groups = indexes.chunk_by(|left, right| array.get_offset(right - left) <= MAX_READ_DISTANCE);
+    let read_group = |group: &[u64]| -> ReadResult<Vec<T>> {
+        let records = array.read_records(group[0]..group[group.len() - 1] + 1)?;
+        Ok(group.iter().map(|index| records[(index - group[0]) as usize].clone()).collect())
+    };
+    Ok(map_reads(groups.collect(), read_group)?.concat())
+}
+
 impl CertifiedView {
-    /// Returns the first of the entries of `records`, up to the one that reaches [`RESULT_SIZE_TARGET`].
-    pub(super) fn read_bodies(&self, mut records: Vec<(Sequence, EntryRecord)>) -> ReadResult<Vec<StoredEntry>> {
+    /// Returns the first of the ascending `sequences`, up to the one that reaches [`RESULT_SIZE_TARGET`].
+    pub(super) fn read_sorted_entries(&self, sequences: &[Sequence]) -> ReadResult<Vec<StoredEntry>> {
+        let records = read_sorted_records(&self.tables.entries, sequences.iter().map(|sequence| sequence.0))?;
+        self.read_bodies(sequences.iter().copied().zip(records).collect())
+    }
+
+    fn read_bodies(&self, mut records: Vec<(Sequence, EntryRecord)>) -> ReadResult<Vec<StoredEntry>> {
         truncate_to_result_size(&mut records, |(_, record)| record.body_size.into());
         let groups = records.chunk_by(|(_, left), (_, right)| {
             right
                 .body_offset
                 .checked_sub(left.get_body_range().end)
-                .is_some_and(|distance| distance <= MAX_BODY_DISTANCE)
+                .is_some_and(|distance| distance <= MAX_READ_DISTANCE)
         });
         let read_group = |group: &[(Sequence, EntryRecord)]| {
             let (start, end) = (group[0].1.body_offset, group[group.len() - 1].1.get_body_range().end);

@@ -1,7 +1,11 @@
 //! Answers to the public queries.
 
-use super::view::{Answer, CertifiedView, ReadResult, require_certified, require_valid};
-use crate::{archive::map_reads, tiles::count_tile_nodes};
+use super::{
+    history::read_sorted_records,
+    view::{Answer, CertifiedView, ReadResult, require_certified, require_valid},
+};
+use crate::tiles::count_tile_nodes;
+use itertools::Itertools as _;
 use septet_crypto::{FieldElement, FreezeExcerpt, FreezeUpdate, TILE_LEVEL_COUNT, TILE_WIDTH, TileId};
 use septet_ledger::{
     BankAction, Operation, Sequence, SignedAction,
@@ -48,7 +52,7 @@ impl Answer for GetBucket {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<Bucket> {
         let (keys, end) = view.find_bucket_page(&self, MAX_BUCKET_ENTRIES, MAX_BUCKET_ENTRIES)?;
         Ok(Bucket {
-            entries: map_reads(keys, |(_, position)| view.read_bucket_entry(position))?,
+            entries: view.read_bucket_entries(&Vec::from_iter(keys.into_iter().map(|(_, position)| position)))?,
             next_position: (end < self.positions.end).then_some(end),
         })
     }
@@ -156,11 +160,22 @@ impl CertifiedView {
         Ok(keys.filter(|(key, _)| prefixes.contains(&key.0.into())).collect())
     }
 
-    fn read_bucket_entry(&self, position: u64) -> ReadResult<BucketEntry> {
-        let note = self.tables.notes.read_record(position - self.tables.base.get_note_count())?;
-        let stored = self.tables.read_entry(note.sequence)?;
-        let output = list_outputs(&stored.operation)[(position - stored.first_note_position) as usize];
-        Ok(BucketEntry { position, reference: stored.entry.to_reference(), time_ms: stored.entry.time_ms, output })
+    /// Reads each entry once, and adjacent records and bodies together. `positions` must be ascending.
+    fn read_bucket_entries(&self, positions: &[u64]) -> ReadResult<Vec<BucketEntry>> {
+        let base_count = self.tables.base.get_note_count();
+        let notes = read_sorted_records(&self.tables.notes, positions.iter().map(|position| position - base_count))?;
+        // A page of entries with notes is far below the size at which this result is cut.
+        let entries = self.read_sorted_entries(&Vec::from_iter(notes.iter().map(|note| note.sequence).dedup()))?;
+        let position_groups = positions.iter().zip(notes).chunk_by(|(_, note)| note.sequence);
+        let mut bucket_entries = Vec::with_capacity(positions.len());
+        for ((_, group), stored) in position_groups.into_iter().zip(entries) {
+            let (outputs, reference) = (list_outputs(&stored.operation), stored.entry.to_reference());
+            bucket_entries.extend(group.map(|(&position, _)| {
+                let output = outputs[(position - stored.first_note_position) as usize];
+                BucketEntry { position, reference, time_ms: stored.entry.time_ms, output }
+            }));
+        }
+        Ok(bucket_entries)
     }
 }
 
