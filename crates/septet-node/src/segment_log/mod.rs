@@ -78,7 +78,7 @@ pub struct SegmentLog<E: Environment> {
 
 impl<E: Environment> SegmentLog<E> {
     /// Passes each segment, its content and whether it is the last to `replay_segment`, which returns the bytes of the
-    /// segment's last intact frame. It holds one segment in memory at a time, and does not enlarge the log.
+    /// segment's last intact frame. It holds two segments in memory at a time, and does not enlarge the log.
     pub async fn open(
         context: E,
         layout: LogLayout,
@@ -93,7 +93,7 @@ impl<E: Environment> SegmentLog<E> {
                 let content = blob.read_at(0, size as usize, ReadOptions::default()).await?.coalesce();
                 let segment = SegmentFile { index, blob: Arc::new(blob) };
                 let range = replay_segment(&segment, content.as_ref(), Some(name) == names.last())?;
-                Ok(range.map(|range| (segment, range.start, content.as_ref()[range].to_vec())))
+                Ok(range.map(|range| (segment, content, range)))
             };
             match replay.await.map_err(|error| layout.describe_error(error, name))? {
                 Some(frame) => last_frame = Some(frame),
@@ -105,15 +105,15 @@ impl<E: Environment> SegmentLog<E> {
             for name in empty_segment_names {
                 log.context.remove(layout.partition, Some(name)).await?;
             }
-            let Some((SegmentFile { index, blob }, offset, frame)) = last_frame else { return Ok(()) };
+            let Some((SegmentFile { index, blob }, content, range)) = last_frame else { return Ok(()) };
             log.next_segment_index = index + 1;
             if !layout.is_preallocated {
-                blob.resize((offset + frame.len()) as u64).await?;
+                blob.resize(range.end as u64).await?;
                 blob.sync().await?;
             }
             // The frame's sync may have failed or never run. Linux marks the pages of a failed sync as clean, so only
             // another write makes them durable.
-            log.write_frame(blob, offset, frame).await
+            log.write_frame(blob, range.start, content.as_ref()[range].to_vec()).await
         };
         repair.await.map_err(|error| layout.describe_error(error.into(), &[]))?;
         Ok(log)
