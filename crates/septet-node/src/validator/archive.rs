@@ -9,11 +9,12 @@ use std::{
 use anyhow::Result;
 use parking_lot::Mutex;
 use septet_crypto::BankId;
-use septet_link::{Environment, run_blocking};
+use septet_link::Environment;
 use septet_store::{ArchiveError, ArchiveOptions, Archiver, HistoryRepair, HistoryScan, ObjectStorage, Reader};
 
 use super::{
     Services,
+    background::run_in_background,
     transfer::{fetch_equal_parts, fetch_part},
 };
 
@@ -93,7 +94,7 @@ pub(super) async fn run_archive<E: Environment>(
 impl<E: Environment> ArchiveTask<E> {
     async fn run_step<T: Send + 'static>(&self, step: impl FnOnce(&mut Archiver) -> T + Send + 'static) -> T {
         let archiver = self.archiver.clone();
-        run_blocking(&self.context, move || step(&mut archiver.lock())).await
+        run_in_background(&self.context, move || step(&mut archiver.lock())).await
     }
 
     /// The probe reveals a failed storage while no segment is due. It is repeated until it succeeds.
@@ -147,7 +148,7 @@ impl<E: Environment> ArchiveTask<E> {
             let Some(mut answers) = self.fetch_parts(&repair, Some(bank)).await else { continue };
             let is_authentic;
             (is_authentic, repair, answers) =
-                run_blocking(&self.context, move || (repair.is_authentic(&answers), repair, answers)).await;
+                run_in_background(&self.context, move || (repair.is_authentic(&answers), repair, answers)).await;
             if is_authentic {
                 return (repair, Some(answers));
             }

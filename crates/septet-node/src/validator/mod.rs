@@ -10,6 +10,7 @@
 //! - [`service`] authorizes the requests on the link port and passes each to its component.
 
 mod archive;
+mod background;
 mod certifier;
 mod consensus;
 mod execution;

@@ -5,12 +5,12 @@
 use std::time::Duration;
 
 use septet_crypto::{BANK_COUNT, BankId};
-use septet_ledger::view::{Query, QueryError, QueryResult};
+use septet_ledger::view::{GetSnapshotPart, Query, QueryError, QueryResult};
 use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_store::Reader;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::{Services, transfer::answer_from_peers};
+use super::{Services, background::run_in_background, transfer::answer_from_peers};
 
 /// A query that has waited this long behind others for the archive fails, so that requests do not accumulate.
 const ARCHIVE_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -27,6 +27,8 @@ pub(super) struct QueryService<E> {
     scan_permits: Semaphore,
     own_bank_permits: Semaphore,
     peer_permits: [Semaphore; BANK_COUNT],
+    /// A peer's install is served at a low priority, which must not delay its other queries.
+    install_permits: [Semaphore; BANK_COUNT],
     wallet_archive_permits: Semaphore,
     own_bank_archive_permits: Semaphore,
     peer_archive_permits: [Semaphore; BANK_COUNT],
@@ -43,6 +45,7 @@ impl<E: Environment> QueryService<E> {
             scan_permits: Semaphore::new(2),
             own_bank_permits: Semaphore::new(2),
             peer_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
+            install_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
             wallet_archive_permits: Semaphore::new(16),
             own_bank_archive_permits: Semaphore::new(4),
             peer_archive_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
@@ -77,6 +80,11 @@ impl<E: Environment> QueryService<E> {
 
     pub async fn answer_peer(&self, bank: BankId, query: Query) -> Answer {
         let index = bank.to_index();
+        if matches!(query, Query::GetSnapshotPart(GetSnapshotPart::Keys { .. } | GetSnapshotPart::BaseChunk { .. })) {
+            let _permit = self.install_permits[index].acquire().await;
+            let reader = self.reader.clone();
+            return run_in_background(&self.context, move || reader.answer(query)).await;
+        }
         self.answer_with_archive(&self.peer_permits[index], &self.peer_archive_permits[index], query).await
     }
 

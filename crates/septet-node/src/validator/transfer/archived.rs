@@ -13,7 +13,7 @@ use septet_ledger::{Checkpoint, Height};
 use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_store::{ArchivedSnapshot, ImportError, Install, InstallTask, Store};
 
-use crate::validator::Services;
+use crate::validator::{Services, background::run_in_background};
 
 /// An archive that takes longer to show its snapshot is not used.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -70,7 +70,7 @@ impl ArchiveSource {
             let snapshot = self.snapshot.clone();
             let import_answer = move |task: &mut InstallTask| Ok(task.import_answer(&snapshot.answer_query(&query)?)?);
             let result;
-            (result, task) = run_blocking(context, move || (import_answer(&mut task), task)).await;
+            (result, task) = run_in_background(context, move || (import_answer(&mut task), task)).await;
             if self.tolerate_archive_error(result)?.is_none() {
                 break;
             }

@@ -1,15 +1,17 @@
 //! Downloads the blocks that an installed snapshot has skipped, while the bank votes and signs.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
+use rayon::ThreadPoolBuilder;
 use septet_link::{Environment, run_blocking};
 use septet_store::{ArchiveOptions, Backfill, ImportError, Reader};
 
 use super::{RETRY_DELAY, downloads::ChunkDownloads};
-use crate::validator::Services;
+use crate::validator::{Services, background::run_in_background};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const THREAD_COUNT: usize = 4;
 /// A peer may have to read the chunk from its archive.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// History can be far larger than the disk, so the backfill waits while more segments than this are due for the archive.
@@ -38,6 +40,9 @@ pub(super) async fn fill_gaps<E: Environment>(
 async fn fill_gap<E: Environment>(context: &E, services: &Services<E>, mut backfill: Backfill) -> Result<()> {
     let heights = backfill.get_missing_heights();
     tracing::info!(start_height = %heights.start, end_height = %heights.end, "restoring skipped blocks");
+    // In the global pool, new blocks would wait behind these.
+    let build_pool = || ThreadPoolBuilder::new().num_threads(THREAD_COUNT).build();
+    let pool = Arc::new(run_in_background(context, build_pool).await.context("cannot start the backfill's threads")?);
     let mut downloads = ChunkDownloads::new(context, services, HEDGE_DELAY);
     while let Some(query) = backfill.get_query() {
         while services.config.archive.as_ref().is_some_and(|archive| must_wait_for_archive(&backfill, archive.options))
@@ -52,7 +57,9 @@ async fn fill_gap<E: Environment>(context: &E, services: &Services<E>, mut backf
             context.sleep(RETRY_DELAY).await;
         }
         let result;
-        (result, backfill) = run_blocking(context, move || (backfill.import_chunk(chunk), backfill)).await;
+        let pool = pool.clone();
+        (result, backfill) =
+            run_in_background(context, move || pool.install(|| (backfill.import_chunk(chunk), backfill))).await;
         match result {
             Ok(()) => {}
             Err(ImportError::Store(error)) => return Err(error.into()),

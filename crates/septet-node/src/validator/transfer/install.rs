@@ -18,7 +18,7 @@ use super::{
     poll_snapshot_statuses,
     sources::Sources,
 };
-use crate::validator::Services;
+use crate::validator::{Services, background::run_in_background};
 
 /// Three requests for each peer keep a connection busy while the answers are verified.
 const TASK_CONCURRENCY: usize = 18;
@@ -191,7 +191,7 @@ async fn run_task<E: Environment>(
         };
         last_bank = Some(bank);
         let result;
-        (result, task) = run_blocking(context, move || (task.import_answer(&answer), task)).await;
+        (result, task) = run_in_background(context, move || (task.import_answer(&answer), task)).await;
         match result {
             Ok(()) => {}
             Err(ImportError::Store(error)) => return Err(error.into()),
