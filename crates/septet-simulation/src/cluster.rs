@@ -351,6 +351,11 @@ impl Cluster {
         suspensions.map(|suspension| suspension.bank).collect()
     }
 
+    /// Returns a connection to the validator of `bank` from within that bank.
+    pub fn get_validator(&self, bank: BankId) -> &ValidatorClient {
+        &self.validators[bank.to_index()]
+    }
+
     /// Declares `bank` faulty, and connects to the validator of `recipient` with the key of its workers.
     pub fn connect_as_faulty_worker(&self, bank: BankId, recipient: BankId) -> ValidatorClient {
         self.monitor.lock().faulty_banks.insert(bank);

@@ -2,16 +2,22 @@
 //!
 //! The checks at the end of a run read every bank's restored history.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicUsize, Ordering},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering},
+    },
+    time::Duration,
 };
 
 use commonware_runtime::Clock as _;
 use futures::future::BoxFuture;
 use septet_bench::faulty::FaultySource;
 use septet_crypto::BankId;
-use septet_ledger::view::{QueryError, QueryResult};
+use septet_ledger::{
+    Operation, Sequence,
+    view::{GetEntries, ListBankActions, ListEntries, QueryError, QueryResult, ResolveReferences},
+};
 use septet_messages::validator::Response;
 use septet_node::validator::Hooks;
 use septet_simulation::{CrashKind, DiskImages, check_reveal};
@@ -88,6 +94,63 @@ fn installs_snapshot_while_one_bank_lies_and_one_stalls() {
     });
 }
 
+/// Omits a bank's actions, and alters or omits entries.
+struct FalseHistory(Peer);
+
+impl Hooks for FalseHistory {
+    fn edit_response<'a>(&'a self, caller: BankId, response: &'a mut Response) -> BoxFuture<'a, ()> {
+        match response {
+            _ if caller != BANKS[0] => {}
+            Response::Query(Ok(QueryResult::ListBankActions(page))) => page.actions.clear(),
+            Response::Query(Ok(QueryResult::GetEntries(proven))) => match &mut proven.entries[..] {
+                [only] => only.entry.time_ms += 1,
+                _ => proven.entries.truncate(1),
+            },
+            _ => {}
+        }
+        self.0.edit_response(caller, response)
+    }
+}
+
+#[test]
+fn answers_its_own_bank_from_peers_before_the_backfill_while_two_of_them_lie() {
+    run_scenario(0, async |cluster, clients| {
+        let serves_history = Arc::new(AtomicBool::new(false));
+        let create_peer = || Peer { serves_history: serves_history.clone(), ..Peer::default() };
+        BANKS[1..3].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(FalseHistory(create_peer()))));
+        BANKS[3..].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(create_peer())));
+        cluster.crash_banks(&BANKS[1..], CrashKind::Kill);
+        cluster.start_banks(&BANKS[1..]);
+        while cluster.get_status(BANKS[0]).await.is_none_or(|status| status.certified_height.0 < MIN_TRANSFER_LAG) {
+            clients.settle_payment().await?;
+        }
+        cluster.replace_disks(&BANKS[..1], &DiskImages::default());
+        cluster.start_banks(&BANKS[..1]);
+        cluster.wait_until_ready(&BANKS).await?;
+
+        let [recovered, peer] = [BANKS[0], BANKS[6]].map(|bank| cluster.get_validator(bank));
+        let timeout = Duration::from_secs(30);
+        let entries = peer.run_query(ListEntries { first_sequence: Sequence(0), max_count: 20 }, timeout).await?;
+        let references = Vec::from_iter(entries.iter().map(|(entry, _)| entry.to_reference()));
+        // Successive requests start at different peers.
+        for _ in 0..6 {
+            let query = ResolveReferences(references.clone());
+            assert_eq!(recovered.run_query(query.clone(), timeout).await?, peer.run_query(query, timeout).await?);
+        }
+        for (entry, _) in &entries[..6] {
+            let query = GetEntries { sequences: vec![entry.sequence], certified_checkpoint: None };
+            assert_eq!(recovered.run_query(query, timeout).await?.entries[0].entry, *entry);
+        }
+        let (_, Operation::Bank(dealing)) = &entries[0] else { panic!("the first entry is no bank's action") };
+        let query = ListBankActions { bank: dealing.bank, first_sequence: Sequence(0), end_sequence: Sequence(20) };
+        assert_eq!(recovered.run_query(query, timeout).await?.actions[0], (entries[0].0, dealing.action.clone()));
+        let private_answer = recovered.run_private_query(ResolveReferences(references), timeout).await;
+        assert_eq!(private_answer, Err(QueryError::HistoryUnavailable.into()));
+        serves_history.store(true, Ordering::Relaxed);
+        Ok(())
+    });
+}
+
 #[test]
 fn repairs_a_page_of_the_key_index_while_two_banks_lie() {
     run_scenario(0, async |cluster, _| {
@@ -104,7 +167,7 @@ fn repairs_a_page_of_the_key_index_while_two_banks_lie() {
         let expected = read_page();
         file.write_at(0, &[0; 512])?;
         // The first pass starts a minute after the validator.
-        cluster.context.sleep(std::time::Duration::from_secs(30)).await;
+        cluster.context.sleep(Duration::from_secs(30)).await;
         cluster.wait_for("the repair of the page", async || (read_page() == expected).then_some(())).await
     });
 }
