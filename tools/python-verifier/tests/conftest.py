@@ -17,6 +17,14 @@ CUSTOMER_COUNT = 1025
 
 
 @dataclass
+class Replacement:
+    """A payment of committee epoch 1, and the key files of the founders, indexed by bank and role."""
+
+    payment: dict
+    founding_key_files: dict[tuple[int, str], bytes]
+
+
+@dataclass
 class Outputs:
     """What the devnet produced. The files are `NAME.evidence` and `order.txt` in the network's directory."""
 
@@ -24,6 +32,7 @@ class Outputs:
     payments: list[dict]
     identity_rows: list[dict]
     order_ids: dict[str, str]
+    replacement: Replacement
 
     def get_bundle_path(self, name: str) -> Path:
         return self.network.directory / f"{name}.evidence"
@@ -91,10 +100,27 @@ def run_bank_command(network: Network, bank: int, *arguments: object):
 
 def commit_resolution(network: Network, kind: str, *options: str) -> None:
     path = network.directory / f"{kind}.json"
-    run_bank_command(network, 2, "resolution", "propose", kind, *options, "--output", path)
+    proposal = run_bank_command(network, 2, "resolution", "propose", kind, *options, "--output", path)
     for bank in range(1, 6):
-        run_bank_command(network, bank, "resolution", "approve", path)
+        run_bank_command(network, bank, "resolution", "approve", path, "--expected-id", proposal["id"])
     run_bank_command(network, 2, "resolution", "submit", path)
+
+
+def replace_member(network: Network) -> Replacement:
+    """Replace every key of bank 2 that the verifier uses, pay again, and export `committees.bin`."""
+    key_files = {
+        (bank, role): (network.get_bank_directory(bank) / "secrets" / role / "signing.key").read_bytes()
+        for bank in range(1, 8)
+        for role in ("validator", "custodian")
+    }
+    path = network.get_bank_directory(2) / "descriptor.json"
+    commit_resolution(network, "member", "--keys=consensus,custodian,approval", "--name=Renamed", f"--addresses={path}")
+    wait_until(lambda: run_bank_command(network, 1, "committee", "show")["epoch"] == 1)
+    request = network.run_wallet_command(2, "request", "--amount=1")["request"]
+    payment = network.run_wallet_command(1, "pay", request)
+    run_bank_command(network, 1, "committee", "export", "--output", network.directory / "committees.bin")
+    network.run_command("devnet", "up")  # Waits until every process is ready again.
+    return Replacement(payment, key_files)
 
 
 def produce_outputs(network: Network) -> Outputs:
@@ -117,7 +143,10 @@ def produce_outputs(network: Network) -> Outputs:
     court_key = network.run_command("audit", "court-key", "--key", network.directory / "court.key")["court_key"]
     commit_resolution(network, "court-key", "--court=Test Court", f"--court-key={court_key}")
     order_ids["identify"] = execute_order(network, "identify", "identify", account_ids[:2], f"--court-key={court_key}")
-    return Outputs(network, payments, rows, order_ids)
+    replacement = replace_member(network)
+    references = [references[0], replacement.payment["reference"]]
+    order_ids["replaced"] = execute_order(network, "replaced", "reveal", references)
+    return Outputs(network, payments, rows, order_ids, replacement)
 
 
 @pytest.fixture(scope="session")

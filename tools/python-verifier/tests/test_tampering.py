@@ -9,7 +9,7 @@ import pytest
 from nacl.signing import SigningKey
 
 from septet_verifier.bundle import MAGIC, verify_bundle
-from septet_verifier.certificate import verify_certificate
+from septet_verifier.committees import verify_certificate
 from septet_verifier.encoding import Reader, VerificationError, compute_hash, encode_bytes, encode_integer, encode_list
 from septet_verifier.jubjub import GENERATOR, P, Point, read_point, sum_products
 from septet_verifier.operations import read_committed_operations, read_operation
@@ -90,7 +90,7 @@ def replace_signatures(data, offset, select_signatures):
 
 def sign_digest(outputs, bank, role, digest):
     """Sign with one of the devnet's own keys, as a faulty bank would."""
-    seed = (outputs.network.get_bank_directory(bank) / "secrets" / role / "signing.key").read_bytes()[-32:]
+    seed = outputs.replacement.founding_key_files[bank, role][-32:]
     return SigningKey(seed).sign(digest).signature
 
 

@@ -6,6 +6,7 @@ from itertools import pairwise
 from typing import BinaryIO
 
 from .certificate import Entry
+from .committees import read_changes
 from .encoding import Reader, VerificationError, compute_hash, encode_list, require
 from .genesis import Genesis
 from .jubjub import Point
@@ -16,6 +17,7 @@ from .shares import ChunkId, SignedChunk, combine_shares, get_proven_shares, rea
 from .signatures import QUORUM_SIZE, verify_quorum
 
 MAGIC = b"septet-evidence-v1\n"
+CHAINED_MAGIC = b"septet-evidence-v2\n"
 MAX_FRAME_SIZE = 8 << 20
 MAX_TARGET_COUNT = 1_000_000
 CHUNK_SIZE = 1024
@@ -52,8 +54,11 @@ def get_approval_keys(
     genesis: Genesis, replacements: Sequence[tuple[Entry, Replacement]], time_ms: int
 ) -> dict[int, bytes]:
     """Return the keys at the start of the block that has `time_ms`."""
-    earlier = (replacement for entry, replacement in replacements if entry.time_ms < time_ms)
-    return genesis.approval_keys | {replacement.bank: replacement.approval_key for replacement in earlier}
+    keys = dict(genesis.approval_keys)
+    for entry, replacement in replacements:
+        if entry.time_ms < time_ms and "approval_key" in replacement.new_keys:
+            keys[replacement.bank] = replacement.new_keys["approval_key"]
+    return keys
 
 
 def read_approved_order(reader: Reader, genesis: Genesis) -> tuple[Entry, Order]:
@@ -104,8 +109,9 @@ def read_secrets(
 ) -> tuple[list[Point], set[int]]:
     """Step 5. Return each target's secret, and the banks of the bad chunks."""
     chunk_id = ChunkId(header.order.order_id, chunk_index, header.order.chunk_digests[chunk_index])
-    valid_chunks = [read_signed_chunk(reader, genesis, chunk_id) for _ in range(QUORUM_SIZE)]
-    bad_chunks = reader.read_list(lambda reader: read_signed_chunk(reader, genesis, chunk_id))
+    time_ms = header.order_entry.time_ms
+    valid_chunks = [read_signed_chunk(reader, genesis, chunk_id, time_ms) for _ in range(QUORUM_SIZE)]
+    bad_chunks = reader.read_list(lambda reader: read_signed_chunk(reader, genesis, chunk_id, time_ms))
     banks, epochs = [chunk.bank for chunk in valid_chunks], [chunk.epoch for chunk in valid_chunks]
     require(len(set(banks)) == QUORUM_SIZE, f"the valid shares are of banks {banks}, expected distinct banks")
     require(len(set(epochs)) == 1, f"the valid shares are of epochs {epochs}, expected one epoch")
@@ -149,7 +155,12 @@ def verify_chunk(reader: Reader, genesis: Genesis, header: Header, chunk_index: 
 
 def verify_bundle(file: BinaryIO, genesis: Genesis) -> Evidence:
     """Return what the evidence bundle in `file` proves, or raise VerificationError."""
-    require(file.read(len(MAGIC)) == MAGIC, f"the file is not an evidence bundle, which starts with {MAGIC!r}")
+    magic = file.read(len(MAGIC))
+    require(magic in (MAGIC, CHAINED_MAGIC), "the file is not an evidence bundle of version 1 or 2")
+    if magic == CHAINED_MAGIC:
+        reader = read_frame(file)
+        genesis = read_changes(reader, genesis)
+        reader.check_end()
     reader = read_frame(file)
     header = Header(*read_approved_order(reader, genesis), read_certified_public_shares(reader, genesis))
     reader.check_end()

@@ -26,7 +26,10 @@ class Entry:
 class Checkpoint:
     """The fields that verification needs of a checkpoint that `signing_banks` have certified."""
 
+    digest: bytes
+    committee_epoch: int
     height: int
+    time_ms: int
     entry_count: int
     ledger_root: bytes
     parameters_hash: bytes
@@ -41,15 +44,20 @@ def read_certified_checkpoint(reader: Reader, genesis: Genesis) -> Checkpoint:
     """Read a checkpoint and verify its signatures."""
     start_offset = reader.offset
     genesis.read_ledger_id(reader)
-    height = reader.read_integer(8)
-    reader.read_array(8 + 32)  # time_ms, previous_hash
+    height, epoch, time_ms = reader.read_integer(6), reader.read_integer(2), reader.read_integer(8)
+    reader.read_array(32)  # previous_hash
     entry_count, ledger_root = reader.read_integer(8), reader.read_array(32)
     reader.read_array(32 + 48 + 8 + 32)  # history_root, anchor, note_count, freeze_root
     parameters_hash = reader.read_array(32)
     digest = compute_hash("septet/checkpoint/v1", reader.get_bytes_since(start_offset))
     signatures = read_signatures(reader)
-    verify_quorum("checkpoint", digest, signatures, genesis.consensus_keys)
-    return Checkpoint(height, entry_count, ledger_root, parameters_hash, list(signatures))
+    verify_quorum("checkpoint", digest, signatures, genesis.get_consensus_keys(epoch))
+    if epoch < len(genesis.epoch_ends):
+        end = genesis.epoch_ends[epoch]
+        is_earlier = height < end.height and time_ms < end.time_ms and entry_count < end.entry_count
+        message = f"checkpoint {height} is not part of committee epoch {epoch}, which ended at height {end.height}"
+        require(is_earlier or digest == end.checkpoint_hash, message)
+    return Checkpoint(digest, epoch, height, time_ms, entry_count, ledger_root, parameters_hash, list(signatures))
 
 
 def compute_root(leaf: bytes, index: int, leaf_count: int, path: Sequence[bytes]) -> bytes:
@@ -73,12 +81,9 @@ def verify_inclusion(entry: Entry, path: Sequence[bytes], checkpoint: Checkpoint
     require(root == checkpoint.ledger_root, f"the inclusion path of entry {sequence} does not lead to ledger_root")
 
 
-def verify_certificate(data: bytes, genesis: Genesis) -> tuple[Entry, Checkpoint]:
-    """Return the entry that the commit certificate `data` proves, or raise VerificationError."""
-    reader = Reader(data)
-    reader.read_variant("the certificate's version", [1])
+def read_commit_certificate(reader: Reader, genesis: Genesis) -> tuple[Entry, Checkpoint]:
+    """Read a commit certificate, and return the entry that it proves."""
     entry, path = read_entry(reader), reader.read_arrays(32)
     checkpoint = read_certified_checkpoint(reader, genesis)
-    reader.check_end()
     verify_inclusion(entry, path, checkpoint)
     return entry, checkpoint

@@ -8,12 +8,12 @@ from pathlib import Path
 from typing import Any
 
 from .bundle import verify_bundle
-from .certificate import verify_certificate
+from .committees import verify_certificate, verify_chain_file
 from .encoding import VerificationError, require
 from .genesis import Genesis, parse_genesis
 
-# Applies to a genesis or certificate. A bundle is read frame by frame.
-MAX_FILE_SIZE = 1 << 20
+# Applies to a genesis, committee chain or certificate. A bundle is read frame by frame.
+MAX_FILE_SIZE = 33 << 20
 
 
 def build_parser() -> argparse.ArgumentParser:
@@ -29,6 +29,7 @@ def build_parser() -> argparse.ArgumentParser:
     evidence.set_defaults(build_report=build_evidence_report)
     for command in (certificate, evidence):
         command.add_argument("--genesis", metavar="FILE", type=Path, required=True, help="the trusted genesis.json")
+        command.add_argument("--committees", metavar="FILE", type=Path, help="a file from `septet committee export`")
     return parser
 
 
@@ -41,12 +42,12 @@ def read_small_file(path: Path) -> bytes:
 
 def read_certificate(path: Path) -> bytes:
     data = read_small_file(path)
-    if data.startswith(b"\1"):
+    if data.startswith((b"\1", b"\2")):
         return data
     try:
         return bytes.fromhex(data.decode(json.detect_encoding(data)).strip().strip('"'))
     except ValueError as error:
-        raise VerificationError(f"{path} is neither a certificate of version 1 nor hexadecimal text") from error
+        raise VerificationError(f"{path} is neither a certificate of version 1 or 2 nor hexadecimal text") from error
 
 
 def build_certificate_report(arguments: argparse.Namespace, genesis: Genesis) -> dict[str, object]:
@@ -60,6 +61,7 @@ def build_certificate_report(arguments: argparse.Namespace, genesis: Genesis) ->
         "sequence": entry.sequence,
         "time_ms": entry.time_ms,
         "checkpoint_height": checkpoint.height,
+        "committee_epoch": checkpoint.committee_epoch,
         "signing_banks": checkpoint.signing_banks,
     }
 
@@ -92,6 +94,8 @@ def main() -> None:
     arguments = build_parser().parse_args()
     try:
         genesis = parse_genesis(read_small_file(arguments.genesis))
+        if arguments.committees:
+            genesis = verify_chain_file(read_small_file(arguments.committees), genesis)
         report = arguments.build_report(arguments, genesis)
         ledger = {"ledger_id": genesis.ledger_id, "is_test_network": genesis.is_test_network}
         json.dump(ledger | report, sys.stdout, indent=2, default=convert_to_json)

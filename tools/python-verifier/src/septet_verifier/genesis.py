@@ -19,8 +19,20 @@ KEY_SIZES = {
 
 
 @dataclass(frozen=True)
+class EpochEnd:
+    """The last checkpoint of a committee epoch, whose block gave `bank` the `new_keys`, indexed by name."""
+
+    checkpoint_hash: bytes
+    height: int
+    time_ms: int
+    entry_count: int
+    bank: int
+    new_keys: dict[str, bytes]
+
+
+@dataclass(frozen=True)
 class Genesis:
-    """The trusted input. Keys are indexed by bank."""
+    """The trusted input, and the `epoch_ends` that have been verified from it. Keys are the founders', by bank."""
 
     ledger_id: bytes
     currency_code: str
@@ -29,6 +41,18 @@ class Genesis:
     consensus_keys: dict[int, bytes]
     custodian_keys: dict[int, bytes]
     approval_keys: dict[int, bytes]
+    epoch_ends: tuple[EpochEnd, ...] = ()
+
+    def get_consensus_keys(self, epoch: int) -> dict[int, bytes]:
+        require(epoch <= len(self.epoch_ends), f"no changes lead to committee epoch {epoch}; see --committees")
+        ends = [end for end in self.epoch_ends[:epoch] if "consensus_key" in end.new_keys]
+        return self.consensus_keys | {end.bank: end.new_keys["consensus_key"] for end in ends}
+
+    def list_custodian_keys(self, bank: int, time_ms: int) -> list[bytes]:
+        """Return the keys that `bank` has had from the block at `time_ms` on."""
+        ends = [end for end in self.epoch_ends if end.bank == bank and "custodian_key" in end.new_keys]
+        keys = [self.custodian_keys[bank], *(end.new_keys["custodian_key"] for end in ends)]
+        return keys[sum(end.time_ms < time_ms for end in ends) :]
 
     def read_ledger_id(self, reader: Reader) -> None:
         """Read a ledger id, which must be this ledger's."""

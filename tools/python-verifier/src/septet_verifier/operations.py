@@ -5,7 +5,7 @@ from enum import IntEnum
 
 from .certificate import Entry, read_certified_checkpoint, read_entry, verify_inclusion
 from .encoding import Reader, compute_hash, encode_integer, require
-from .genesis import Genesis
+from .genesis import KEY_SIZES, Genesis
 from .jubjub import P, Point, read_point, read_residue
 from .poseidon import ACCOUNT_ID_DOMAIN, permute_state
 from .signatures import read_signatures
@@ -45,11 +45,12 @@ class Order:
 
 @dataclass(frozen=True)
 class Replacement:
-    """A resolution that replaces the approval key of `bank`."""
+    """A resolution that gives `bank` the `new_keys`, indexed by name."""
 
     digest: bytes
     bank: int
-    approval_key: bytes
+    new_keys: dict[str, bytes]
+    ends_epoch: bool
     approvals: dict[int, bytes]
 
 
@@ -89,14 +90,37 @@ def read_order(reader: Reader, genesis: Genesis) -> Order:
     return Order(order_id, kind, court, case_number, document_hash, target_count, chunk_digests, approvals)
 
 
+def skip_endpoints(reader: Reader) -> None:
+    reader.read_text()  # validator
+    reader.read_list(Reader.read_text)  # workers
+    reader.read_text()  # custodian
+    reader.read_text()  # console
+    reader.read_list(Reader.read_text)  # wallet URLs
+    reader.read_option(Reader.read_text)  # TLS certificate
+
+
+def read_member_keys(reader: Reader) -> dict[str, bytes]:
+    """Read a `MemberReplacement` after its bank, and return its keys."""
+    reader.read_integer(2)  # replaced_epoch
+    reader.read_option(Reader.read_text)  # name
+    keys = {}
+    for name, size in KEY_SIZES.items():
+        if reader.read_variant("option tag", [0, 1]):
+            keys[name] = reader.read_array(size)
+    reader.read_option(skip_endpoints)
+    reader.read_arrays(64)  # The proofs of possession, which execution has checked.
+    return keys
+
+
 def read_replacement(reader: Reader, genesis: Genesis) -> Replacement:
     start_offset = reader.offset
     genesis.read_ledger_id(reader)
     reader.read_integer(8)  # deadline_ms
-    reader.read_variant("the resolution's variant", [1])
-    bank, approval_key = reader.read_bank(), reader.read_array(32)
+    ends_epoch = reader.read_variant("the resolution's variant", [1, 8]) == 8
+    bank = reader.read_bank()
+    new_keys = read_member_keys(reader) if ends_epoch else {"approval_key": reader.read_array(32)}
     digest = compute_hash("septet/resolution/v1", reader.get_bytes_since(start_offset))
-    return Replacement(digest, bank, approval_key, read_signatures(reader))
+    return Replacement(digest, bank, new_keys, ends_epoch, read_signatures(reader))
 
 
 def read_operation(reader: Reader, genesis: Genesis) -> Operation:

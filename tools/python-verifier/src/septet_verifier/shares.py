@@ -31,7 +31,7 @@ class SignedChunk:
     proof: bytes
 
 
-def read_signed_chunk(reader: Reader, genesis: Genesis, expected_id: ChunkId) -> SignedChunk:
+def read_signed_chunk(reader: Reader, genesis: Genesis, expected_id: ChunkId, order_time_ms: int) -> SignedChunk:
     """Read a `SignedChunk`, and verify that it is attributable to its bank."""
     start_offset = reader.offset
     genesis.read_ledger_id(reader)
@@ -42,7 +42,8 @@ def read_signed_chunk(reader: Reader, genesis: Genesis, expected_id: ChunkId) ->
     share_digest = compute_hash("septet/share-chunk/v1", reader.get_bytes_since(start_offset))
     proof, signature = reader.read_array(64), reader.read_array(64)
     digest = compute_hash("septet/share-signature/v1", share_digest, proof)
-    is_valid = is_valid_signature(genesis.custodian_keys[bank], digest, signature)
+    keys = genesis.list_custodian_keys(bank, order_time_ms)
+    is_valid = any(is_valid_signature(key, digest, signature) for key in keys)
     require(is_valid, f"bank {bank}'s signature of its shares is invalid")
     return SignedChunk(epoch, bank, shares, share_digest, proof)
 
