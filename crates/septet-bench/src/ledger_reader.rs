@@ -1,6 +1,7 @@
 //! Streams each honest bank's ledger from its validator into the checker.
 
 use crate::{
+    banks::successors::open_current_operator,
     checker::{Assumptions, Checker, LedgerRow, Violation, count_certified_entries},
     history::History,
     progress::start_progress,
@@ -97,7 +98,7 @@ struct Reader {
 impl Reader {
     /// Connects as the bank's console, because the wallet API does not serve orders.
     fn new(context: &TokioContext, devnet: &Devnet, bank: BankId, timeout: Duration) -> Result<Self> {
-        let directory = devnet.get_bank(bank);
+        let directory = open_current_operator(&devnet.path, bank)?;
         let client = ValidatorClient::new(
             context.child("validator_client"),
             directory.read_signing_key(Role::Console)?,

@@ -78,8 +78,8 @@ fn map_addresses(addresses: &BankAddresses, mut map_address: impl FnMut(SocketAd
     }
 }
 
-/// Initialization starts a runtime, which needs a thread that is not inside the caller's runtime.
-fn initialize_validator(directory: &BankDirectory) -> Result<()> {
+/// Creates the consensus log of a new bank, on a thread that is not inside the caller's runtime.
+pub fn initialize_validator(directory: &BankDirectory) -> Result<()> {
     let result = std::thread::scope(|scope| scope.spawn(|| septet_node::validator::initialize(directory)).join());
     result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

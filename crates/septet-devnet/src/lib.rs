@@ -7,7 +7,7 @@ mod ports;
 mod resolution;
 mod upgrade;
 
-pub use devnet::{Devnet, DevnetOptions};
+pub use devnet::{Devnet, DevnetOptions, initialize_validator};
 pub use ports::{PortReservation, create_loopback_layouts};
 pub use resolution::commit_resolution;
 pub use septet_process::{Cluster, ProcessId, Program};

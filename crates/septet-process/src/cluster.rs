@@ -102,6 +102,12 @@ impl Cluster {
         self.programs.insert((bank, role), program);
     }
 
+    /// Selects `directory` for later starts of its bank.
+    pub fn set_directory(&mut self, directory: BankDirectory) {
+        self.banks.retain(|other| other.get_bank() != directory.get_bank());
+        self.banks.push(directory);
+    }
+
     /// Returns the directory of `bank`.
     ///
     /// # Panics

@@ -33,6 +33,7 @@ impl FaultState {
             Action::SendBadShares { banks, fraction: 0.0 } => self.corrupting.retain(|bank| !banks.contains(bank)),
             Action::SendBadShares { banks, .. } => self.corrupting.extend(banks),
             Action::Freeze { .. } | Action::Unfreeze { .. } | Action::Reveal { .. } => {}
+            Action::ActivateRules { .. } | Action::ReplaceKeys { .. } | Action::ReplaceBank { .. } => {}
         }
     }
 

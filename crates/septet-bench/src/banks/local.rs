@@ -14,10 +14,11 @@ use crate::{
 use anyhow::{Result, ensure};
 use itertools::iproduct;
 use parking_lot::Mutex;
+use septet_config::BankDirectory;
 use septet_crypto::BankId;
 use septet_devnet::{Devnet, PortReservation};
 use septet_ledger::Role;
-use septet_process::{Cluster, Program};
+use septet_process::{Cluster, ProcessId, Program};
 use std::{
     collections::BTreeSet,
     num::NonZeroUsize,
@@ -51,6 +52,8 @@ pub struct LocalOptions {
 pub struct LocalBanks {
     /// The processes, for faults that no workload action describes.
     pub cluster: Mutex<Cluster>,
+    /// The Byzantine processes with the keys of replaced operators.
+    replaced_operators: Mutex<Cluster>,
     network: NetworkEmulator,
     state: Mutex<FaultState>,
     quorum_changes: Mutex<Vec<QuorumChange>>,
@@ -114,7 +117,12 @@ impl LocalBanks {
         let wrong_clocks = workload.impairments.iter().filter(|impairment| impairment.clock_offset_ms != 0);
         let wrong_clock_banks = wrong_clocks.flat_map(|impairment| impairment.banks.clone()).collect();
         let (cluster, state) = (cluster.into(), state.into());
-        Ok((devnet, Self { cluster, network, state, quorum_changes, wrong_clock_banks, _ports: ports }))
+        let replaced_operators =
+            Cluster::new(&devnet.banks, faulty::Behavior::ReplacedKeys.to_program(&bench_binary)).into();
+        Ok((
+            devnet,
+            Self { cluster, replaced_operators, network, state, quorum_changes, wrong_clock_banks, _ports: ports },
+        ))
     }
 
     /// Waits until every process of the banks that order honestly is ready, except workers with a wrong clock.
@@ -166,8 +174,19 @@ impl LocalBanks {
                 .iter()
                 .try_for_each(|bank| faulty::set_bad_share_fraction(cluster.get_directory(*bank), *fraction))?,
             Action::Freeze { .. } | Action::Unfreeze { .. } | Action::Reveal { .. } => {}
+            Action::ActivateRules { .. } | Action::ReplaceKeys { .. } | Action::ReplaceBank { .. } => {}
         }
         Ok(())
+    }
+
+    /// Starts `successor` on its bank's ports, and Byzantine processes with the previous operator's keys.
+    pub fn replace_operator(&self, successor: &BankDirectory) -> Result<()> {
+        let (bank, mut cluster) = (successor.get_bank(), self.cluster.lock());
+        cluster.kill_bank(bank);
+        cluster.set_directory(successor.clone());
+        cluster.start_bank(bank)?;
+        let start_process = |role| self.replaced_operators.lock().start_process(ProcessId::new(bank, role));
+        [Role::Validator, Role::Worker, Role::Custodian].into_iter().try_for_each(start_process)
     }
 
     /// Heals the partition, and resumes or restarts every process.

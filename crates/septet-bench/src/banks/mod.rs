@@ -6,6 +6,7 @@ mod impairment;
 mod local;
 mod network_emulator;
 mod s3_archive;
+pub mod successors;
 
 pub use fault_log::FaultLog;
 pub use local::{LocalBanks, LocalOptions};
@@ -38,10 +39,11 @@ pub fn create_network(
         map_address: Box::new(map_address),
         edit_genesis: Box::new(|genesis| {
             genesis.network_name = "Septet benchmark".into();
+            genesis.format_version = workload.get_first_rule_version();
             genesis.anchor_lifetime_ms = ANCHOR_LIFETIME_MS;
             genesis.test_network.as_mut().expect("the options have a proving key").base_state = Some(base.digest);
         }),
-        ..DevnetOptions::new(layouts, &PROVING_KEY)
+        ..DevnetOptions::new(layouts.clone(), &PROVING_KEY)
     };
     let devnet = Devnet::create(path, options)?;
     if let Some(base_directory) = &base.directory {
@@ -49,5 +51,6 @@ pub fn create_network(
             septet_store::link_base(base_directory, &validator::get_store_directory(bank))?;
         }
     }
+    successors::prepare_replacements(&devnet, workload, &layouts)?;
     Ok(devnet)
 }

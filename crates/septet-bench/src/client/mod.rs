@@ -16,12 +16,13 @@ use foldhash::HashMap;
 use http::response::Parts;
 use parking_lot::RwLock;
 use septet_api::{
-    ClientError, ClientOptions, HealthyBanks, WalletQuery, decode_response, format_submission_path,
+    ClientError, ClientOptions, HealthyBanks, WalletQuery, decode_response, fetch_committees, format_submission_path,
     select_entry_worker, transport::Route,
 };
 use septet_crypto::{BankId, Digest, Nullifier};
 use septet_ledger::{
-    CertificateError, CertifiedCheckpoint, Checkpoint, CommitCertificate, Genesis, NetworkFile, Payment, Sequence,
+    CertificateError, CertifiedCheckpoint, Checkpoint, CommitCertificate, CommitteeChain, CommitteeEpoch, Genesis,
+    NetworkFile, Payment, Sequence,
     view::{GetStatus, LedgerStatus},
 };
 use std::time::Duration;
@@ -62,6 +63,7 @@ impl EncodedPayment {
 /// The connections and the verified checkpoints that all simulated wallets of one generator share.
 pub struct LedgerClient {
     pub genesis: Genesis,
+    committees: watch::Sender<CommitteeChain>,
     pub clock: Clock,
     /// Set when this machine cannot open a connection.
     pub(crate) failure: HarnessFailure,
@@ -91,6 +93,7 @@ impl LedgerClient {
         let workers = network.wallet_urls.iter().zip(&network.tls_certificates);
         Ok(Self {
             genesis: network.genesis.clone(),
+            committees: watch::Sender::new(CommitteeChain::new(network.genesis.clone())),
             clock: Clock::start(),
             connections: workers.map(create_connections).collect::<Result<_>>()?,
             round_trip,
@@ -130,7 +133,30 @@ impl LedgerClient {
         let response =
             self.select_entry_connection(bank, &payment.first_nullifier).send_request(path, Some(payment.bytes)).await;
         let (head, body) = response.map_err(|error| ClientError::Transport(error.to_string()))?;
-        self.verify_certificate(bank, &decode_response(head.status.as_u16(), &body)?, &payment.body_hash)
+        let certificate: CommitCertificate = decode_response(head.status.as_u16(), &body)?;
+        self.learn_committee(bank, &certificate.certified_checkpoint).await?;
+        self.verify_certificate(bank, &certificate, &payment.body_hash)
+    }
+
+    /// Asks `sender` for the changes that lead to the committee of `certified`, unless they are known.
+    async fn learn_committee(&self, sender: BankId, certified: &CertifiedCheckpoint) -> Result<(), ClientError> {
+        let epoch = certified.checkpoint.committee_epoch;
+        if self.committees.borrow().get_committee(epoch).is_none() {
+            let send_query = |query| async move { self.send_query(sender, &query).await };
+            let chain = Box::pin(fetch_committees(self.get_committees(), epoch, send_query)).await?;
+            self.committees.send_modify(|known| _ = known.extend(chain.get_changes().iter().cloned()));
+        }
+        Ok(())
+    }
+
+    /// Returns the committees that have been verified.
+    pub fn get_committees(&self) -> CommitteeChain {
+        self.committees.borrow().clone()
+    }
+
+    /// Waits until a bank has sent a checkpoint of `epoch` or of a later one.
+    pub async fn wait_for_epoch(&self, epoch: CommitteeEpoch) {
+        _ = self.committees.subscribe().wait_for(|chain| chain.get_committee(epoch).is_some()).await;
     }
 
     /// Checks that `certificate`, which `sender` returned, commits the payment with `body_hash`.
@@ -156,7 +182,7 @@ impl LedgerClient {
                 return Ok(());
             }
         }
-        certified.verify(&self.genesis)?;
+        certified.verify(&*self.committees.borrow())?;
         self.verified_checkpoints.write().entry(checkpoint.height.0).or_default().push(certified.clone());
         self.newest_checkpoint.send_if_modified(|newest| {
             let is_newer = newest.as_ref().is_none_or(|(other, _)| other.height < checkpoint.height);
@@ -188,7 +214,8 @@ impl LedgerClient {
     /// Returns the verified status of `bank`.
     pub async fn get_status(&self, bank: BankId) -> Result<LedgerStatus> {
         let status = self.send_query(bank, &GetStatus).await?;
-        status.verify(&self.genesis)?;
+        self.learn_committee(bank, &status.certified_checkpoint).await?;
+        status.verify(&*self.committees.borrow())?;
         self.verify_checkpoint(bank, &status.certified_checkpoint)?;
         Ok(status)
     }

@@ -7,6 +7,7 @@ mod dropped_payments;
 mod false_answers;
 mod false_overload;
 mod flood;
+mod replaced_keys;
 mod twins;
 mod validator;
 
@@ -15,7 +16,7 @@ pub use ceremony::{CeremonyFault, cheat_in_ceremony};
 pub use flood::create_certificate_request;
 pub use validator::{FaultyLeader, FaultySource, LeaderFault, WithheldFinalization};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use septet_crypto::QUORUM;
 use septet_ledger::Role;
@@ -74,6 +75,9 @@ pub enum Behavior {
     DroppedPayments,
     /// Refuses every wallet request as `overloaded`
     FalseOverload,
+    /// Ignores its replacement, and runs twins, a flooding worker or a custodian with the replaced keys
+    #[serde(skip)]
+    ReplacedKeys,
 }
 
 impl Behavior {
@@ -100,12 +104,16 @@ impl Behavior {
 
     /// Runs the faulty process until it is stopped. `role` must be the behavior's role.
     pub fn run_process(self, role: &str, options: &ProcessOptions) -> Result<()> {
+        if self == Self::ReplacedKeys {
+            let role = role.parse().ok().with_context(|| format!("role is {role}, which is unknown"))?;
+            return replaced_keys::run_process(role, options);
+        }
         ensure!(role == self.get_role().to_string(), "role is {role}, expected {}", self.get_role());
         let directory = prepare_process(options, self.get_role())?;
         let run_leader = |fault| run_with_hooks(&directory, Arc::new(FaultyLeader::from(fault)));
         match self {
             Self::BadShares => bad_shares::run_custodian(&directory),
-            Self::Twins => twins::run_twins(&directory),
+            Self::Twins | Self::ReplacedKeys => twins::run_twins(&directory),
             Self::SilentLeader => run_leader(LeaderFault::Silence),
             Self::CensoringLeader => run_leader(LeaderFault::Censorship),
             Self::DelayingLeader => run_leader(LeaderFault::DelayedBatches(80)),

@@ -106,7 +106,7 @@ impl Run {
 
     async fn execute_reveal(&self, event_index: usize, payment_count: usize, approving_banks: &[BankId]) -> Result<()> {
         let references = self.sample_references(event_index, payment_count)?;
-        let mut recipients = self.get_workload().list_honest_banks();
+        let mut recipients = self.get_workload().list_officer_banks();
         recipients.sort_by_key(|bank| !approving_banks.contains(bank));
         let request = OrderRequest {
             recipient_banks: recipients.into_iter().take(MIN_RECIPIENT_BANKS).collect(),
@@ -171,7 +171,7 @@ impl Run {
     pub(crate) async fn take_order_records(&self) -> Vec<OrderRecord> {
         let mut records = std::mem::take(&mut *self.orders.records.lock());
         records.sort_by_key(|record| record.started_us);
-        let (deadline, banks) = (Instant::now() + COMPLETION_TIMEOUT, &self.get_workload().list_honest_banks());
+        let (deadline, banks) = (Instant::now() + COMPLETION_TIMEOUT, &self.get_workload().list_officer_banks());
         let record_outcomes = async |record: &mut OrderRecord| {
             for bank in banks {
                 if let Err(error) = self.officers.record_outcome(*bank, record, deadline).await {

@@ -2,6 +2,7 @@
 
 mod coordination;
 mod recording;
+mod resolutions;
 mod setup;
 mod storage_monitor;
 
@@ -119,7 +120,9 @@ impl Run {
             self.record_wallet_failure(self.real_wallets.pay_until(start + duration).await);
             Ok(())
         };
-        let phases = async { tokio::try_join!(send_load, execute_orders, run_real_wallets).map(drop) };
+        let commit_resolutions = Box::pin(self.execute_scheduled_resolutions(start));
+        let phases =
+            async { tokio::try_join!(send_load, commit_resolutions, execute_orders, run_real_wallets).map(drop) };
         self.run_unless_harness_fails(phases).await
     }
 
@@ -133,7 +136,7 @@ impl Run {
             // The only possible fault is `send_bad_shares`, which `prepare` has applied.
             return Ok(());
         }
-        for event in self.get_workload().list_events_by_time().into_iter().filter(|event| !event.action.is_order()) {
+        for event in self.get_workload().list_events_by_time().into_iter().filter(|event| event.action.is_fault()) {
             sleep_until(start + Duration::from_secs_f64(event.at_s)).await;
             self.inject_fault(&event.action)?;
         }

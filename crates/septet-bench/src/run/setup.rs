@@ -78,7 +78,7 @@ impl Run {
         };
 
         let progress = start_progress("Funding the real wallets", None);
-        let (orders, home_banks) = (OrderLog::new(workload.events.len()), workload.list_honest_banks());
+        let (orders, home_banks) = (OrderLog::new(workload.events.len()), workload.list_officer_banks());
         let assignment = Assignment {
             workload,
             proof_source: options.proof_source,
@@ -131,7 +131,7 @@ fn open_network(path: &Path, workload: &Workload) -> Result<Devnet> {
         || workload
             .events
             .iter()
-            .any(|event| !event.action.is_order() && !matches!(event.action, Action::SendBadShares { .. }));
+            .any(|event| event.action.is_fault() && !matches!(event.action, Action::SendBadShares { .. }));
     ensure!(!has_fault, "the workload injects faults, which needs banks on this machine; --network cannot be used");
     Devnet::open(path)
 }

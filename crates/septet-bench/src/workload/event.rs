@@ -1,8 +1,9 @@
-//! Court orders and faults that start at a given time.
+//! Court orders, resolutions and faults that start at a given time.
 
 use super::{Workload, check_range};
 use anyhow::{Result, ensure};
-use septet_crypto::BankId;
+use septet_crypto::{BankId, QUORUM};
+use septet_ledger::RuleVersion;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -30,6 +31,12 @@ pub enum Action {
     Unfreeze { label: String, approving_banks: Vec<BankId> },
     /// Reveals a uniform sample of preloaded and acknowledged payments.
     Reveal { payment_count: u32, approving_banks: Vec<BankId> },
+    /// Activates `rule_version` with the next block. The genesis has the version before the first such event's.
+    ActivateRules { rule_version: RuleVersion, approving_banks: Vec<BankId> },
+    /// Replaces the five signing keys and the result key of `bank`, which keeps its operator and its data.
+    ReplaceKeys { bank: BankId, approving_banks: Vec<BankId> },
+    /// Gives `bank` to a new operator with an empty disk. The old keys then run as a Byzantine bank.
+    ReplaceBank { bank: BankId, approving_banks: Vec<BankId> },
     /// Sends SIGKILL to every process of `banks`.
     Kill { banks: Vec<BankId> },
     /// Starts every process of `banks`.
@@ -49,7 +56,17 @@ pub enum Action {
 }
 
 impl Action {
-    /// Returns whether the action is a court order. Every other action is a fault.
+    /// Returns whether the action commits a resolution.
+    pub fn is_resolution(&self) -> bool {
+        matches!(self, Self::ActivateRules { .. } | Self::ReplaceKeys { .. } | Self::ReplaceBank { .. })
+    }
+
+    /// Returns whether the action injects or removes a fault.
+    pub fn is_fault(&self) -> bool {
+        !self.is_order() && !self.is_resolution()
+    }
+
+    /// Returns whether the action is a court order.
     pub fn is_order(&self) -> bool {
         matches!(self, Self::Freeze { .. } | Self::Unfreeze { .. } | Self::Reveal { .. })
     }
@@ -76,6 +93,24 @@ impl Event {
             Action::Reveal { payment_count, approving_banks } => {
                 ensure!(*payment_count > 0, "payment_count is 0, expected at least 1");
                 check_banks("approving_banks", approving_banks)
+            }
+            Action::ActivateRules { rule_version, approving_banks } => {
+                check_range("rule_version", rule_version.0.into(), 2.0, RuleVersion::LATEST.0.into())?;
+                check_quorum(approving_banks)
+            }
+            Action::ReplaceKeys { bank, approving_banks } | Action::ReplaceBank { bank, approving_banks } => {
+                check_quorum(approving_banks)?;
+                ensure!(
+                    approving_banks[0] != *bank,
+                    "approving_banks starts with bank {bank}, expected another submitter"
+                );
+                ensure!(workload.list_honest_banks().contains(bank), "bank {bank} is faulty, expected an honest one");
+                let is_repeated = self.list_earlier_actions(workload).any(|action| match action {
+                    Action::ReplaceKeys { bank: other, .. } | Action::ReplaceBank { bank: other, .. } => other == bank,
+                    _ => false,
+                });
+                ensure!(!is_repeated, "an earlier event replaces bank {bank} or its keys");
+                Ok(())
             }
             Action::Kill { banks } | Action::Restart { banks } | Action::Pause { banks } | Action::Resume { banks } => {
                 check_banks("banks", banks)
@@ -113,12 +148,36 @@ impl Event {
 }
 
 impl Workload {
+    /// Returns the rule version of the genesis.
+    pub fn get_first_rule_version(&self) -> RuleVersion {
+        let versions = self.events.iter().filter_map(|event| match event.action {
+            Action::ActivateRules { rule_version, .. } => Some(RuleVersion(rule_version.0 - 1)),
+            _ => None,
+        });
+        versions.min().unwrap_or(RuleVersion::LATEST)
+    }
+
+    /// Lists the honest banks that keep their operator, whose officers the generator acts as.
+    pub fn list_officer_banks(&self) -> Vec<BankId> {
+        let mut banks = self.list_honest_banks();
+        for event in &self.events {
+            banks.retain(|other| !matches!(&event.action, Action::ReplaceBank { bank, .. } if bank == other));
+        }
+        banks
+    }
+
     /// Returns the events in starting order. Simultaneous events keep their order in the file.
     pub fn list_events_by_time(&self) -> Vec<&Event> {
         let mut events: Vec<_> = self.events.iter().collect();
         events.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
         events
     }
+}
+
+fn check_quorum(approving_banks: &[BankId]) -> Result<()> {
+    let count = approving_banks.len();
+    ensure!(count >= QUORUM, "approving_banks has {count} banks, expected at least {QUORUM}");
+    check_banks("approving_banks", approving_banks)
 }
 
 pub(super) fn check_banks(name: &str, banks: &[BankId]) -> Result<()> {

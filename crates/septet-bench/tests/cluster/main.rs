@@ -7,6 +7,7 @@ mod batches;
 mod byzantine;
 mod circuits;
 mod command;
+mod committees;
 mod faults;
 mod harness;
 mod mock_worker;
