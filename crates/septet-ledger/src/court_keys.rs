@@ -48,7 +48,8 @@ impl CourtKeys {
         let is_in_use = self.courts_by_key.contains_key(&key)
             || self.removed_keys.contains(&key)
             || bank_keys.contains(&KeyId::new(&key));
-        require(Self::is_valid_name(court) && !is_in_use, Rejection::InvalidResolution)?;
+        require(Self::is_valid_name(court), Rejection::InvalidResolution)?;
+        require(!is_in_use, Rejection::KeyInUse)?;
         self.courts_by_key.insert(key, court.to_owned());
         Ok(())
     }

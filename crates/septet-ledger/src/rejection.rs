@@ -76,7 +76,7 @@ pub enum Rejection {
     InvalidMember,
     #[error("a new key has not signed the replacement")]
     InvalidPossession,
-    #[error("another replacement has changed this bank since replaced_epoch")]
+    #[error("a later resolution has changed this bank; propose the replacement again")]
     StaleMember,
     #[error("a new key is, or once was, in use by a bank or a court")]
     KeyInUse,

@@ -3,7 +3,8 @@
 use super::{LedgerState, state::require};
 use crate::{
     ApprovedResolution, BankDescriptor, CertifiedCheckpoint, CommitCertificate, Committee, CommitteeChange,
-    CommitteeEpoch, Genesis, Height, KeyId, LedgerEntry, MemberReplacement, Operation, Rejection,
+    CommitteeEpoch, Genesis, Height, KeyId, LedgerEntry, MemberReplacement, Operation, Rejection, Resolution,
+    RuleVersion,
     merkle_log::{count_nodes, get_post_order_index},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -26,7 +27,7 @@ pub(super) struct Membership {
     /// The committee of the next block, unless it is that of genesis.
     committee: Option<Committee>,
     epoch_ends: Vec<EpochEnd>,
-    /// The keys of every member that was replaced, so that a stolen key never returns.
+    /// The keys of every member before each of its changes, so that a stolen key never returns.
     former_keys: BTreeSet<KeyId>,
 }
 
@@ -78,6 +79,28 @@ impl LedgerState {
         keys
     }
 
+    fn list_used_keys(&self, genesis: &Genesis) -> BTreeSet<KeyId> {
+        self.list_bank_keys(genesis).into_iter().chain(self.extension.court_keys.list_key_ids()).collect()
+    }
+
+    /// Runs `replace_key`, which gives `bank` the key `new_key` within the epoch. From rule version 2, that key must
+    /// never have been in use, and the one that it replaces never returns.
+    pub(super) fn replace_single_key(
+        &mut self,
+        genesis: &Genesis,
+        (bank, new_key): (BankId, KeyId),
+        replace_key: impl FnOnce(&mut Self) -> Result<(), Rejection>,
+    ) -> Result<(), Rejection> {
+        if self.get_rule_version() < RuleVersion::V2 {
+            return replace_key(self);
+        }
+        require(!self.list_used_keys(genesis).contains(&new_key), Rejection::KeyInUse)?;
+        let previous = self.get_descriptor(genesis, bank);
+        replace_key(self)?;
+        Arc::make_mut(&mut self.extension.membership).former_keys.extend(previous.list_key_ids());
+        Ok(())
+    }
+
     /// Applies `replacement`, the action of `resolution`, as the next entry.
     pub(super) fn replace_member(
         &mut self,
@@ -92,19 +115,29 @@ impl LedgerState {
         require(replacement.is_valid(), Rejection::InvalidMember)?;
         require(replacement.verify_possession(&self.checkpoint.ledger_id, deadline_ms), Rejection::InvalidPossession)?;
         require(replacement.replaced_epoch == committee.get_bank(*bank).first_epoch, Rejection::StaleMember)?;
-        let mut used_keys = self.list_bank_keys(genesis);
-        used_keys.extend(self.extension.court_keys.list_key_ids());
+        let mut used_keys = self.list_used_keys(genesis);
         require(keys.list_ids().all(|(_, id)| used_keys.insert(id)), Rejection::KeyInUse)?;
+        let index = bank.to_index();
+        let is_superseded = (keys.approval_key.is_some() && deadline_ms < self.min_approval_key_deadlines_ms[index])
+            || (keys.encryption_key.is_some() && deadline_ms < self.min_encryption_key_deadlines_ms[index]);
+        require(!is_superseded, Rejection::StaleMember)?;
         require(!self.is_epoch_ended(), Rejection::EpochEnded)?;
         let successor = committee.replace_member(replacement).ok_or(Rejection::InvalidResolution)?;
 
-        let index = bank.to_index();
+        // The holder of the old keys may have withheld an approved resolution that replaces one key. It has chosen that
+        // resolution's deadline, so only block time bounds it.
+        let min_deadline_ms = self.checkpoint.time_ms + Resolution::APPROVAL_PERIOD_MS;
+        let raise_deadline = |deadline_ms: &mut u64| *deadline_ms = min_deadline_ms.max(*deadline_ms);
         if keys.needs_resharing() {
             require(self.keys.get_current().is_some(), Rejection::KeyNotReady)?;
             self.update_keys(|key_state| {
                 key_state.encryption_keys[index] = keys.encryption_key.unwrap_or(previous.encryption_key);
                 key_state.start_resharing()
             })?;
+            raise_deadline(&mut self.min_encryption_key_deadlines_ms[index]);
+        }
+        if keys.approval_key.is_some() || keys.console_key.is_some() {
+            raise_deadline(&mut self.min_approval_key_deadlines_ms[index]);
         }
         if let Some(approval_key) = keys.approval_key {
             Arc::make_mut(&mut self.parameters).approval_keys[index] = approval_key;

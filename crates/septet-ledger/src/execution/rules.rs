@@ -8,8 +8,8 @@ use super::{
     state::require,
 };
 use crate::{
-    ApprovedOrder, ApprovedResolution, BankAction, Genesis, Operation, Order, OrderAction, PaymentBody, Rejection,
-    Resolution, ResolutionAction, RuleActivation, RuleVersion, SignedAction,
+    ApprovedOrder, ApprovedResolution, BankAction, CommitteeEpoch, Genesis, KeyId, Operation, Order, OrderAction,
+    PaymentBody, Rejection, Resolution, ResolutionAction, RuleActivation, RuleVersion, SignedAction,
 };
 use septet_crypto::{BankId, Digest, LedgerId, OrderId, PublicKey};
 use septet_escrow::BadShareEvidence;
@@ -124,7 +124,12 @@ impl LedgerState {
         }
         let time_ms = self.checkpoint.time_ms;
         require(time_ms >= self.blame_resume_times_ms[accuser.to_index()], Rejection::BlameSuspended)?;
-        let signer = &self.get_committee(genesis).get_bank(bank).custodian_key;
+        let accused = self.get_committee(genesis).get_bank(bank);
+        let signer = &accused.custodian_key;
+        // A replaced key must not name its successor. Its evidence may come from an honest bank that collected it before
+        // the change, and this check is cheap, so it suspends no bank.
+        let is_founder = accused.first_epoch == CommitteeEpoch(0);
+        require(is_founder || evidence.signed_chunk.is_signed_by(signer), Rejection::InvalidEvidence)?;
         let is_valid = self.orders.iter().any(|order| order.order_id == order_id)
             && self
                 .keys
@@ -179,12 +184,16 @@ impl LedgerState {
             }
             ResolutionAction::ReplaceApprovalKey { bank, approval_key } => {
                 require_newest(self.min_approval_key_deadlines_ms[bank.to_index()])?;
-                self.replace_approval_key(genesis, *bank, approval_key)?;
+                self.replace_single_key(genesis, (*bank, KeyId::new(approval_key)), |state| {
+                    state.replace_approval_key(genesis, *bank, approval_key)
+                })?;
                 self.min_approval_key_deadlines_ms[bank.to_index()] = deadline_ms;
             }
             ResolutionAction::ReplaceEncryptionKey { bank, encryption_key, .. } => {
                 require_newest(self.min_encryption_key_deadlines_ms[bank.to_index()])?;
-                self.update_keys(|keys| keys.replace_encryption_key(*bank, *encryption_key))?;
+                self.replace_single_key(genesis, (*bank, KeyId::new(encryption_key)), |state| {
+                    state.update_keys(|keys| keys.replace_encryption_key(*bank, *encryption_key))
+                })?;
                 self.min_encryption_key_deadlines_ms[bank.to_index()] = deadline_ms;
             }
             ResolutionAction::Reshare => self.update_keys(KeyState::start_resharing)?,

@@ -76,7 +76,7 @@ fn reshares_to_replaced_encryption_key_and_keeps_escrow_key() {
     let forged = create_key_replacement(&bank, &new_key, BANK_2);
     bank.assert_rejected(&approve_resolution(forged), Rejection::InvalidSignature);
     let repeated = create_key_replacement(&bank, &derive_decryption_key(BANK_2), BANK_1);
-    bank.assert_rejected(&approve_resolution(repeated), Rejection::InvalidResolution);
+    bank.assert_rejected(&approve_resolution(repeated), Rejection::KeyInUse);
     bank.assert_accepted(&bank.create_resolution(ResolutionAction::Reshare));
     let superseded_context = get_open_context(bank.store.get_state());
     bank.assert_accepted(&approve_resolution(create_key_replacement(&bank, &new_key, BANK_1)));
@@ -147,7 +147,7 @@ fn replaces_approval_key_from_the_next_block() {
         let approval_key = derive_signing_key(purpose, owner).get_public_key();
         ResolutionAction::ReplaceApprovalKey { bank: BANK_1, approval_key }
     };
-    bank.assert_rejected(&bank.create_resolution(create_replacement("approval", BANK_2)), Rejection::InvalidResolution);
+    bank.assert_rejected(&bank.create_resolution(create_replacement("approval", BANK_2)), Rejection::KeyInUse);
     let resolution = bank.create_resolution(create_replacement("replacement", BANK_1));
     let executed = bank.commit_block(1, vec![resolution.clone(), bank.create_registration(0)]);
     assert_eq!(executed.outcomes, [to_accepted(5), to_accepted(6)]);

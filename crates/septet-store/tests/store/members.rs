@@ -1,11 +1,12 @@
 //! The replacement of a member, and the chain of committees.
 
 use crate::{consortium::*, keys::recover_share, test_bank::*};
-use septet_crypto::{BankId, KeyEpoch};
+use septet_crypto::{BankId, Digest, KeyEpoch};
+use septet_escrow::{BadShareEvidence, ChunkTargets, DecryptionKey};
 use septet_ledger::{
     Approvable, BankAction, CertificateError, CertifiedCheckpoint, Checkpoint, Committee, CommitteeChain,
-    CommitteeEpoch, Endpoints, GenesisContent, MemberReplacement, NewKeys, Operation, OrderAction, QuorumError,
-    Rejection, Resolution, ResolutionAction, RuleVersion, Sequence, SignedAction,
+    CommitteeEpoch, Disclosure, Endpoints, GenesisContent, MemberReplacement, NewKeys, Operation, OrderAction,
+    QuorumError, Recipients, Rejection, Resolution, ResolutionAction, RuleVersion, Sequence, SignedAction,
     execution::Outcome,
     view::{AnswerError, GetCommitteeChanges, GetEntries},
 };
@@ -87,10 +88,7 @@ fn refuses_a_bad_replacement_with_its_cause_and_changes_nothing() {
     let state = bank.store.get_state().clone();
 
     bank.assert_rejected(&withheld, Rejection::StaleMember);
-    bank.assert_rejected(
-        &bank.create_resolution(register(successor.result_key.unwrap())),
-        Rejection::InvalidResolution,
-    );
+    bank.assert_rejected(&bank.create_resolution(register(successor.result_key.unwrap())), Rejection::KeyInUse);
     for keys in [
         NewKeys { consensus_key: founder.consensus_key, ..none },
         NewKeys { approval_key: successor.approval_key, ..none },
@@ -123,6 +121,65 @@ fn refuses_a_bad_replacement_with_its_cause_and_changes_nothing() {
     let genesis = GenesisContent { format_version: RuleVersion::V1, ..create_genesis_content() }.try_into().unwrap();
     let mut bank = TestBank::open(MemoryDisk::default(), &genesis).unwrap();
     bank.assert_rejected(&bank.create_replacement(BANK_7, successor), Rejection::InactiveRule);
+}
+
+/// Returns a resolution whose deadline is the latest that a bank approves at the time of the last block.
+fn approve_now(bank: &TestBank, create_action: impl FnOnce(u64) -> ResolutionAction) -> Operation {
+    let approval_deadline_ms = bank.store.get_checkpoint().time_ms + Resolution::APPROVAL_PERIOD_MS;
+    let (ledger_id, action) = (bank.genesis.get_ledger_id(), create_action(approval_deadline_ms));
+    Operation::Resolution(add_approvals(Resolution { ledger_id, approval_deadline_ms, action }))
+}
+
+#[test]
+fn lets_no_withheld_or_later_resolution_undo_a_replacement() {
+    let mut bank = TestBank::with_escrow_key();
+    let replace_approval_key = |bank: &TestBank, owner, purpose| {
+        let approval_key = derive_signing_key(purpose, owner).get_public_key();
+        approve_now(bank, |_| ResolutionAction::ReplaceApprovalKey { bank: owner, approval_key })
+    };
+    let encryption_key = DecryptionKey::from_seed(&[100; 32]).get_encryption_key();
+    let withheld = [
+        replace_approval_key(&bank, BANK_7, "withheld"),
+        approve_now(&bank, |deadline_ms| {
+            let digest =
+                Resolution::compute_owner_digest(&bank.genesis.get_ledger_id(), deadline_ms, BANK_7, &encryption_key);
+            let owner_signature = derive_signing_key("custodian", BANK_7).sign(&digest);
+            ResolutionAction::ReplaceEncryptionKey { bank: BANK_7, encryption_key, owner_signature }
+        }),
+    ];
+    let keys = NewKeys { custodian_key: None, ..list_successor_keys(BANK_7) };
+    bank.assert_accepted(&bank.create_replacement(BANK_7, keys));
+    withheld.iter().for_each(|resolution| bank.assert_rejected(resolution, Rejection::InvalidResolution));
+
+    bank.assert_rejected(&replace_approval_key(&bank, BANK_7, "approval"), Rejection::KeyInUse);
+    for purpose in ["second", "third"] {
+        bank.assert_accepted(&replace_approval_key(&bank, BANK_6, purpose));
+    }
+    bank.assert_rejected(&replace_approval_key(&bank, BANK_6, "second"), Rejection::KeyInUse);
+    // The fixture's deadline precedes those of the two accepted resolutions.
+    bank.assert_rejected(&bank.create_replacement(BANK_6, list_successor_keys(BANK_6)), Rejection::StaleMember);
+}
+
+#[test]
+fn refuses_evidence_by_a_replaced_key_without_suspending_the_accuser() {
+    let mut bank = TestBank::with_escrow_key();
+    let share = recover_share(&bank, BANK_7, &derive_decryption_key(BANK_7));
+    let points = vec![share.get_key_set().public_key, bank.encrypt_identity(0).ephemeral_key];
+    let targets = ChunkTargets::new(Digest::default(), points).unwrap();
+    let recipients = Recipients { banks: BankId::ALL.into(), court_key: None };
+    let disclosure = Disclosure { target_count: 2, chunk_digests: vec![targets.compute_digest()], recipients };
+    let order = bank.create_order(0, OrderAction::Reveal(disclosure));
+    let [by_old_key, by_new_key] = ["custodian", "successor custodian"].map(|purpose| {
+        let mut chunk = share.compute_chunk(order.ledger_id, order.compute_id(), 0, &targets);
+        chunk.shares.swap(0, 1);
+        let signed_chunk = chunk.sign(&derive_signing_key(purpose, BANK_7));
+        bank.sign_action(BankAction::Blame(BadShareEvidence { targets: targets.clone(), signed_chunk }.into()))
+    });
+    bank.assert_accepted(&Operation::Order(add_approvals(order)));
+    bank.assert_accepted(&bank.create_replacement(BANK_7, list_successor_keys(BANK_7)));
+
+    bank.assert_rejected(&by_old_key, Rejection::InvalidEvidence);
+    bank.assert_accepted(&by_new_key);
 }
 
 #[test]

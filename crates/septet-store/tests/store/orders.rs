@@ -66,11 +66,12 @@ fn accepts_only_the_registered_key_of_the_court() {
     let reveal = create_reveal(&bank, 1, "Court A", court_key);
     bank.assert_rejected(&reveal, Rejection::UnknownCourtKey);
     let bank_key = bank.genesis.get_bank(BANK_1).result_key;
-    for (court, key) in [("", court_key), ("Court  A", court_key), ("Court\nA", court_key), ("Court A", bank_key)] {
+    for (court, key) in [("", court_key), ("Court  A", court_key), ("Court\nA", court_key)] {
         bank.assert_rejected(&create_registration(&bank, court, key), Rejection::InvalidResolution);
     }
+    bank.assert_rejected(&create_registration(&bank, "Court A", bank_key), Rejection::KeyInUse);
     bank.assert_accepted(&create_registration(&bank, "Court A", court_key));
-    bank.assert_rejected(&create_registration(&bank, "Court B", court_key), Rejection::InvalidResolution);
+    bank.assert_rejected(&create_registration(&bank, "Court B", court_key), Rejection::KeyInUse);
 
     let mut bank = bank.restart_copy();
     bank.assert_accepted(&reveal);
@@ -79,7 +80,7 @@ fn accepts_only_the_registered_key_of_the_court() {
 
     for court_key in [court_key, other_key] {
         bank.assert_accepted(&bank.create_resolution(ResolutionAction::RemoveCourtKey { court_key }));
-        bank.assert_rejected(&create_registration(&bank, "Court A", court_key), Rejection::InvalidResolution);
+        bank.assert_rejected(&create_registration(&bank, "Court A", court_key), Rejection::KeyInUse);
         bank.assert_rejected(&create_reveal(&bank, 2, "Court A", court_key), Rejection::UnknownCourtKey);
     }
     assert!(bank.run_query(GetCourtKeys).get_courts().is_empty());
