@@ -1,7 +1,8 @@
 //! Commit certificates: offline proof that an operation is in the ledger.
 
 use crate::{
-    CertifiedCheckpoint, Checkpoint, CommitteeEpoch, CommitteeSource, Height, PaymentReference, QuorumError, merkle_log,
+    CertifiedCheckpoint, Checkpoint, CommitteeEpoch, CommitteeSource, Height, PaymentBody, PaymentReference,
+    QuorumError, merkle_log,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{DecodeError, Digest, LedgerId, encoding, hash_value};
@@ -38,6 +39,12 @@ pub enum CertificateError {
     /// A committee change certifies another operation, or another block than the replacement's.
     #[error("the certificate is not that of the replacement that ended committee epoch {0}")]
     NotEndOfEpoch(CommitteeEpoch),
+    /// A committee that has been replaced describes the present.
+    #[error("the checkpoint is of committee epoch {0}, which has ended since")]
+    FormerEpoch(CommitteeEpoch),
+    /// The checkpoint is older than the payment that it certifies.
+    #[error("the checkpoint has time_ms {time_ms}, which precedes the payment's anchor_time_ms {anchor_time_ms}")]
+    Backdated { time_ms: u64, anchor_time_ms: u64 },
     /// The checkpoint lacks five valid signatures.
     #[error(transparent)]
     Signatures(#[from] QuorumError),
@@ -94,6 +101,17 @@ impl CommitCertificate {
     pub fn verify(&self, committees: &impl CommitteeSource, operation_hash: &Digest) -> Result<(), CertificateError> {
         self.verify_inclusion(operation_hash)?;
         self.certified_checkpoint.verify(committees)
+    }
+
+    /// Like [`Self::verify`], for a payment. A committee whose epoch ended before the payment's anchor cannot certify it.
+    pub fn verify_payment(
+        &self,
+        committees: &impl CommitteeSource,
+        body: &PaymentBody,
+    ) -> Result<(), CertificateError> {
+        self.verify(committees, &body.compute_hash())?;
+        let (time_ms, anchor_time_ms) = (self.certified_checkpoint.checkpoint.time_ms, body.anchor_time_ms);
+        if time_ms < anchor_time_ms { Err(CertificateError::Backdated { time_ms, anchor_time_ms }) } else { Ok(()) }
     }
 
     /// Returns the epoch of the committee that signed.

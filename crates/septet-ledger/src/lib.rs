@@ -33,8 +33,8 @@ pub use audit_anchor::AuditAnchor;
 pub use certificate::{CertificateError, CommitCertificate, LedgerEntry, Sequence};
 pub use checkpoint::{Anchor, CertifiedCheckpoint, Checkpoint};
 pub use committee::{
-    Committee, CommitteeChain, CommitteeChange, CommitteeEpoch, CommitteeSource, Endpoints, Member, MemberReplacement,
-    NewKeys, WithChanges,
+    Committee, CommitteeChain, CommitteeChange, CommitteeEpoch, CommitteeSource, CurrentCommittee, Endpoints, Member,
+    MemberReplacement, NewKeys, WithChanges,
 };
 pub use court_keys::CourtKeys;
 pub use currency::{AmountError, Currency};

@@ -34,5 +34,5 @@ async fn main() -> Result<()> {
 /// Needs no wallet and no bank: only the genesis, the payment's body and the bytes of its certificate.
 fn verify_offline(genesis: &Genesis, body: &PaymentBody, bytes: &[u8]) -> Result<()> {
     let WithChanges::<CommitCertificate> { value: certificate, changes } = WithChanges::from_bytes(bytes)?;
-    Ok(certificate.verify(&CommitteeChain::from(genesis).to_extended(&changes)?, &body.compute_hash())?)
+    Ok(certificate.verify_payment(&CommitteeChain::new(genesis.clone()).to_extended(&changes)?, body)?)
 }

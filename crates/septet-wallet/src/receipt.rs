@@ -36,7 +36,7 @@ impl Receipt {
     /// Like [`Self::verify`], and also returns the note of output 1.
     pub(crate) fn verify_output(&self, committees: &CommitteeChain) -> Result<(EscrowPlaintext, Note)> {
         let committees = committees.to_extended(&self.committee_changes).map_err(create_error)?;
-        self.certificate.verify(&committees, &self.body.compute_hash()).map_err(create_error)?;
+        self.certificate.verify_payment(&committees, &self.body).map_err(create_error)?;
         let keystream = EscrowKeystream::derive(&self.shared_point.to_affine());
         let plaintext = keystream.decrypt(&self.body.escrow).map_err(create_error)?;
         let (owner, amount, blinding) = (plaintext.recipient, plaintext.amount, keystream.get_output_blinding());

@@ -211,3 +211,19 @@ impl CommitteeSource for CommitteeChain {
         }
     }
 }
+
+/// Verifies answers about the present. It refuses what precedes the newest known change, because replaced keys can
+/// sign any backdated state.
+pub struct CurrentCommittee(pub CommitteeChain);
+
+impl CommitteeSource for CurrentCommittee {
+    fn find_signers(&self, checkpoint: &Checkpoint) -> Result<&Committee, CertificateError> {
+        let committee = self.0.find_signers(checkpoint)?;
+        match self.0.changes.last().map(CommitteeChange::get_checkpoint) {
+            Some(last) if checkpoint.committee_epoch <= last.committee_epoch && checkpoint != last => {
+                Err(CertificateError::FormerEpoch(checkpoint.committee_epoch))
+            }
+            _ => Ok(committee),
+        }
+    }
+}

@@ -5,7 +5,7 @@ mod endpoints;
 mod export;
 mod replacement;
 
-pub use chain::{CommitteeChain, CommitteeChange, CommitteeSource};
+pub use chain::{CommitteeChain, CommitteeChange, CommitteeSource, CurrentCommittee};
 pub use endpoints::Endpoints;
 pub use export::WithChanges;
 pub use replacement::{MemberReplacement, NewKeys};

@@ -189,6 +189,9 @@ pub struct CommittedOperation {
 impl CommittedOperation {
     /// Checks that the ledger of `committees` committed the operation.
     pub fn verify(&self, committees: &impl CommitteeSource) -> Result<(), CertificateError> {
-        self.certificate.verify(committees, &self.operation.compute_hash())
+        match &self.operation {
+            Operation::Payment(body) => self.certificate.verify_payment(committees, body),
+            operation => self.certificate.verify(committees, &operation.compute_hash()),
+        }
     }
 }

@@ -4,9 +4,10 @@ use crate::{consortium::*, keys::recover_share, test_bank::*};
 use septet_crypto::{BankId, Digest, KeyEpoch};
 use septet_escrow::{BadShareEvidence, ChunkTargets, DecryptionKey};
 use septet_ledger::{
-    Approvable, BankAction, CertificateError, CertifiedCheckpoint, Checkpoint, Committee, CommitteeChain,
-    CommitteeEpoch, Disclosure, Endpoints, GenesisContent, MemberReplacement, NewKeys, Operation, OrderAction,
-    QuorumError, Recipients, Rejection, Resolution, ResolutionAction, RuleVersion, Sequence, SignedAction,
+    Approvable, BankAction, CertificateError, CertifiedCheckpoint, Checkpoint, CommitCertificate, Committee,
+    CommitteeChain, CommitteeEpoch, CurrentCommittee, Disclosure, Endpoints, GenesisContent, LedgerEntry,
+    MemberReplacement, NewKeys, Operation, OrderAction, QuorumError, Recipients, Rejection, Resolution,
+    ResolutionAction, RuleVersion, Sequence, SignedAction,
     execution::Outcome,
     view::{AnswerError, GetCommitteeChanges, GetEntries},
 };
@@ -233,6 +234,13 @@ fn verifies_each_checkpoint_under_the_committee_of_its_epoch() {
         let ended = CertificateError::EndedEpoch { epoch: epoch_0, height: forged.height, last_height: last.height };
         assert_eq!(certify_checkpoint(forged).verify(&chain), Err(ended));
     }
+    let current = CurrentCommittee(chain.clone());
+    for (checkpoint, epoch) in [(early, epoch_0), (last, epoch_0), (later, epoch_1)] {
+        assert_eq!(certify_checkpoint(checkpoint).verify(&current), Err(CertificateError::FormerEpoch(epoch)));
+    }
+    for checkpoint in [*changes[1].get_checkpoint(), newest] {
+        certify_checkpoint(checkpoint).verify(&current).unwrap();
+    }
     let mut postponed = changes[0].clone();
     postponed.certificate.path = later_path;
     postponed.certificate.certified_checkpoint = certify_checkpoint(Checkpoint { committee_epoch: epoch_0, ..later });
@@ -248,4 +256,22 @@ fn verifies_each_checkpoint_under_the_committee_of_its_epoch() {
     follower = TestBank::open(follower.disk.copy_after_power_loss(), &bank.genesis).unwrap();
     assert!(follower.store.import_chunk(chunk).unwrap().is_complete);
     assert_eq!(follower.store.get_reader().get_committees(), chain);
+}
+
+#[test]
+fn refuses_a_certificate_that_replaced_keys_backdate_for_a_later_payment() {
+    let mut bank = TestBank::with_escrow_key();
+    let early = bank.store.get_checkpoint();
+    bank.assert_accepted(&bank.create_replacement(BANK_7, list_successor_keys(BANK_7)));
+    bank.commit_block(1_000, Vec::new());
+    let Operation::Payment(body) = bank.create_payment(0) else { unreachable!() };
+    let entry = LedgerEntry { sequence: Sequence(0), time_ms: early.time_ms, operation_hash: body.compute_hash() };
+    let checkpoint = Checkpoint { entry_count: 1, ledger_root: entry.compute_hash(), ..early };
+    let certified_checkpoint = certify_with_bank_7(checkpoint, "validator");
+    let forged = CommitCertificate { entry, path: Vec::new(), certified_checkpoint };
+
+    let chain = bank.store.get_reader().get_committees();
+    forged.verify(&chain, &entry.operation_hash).unwrap();
+    let expected = CertificateError::Backdated { time_ms: early.time_ms, anchor_time_ms: body.anchor_time_ms };
+    assert_eq!(forged.verify_payment(&chain, &body), Err(expected));
 }

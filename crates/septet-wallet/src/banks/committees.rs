@@ -5,7 +5,7 @@ use crate::{Result, WalletError};
 use rand::seq::SliceRandom;
 use septet_api::{ApiClient, ClientError, ClientOptions, fetch_committees, transport::Dialer};
 use septet_crypto::BankId;
-use septet_ledger::{CertifiedCheckpoint, CommitteeChain, NetworkFile};
+use septet_ledger::{CertifiedCheckpoint, CommitteeChain, CurrentCommittee, NetworkFile};
 use std::sync::Arc;
 
 /// A verified chain and the network file that reflects it. All sessions of a wallet share one.
@@ -52,6 +52,11 @@ impl Banks {
     /// Returns the committees that any session of the wallet has learned.
     pub fn get_committees(&self) -> CommitteeChain {
         self.known_network.lock().committees.clone()
+    }
+
+    /// Returns the signers of an answer about the ledger's present state.
+    pub(crate) fn get_current_committee(&self) -> CurrentCommittee {
+        CurrentCommittee(self.get_committees())
     }
 
     /// Returns a chain that has the epoch of `certified`, which `client` has sent and which is not verified yet.

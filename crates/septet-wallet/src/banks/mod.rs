@@ -196,8 +196,8 @@ impl Banks {
         let get_height = |status: &LedgerStatus| status.certified_checkpoint.checkpoint.height;
         let request = |client: ApiClient| async move {
             let status = client.send_query(&GetStatus).await?;
-            let committees = self.learn_committees(&client, &status.certified_checkpoint).await?;
-            status.verify(&committees).map_err(reject_response)?;
+            self.learn_committees(&client, &status.certified_checkpoint).await?;
+            status.verify(&self.get_current_committee()).map_err(reject_response)?;
             if get_height(&status) < min_height {
                 Err(reject_response("the checkpoint is outdated"))
             } else {

@@ -115,7 +115,7 @@ impl Banks {
 
     /// Returns the checkpoint of `answer` with only its frontier.
     fn verify_frontier(&self, answer: &ContextAnswer) -> Result<Context, ClientError> {
-        answer.certified_checkpoint.verify(&self.get_committees()).map_err(reject_response)?;
+        answer.certified_checkpoint.verify(&self.get_current_committee()).map_err(reject_response)?;
         let anchor = get_checkpoint(answer).anchor;
         let nodes = create_tree(list_frontier_nodes(anchor.note_count), &answer.frontier_nodes)?;
         if nodes.get_frontier(anchor.note_count).map(|frontier| frontier.compute_root()) != Some(anchor.root) {

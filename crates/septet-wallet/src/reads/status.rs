@@ -51,7 +51,7 @@ impl Banks {
             let parameters = newest.parameters.as_ref().or(query.parameters.as_ref());
             let parameters = parameters.ok_or_else(|| reject_response("the parameters are missing"))?.clone();
             let status = LedgerStatus { certified_checkpoint: newest.certified_checkpoint.clone(), parameters };
-            status.verify(&self.get_committees()).map_err(reject_response)?;
+            status.verify(&self.get_current_committee()).map_err(reject_response)?;
             Ok(StatusUpdate { status, freeze_update })
         };
         self.request_shared(Duration::ZERO, split_request, combine).await

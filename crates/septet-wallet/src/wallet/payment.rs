@@ -244,7 +244,7 @@ impl Wallet {
                     if certificate.entry.to_reference() == reference =>
                 {
                     let committees = self.banks.learn_committees(&client, &certificate.certified_checkpoint).await?;
-                    certificate.verify(&committees, &body.compute_hash()).map_err(reject_response)?;
+                    certificate.verify_payment(&committees, &body).map_err(reject_response)?;
                     Ok(SettledPayment { reference, body, certificate, was_already_paid: true })
                 }
                 _ => Err(reject_response("the entry is not the requested payment")),
