@@ -112,6 +112,9 @@ impl Board {
                 {
                     self.closing_resolution = Some(resolution.content.clone());
                 }
+                if let Some(replacement) = resolution.content.get_replacement() {
+                    self.ceremony.replace_member(replacement);
+                }
                 None
             }
             _ => None,
@@ -146,7 +149,7 @@ impl Board {
         };
         match result {
             Ok(()) => Some(BoardEvent::Extended),
-            Err(CeremonyError::StaleParent) => None,
+            Err(CeremonyError::StaleParent | CeremonyError::ReplacedKey) => None,
             Err(error) => {
                 self.cheating_banks.insert(bank);
                 Some(BoardEvent::Rejected(error))

@@ -4,16 +4,19 @@ use crate::{Transcript, circuit_key::CircuitKey, powers::Powers, update_proof::U
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand_core::CryptoRng;
 use septet_crypto::{BankId, DecodeError, Digest, QUORUM, Signature, SigningKey, decode, encode, hash_value};
-use septet_ledger::{CircuitParameters, Genesis, Resolution, ResolutionAction};
+use septet_ledger::{CircuitParameters, Committee, CommitteeChain, MemberReplacement, Resolution, ResolutionAction};
 use septet_proof::{CIRCUIT_VERSION, ProvingKey, circuit::ConstraintSystem};
 use std::sync::Arc;
 
 /// The reason why a contribution or a transcript is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CeremonyError {
-    /// Another contribution came first. An honest bank can cause this error, and no other.
+    /// Another contribution came first. An honest bank can cause only this error and the next.
     #[error("the contribution does not extend the newest one")]
     StaleParent,
+    /// The signer's console key was replaced before the contribution was complete on the ledger.
+    #[error("the contribution is signed by a replaced console key")]
+    ReplacedKey,
     #[error("the contribution's signature is invalid")]
     InvalidSignature,
     #[error("the bank has already contributed to this phase, or the ceremony is complete")]
@@ -76,6 +79,10 @@ impl Contribution {
             payload,
         }
     }
+
+    fn is_signed_in(&self, committee: &Committee, hash: &Digest) -> bool {
+        committee.get_bank(self.bank).console_key.verify(hash, &self.signature)
+    }
 }
 
 /// The output of a complete ceremony.
@@ -99,7 +106,10 @@ enum State {
 /// The verified contributions so far, and the parameters that they give.
 #[derive(Clone)]
 pub struct Ceremony {
-    genesis: Genesis,
+    /// The committee whose console keys sign the next contribution.
+    committee: Committee,
+    /// The committees that it has replaced during the ceremony.
+    former_committees: Vec<Committee>,
     system: Arc<ConstraintSystem>,
     state: State,
     pub(crate) head_hash: Digest,
@@ -110,20 +120,28 @@ impl Ceremony {
     /// Number of contributions in a complete ceremony.
     pub const CONTRIBUTION_COUNT: usize = 2 * QUORUM;
 
-    /// Starts the ceremony that gives one ledger its `circuit_version`, for the constraints of `system`.
-    pub fn new(genesis: Genesis, circuit_version: u8, system: ConstraintSystem) -> Self {
+    /// Starts the ceremony that gives the ledger of `committee` its `circuit_version`, for the constraints of `system`.
+    pub fn new(committee: Committee, circuit_version: u8, system: ConstraintSystem) -> Self {
         let circuit_hash = system.compute_hash();
         let head_hash = if circuit_version == CIRCUIT_VERSION {
-            hash_value("septet/ceremony/v1", &(genesis.get_ledger_id(), circuit_hash))
+            hash_value("septet/ceremony/v1", &(committee.get_ledger_id(), circuit_hash))
         } else {
-            hash_value("septet/later-ceremony/v1", &(genesis.get_ledger_id(), circuit_hash, circuit_version))
+            hash_value("septet/later-ceremony/v1", &(committee.get_ledger_id(), circuit_hash, circuit_version))
         };
         Self {
             head_hash,
             state: State::Powers(Box::new(Powers::new(system.get_domain_size()))),
             transcript: Transcript { circuit_version, circuit_hash, contributions: Vec::new() },
             system: Arc::new(system),
-            genesis,
+            committee,
+            former_committees: Vec::new(),
+        }
+    }
+
+    /// Applies a replacement that the ledger has committed since the last contribution.
+    pub(crate) fn replace_member(&mut self, replacement: &MemberReplacement) {
+        if let Some(successor) = self.committee.replace_member(replacement) {
+            self.former_committees.push(std::mem::replace(&mut self.committee, successor));
         }
     }
 
@@ -161,10 +179,11 @@ impl Ceremony {
 
     /// Verifies and appends `contribution`. An error leaves the ceremony unchanged.
     pub fn append(&mut self, contribution: Contribution, rng: &mut impl CryptoRng) -> Result<(), CeremonyError> {
-        let Contribution { bank, parent_hash, payload, signature } = &contribution;
+        let Contribution { bank, parent_hash, payload, .. } = &contribution;
         let hash = hash_contribution(*bank, parent_hash, payload);
-        if !self.genesis.get_bank(*bank).console_key.verify(&hash, signature) {
-            return Err(CeremonyError::InvalidSignature);
+        if !contribution.is_signed_in(&self.committee, &hash) {
+            let is_replaced = self.former_committees.iter().any(|former| contribution.is_signed_in(former, &hash));
+            return Err(if is_replaced { CeremonyError::ReplacedKey } else { CeremonyError::InvalidSignature });
         }
         if *parent_hash != self.head_hash {
             return Err(CeremonyError::StaleParent);
@@ -193,6 +212,22 @@ impl Ceremony {
         Ok(())
     }
 
+    /// Like [`Self::append`], for a transcript, which does not name epochs. The signer's committee is the oldest one of
+    /// `committees` that has its key and does not precede that of the previous contribution.
+    pub fn append_recorded(
+        &mut self,
+        contribution: Contribution,
+        committees: &CommitteeChain,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), CeremonyError> {
+        let hash = hash_contribution(contribution.bank, &contribution.parent_hash, &contribution.payload);
+        let mut candidates = committees.get_committees().iter().skip(self.committee.get_epoch().0.into());
+        if let Some(committee) = candidates.find(|committee| contribution.is_signed_in(committee, &hash)) {
+            self.committee = committee.clone();
+        }
+        self.append(contribution, rng)
+    }
+
     /// Returns the parameters of a complete ceremony.
     pub fn finish(&self) -> Result<CeremonyResult, CeremonyError> {
         let (State::Circuit(key), Phase::Complete) = (&self.state, self.get_phase()) else {
@@ -202,7 +237,8 @@ impl Ceremony {
             CircuitParameters::encode_proving_key(&ProvingKey::new(&self.system, key.to_parameters())?);
         let circuit = CircuitParameters { circuit_version: self.transcript.circuit_version, ..circuit };
         let action = ResolutionAction::AddCircuit { circuit: circuit.clone(), transcript_hash: self.head_hash };
-        let resolution = Resolution { ledger_id: self.genesis.get_ledger_id(), approval_deadline_ms: u64::MAX, action };
+        let resolution =
+            Resolution { ledger_id: self.committee.get_ledger_id(), approval_deadline_ms: u64::MAX, action };
         Ok(CeremonyResult { proving_key, circuit, transcript_hash: self.head_hash, resolution })
     }
 }

@@ -12,8 +12,10 @@ use ff::Field;
 use group::Group;
 use rand::rng;
 use septet_crypto::{BankId, Digest, Scalar, SigningKey, decode, encode};
-use septet_fixtures::{create_genesis_content, derive_link_key};
-use septet_ledger::{Approved, Genesis, Operation, Resolution, ResolutionAction, Role};
+use septet_fixtures::{
+    add_approvals, create_genesis_content, create_replacement, derive_link_key, derive_signing_key, list_successor_keys,
+};
+use septet_ledger::{Approved, Committee, Operation, Resolution, ResolutionAction, Role};
 use septet_proof::{
     ProvingKey,
     circuit::{BellmanCircuit, ConstraintSystem, INPUT_VARIABLE_COUNT, LinearCombination},
@@ -34,8 +36,8 @@ fn get_bank(number: u8) -> (BankId, SigningKey) {
     (bank, derive_link_key(bank, Role::Console))
 }
 
-fn create_genesis() -> Genesis {
-    create_genesis_content().try_into().unwrap()
+fn create_committee() -> Committee {
+    Committee::from_genesis(&create_genesis_content().try_into().unwrap())
 }
 
 fn contribute(ceremony: &Ceremony, number: u8) -> Contribution {
@@ -44,7 +46,7 @@ fn contribute(ceremony: &Ceremony, number: u8) -> Contribution {
 }
 
 fn run_ceremony(contributors: &[u8]) -> Ceremony {
-    let mut ceremony = Ceremony::new(create_genesis(), CIRCUIT_VERSION, create_system());
+    let mut ceremony = Ceremony::new(create_committee(), CIRCUIT_VERSION, create_system());
     for number in contributors {
         ceremony.append(contribute(&ceremony, *number), &mut rng()).unwrap();
     }
@@ -183,6 +185,23 @@ fn completes_with_one_silent_and_one_cheating_bank() {
 }
 
 #[test]
+fn counts_only_the_new_console_key_after_a_replacement() {
+    let mut board = Board::new(run_ceremony(&[1]));
+    let bank = get_bank(2).0;
+    let by_new_key = board.get_ceremony().contribute(bank, &derive_signing_key("successor console", bank), &mut rng());
+    assert_eq!(
+        board.get_ceremony().clone().append(by_new_key.clone(), &mut rng()),
+        Err(CeremonyError::InvalidSignature)
+    );
+
+    let replacement = add_approvals(create_replacement(&create_committee(), bank, list_successor_keys(bank)));
+    board.apply_operation(&Operation::Resolution(replacement), &mut rng());
+    let by_old_key = contribute(board.get_ceremony(), 2);
+    assert_eq!(post_contribution(&mut board, by_old_key), None);
+    assert_eq!(post_contribution(&mut board, by_new_key), Some(BoardEvent::Extended));
+}
+
+#[test]
 fn rejects_degenerate_parameters() {
     let mut ceremony = run_ceremony(&[1, 2, 3, 4, 5, 1, 2, 3, 4]);
     assert_eq!(ceremony.finish().err(), Some(CeremonyError::Incomplete(9)));
@@ -205,7 +224,7 @@ fn rejects_degenerate_parameters() {
 fn ignores_the_messages_of_earlier_ceremonies() {
     let mut board = Board::new(run_ceremony(&[]));
     for circuit_version in [1, 2] {
-        let contribution = contribute(&Ceremony::new(create_genesis(), circuit_version, create_system()), 1);
+        let contribution = contribute(&Ceremony::new(create_committee(), circuit_version, create_system()), 1);
         assert_eq!(
             board.get_ceremony().clone().append(contribution.clone(), &mut rng()),
             Err(CeremonyError::StaleParent)

@@ -6,8 +6,12 @@ use septet_ceremony::{Board, BoardEvent, Ceremony, CeremonyResult, Message, Phas
 use septet_config::{BankDirectory, files};
 use septet_crypto::{BankId, QUORUM, SigningKey};
 use septet_ledger::{
-    Approvable, Approved, BankAction, Operation, Rejection, Role, Sequence, SignedAction,
-    view::{CeremonyOpening, GetCircuitHistory, GetStatus, ListCeremonyEntries, PublicParameters, TypedQuery},
+    Approvable, Approved, BankAction, CommitteeChain, CommitteeChange, Operation, Rejection, Role, Sequence,
+    SignedAction,
+    view::{
+        CeremonyOpening, GetCircuitHistory, GetCommitteeChanges, GetStatus, LedgerStatus, ListCeremonyEntries,
+        TypedQuery,
+    },
 };
 use septet_messages::{proving_key::upload_proving_key, worker::SubmitError};
 use septet_proof::{
@@ -27,6 +31,18 @@ async fn run_query<Q: TypedQuery + Clone>(connection: &BankConnection, query: Q)
         match connection.validator.run_query(query.clone(), QUERY_TIMEOUT).await {
             Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
             result => return result.context("this bank's validator does not answer; see `septet bank status`"),
+        }
+    }
+}
+
+/// Returns the verified status, after adding to `committees` the changes that the bank has certified by then.
+async fn fetch_status(connection: &BankConnection, committees: &mut CommitteeChain) -> Result<LedgerStatus> {
+    let status = run_query(connection, GetStatus).await?;
+    loop {
+        let first_epoch = committees.get_newest().get_epoch();
+        if !committees.extend(run_query(connection, GetCommitteeChanges { first_epoch }).await?)? {
+            status.verify(committees)?;
+            return Ok(status);
         }
     }
 }
@@ -54,6 +70,7 @@ pub struct Participant<'a> {
     directory: &'a BankDirectory,
     connection: BankConnection,
     approval_key: SigningKey,
+    committees: CommitteeChain,
     board: Board,
     next_sequence: Sequence,
     turn_started_at: Instant,
@@ -76,11 +93,17 @@ impl<'a> Participant<'a> {
         let opening = find_ceremony(directory, &connection, circuit_version).await?;
         let circuit = circuits.iter().find(|circuit| circuit.hash == opening.circuit_hash);
         let system = (circuit.ok_or(UnsupportedCircuit(opening.circuit_hash))?.synthesize_system)();
+        let mut committees = directory.committees.clone();
+        fetch_status(&connection, &mut committees).await?;
+        // The board applies the later changes in ledger order.
+        let is_earlier = |change: &CommitteeChange| change.certificate.entry.sequence < opening.first_sequence;
+        let committee = committees.get_committees()[committees.get_changes().partition_point(is_earlier)].clone();
         Ok(Self {
             directory,
             connection,
             approval_key,
-            board: Board::new(Ceremony::new(directory.genesis.clone(), opening.circuit_version, system)),
+            committees,
+            board: Board::new(Ceremony::new(committee, opening.circuit_version, system)),
             next_sequence: opening.first_sequence,
             turn_started_at: Instant::now(),
             report_progress,
@@ -120,12 +143,6 @@ impl<'a> Participant<'a> {
         self.upload_proving_key(&result.proving_key).await?;
         self.commit_parameters(&result).await?;
         Ok(result)
-    }
-
-    async fn fetch_parameters(&self) -> Result<PublicParameters> {
-        let status = run_query(&self.connection, GetStatus).await?;
-        status.verify(&self.directory.committees)?;
-        Ok(status.parameters)
     }
 
     fn describe_turn(&self) -> String {
@@ -234,7 +251,7 @@ impl<'a> Participant<'a> {
                 }
                 None => {}
             }
-            let approval_keys = self.fetch_parameters().await?.approval_keys;
+            let approval_keys = fetch_status(&self.connection, &mut self.committees).await?.parameters.approval_keys;
             let approvals = self.board.collect_approvals(&result.resolution, &approval_keys);
             if approvals.has_quorum() {
                 let operation = Operation::Resolution(Approved { content: result.resolution.clone(), approvals });

@@ -1,15 +1,15 @@
 //! `septet ceremony`: produce and verify the proof parameters.
 
-use super::{bank::DirectoryOption, block_on, circuits::CircuitReport};
+use super::{audit::read_committees, bank::DirectoryOption, block_on, circuits::CircuitReport};
 use crate::output::Output;
 use anyhow::{Context, Result, bail};
 use clap::Subcommand;
-use septet_ceremony::{Ceremony, CeremonyResult, Transcript};
+use septet_ceremony::{Ceremony, CeremonyError, CeremonyResult, Transcript};
 use septet_config::{BankDirectory, files};
 use septet_crypto::BankId;
 use septet_evidence::LedgerSource;
 use septet_ledger::{
-    Role,
+    Committee, CommitteeChain, Role,
     view::{GetCircuitHistory, GetStatus},
 };
 use septet_process::{BankConnection, Participant};
@@ -40,6 +40,9 @@ pub enum CeremonyCommand {
         /// The genesis file
         #[arg(long, default_value = "genesis.json")]
         genesis: PathBuf,
+        /// A bank's committees.bin. It is required if a contributor's console key is not the one in the genesis
+        #[arg(long, value_name = "FILE")]
+        committees: Option<PathBuf>,
         /// A bank's parameters/ceremony.transcript, or ceremony-N.transcript for circuit version N
         transcript: PathBuf,
     },
@@ -57,7 +60,9 @@ impl CeremonyCommand {
                 block_on(run_until_signal(move || run_participant(&directory, circuit_version, turn_timeout, output)))
             }
             Self::Status(bank) => print_status(&bank.open()?, output),
-            Self::Verify { genesis, transcript } => verify_transcript(&genesis, &transcript, output),
+            Self::Verify { genesis, committees, transcript } => {
+                verify_transcript(&read_committees(&genesis, committees.as_deref())?, &transcript, output)
+            }
         }
     }
 }
@@ -78,7 +83,7 @@ async fn run_until_signal(work: impl FnOnce() -> Result<()> + Send + 'static) ->
 fn print_status(directory: &BankDirectory, output: Output) -> Result<()> {
     let report = BankConnection::run(directory, Role::Console, async |BankConnection { ref validator, .. }| {
         let status = validator.query(GetStatus).await?;
-        status.verify(&directory.genesis)?;
+        status.verify(&directory.committees)?;
         Ok(CircuitReport::new(&status.parameters, &validator.query(GetCircuitHistory).await?))
     })?;
     output.print(&report, &report)
@@ -102,17 +107,19 @@ fn run_participant(
     })
 }
 
-fn verify_transcript(genesis_path: &Path, path: &Path, output: Output) -> Result<()> {
-    let genesis = files::read_json(genesis_path)?;
+fn verify_transcript(committees: &CommitteeChain, path: &Path, output: Output) -> Result<()> {
     let transcript = Transcript::from_bytes(&files::read_file(path)?);
     let transcript = transcript.with_context(|| format!("{} is not a ceremony transcript", path.display()))?;
     let system = (Circuit::find_supported(&transcript.circuit_hash)?.synthesize_system)();
-    let mut ceremony = Ceremony::new(genesis, transcript.circuit_version, system);
+    let mut ceremony =
+        Ceremony::new(Committee::from_genesis(committees.get_genesis()), transcript.circuit_version, system);
     let (count, report_progress) = (transcript.contributions.len(), output.start_progress_log());
     for (number, contribution) in (1..).zip(transcript.contributions) {
         report_progress(&format!("Verifying contribution {number} of {count}, of bank {}", contribution.bank));
         let context = format!("contribution {number}, of bank {}, is invalid", contribution.bank);
-        ceremony.append(contribution, &mut rand::rng()).context(context)?;
+        let result = ceremony.append_recorded(contribution, committees, &mut rand::rng());
+        let hint = if result == Err(CeremonyError::InvalidSignature) { "; a later key needs --committees" } else { "" };
+        result.context(context + hint)?;
     }
     print_result(&ceremony, &ceremony.finish()?, &[], output)
 }

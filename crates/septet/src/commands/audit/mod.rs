@@ -12,7 +12,7 @@ use septet_config::files;
 use septet_crypto::BankId;
 use septet_ledger::CommitteeChain;
 use septet_table::read_bounded_file;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(Subcommand)]
 pub enum AuditCommand {
@@ -58,11 +58,16 @@ pub struct GenesisOption {
 
 impl GenesisOption {
     pub fn read_committees(&self) -> Result<CommitteeChain> {
-        let genesis = files::read_json(&self.genesis)?;
-        let Some(path) = &self.committees else { return Ok(CommitteeChain::new(genesis)) };
-        CommitteeChain::from_bytes(genesis, &read_bounded_file(path, CommitteeChain::MAX_BYTES)?)
-            .with_context(|| format!("{} is not a committee chain of this genesis", path.display()))
+        read_committees(&self.genesis, self.committees.as_deref())
     }
+}
+
+/// Reads a genesis, and verifies the changes in `changes_path` from it.
+pub fn read_committees(genesis_path: &Path, changes_path: Option<&Path>) -> Result<CommitteeChain> {
+    let genesis = files::read_json(genesis_path)?;
+    let Some(path) = changes_path else { return Ok(CommitteeChain::new(genesis)) };
+    CommitteeChain::from_bytes(genesis, &read_bounded_file(path, CommitteeChain::MAX_BYTES)?)
+        .with_context(|| format!("{} is not a committee chain of this genesis", path.display()))
 }
 
 fn format_banks(banks: &[BankId]) -> String {
