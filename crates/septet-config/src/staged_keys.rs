@@ -3,7 +3,11 @@
 use crate::{SecretName, SecretStore, Seed};
 use anyhow::{Context, Result};
 use septet_crypto::{PublicKey, SigningKey, hash_value};
-use std::{fs, io::ErrorKind, path::PathBuf};
+use std::{
+    fs,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+};
 
 impl SecretStore {
     /// Returns the start of the file names of the staged keys of `name`, as in `signing.pending-`.
@@ -24,46 +28,34 @@ impl SecretStore {
 
     /// Returns the staged seeds of `name`, followed by the installed one.
     pub fn list_seeds(&self, name: SecretName) -> Result<Vec<Seed>> {
-        let directory = self.get_path(name).with_file_name("");
-        let prefix = self.get_staged_prefix(name);
-        let mut seeds = Vec::new();
         // Another process may install a staged key meanwhile. It removes that file last, so it is read first.
-        for entry in fs::read_dir(&directory).with_context(|| format!("cannot list {}", directory.display()))? {
-            let entry = entry?;
-            if entry.file_name().to_string_lossy().starts_with(&prefix) {
-                match Self::read_seed_file(&entry.path()) {
-                    Err(_) if !entry.path().exists() => {}
-                    result => seeds.push(result?),
-                }
-            }
-        }
+        let mut seeds = Self::read_seed_files(&self.get_path(name).with_file_name(""), &self.get_staged_prefix(name))?;
         if seeds.is_empty() || self.get_path(name).exists() {
             seeds.push(self.read_seed(name)?);
         }
         Ok(seeds)
     }
 
-    /// Returns the approval key whose public key is `expected`, after installing it if it is staged.
-    pub fn install_approval_key(&self, expected: &PublicKey) -> Result<Option<SigningKey>> {
+    /// Reads the secret files in `directory` whose names start with `prefix`.
+    pub fn read_seed_files(directory: &Path, prefix: &str) -> Result<Vec<Seed>> {
+        let mut seeds = Vec::new();
+        for entry in fs::read_dir(directory).with_context(|| format!("cannot list {}", directory.display()))? {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().starts_with(prefix) {
+                match Self::read_seed_file(&entry.path()) {
+                    Err(_) if !entry.path().exists() => {}
+                    result => seeds.push(result?),
+                }
+            }
+        }
+        Ok(seeds)
+    }
+
+    /// Installs the approval key whose public key is `expected`, if it is staged.
+    pub fn install_approval_key(&self, expected: &PublicKey) -> Result<()> {
         let mut seeds = self.list_seeds(SecretName::Approval)?.into_iter();
         let seed = seeds.find(|seed| SigningKey::from_seed(seed).get_public_key() == *expected);
-        seed.map(|seed| self.install_seed(SecretName::Approval, &seed).map(|()| SigningKey::from_seed(&seed)))
-            .transpose()
-    }
-
-    fn get_storage_seed_path(&self) -> PathBuf {
-        self.get_path(SecretName::Result).with_file_name("storage.key")
-    }
-
-    /// Reads the seed that encrypts the console's disk, which is that of the operator's first result key.
-    pub fn read_storage_seed(&self) -> Result<Seed> {
-        let path = self.get_storage_seed_path();
-        if path.try_exists()? { Self::read_seed_file(&path) } else { self.read_seed(SecretName::Result) }
-    }
-
-    /// Gives the storage seed its own file, so that the result key can be replaced.
-    pub fn preserve_storage_seed(&self) -> Result<()> {
-        Self::write_seed_file(&self.get_storage_seed_path(), &self.read_storage_seed()?)
+        seed.map_or(Ok(()), |seed| self.install_seed(SecretName::Approval, &seed))
     }
 
     /// Makes `seed` the key `name` if it is staged. The previous key is lost.

@@ -8,7 +8,6 @@ mod failures;
 mod health;
 mod identity_escrow;
 mod jobs;
-mod member_keys;
 mod officers;
 mod open_payouts;
 mod operations;
@@ -62,7 +61,7 @@ pub(crate) struct Console {
     workers: WorkerPool,
     peers: BTreeMap<BankId, Client<ConsoleProtocol>>,
     /// The banks' approval keys in the newest checkpoint that this console has seen.
-    approval_keys: Mutex<[PublicKey; BANK_COUNT]>,
+    approval_keys: Mutex<Option<[PublicKey; BANK_COUNT]>>,
     /// For each bank, wakes the consoles that wait for its statements.
     feeds_extended: [Notify; BANK_COUNT],
     order_committed: Notify,
@@ -87,10 +86,9 @@ impl Console {
         let peers = members.iter().filter(|(_, keys)| keys.bank != own_bank).map(|(addresses, keys)| {
             (keys.bank, Client::new(context.child("peer"), key.clone(), addresses.console, keys.console_key))
         });
-        let storage = Storage::open(directory)?;
-        member_keys::install_result_key(directory, &storage)?;
+        crate::storage::install_result_key(directory)?;
         Ok(Self {
-            storage,
+            storage: Storage::open(directory)?,
             validators: members.map(|(addresses, keys)| {
                 ValidatorClient::new(context.child("validator"), key.clone(), addresses.validator, keys.consensus_key)
             }),
@@ -104,7 +102,7 @@ impl Console {
                 own_keys.worker_key,
             ),
             peers: peers.collect(),
-            approval_keys: Mutex::new(genesis.banks.each_ref().map(|bank| bank.approval_key)),
+            approval_keys: Mutex::default(),
             feeds_extended: Default::default(),
             order_committed: Notify::new(),
             synchronized_ms: watch::Sender::new(0),
@@ -149,6 +147,18 @@ impl Console {
 
     async fn query_status(&self) -> Result<LedgerStatus> {
         self.query_ledger(GetStatus).await
+    }
+
+    fn get_approval_key(&self, bank: BankId) -> Option<PublicKey> {
+        Some(self.approval_keys.lock().as_ref()?[bank.to_index()])
+    }
+
+    /// Reads the approval key for each use, so that a replaced key needs no restart.
+    fn read_approval_key(&self) -> Result<SigningKey> {
+        let key = self.directory.secrets.read_approval_key()?;
+        let is_current = self.get_approval_key(self.bank) == Some(key.get_public_key());
+        require!(is_current, Conflict, "the bank's approval key file does not match its approval key on the ledger");
+        Ok(key)
     }
 }
 

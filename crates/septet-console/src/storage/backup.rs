@@ -15,9 +15,8 @@ use septet_ledger::Role;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    DATABASES, RECORDS_FILE_NAME,
+    DATABASES, RECORDS_FILE_NAME, StorageKey,
     database::{Database, DatabaseKey, open_existing},
-    read_storage_key,
 };
 use crate::time::get_time_ms;
 
@@ -41,18 +40,21 @@ impl BackupManifest {
     const FORMAT_VERSION: u8 = 1;
 }
 
-fn sync_path(path: &Path) -> Result<()> {
+pub(super) fn sync_path(path: &Path) -> Result<()> {
     File::open(path).and_then(|file| file.sync_all()).with_context(|| format!("cannot sync {}", path.display()))
 }
 
 /// Copies one snapshot of `source_path`. Reading a page authenticates it, so a damaged source fails.
-fn copy_database(source_path: &Path, copy_path: &Path, key: &DatabaseKey) -> Result<()> {
+pub(super) fn copy_database(
+    (source_path, key): (&Path, &DatabaseKey),
+    (copy_path, copy_key): (&Path, &DatabaseKey),
+) -> Result<()> {
     let copy_pages = || {
         let source = open_existing(source_path, key)?;
         let page_count: u64 = source.pragma_query_value(None, "page_count", |row| row.get(0))?;
         ensure!(page_count > 1, "the database is empty");
         files::write_private_file(copy_path, &[])?;
-        let mut copy = open_existing(copy_path, key)?;
+        let mut copy = open_existing(copy_path, copy_key)?;
         // A copy in several steps would start again after each write of the console.
         let result = Backup::new(&source, &mut copy)?.step(-1).context("the file is damaged, or a disk has failed")?;
         ensure!(result == StepResult::Done, "the database is locked");
@@ -69,7 +71,7 @@ fn copy_database(source_path: &Path, copy_path: &Path, key: &DatabaseKey) -> Res
 fn copy_databases(source_directory: &Path, copy_directory: &Path, key: &DatabaseKey) -> Result<()> {
     DATABASES
         .iter()
-        .try_for_each(|(name, _)| copy_database(&source_directory.join(name), &copy_directory.join(name), key))
+        .try_for_each(|(name, _)| copy_database((&source_directory.join(name), key), (&copy_directory.join(name), key)))
 }
 
 /// Writes a backup of the console of `directory` to the new directory `output_path`, which appears only when complete.
@@ -88,7 +90,7 @@ pub fn create_backup(directory: &BankDirectory, output_path: &Path) -> Result<Ba
     };
     let console_path = directory.get_data_directory(Role::Console, 0);
     super::check_no_restore(&console_path)?;
-    copy_databases(&console_path, staging.path(), &read_storage_key(directory)?.database_key)?;
+    copy_databases(&console_path, staging.path(), &StorageKey::read(&directory.secrets)?.database_key)?;
     files::write_json(&staging.path().join(MANIFEST_FILE_NAME), &manifest)?;
     fs::rename(staging.path(), &output_path).with_context(|| format!("cannot create {}", output_path.display()))?;
     sync_path(parent).map(|()| manifest)
@@ -116,7 +118,7 @@ fn read_manifest(directory: &BankDirectory, backup_path: &Path) -> Result<Backup
 pub fn restore_backup(directory: &BankDirectory, backup_path: &Path) -> Result<(BackupManifest, PathBuf)> {
     let manifest = read_manifest(directory, backup_path)?;
     let console_path = directory.get_data_directory(Role::Console, 0);
-    let key = read_storage_key(directory)?.database_key;
+    let key = StorageKey::read(&directory.secrets)?.database_key;
     // Opening a database creates files beside it, and the backup may be on a read-only medium.
     let [source, copy] = [tempfile::tempdir_in(&console_path)?, tempfile::tempdir_in(&console_path)?];
     for (name, _) in DATABASES {

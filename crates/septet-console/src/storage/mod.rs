@@ -3,6 +3,7 @@
 mod backup;
 mod database;
 mod functions;
+mod key_rotation;
 mod migration;
 mod search;
 mod storage_key;
@@ -17,6 +18,7 @@ use std::{
 use anyhow::ensure;
 pub use backup::{BackupManifest, create_backup, restore_backup};
 pub(crate) use database::{Database, RowExt, query_rows};
+pub(crate) use key_rotation::install_result_key;
 pub(crate) use search::Search;
 use septet_config::{BankDirectory, files};
 use septet_crypto::OrderId;
@@ -25,6 +27,7 @@ pub(crate) use storage_key::StorageKey;
 pub(crate) use text_index::IndexedTable;
 
 const RECORDS_FILE_NAME: &str = "records.sqlite";
+const RESULTS_DIRECTORY_NAME: &str = "results";
 /// The file name and the schema of each database.
 const DATABASES: [(&str, &[&str]); 2] =
     [(RECORDS_FILE_NAME, migration::RECORDS_STEPS), ("content.sqlite", migration::CONTENT_STEPS)];
@@ -38,15 +41,18 @@ fn check_no_restore(path: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn read_storage_key(directory: &BankDirectory) -> anyhow::Result<StorageKey> {
-    Ok(StorageKey::derive(&directory.secrets.read_storage_seed()?))
+/// Returns the inode and, if the file system keeps it, the creation time of the file at `path`.
+fn read_file_identity(path: &Path) -> std::io::Result<String> {
+    let metadata = std::fs::metadata(path)?;
+    let age = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(format!("{} {}", metadata.ino(), age.unwrap_or_default().as_nanos()))
 }
 
 /// Opens the records database of the console of `directory` directly, so that a test can inspect or alter its state.
 #[doc(hidden)]
 pub fn open_records(directory: &BankDirectory) -> anyhow::Result<rusqlite::Connection> {
     let path = directory.get_data_directory(Role::Console, 0).join(RECORDS_FILE_NAME);
-    Ok(database::open_connection(&path, &read_storage_key(directory)?.database_key)?)
+    Ok(database::open_connection(&path, &StorageKey::read(&directory.secrets)?.database_key)?)
 }
 
 /// Everything that a console keeps on disk.
@@ -63,37 +69,24 @@ impl Storage {
     /// Opens or creates the storage of the console of `directory`.
     pub fn open(directory: &BankDirectory) -> anyhow::Result<Self> {
         let path = directory.get_data_directory(Role::Console, 0);
-        let results_directory = path.join("results");
+        let results_directory = path.join(RESULTS_DIRECTORY_NAME);
         files::create_private_directory(&path)?;
         files::create_private_directory(&results_directory)?;
         check_no_restore(&path)?;
-        let key = read_storage_key(directory)?;
+        let key = StorageKey::read(&directory.secrets)?;
         let [records, content] =
             DATABASES.map(|(name, steps)| Database::open(path.join(name), &key.database_key, steps));
         Ok(Self { records: records?, content: content?, key, results_directory })
     }
 
-    /// Returns the inode and, if the file system keeps it, the creation time of the records' file.
+    /// Returns the result of [`read_file_identity`] for the records' file.
     pub fn read_file_identity(&self) -> std::io::Result<String> {
-        let metadata = std::fs::metadata(self.results_directory.with_file_name(RECORDS_FILE_NAME))?;
-        let age = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Ok(format!("{} {}", metadata.ino(), age.unwrap_or_default().as_nanos()))
+        read_file_identity(&self.results_directory.with_file_name(RECORDS_FILE_NAME))
     }
 
     /// Creates a directory on the console's disk that is deleted when the value is dropped.
     pub fn create_temporary_directory(&self) -> std::io::Result<tempfile::TempDir> {
         tempfile::tempdir_in(&self.results_directory)
-    }
-
-    /// Durably removes the file with `extension` of every order's result.
-    pub fn remove_result_files(&self, extension: &str) -> std::io::Result<()> {
-        for entry in self.results_directory.read_dir()? {
-            let path = entry?.path();
-            if path.extension().is_some_and(|other| other == extension) {
-                std::fs::remove_file(path)?;
-            }
-        }
-        std::fs::File::open(&self.results_directory)?.sync_all()
     }
 
     /// Returns the path of an encrypted file of the order's result.

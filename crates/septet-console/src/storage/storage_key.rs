@@ -1,4 +1,4 @@
-//! Encryption at rest, under a key that derives from the operator's first result key.
+//! Encryption at rest, under keys that derive from the bank's result key.
 
 use anyhow::{Context as _, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -6,29 +6,57 @@ use chacha20poly1305::{
     KeyInit as _, XChaCha20Poly1305,
     aead::{Aead as _, Payload},
 };
-use septet_config::Seed;
+use septet_config::{SecretName, SecretStore, Seed};
 use septet_crypto::{Digest, decode, encode, hash_value};
+use septet_ledger::Role;
 use zeroize::Zeroizing;
 
 use super::database::DatabaseKey;
 
 const FORMAT_VERSION: u8 = 1;
 const NONCE_SIZE: usize = 24;
+/// The hashing key of the operator's first result key. It never changes, because the ledger has ids that derive from it.
+const HASHING_KEY_FILE_NAME: &str = "hashing.key";
+/// Starts the name of the encryption key of each replaced result key, which opens the earlier anchors on the ledger.
+const ANCHOR_KEY_PREFIX: &str = "anchor-";
 
 pub(crate) struct StorageKey {
-    cipher: XChaCha20Poly1305,
-    hashing_key: Zeroizing<[u8; 32]>,
+    encryption_key: Seed,
+    former_encryption_keys: Vec<Seed>,
+    hashing_key: Seed,
     pub(super) database_key: DatabaseKey,
 }
 
+fn create_cipher(key: &Seed) -> XChaCha20Poly1305 {
+    XChaCha20Poly1305::new((&**key).into())
+}
+
 impl StorageKey {
-    pub fn derive(result_seed: &Seed) -> Self {
+    pub(super) fn derive(result_seed: &Seed) -> Self {
         let derive_key = |domain| Zeroizing::new(hash_value(domain, &**result_seed).0);
         Self {
-            cipher: XChaCha20Poly1305::new((&*derive_key("septet/console/encryption-key/v1")).into()),
+            encryption_key: derive_key("septet/console/encryption-key/v1"),
+            former_encryption_keys: Vec::new(),
             hashing_key: derive_key("septet/console/hashing-key/v1"),
             database_key: derive_key("septet/console/database-key/v1"),
         }
+    }
+
+    /// Returns the keys of the installed result key, with those that [`Self::save_ledger_keys`] has kept.
+    pub(super) fn read(secrets: &SecretStore) -> anyhow::Result<Self> {
+        let mut key = Self::derive(&secrets.read_seed(SecretName::Result)?);
+        let read_keys = |prefix| SecretStore::read_seed_files(&secrets.get_role_directory(Role::Console), prefix);
+        key.former_encryption_keys = read_keys(ANCHOR_KEY_PREFIX)?;
+        key.hashing_key = read_keys(HASHING_KEY_FILE_NAME)?.pop().unwrap_or(key.hashing_key);
+        Ok(key)
+    }
+
+    /// Saves the keys that the bank's ledger entries need after the result key is gone. They open no database or share.
+    pub(super) fn save_ledger_keys(&self, secrets: &SecretStore) -> anyhow::Result<()> {
+        let directory = secrets.get_role_directory(Role::Console);
+        let id = hash_value("septet/console/anchor-key-id/v1", &*self.encryption_key);
+        SecretStore::write_seed_file(&directory.join(HASHING_KEY_FILE_NAME), &self.hashing_key)?;
+        SecretStore::write_seed_file(&directory.join(format!("{ANCHOR_KEY_PREFIX}{id:.16}.key")), &self.encryption_key)
     }
 
     /// Returns a hash of `value` that cannot be used to guess `value` without the key.
@@ -49,7 +77,8 @@ impl StorageKey {
     /// Encrypts `plaintext` and binds it to `context`, so that it cannot be moved to another file.
     fn seal(&self, context: &str, plaintext: &[u8]) -> anyhow::Result<Vec<u8>> {
         let nonce: [u8; NONCE_SIZE] = rand::random();
-        let ciphertext = self.cipher.encrypt(&nonce.into(), Payload { msg: plaintext, aad: context.as_bytes() });
+        let ciphertext = create_cipher(&self.encryption_key)
+            .encrypt(&nonce.into(), Payload { msg: plaintext, aad: context.as_bytes() });
         Ok([&[FORMAT_VERSION][..], &nonce, &ciphertext.map_err(|_| anyhow!("cannot encrypt {context}"))?].concat())
     }
 
@@ -58,10 +87,12 @@ impl StorageKey {
         let (&[version, nonce @ ..], ciphertext) =
             sealed.split_first_chunk::<{ 1 + NONCE_SIZE }>().with_context(|| format!("{context} is truncated"))?;
         ensure!(version == FORMAT_VERSION, "{context} has format version {version}, expected {FORMAT_VERSION}");
-        let plaintext = self.cipher.decrypt(&nonce.into(), Payload { msg: ciphertext, aad: context.as_bytes() });
+        let decrypt =
+            |key| create_cipher(key).decrypt(&nonce.into(), Payload { msg: ciphertext, aad: context.as_bytes() }).ok();
+        let plaintext = [&self.encryption_key].into_iter().chain(&self.former_encryption_keys).find_map(decrypt);
         plaintext
             .map(Zeroizing::new)
-            .map_err(|_| anyhow!("{context} is corrupt or was encrypted under another result key"))
+            .with_context(|| format!("{context} is corrupt or was encrypted under another result key"))
     }
 }
 

@@ -115,7 +115,7 @@ impl<E: Environment> ShareService<E> {
         }
         self.committee_approval.get_or_try_init(|| self.verify_committee()).await?;
         let proof = fetch_order_proof(&self.validator, order_id).await.map_err(|_| ShareRefusal::LedgerUnavailable)?;
-        let order = proof.and_then(|proof| VerifiedOrder::verify(self.settings.committees.get_genesis(), &proof).ok());
+        let order = proof.and_then(|proof| VerifiedOrder::verify(&self.settings.committees, &proof).ok());
         let order = order.filter(|order| order.get_id() == order_id).ok_or(ShareRefusal::OrderNotCommitted)?;
         let create_entry = || {
             tracing::info!(%order_id, sequence = %order.get_entry().sequence, "serving a committed order");

@@ -3,6 +3,7 @@
 mod access;
 mod byzantine;
 mod commands;
+mod committees;
 #[path = "../common/mod.rs"]
 mod common;
 mod consoles;

@@ -6,7 +6,7 @@ use septet_ledger::OrderKind;
 
 use crate::consoles::*;
 
-async fn list_names(consoles: &Consoles, bank: u8, order_id: OrderId) -> Vec<String> {
+pub async fn list_names(consoles: &Consoles, bank: u8, order_id: OrderId) -> Vec<String> {
     consoles.wait_for_status(bank, order_id, OrderStatus::Committed).await;
     let get_name = |row| match row {
         ResultRow::Identity { record, .. } => record.unwrap().name,

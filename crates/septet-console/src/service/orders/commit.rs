@@ -79,10 +79,10 @@ impl Console {
     pub(super) async fn refresh_ledger_status(&self) -> Result<u64> {
         let status = self.query_ledger(GetStatus).await?;
         let own_key = status.parameters.approval_keys[self.bank.to_index()];
-        if own_key != self.approval_keys.lock()[self.bank.to_index()] {
+        if self.get_approval_key(self.bank) != Some(own_key) {
             self.directory.secrets.install_approval_key(&own_key)?;
         }
-        *self.approval_keys.lock() = status.parameters.approval_keys;
+        *self.approval_keys.lock() = Some(status.parameters.approval_keys);
         Ok(status.certified_checkpoint.checkpoint.time_ms)
     }
 

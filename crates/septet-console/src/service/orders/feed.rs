@@ -179,8 +179,7 @@ impl Console {
     }
 
     pub(super) fn is_valid_approval(&self, bank: BankId, order_id: OrderId, signature: &Signature) -> bool {
-        let approval_key = self.approval_keys.lock()[bank.to_index()];
-        approval_key.verify(&Order::derive_approval_digest(&order_id), signature)
+        self.get_approval_key(bank).is_some_and(|key| key.verify(&Order::derive_approval_digest(&order_id), signature))
     }
 
     async fn remove_invalid_statements(&self, author: BankId, statements: &mut Vec<SignedStatement>) -> Result<()> {

@@ -28,7 +28,7 @@ use crate::{
 const MAX_CACHED_ROWS: usize = 2_000_000;
 const MAX_CACHED_RESULTS: usize = 64;
 const ROWS_EXTENSION: &str = "rows";
-pub(super) const SHARES_EXTENSION: &str = "shares";
+const SHARES_EXTENSION: &str = "shares";
 
 #[derive(Default)]
 pub(super) struct ResultState {

@@ -1,0 +1,107 @@
+//! Encrypts the console's disk again when the committee lists a new result key.
+//!
+//! The key file changes last and every step can be repeated, so the next start completes an interrupted rotation.
+
+use std::{fs, io::ErrorKind, path::Path};
+
+use anyhow::{Context as _, Result, ensure};
+use septet_config::{BankDirectory, SecretName, files};
+use septet_escrow::ResultSecretKey;
+use septet_ledger::Role;
+
+use super::{
+    DATABASES, RECORDS_FILE_NAME, RESULTS_DIRECTORY_NAME, StorageKey,
+    backup::{copy_database, sync_path},
+    check_no_restore,
+    database::{Database, DatabaseKey, open_existing},
+    read_file_identity,
+};
+
+const STAGING_DIRECTORY_NAME: &str = "rotating";
+
+/// Installs the committee's result key if it is staged. Call it before the storage is opened.
+pub(crate) fn install_result_key(directory: &BankDirectory) -> Result<()> {
+    let secrets = &directory.secrets;
+    let expected = directory.get_committee().get_bank(directory.get_bank()).result_key;
+    let mut seeds = secrets.list_seeds(SecretName::Result)?.into_iter();
+    let seed = seeds
+        .find(|seed| ResultSecretKey::from_seed(seed).get_public_key() == expected)
+        .context("this machine lacks the result key that the committee lists; restore it with `septet key restore`")?;
+    if seed != secrets.read_seed(SecretName::Result)? {
+        tracing::info!("encrypting the databases under the new result key");
+        let (path, old_key) = (directory.get_data_directory(Role::Console, 0), StorageKey::read(secrets)?);
+        old_key.save_ledger_keys(secrets)?;
+        rotate_files(&path, &old_key.database_key, &StorageKey::derive(&seed).database_key)
+            .with_context(|| format!("cannot encrypt {} under the new result key", path.display()))?;
+    }
+    secrets.install_seed(SecretName::Result, &seed)
+}
+
+fn remove_directory(path: &Path) -> Result<()> {
+    match fs::remove_dir_all(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}
+
+/// The results are removed, because the console collects missing ones again.
+fn rotate_files(directory: &Path, old_key: &DatabaseKey, new_key: &DatabaseKey) -> Result<()> {
+    check_no_restore(directory)?;
+    let staging_directory = directory.join(STAGING_DIRECTORY_NAME);
+    remove_directory(&directory.join(RESULTS_DIRECTORY_NAME))?;
+    remove_directory(&staging_directory)?;
+    files::create_private_directory(&staging_directory)?;
+    for (name, steps) in DATABASES {
+        let (path, copy_path) = (directory.join(name), staging_directory.join(name));
+        if !path.exists() {
+            continue;
+        }
+        // The old key comes first, because only it can apply a write-ahead log that a crash has left.
+        if let Err(error) = open_existing(&path, old_key) {
+            open_existing(&path, new_key).map_err(|_| error.context(format!("cannot open {}", path.display())))?;
+            continue;
+        }
+        // Closing the last connection removes the log. One that remains would be applied to the new file.
+        let is_closed = || !directory.join(format!("{name}-wal")).exists();
+        ensure!(is_closed(), "another process has {} open", path.display());
+        copy_database((&path, old_key), (&copy_path, new_key))?;
+        if name == RECORDS_FILE_NAME {
+            // Otherwise the console would take the copy for a restore. An actual restore stays detectable.
+            let identities = (read_file_identity(&copy_path)?, read_file_identity(&path)?);
+            let sql = "UPDATE console_state SET file_identity = ? WHERE file_identity = ?";
+            Database::open(copy_path.clone(), new_key, steps)?
+                .write(|connection| Ok(connection.execute(sql, identities)?))?;
+            sync_path(&copy_path)?;
+        }
+        ensure!(is_closed(), "another process has {} open", path.display());
+        fs::rename(&copy_path, &path)?;
+    }
+    remove_directory(&staging_directory)?;
+    sync_path(directory)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn completes_an_interrupted_rotation_and_waits_for_other_processes() {
+        let directory = tempfile::tempdir().unwrap();
+        let [old_key, new_key] = [1, 2].map(|byte| DatabaseKey::new([byte; 32]));
+        let open_database = |index: usize, key| {
+            let (name, steps) = DATABASES[index];
+            Database::open(directory.path().join(name), key, steps)
+        };
+        drop(open_database(0, &old_key).unwrap());
+        let other_process = open_database(1, &old_key).unwrap();
+        let error = rotate_files(directory.path(), &old_key, &new_key).unwrap_err();
+        assert!(error.to_string().contains("another process has"), "{error:#}");
+        assert!(open_database(0, &old_key).is_err());
+
+        drop(other_process);
+        rotate_files(directory.path(), &old_key, &new_key).unwrap();
+        for index in [0, 1] {
+            assert_eq!([&old_key, &new_key].map(|key| open_database(index, key).is_ok()), [false, true]);
+        }
+    }
+}
