@@ -11,11 +11,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ff::Field;
 use group::Group;
 use rand::rng;
-use septet_crypto::{BankId, Digest, Scalar, SigningKey, decode, encode};
+use septet_crypto::{BankId, Digest, NoteFrontier, Scalar, SigningKey, decode, encode};
 use septet_fixtures::{
-    add_approvals, create_genesis_content, create_replacement, derive_link_key, derive_signing_key, list_successor_keys,
+    add_approvals, certify_checkpoint, create_genesis_content, create_replacement, derive_link_key, derive_signing_key,
+    list_successor_keys,
 };
-use septet_ledger::{Approved, Committee, Operation, Resolution, ResolutionAction, Role};
+use septet_ledger::{
+    Approved, Checkpoint, CommitCertificate, Committee, CommitteeChain, CommitteeChange, LedgerEntry, Operation,
+    Resolution, ResolutionAction, Role, Sequence, execution::Executor,
+};
 use septet_proof::{
     ProvingKey,
     circuit::{BellmanCircuit, ConstraintSystem, INPUT_VARIABLE_COUNT, LinearCombination},
@@ -195,10 +199,24 @@ fn counts_only_the_new_console_key_after_a_replacement() {
     );
 
     let replacement = add_approvals(create_replacement(&create_committee(), bank, list_successor_keys(bank)));
-    board.apply_operation(&Operation::Resolution(replacement), &mut rng());
+    board.apply_operation(&Operation::Resolution(replacement.clone()), &mut rng());
     let by_old_key = contribute(board.get_ceremony(), 2);
     assert_eq!(post_contribution(&mut board, by_old_key), None);
     assert_eq!(post_contribution(&mut board, by_new_key), Some(BoardEvent::Extended));
+
+    let founding = CommitteeChain::new(create_genesis_content().try_into().unwrap());
+    let operation_hash = Operation::Resolution(replacement.clone()).compute_hash();
+    let entry = LedgerEntry { sequence: Sequence(0), time_ms: 1, operation_hash };
+    let first = Executor::new(founding.get_genesis().clone(), NoteFrontier::default()).get_state().checkpoint;
+    let last = Checkpoint { time_ms: 1, entry_count: 1, ledger_root: entry.compute_hash(), ..first };
+    let certificate = CommitCertificate { entry, path: Vec::new(), certified_checkpoint: certify_checkpoint(last) };
+    let chain = founding.to_extended(&[CommitteeChange { resolution: replacement, certificate }]).unwrap();
+    for (committees, expected) in [(founding, Err(CeremonyError::InvalidSignature)), (chain, Ok(()))] {
+        let mut auditor = run_ceremony(&[]);
+        let contributions = board.get_ceremony().get_transcript().contributions.iter().cloned();
+        let results = contributions.map(|contribution| auditor.append_recorded(contribution, &committees, &mut rng()));
+        assert_eq!(Vec::from_iter(results), [Ok(()), expected]);
+    }
 }
 
 #[test]

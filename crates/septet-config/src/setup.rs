@@ -69,7 +69,7 @@ pub fn create_bank(path: &Path, name: &str, layout: BankLayout, rng: &mut impl C
 pub fn join_consortium(path: &Path, genesis: &Genesis, members: Vec<BankAddresses>) -> Result<BankDirectory> {
     let own = DescriptorFile::read(&path.join(DescriptorFile::FILE_NAME))?.descriptor;
     ensure!(
-        own == genesis.banks[own.bank.to_index()],
+        own == genesis.founding_banks[own.bank.to_index()],
         "genesis lists another name or other keys for bank {}",
         own.bank
     );
@@ -80,7 +80,10 @@ pub fn join_consortium(path: &Path, genesis: &Genesis, members: Vec<BankAddresse
 pub fn join_as_successor(path: &Path, genesis: &Genesis, mut peers: Vec<BankAddresses>) -> Result<BankDirectory> {
     let own = DescriptorFile::read(&path.join(DescriptorFile::FILE_NAME))?;
     let bank = own.descriptor.bank;
-    ensure!(own.descriptor != genesis.banks[bank.to_index()], "genesis lists these keys, so bank {bank} is a founder");
+    ensure!(
+        own.descriptor != genesis.founding_banks[bank.to_index()],
+        "genesis lists these keys, so bank {bank} is a founder"
+    );
     peers.retain(|peer| peer.bank != bank);
     peers.push(own.addresses);
     peers.sort_by_key(|member| member.bank);

@@ -72,13 +72,13 @@ fn group_chunks(order: &VerifiedOrder) -> impl Iterator<Item = Range<u32>> {
 ///
 /// It checks every bank's response. After an error, what `output` has received is not a valid bundle.
 pub fn open_bundle(
-    committees: impl Into<CommitteeChain>,
+    committees: &CommitteeChain,
     result_key: &ResultSecretKey,
     sealed_path: &Path,
     output: &mut impl Write,
 ) -> Result<Summary> {
     let sealed = SealedBundle::open(sealed_path)?;
-    let committees = extend_committees(committees.into(), sealed.read_committee_changes()?)?;
+    let committees = extend_committees(committees.clone(), sealed.read_committee_changes()?)?;
     let header = BundleHeader {
         order_proof: sealed.read_entries(RecordKey::OrderProof, result_key)?,
         key_state: sealed.read_record(RecordKey::KeyState)?,
@@ -151,11 +151,11 @@ fn open_chunk(
 ///
 /// The rows are complete only if the result is `Ok`.
 pub fn verify_bundle(
-    committees: impl Into<CommitteeChain>,
+    committees: &CommitteeChain,
     input: &mut impl Read,
     mut consume_rows: impl FnMut(Vec<Row>),
 ) -> Result<BundleReport> {
-    let mut committees = committees.into();
+    let mut committees = committees.clone();
     if check_signature(input, &[EVIDENCE_SIGNATURE, CHAINED_EVIDENCE_SIGNATURE])? == CHAINED_EVIDENCE_SIGNATURE {
         let changes = read_frame(input).context("the bundle is truncated or damaged in its committee changes")?;
         let changes = decode(&changes).context("the bundle's committee changes are malformed")?;

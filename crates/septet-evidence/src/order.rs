@@ -33,8 +33,8 @@ pub struct ApprovedKeys {
 impl ApprovedKeys {
     /// Applies `resolutions` in the given order. It checks their approvals and not their certificates.
     pub fn derive(genesis: &Genesis, resolutions: &[ProvenEntry]) -> Result<Self> {
-        let mut approval_keys = genesis.banks.each_ref().map(|bank| bank.approval_key);
-        let mut encryption_keys = genesis.banks.each_ref().map(|bank| bank.encryption_key);
+        let mut approval_keys = genesis.founding_banks.each_ref().map(|bank| bank.approval_key);
+        let mut encryption_keys = genesis.founding_banks.each_ref().map(|bank| bank.encryption_key);
         let mut keys = Self {
             approval_keys_by_time: [(0, approval_keys)].into(),
             encryption_keys_by_epoch: vec![encryption_keys],
@@ -97,10 +97,9 @@ pub struct VerifiedOrder {
 
 impl VerifiedOrder {
     /// Verifies `proof`: the replacements of approval keys that precede the order, and then the order.
-    pub fn verify(committees: impl Into<CommitteeChain>, proof: &ProvenEntries) -> Result<Self> {
-        let committees = committees.into();
+    pub fn verify(committees: &CommitteeChain, proof: &ProvenEntries) -> Result<Self> {
         let genesis = committees.get_genesis();
-        verify_entries(&committees, proof).context("the order is not committed")?;
+        verify_entries(committees, proof).context("the order is not committed")?;
         let is_ascending = proof.entries.is_sorted_by(|left, right| left.entry.sequence < right.entry.sequence);
         ensure!(is_ascending, "the entries of the order proof are not in ledger order");
         let Some((ProvenEntry { entry, operation: Operation::Order(order), .. }, resolutions)) =
@@ -114,7 +113,12 @@ impl VerifiedOrder {
         order.content.validate()?;
         let kind = order.content.get_kind();
         ensure!(order.content.get_disclosure().is_some(), "the order's kind is {kind}, expected reveal or identify");
-        Ok(Self { committees, order_id: order.content.compute_id(), order: order.clone(), entry: *entry })
+        Ok(Self {
+            committees: committees.clone(),
+            order_id: order.content.compute_id(),
+            order: order.clone(),
+            entry: *entry,
+        })
     }
 
     /// Returns the committees against which the order was verified.

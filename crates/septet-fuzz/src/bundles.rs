@@ -9,7 +9,7 @@ use septet_escrow::KeyShare;
 use septet_evidence::{RecordKey, Row, SealedBundle, open_bundle, verify_bundle};
 use septet_fixtures::{derive_decryption_key, derive_link_key, derive_result_key};
 use septet_ledger::{
-    BankAction, DisclosureTarget, Operation, Role, SignedAction,
+    BankAction, CommitteeChain, DisclosureTarget, Operation, Role, SignedAction,
     view::{GetEntries, GetKeyState},
 };
 use tempfile::NamedTempFile;
@@ -30,7 +30,8 @@ static ROWS: LazyLock<Option<Vec<Row>>> = LazyLock::new(|| verify_rows(&EVIDENCE
 
 fn verify_rows(mut bundle: &[u8]) -> Option<Vec<Row>> {
     let mut rows = Vec::new();
-    let report = verify_bundle(&*GENESIS, &mut bundle, |chunk_rows| rows.extend(chunk_rows)).ok()?;
+    let report =
+        verify_bundle(&CommitteeChain::new(GENESIS.clone()), &mut bundle, |chunk_rows| rows.extend(chunk_rows)).ok()?;
     assert!(report.bad_share_evidence.is_empty(), "the bundle accuses an honest bank");
     Some(rows)
 }
@@ -48,7 +49,9 @@ fn check_sealed(input: &[u8]) -> bool {
 fn open_sealed(bundle: &[u8]) -> Option<Vec<u8>> {
     let file = NamedTempFile::new().and_then(|file| std::fs::write(&file, bundle).map(|()| file));
     let (file, mut evidence) = (file.expect("cannot write a temporary file"), Vec::new());
-    open_bundle(&*GENESIS, &derive_result_key(BANK), file.path(), &mut evidence).ok().map(|_| evidence)
+    open_bundle(&CommitteeChain::new(GENESIS.clone()), &derive_result_key(BANK), file.path(), &mut evidence)
+        .ok()
+        .map(|_| evidence)
 }
 
 fn create_sealed_bundle() -> Result<Vec<u8>, Box<dyn Error>> {

@@ -2,7 +2,7 @@
 
 use crate::{BankDescriptor, Committee, Currency, RuleVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{Amount, BANK_COUNT, BankId, Digest, LedgerId, PublicKey, encode, hash_value};
+use septet_crypto::{Amount, BANK_COUNT, BankId, Digest, LedgerId, encode, hash_value};
 use septet_proof::{CIRCUIT_VERSION, ProvingKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt, ops::Deref, sync::Arc};
@@ -95,8 +95,9 @@ pub struct GenesisContent {
     pub freeze_interval_ms: u64,
     /// Each bank's initial issuance limit in minor units.
     pub issuance_limits: [Amount; BANK_COUNT],
-    /// The founding banks in ascending order. A [`Committee`] has the keys of a later time.
-    pub banks: [BankDescriptor; BANK_COUNT],
+    /// The founding banks in ascending order. Any of their keys may have been replaced: verify with a [`Committee`].
+    #[serde(rename = "banks")]
+    pub founding_banks: [BankDescriptor; BANK_COUNT],
     /// Present only on a test network.
     pub test_network: Option<TestNetwork>,
 }
@@ -117,7 +118,7 @@ impl GenesisContent {
             max_clock_skew_ms: 2_000,
             freeze_interval_ms: 3_000,
             issuance_limits: [issuance_limit; BANK_COUNT],
-            banks,
+            founding_banks: banks,
             test_network: None,
         }
     }
@@ -131,7 +132,7 @@ impl GenesisContent {
             }
         };
         check(self.format_version.is_supported(), "format_version", &self.format_version.0, "1 or 2")?;
-        let bank_names = self.banks.iter().map(|descriptor| ("bank name", &descriptor.name));
+        let bank_names = self.founding_banks.iter().map(|descriptor| ("bank name", &descriptor.name));
         for (field, name) in bank_names.chain([("network_name", &self.network_name)]) {
             check(BankDescriptor::is_valid_name(name), field, name, "1 to 100 bytes of printable text")?;
         }
@@ -147,7 +148,7 @@ impl GenesisContent {
 
     fn validate_banks(&self) -> Result<(), GenesisError> {
         let mut owners = BTreeMap::new();
-        for (descriptor, expected) in self.banks.iter().zip(BankId::ALL) {
+        for (descriptor, expected) in self.founding_banks.iter().zip(BankId::ALL) {
             if descriptor.bank != expected {
                 return Err(GenesisError::WrongBankNumber { actual: descriptor.bank, expected });
             }
@@ -191,17 +192,6 @@ impl Genesis {
     pub(crate) fn get_first_committee(&self) -> &Committee {
         &self.first_committee
     }
-
-    /// Returns the descriptor of `bank`.
-    pub fn get_bank(&self, bank: BankId) -> &BankDescriptor {
-        &self.banks[bank.to_index()]
-    }
-
-    /// Returns the process that authenticates its connections with `key`.
-    pub fn identify_key(&self, key: &PublicKey) -> Option<(BankId, Role)> {
-        let mut processes = BankId::ALL.into_iter().flat_map(|bank| Role::ALL.map(|role| (bank, role)));
-        processes.find(|(bank, role)| self.get_bank(*bank).get_link_key(*role) == key)
-    }
 }
 
 impl TryFrom<GenesisContent> for Genesis {
@@ -211,7 +201,11 @@ impl TryFrom<GenesisContent> for Genesis {
         content.validate_settings()?;
         content.validate_banks()?;
         let ledger_id = LedgerId(hash_value("septet/genesis/v1", &content));
-        Ok(Self { ledger_id, first_committee: Committee::new(ledger_id, &content.banks), content: Arc::new(content) })
+        Ok(Self {
+            ledger_id,
+            first_committee: Committee::new(ledger_id, &content.founding_banks),
+            content: Arc::new(content),
+        })
     }
 }
 

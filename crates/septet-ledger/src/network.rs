@@ -31,7 +31,7 @@ fn deserialize_changes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec
 impl NetworkFile {
     /// Verifies `committee_changes` from the genesis.
     pub fn verify_committees(&self) -> Result<CommitteeChain, CertificateError> {
-        CommitteeChain::from(&self.genesis).to_extended(&self.committee_changes)
+        CommitteeChain::new(self.genesis.clone()).to_extended(&self.committee_changes)
     }
 
     /// Appends the changes of `committees` that the file lacks, and adopts the addresses that they publish.

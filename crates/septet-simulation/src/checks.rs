@@ -14,7 +14,12 @@ use septet_link::Client;
 use septet_messages::custodian::{CustodianProtocol, ShareRecipient, ShareRefusal, ShareRequest};
 use septet_store::MemoryDisk;
 
-use crate::{Clients, Cluster, ProcessId, clients::Acknowledgement, cluster::QUERY_TIMEOUT, genesis::GENESIS};
+use crate::{
+    Clients, Cluster, ProcessId,
+    clients::Acknowledgement,
+    cluster::QUERY_TIMEOUT,
+    genesis::{COMMITTEES, GENESIS},
+};
 
 const RECIPIENT: BankId = BankId::ALL[0];
 const REVEALED_PAYMENT_COUNT: usize = 3;
@@ -33,7 +38,7 @@ pub async fn check_ledgers(clients: &Clients) -> Result<()> {
         );
     }
     for Acknowledgement { operation, certificate, .. } in acknowledgements {
-        certificate.verify(&*GENESIS, &operation.compute_hash())?;
+        certificate.verify(&*COMMITTEES, &operation.compute_hash())?;
         let sequence = certificate.entry.sequence;
         ensure!(
             ledger[sequence.0 as usize] == (certificate.entry, operation),
@@ -118,7 +123,7 @@ pub async fn check_reveal(clients: &Clients) -> Result<()> {
             &header,
             &request.targets,
             &completed.key_set,
-            &GENESIS.get_bank(bank).custodian_key,
+            &COMMITTEES.get_newest().get_bank(bank).custodian_key,
         )?);
     }
     for quorum in shares.array_windows::<QUORUM>() {
@@ -146,7 +151,7 @@ async fn request_shares(
         context,
         key,
         ProcessId::Custodian(bank).get_address(),
-        GENESIS.get_bank(bank).custodian_key,
+        COMMITTEES.get_newest().get_bank(bank).custodian_key,
     );
     client.call(request.clone(), 10 * QUERY_TIMEOUT).await.ok()
 }

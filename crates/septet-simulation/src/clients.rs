@@ -23,7 +23,7 @@ use septet_store::MemoryDisk;
 use crate::{
     Cluster, ProcessId,
     cluster::{LIVENESS_TIMEOUT, QUERY_TIMEOUT},
-    genesis::GENESIS,
+    genesis::{COMMITTEES, GENESIS},
     process::list_worker_addresses,
 };
 
@@ -211,8 +211,12 @@ impl Clients {
             let bank = self.draw_bank();
             let (context, key) =
                 (self.cluster.create_context(bank, MemoryDisk::default()), derive_link_key(bank, Role::Console));
-            let workers =
-                WorkerPool::new(context, key, &list_worker_addresses(bank), GENESIS.get_bank(bank).worker_key);
+            let workers = WorkerPool::new(
+                context,
+                key,
+                &list_worker_addresses(bank),
+                COMMITTEES.get_newest().get_bank(bank).worker_key,
+            );
             match workers.submit_operation(operation.clone(), ATTEMPT_TIMEOUT).await {
                 Ok(certificate) => {
                     return self.acknowledgements.lock().push(Acknowledgement {

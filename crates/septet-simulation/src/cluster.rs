@@ -21,7 +21,7 @@ use septet_store::{Disk as _, MemoryDisk, Store, StoreOptions};
 
 use crate::{
     environment::{CrashKind, MachineConditions, ProcessResources, SimulatedContext, SimulatedNetwork},
-    genesis::GENESIS,
+    genesis::{COMMITTEES, GENESIS},
     monitor::{MessageFilter, Monitor, MonitoringHooks},
     process::{ProcessId, WorkerSlot},
 };
@@ -365,7 +365,12 @@ impl Cluster {
     fn connect_to_validator(&self, bank: BankId, role: Role, recipient: BankId) -> ValidatorClient {
         let context = self.create_context(bank, MemoryDisk::default());
         let address = ProcessId::Validator(recipient).get_address();
-        ValidatorClient::new(context, derive_link_key(bank, role), address, GENESIS.get_bank(recipient).consensus_key)
+        ValidatorClient::new(
+            context,
+            derive_link_key(bank, role),
+            address,
+            COMMITTEES.get_newest().get_bank(recipient).consensus_key,
+        )
     }
 
     /// Returns the number of views in which `bank` has ever sent a vote.

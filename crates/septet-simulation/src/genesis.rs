@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock, OnceLock};
 
 use septet_bench::simulator::PROVING_KEY;
 use septet_crypto::{Digest, encode};
-use septet_ledger::{CircuitParameters, Genesis, RuleVersion, TestNetwork};
+use septet_ledger::{CircuitParameters, CommitteeChain, Genesis, RuleVersion, TestNetwork};
 
 /// The rule version with which every ledger of this process starts. Set it before the first run, or it is the latest.
 pub static FIRST_RULE_VERSION: OnceLock<RuleVersion> = OnceLock::new();
@@ -20,3 +20,6 @@ pub static GENESIS: LazyLock<Arc<Genesis>> = LazyLock::new(|| {
     content.test_network = Some(TestNetwork { circuit, base_state: None });
     Arc::new(content.try_into().expect("the simulation's genesis is valid"))
 });
+
+/// The only committee of the simulated ledger.
+pub static COMMITTEES: LazyLock<CommitteeChain> = LazyLock::new(|| CommitteeChain::new(Genesis::clone(&GENESIS)));

@@ -8,7 +8,7 @@ use std::{
 use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId};
 use septet_fixtures::{derive_decryption_key, derive_link_key};
-use septet_ledger::{CommitteeChain, Genesis, Role};
+use septet_ledger::Role;
 use septet_link::PeerAddress;
 use septet_node::{
     custodian::{self, CustodianSettings},
@@ -17,7 +17,7 @@ use septet_node::{
 };
 use septet_store::{MemoryDisk, StoreOptions};
 
-use crate::{environment::SimulatedContext, genesis::GENESIS};
+use crate::{environment::SimulatedContext, genesis::COMMITTEES};
 
 /// One process of one bank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,15 +74,13 @@ impl ProcessId {
         hooks: Arc<dyn Hooks>,
         worker_slot: WorkerSlot,
     ) -> anyhow::Result<()> {
-        let (bank, listen_address, genesis) = (self.get_bank(), self.get_address(), Genesis::clone(&GENESIS));
-        let committees = CommitteeChain::new(genesis.clone());
+        let (bank, listen_address, committees) = (self.get_bank(), self.get_address(), COMMITTEES.clone());
         let validator_addresses = BankId::ALL.map(|bank| Self::Validator(bank).get_address().into());
         match self {
             Self::Validator(_) | Self::DuplicateValidator(_) => {
                 let (signing_key, worker_addresses) =
                     (derive_link_key(bank, Role::Validator), list_worker_addresses(bank));
                 let config = ValidatorConfig {
-                    genesis: genesis.into(),
                     committees,
                     bank,
                     signing_key,
@@ -100,7 +98,6 @@ impl ProcessId {
                 let config = WorkerConfig {
                     worker_index: worker_index.into(),
                     committees,
-                    genesis,
                     bank,
                     signing_key,
                     listen_address,

@@ -26,11 +26,11 @@ fn create_error(cause: impl Display) -> WalletError {
 }
 
 impl Receipt {
-    /// Verifies the receipt offline against a genesis or a chain.
+    /// Verifies the receipt offline against `committees`, which may have only the genesis.
     ///
     /// The commitment of output 1 fixes its blinding, and so fixes `shared_point`.
-    pub fn verify(&self, committees: impl Into<CommitteeChain>) -> Result<EscrowPlaintext> {
-        Ok(self.verify_output(&committees.into())?.0)
+    pub fn verify(&self, committees: &CommitteeChain) -> Result<EscrowPlaintext> {
+        Ok(self.verify_output(committees)?.0)
     }
 
     /// Like [`Self::verify`], and also returns the note of output 1.

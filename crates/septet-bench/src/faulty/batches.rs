@@ -61,7 +61,7 @@ async fn withhold_bodies(
 pub(super) fn run_forging_worker(directory: &BankDirectory, worker_index: usize) -> Result<()> {
     let config = WorkerConfig::from_directory(directory, worker_index)?;
     run_with_services(directory, worker_index, config.clone(), |context, worker| {
-        let (ledger_id, signing_key) = (config.genesis.get_ledger_id(), config.signing_key.clone());
+        let (ledger_id, signing_key) = (config.get_genesis().get_ledger_id(), config.signing_key.clone());
         let acknowledge_batch = move |worker: Arc<Worker<_>>, caller, request| {
             let signature = match &request {
                 WorkerRequest::StoreBatch(batch) => Some(batch.header.sign_acknowledgement(&ledger_id, &signing_key)),
@@ -112,7 +112,7 @@ impl BatchOrigin {
 
     pub fn seal_batch(&self, builder: BatchBuilder) -> Batch {
         let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        builder.seal(&self.config.genesis.get_ledger_id(), self.config.bank, now_ms, &self.config.signing_key)
+        builder.seal(&self.config.get_genesis().get_ledger_id(), self.config.bank, now_ms, &self.config.signing_key)
     }
 
     /// Changes a field that only the proof protects, and submits the batch with whatever acknowledgements it gets.
@@ -135,7 +135,7 @@ impl BatchOrigin {
         }
         let signatures = join_all(calls).await.into_iter().flatten();
         let own_signature =
-            batch.header.sign_acknowledgement(&self.config.genesis.get_ledger_id(), &self.config.signing_key);
+            batch.header.sign_acknowledgement(&self.config.get_genesis().get_ledger_id(), &self.config.signing_key);
         let acknowledgements = signatures.chain([(self.config.bank, own_signature)]).collect();
         let certificate = BatchCertificate { header: batch.header, acknowledgements };
         for validator in &self.validators {

@@ -128,7 +128,7 @@ pub fn create_certificate_request(request_id: u64) -> PeerMessage {
 /// Returns a batch that peers store, but that never gets a certificate.
 fn create_large_batch(origin: &BatchOrigin, config: &WorkerConfig) -> Batch {
     let action = BankAction::PostCeremonyPart(vec![0; LARGE_OPERATION_SIZE]);
-    let action = SignedAction::sign(&config.genesis.get_ledger_id(), config.bank, action, &config.signing_key);
+    let action = SignedAction::sign(&config.get_genesis().get_ledger_id(), config.bank, action, &config.signing_key);
     let mut builder = BatchBuilder::new(BatchKind::Control);
     builder.add_operation(&Operation::Bank(action), None);
     origin.seal_batch(builder)

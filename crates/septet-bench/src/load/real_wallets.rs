@@ -126,10 +126,8 @@ impl RealWallets {
             match retry_until(time_limit, async || allow_frozen(payer.pay(&transfer.instruction).await)).await? {
                 Some(settled) => {
                     self.generator.client.wait_for_epoch(settled.certificate.get_epoch()).await;
-                    return {
-                        self.record_settlement(transfer, &settled, sent_us);
-                        Ok(())
-                    };
+                    self.record_settlement(transfer, &settled, sent_us);
+                    return Ok(());
                 }
                 None => drop(payer),
             }

@@ -26,7 +26,9 @@ pub async fn post_payment(run: &TestRun, bank: BankId, body: Vec<u8>) -> Result<
         }
     };
     let certificate = retry_until(create_deadline(), post).await.unwrap()?;
-    certificate.verify(&run.devnet.network.genesis, &Payment::from_bytes(&body).unwrap().body.compute_hash()).unwrap();
+    certificate
+        .verify(&run.generator.client.get_committees(), &Payment::from_bytes(&body).unwrap().body.compute_hash())
+        .unwrap();
     Ok(certificate.entry.sequence)
 }
 

@@ -165,5 +165,5 @@ async fn commits_the_largest_order() {
         .map(|index| decode(&(Scalar::from(index) * <Scalar as ff::PrimeField>::ROOT_OF_UNITY).to_bytes_le()).unwrap());
     let order = create_freeze(&run, accounts);
     let certificate = MockWorker::start(&run, BANKS[0]).await.submit_operation(order.clone()).await;
-    certificate.verify(&run.devnet.network.genesis, &order.compute_hash()).unwrap();
+    certificate.verify(&run.generator.client.get_committees(), &order.compute_hash()).unwrap();
 }

@@ -3,7 +3,7 @@
 use crate::harness::{BANKS, create_workload, start_run};
 use septet_bench::banks::successors::open_current_operator;
 use septet_config::BankDirectory;
-use septet_ledger::{CommitteeChain, CommitteeEpoch, ResolutionAction, Role, view::GetStatus};
+use septet_ledger::{CommitteeChain, CommitteeEpoch, ResolutionAction, Role};
 use septet_process::BankConnection;
 use std::time::Duration;
 
@@ -43,9 +43,9 @@ async fn follows_new_rules_keys_and_operators() {
                 let key = directory.read_signing_key(role).unwrap();
                 let client =
                     septet_messages::validator::ValidatorClient::new(context.child("client"), key, address, server_key);
-                client.run_query(GetStatus, Duration::from_secs(timeout_s)).await.is_ok()
+                client.get_status(Duration::from_secs(timeout_s)).await.is_ok()
             };
-            let role = Role::Validator;
+            let role = Role::Custodian;
             assert!(is_answered(&current[2], role, 60).await, "the new {role} key is refused");
             assert!(!is_answered(&founder, role, 1).await, "the replaced {role} key is accepted");
             Ok(())

@@ -43,14 +43,19 @@ impl MockWorker {
         });
         let (context, config) =
             (context.await.unwrap(), WorkerConfig::from_directory(run.devnet.get_bank(bank), 0).unwrap());
-        let (key, genesis) = (&config.signing_key, &config.genesis);
+        let (key, committee) = (&config.signing_key, config.get_committee());
         let workers = BANKS.map(|peer| {
             let addresses = &config.worker_addresses[peer.to_index()];
-            WorkerPool::new(context.child("workers"), key.clone(), addresses, genesis.get_bank(peer).worker_key)
+            WorkerPool::new(context.child("workers"), key.clone(), addresses, committee.get_bank(peer).worker_key)
         });
         let validators = BANKS.map(|peer| {
             let address = config.validator_addresses[peer.to_index()];
-            ValidatorClient::new(context.child("validator"), key.clone(), address, genesis.get_bank(peer).consensus_key)
+            ValidatorClient::new(
+                context.child("validator"),
+                key.clone(),
+                address,
+                committee.get_bank(peer).consensus_key,
+            )
         });
         Self { config, context, workers, validators, _stop_sender }
     }
@@ -60,12 +65,15 @@ impl MockWorker {
         &self,
         get_response: impl Fn(WorkerRequest) -> Option<WorkerResponse> + Send + Sync + 'static,
     ) {
-        let WorkerConfig { genesis, signing_key, listen_address, .. } = self.config.clone();
+        let WorkerConfig { signing_key, listen_address, .. } = self.config.clone();
         let handler = move |_, request| {
             let response = get_response(request);
             async { if let Some(response) = response { response } else { std::future::pending().await } }
         };
-        let (context, keys) = (self.context.child("server"), genesis.banks.each_ref().map(|bank| bank.worker_key));
+        let (context, keys) = (
+            self.context.child("server"),
+            self.config.get_committee().get_members().each_ref().map(|bank| bank.worker_key),
+        );
         septet_link::serve::<WorkerProtocol, _>(context, listen_address, signing_key, keys, handler).await.unwrap();
     }
 
@@ -89,7 +97,12 @@ impl MockWorker {
 
     pub fn seal_batch(&self, builder: &BatchBuilder) -> Batch {
         let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-        builder.clone().seal(&self.config.genesis.get_ledger_id(), self.config.bank, now_ms, &self.config.signing_key)
+        builder.clone().seal(
+            &self.config.get_genesis().get_ledger_id(),
+            self.config.bank,
+            now_ms,
+            &self.config.signing_key,
+        )
     }
 
     pub fn seal_payment(&self, payment: &Payment) -> Batch {
@@ -100,7 +113,7 @@ impl MockWorker {
     /// Sends `batch` to `banks` only, and returns their acknowledgements with the origin's.
     pub async fn collect_acknowledgements(&self, batch: &Batch, banks: &[BankId]) -> BatchCertificate {
         let signature =
-            batch.header.sign_acknowledgement(&self.config.genesis.get_ledger_id(), &self.config.signing_key);
+            batch.header.sign_acknowledgement(&self.config.get_genesis().get_ledger_id(), &self.config.signing_key);
         let mut signatures = vec![(self.config.bank, signature)];
         for &bank in banks {
             match self.send_batch(bank, batch).await {

@@ -20,7 +20,7 @@ pub struct ConsortiumHealth {
 pub struct BankHealth {
     /// The bank.
     pub bank: BankId,
-    /// Its name in the genesis file.
+    /// Its name in the current committee.
     pub name: String,
     /// Whether its console is connected to this one.
     pub is_console_reachable: bool,

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 const FORMAT_VERSION: u8 = 1;
 
-/// Knows whose signatures certify a checkpoint.
+/// Knows whose signatures certify a checkpoint. A [`Genesis`] does not, because its keys may have been replaced.
 pub trait CommitteeSource {
     /// Returns the committee of the epoch that `checkpoint` names, if that committee could have signed it.
     fn find_signers(&self, checkpoint: &Checkpoint) -> Result<&Committee, CertificateError>;
@@ -33,13 +33,6 @@ impl CommitteeSource for Committee {
 impl<T: CommitteeSource> CommitteeSource for Arc<T> {
     fn find_signers(&self, checkpoint: &Checkpoint) -> Result<&Committee, CertificateError> {
         (**self).find_signers(checkpoint)
-    }
-}
-
-/// Accepts only epoch 0. It suits a verifier that has nothing else, since it cannot know of a replaced key.
-impl CommitteeSource for Genesis {
-    fn find_signers(&self, checkpoint: &Checkpoint) -> Result<&Committee, CertificateError> {
-        self.get_first_committee().find_signers(checkpoint)
     }
 }
 
@@ -84,18 +77,6 @@ pub struct CommitteeChain {
     changes: Arc<Vec<CommitteeChange>>,
     /// Element `i` is the committee of epoch `i`. There is one more than there are changes.
     committees: Arc<Vec<Committee>>,
-}
-
-impl From<&Genesis> for CommitteeChain {
-    fn from(genesis: &Genesis) -> Self {
-        Self::new(genesis.clone())
-    }
-}
-
-impl From<&Self> for CommitteeChain {
-    fn from(chain: &Self) -> Self {
-        chain.clone()
-    }
 }
 
 impl CommitteeChain {

@@ -52,7 +52,7 @@ pub struct KeyState {
 
 impl KeyState {
     pub(super) fn new(genesis: &Genesis) -> Self {
-        let encryption_keys = genesis.banks.each_ref().map(|bank| bank.encryption_key);
+        let encryption_keys = genesis.founding_banks.each_ref().map(|bank| bank.encryption_key);
         let mut state = Self { encryption_keys, completed: Vec::new(), open: None, bad_dealers: Vec::new() };
         state.open_epoch(genesis.get_ledger_id(), KeyEpoch(0));
         state

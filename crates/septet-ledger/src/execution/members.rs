@@ -74,7 +74,7 @@ impl LedgerState {
         let current = BankId::ALL.map(|bank| self.get_descriptor(genesis, bank));
         let receivers = self.keys.completed.iter().flat_map(|epoch| &epoch.context.encryption_keys);
         let mut keys = self.extension.membership.former_keys.clone();
-        keys.extend(current.iter().chain(&genesis.banks).flat_map(BankDescriptor::list_key_ids));
+        keys.extend(current.iter().chain(&genesis.founding_banks).flat_map(BankDescriptor::list_key_ids));
         keys.extend(receivers.map(KeyId::new));
         keys
     }

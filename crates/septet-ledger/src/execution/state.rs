@@ -134,7 +134,7 @@ impl LedgerState {
         let parameters = PublicParameters {
             escrow_key: None,
             circuits: genesis.test_network.iter().map(|network| network.circuit.clone()).collect(),
-            approval_keys: genesis.banks.each_ref().map(|bank| bank.approval_key),
+            approval_keys: genesis.founding_banks.each_ref().map(|bank| bank.approval_key),
             key_state_hash: keys.compute_hash(),
         };
         let checkpoint = Checkpoint {

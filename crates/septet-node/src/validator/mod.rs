@@ -68,8 +68,6 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
 /// The identity and the addresses of one validator.
 #[derive(Clone)]
 pub struct ValidatorConfig {
-    /// The ledger's genesis.
-    pub genesis: Arc<Genesis>,
     /// The known committees. The validator is a member of the newest, and stops at the end of its epoch.
     pub committees: CommitteeChain,
     /// The validator's bank.
@@ -89,6 +87,10 @@ pub struct ValidatorConfig {
 }
 
 impl ValidatorConfig {
+    fn get_genesis(&self) -> &Genesis {
+        self.committees.get_genesis()
+    }
+
     fn get_committee(&self) -> &Committee {
         self.committees.get_newest()
     }

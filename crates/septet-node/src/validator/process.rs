@@ -142,7 +142,6 @@ pub fn run_with_hooks(directory: &BankDirectory, hooks: Arc<dyn Hooks>) -> Resul
     options.snapshot_interval_bytes =
         options.snapshot_interval_bytes.min(MAX_SEGMENTS_PER_SNAPSHOT * archive.segment_size);
     let config = ValidatorConfig {
-        genesis: Arc::new(directory.genesis.clone()),
         committees: directory.committees.clone(),
         bank: directory.get_bank(),
         signing_key: directory.read_signing_key(Role::Validator)?,

@@ -153,7 +153,7 @@ async fn run_mock_workers(
     get_due_time: impl Fn(Height) -> Instant,
 ) -> Result<Vec<Duration>> {
     let worker_key = derive_link_key(BANK, Role::Worker);
-    let validator_key = config.genesis.get_bank(BANK).consensus_key;
+    let validator_key = config.get_committee().get_bank(BANK).consensus_key;
     let run_worker = async |(worker_index, &address): (u32, &SocketAddr)| {
         let bodies = input.clone();
         let handler = move |_, request| {
@@ -229,7 +229,6 @@ fn measure_replayed_input() -> Result<()> {
         (0..read_setting("SEPTET_WORKER_COUNT", 8)).map(|_| reserve_address()).collect::<Result<_>>()?;
     let config = ValidatorConfig {
         committees: CommitteeChain::new(create_genesis(None)),
-        genesis: Arc::new(create_genesis(None)),
         bank: BANK,
         signing_key: derive_link_key(BANK, Role::Validator),
         listen_address: reserve_address()?,

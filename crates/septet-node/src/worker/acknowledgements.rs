@@ -40,7 +40,7 @@ impl<E: Environment> Worker<E> {
     async fn sign_queued_batches(&self) -> Vec<BatchAcknowledgement> {
         // The other batches of the same verifier call or sync are about to be queued.
         commonware_runtime::reschedule().await;
-        let ledger_id = self.config.genesis.get_ledger_id();
+        let ledger_id = self.config.get_genesis().get_ledger_id();
         let mut acknowledgements = Vec::new();
         while let Some((digest, batch)) = self.acknowledgements.update(VecDeque::pop_front) {
             let header = batch.header;

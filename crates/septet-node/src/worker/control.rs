@@ -69,7 +69,7 @@ impl<E: Environment> Worker<E> {
     }
 
     async fn commit_operation(&self, operation: Operation, size: usize) -> Option<WorkerResponse> {
-        let id = operation.compute_id(&self.config.genesis.get_ledger_id());
+        let id = operation.compute_id(&self.config.get_genesis().get_ledger_id());
         let cost = (size + CONTROL_OPERATION_COST) as u32;
         let _permit = self.control.window.clone().acquire_many_owned(cost).await.ok()?;
         if self.find_operation(id).await? == OperationStatus::Absent {

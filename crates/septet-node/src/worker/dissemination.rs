@@ -57,7 +57,8 @@ impl<E: Environment> Worker<E> {
 
     /// Backdates the batch by a few milliseconds until its digest selects this worker, where the validator looks first.
     fn seal_batch(&self, builder: BatchBuilder, time_ms: u64) -> Batch {
-        let WorkerConfig { genesis, bank, worker_index, signing_key, .. } = &self.config;
+        let WorkerConfig { bank, worker_index, signing_key, .. } = &self.config;
+        let genesis = self.config.get_genesis();
         let worker_count = self.count_own_workers();
         let mut batch = builder.seal(&genesis.get_ledger_id(), *bank, time_ms, signing_key);
         let mut headers = (0..=time_ms)

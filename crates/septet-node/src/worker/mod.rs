@@ -51,8 +51,6 @@ pub use self::{
 /// The identity and the peers of one worker.
 #[derive(Clone, Debug)]
 pub struct WorkerConfig {
-    /// The ledger's genesis.
-    pub genesis: Genesis,
     /// The known committees. The worker is a member of the newest.
     pub committees: CommitteeChain,
     /// The worker's bank.
@@ -72,6 +70,11 @@ pub struct WorkerConfig {
 }
 
 impl WorkerConfig {
+    /// Returns the ledger's genesis.
+    pub fn get_genesis(&self) -> &Genesis {
+        self.committees.get_genesis()
+    }
+
     /// Returns the committee whose keys count.
     pub fn get_committee(&self) -> &Committee {
         self.committees.get_newest()

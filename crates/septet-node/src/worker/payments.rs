@@ -44,7 +44,7 @@ impl<E: Environment> Worker<E> {
 
     /// Like [`Self::submit_payment`], but starts `payment` only if no other bank's batch brings it within `hold`.
     pub async fn submit_with_hold(&self, payment: Payment, hold: Duration) -> PaymentResult {
-        if payment.body.ledger_id != self.config.genesis.get_ledger_id() {
+        if payment.body.ledger_id != self.config.get_genesis().get_ledger_id() {
             return Err(Rejection::WrongLedger.into());
         }
         let was_stalled = self.get_settling_view()?.is_stalled(self.get_time_ms());

@@ -33,7 +33,6 @@ impl WorkerConfig {
             format!("worker_index is {worker_index}, but bank.toml has {} [[worker]] tables", config.workers.len())
         })?;
         Ok(Self {
-            genesis: directory.genesis.clone(),
             committees: directory.committees.clone(),
             bank: directory.get_bank(),
             worker_index,

@@ -39,7 +39,7 @@ impl<E: Environment> Worker<E> {
         septet_config::set_readiness_check("payments", move || worker.upgrade()?.find_problem().map(String::from));
         loop {
             let view = self.ledger.get_current_view();
-            let max_skew_ms = self.config.genesis.max_clock_skew_ms;
+            let max_skew_ms = self.config.get_genesis().max_clock_skew_ms;
             septet_config::set_ready(view.is_some_and(|view| view.is_ready(self.get_time_ms(), max_skew_ms)));
             self.context.sleep(READINESS_INTERVAL).await;
         }

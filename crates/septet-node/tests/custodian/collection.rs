@@ -184,8 +184,8 @@ fn relays_result_that_only_court_can_open() {
         let order_id = network
             .ledger
             .commit_order(&targets, Recipients { banks: [].into(), court_key: Some(court_key.get_public_key()) });
-        let (genesis, labels, path) =
-            (&network.ledger.genesis, list_labels(&targets), network.get_sealed_path(order_id));
+        let (committees, labels, path) =
+            (network.ledger.get_committees(), list_labels(&targets), network.get_sealed_path(order_id));
         let relay_shares = async || {
             let collector = Collector { recipient: Recipient::Court, ..network.create_collector(4) };
             let assert_only_progress = |event| assert!(matches!(event, Event::Progress(_)));
@@ -194,7 +194,7 @@ fn relays_result_that_only_court_can_open() {
             summary.banks.map(|bank| bank.sealed_chunk_count)
         };
         assert_eq!(relay_shares().await, [2, 2, 2, 2, 2, 0, 0]);
-        let message = format!("{:#}", open_bundle(genesis, &court_key, &path, &mut Vec::new()).unwrap_err());
+        let message = format!("{:#}", open_bundle(committees, &court_key, &path, &mut Vec::new()).unwrap_err());
         assert!(message.contains("valid shares of 4 banks"), "{message}");
 
         // The relay cannot tell that its five responses do not suffice, so it asks all banks again in the new epoch.
@@ -203,11 +203,14 @@ fn relays_result_that_only_court_can_open() {
         network.wait_for_shares(1..=6, 1).await;
         assert_eq!(relay_shares().await, [2, 2, 2, 2, 2, 2, 0]);
         let relay_key = network.ledger.banks[3].secrets.read_result_key().unwrap();
-        assert!(open_bundle(genesis, &relay_key, &path, &mut Vec::new()).is_err());
+        assert!(open_bundle(committees, &relay_key, &path, &mut Vec::new()).is_err());
         let mut bundle = Vec::new();
-        assert_eq!(open_bundle(genesis, &court_key, &path, &mut bundle).unwrap().list_cheating_banks(), [get_bank(2)]);
+        assert_eq!(
+            open_bundle(committees, &court_key, &path, &mut bundle).unwrap().list_cheating_banks(),
+            [get_bank(2)]
+        );
         assert_rows_match(&verify_rows(network, &bundle).unwrap(), &targets);
-        let report = verify_bundle(genesis, &mut bundle.as_slice(), drop).unwrap();
+        let report = verify_bundle(committees, &mut bundle.as_slice(), drop).unwrap();
         assert_eq!(Vec::from_iter(report.bad_share_evidence.into_keys()), [get_bank(2)]);
     });
 }

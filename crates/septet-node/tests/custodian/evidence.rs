@@ -12,13 +12,13 @@ const SIGNATURE_LINE: &[u8] = b"septet-evidence-v1\n";
 
 pub fn open_as_bank(network: &Network, order_id: OrderId) -> Vec<u8> {
     let (mut bundle, key) = (Vec::new(), network.ledger.banks[0].secrets.read_result_key().unwrap());
-    open_bundle(&network.ledger.genesis, &key, &network.get_sealed_path(order_id), &mut bundle).unwrap();
+    open_bundle(network.ledger.get_committees(), &key, &network.get_sealed_path(order_id), &mut bundle).unwrap();
     bundle
 }
 
 pub fn verify_rows(network: &Network, mut bundle: &[u8]) -> Result<Vec<Row>, String> {
     let mut rows = Vec::new();
-    verify_bundle(&network.ledger.genesis, &mut bundle, |chunk| rows.extend(chunk))
+    verify_bundle(network.ledger.get_committees(), &mut bundle, |chunk| rows.extend(chunk))
         .map_err(|error| format!("{error:#}"))?;
     Ok(rows)
 }

@@ -169,7 +169,7 @@ fn refuses_resharing_that_only_validators_signed() {
             Checkpoint { height: Height(1 << 40), parameters_hash: parameters.compute_hash(), ..state.checkpoint };
         let status = LedgerStatus { certified_checkpoint: network.ledger.certify_checkpoint(checkpoint), parameters };
         let forged = CertifiedKeyState { key_state, status };
-        forged.verify(&network.ledger.genesis).unwrap();
+        forged.verify(network.ledger.get_committees()).unwrap();
 
         let attempt_count = Arc::new(AtomicUsize::new(0));
         let counter = attempt_count.clone();

@@ -38,6 +38,10 @@ impl MockLedger {
         Self { banks, genesis, reader: store.get_reader(), store: Mutex::new(store) }
     }
 
+    pub fn get_committees(&self) -> &CommitteeChain {
+        &self.banks[0].committees
+    }
+
     pub fn get_state(&self) -> LedgerState {
         self.store.lock().get_state().clone()
     }

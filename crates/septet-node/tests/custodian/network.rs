@@ -104,7 +104,8 @@ pub fn run_test(test: impl AsyncFnOnce(&Network)) {
 
 impl Network {
     async fn serve_ledger(&self, bank: BankId) {
-        let (directory, descriptor) = (&self.ledger.banks[bank.to_index()], self.ledger.genesis.get_bank(bank));
+        let (directory, descriptor) =
+            (&self.ledger.banks[bank.to_index()], self.ledger.get_committees().get_newest().get_bank(bank));
         let callers = [descriptor.custodian_key, descriptor.console_key];
 
         let (ledger, faults) = (self.ledger.clone(), self.faults.clone());
@@ -202,7 +203,7 @@ impl Network {
         let directory = &self.ledger.banks[get_bank(caller).to_index()];
         let (key, address) =
             (directory.read_signing_key(Role::Console).unwrap(), directory.config.get_addresses(bank).custodian);
-        Client::new(self.context.child("client"), key, address, directory.genesis.get_bank(bank).custodian_key)
+        Client::new(self.context.child("client"), key, address, directory.get_committee().get_bank(bank).custodian_key)
     }
 
     pub async fn request_shares(
@@ -222,7 +223,7 @@ impl Network {
 
     /// Returns the collector of bank `number`, with the bank's result key.
     pub fn create_collector(&self, number: u8) -> Collector<ValidatorClient> {
-        let (bank, genesis) = (get_bank(number), self.ledger.genesis.clone());
+        let bank = get_bank(number);
         let directory = &self.ledger.banks[bank.to_index()];
         let (key, address) =
             (directory.read_signing_key(Role::Console).unwrap(), directory.config.get_addresses(bank).validator);
@@ -231,11 +232,11 @@ impl Network {
                 self.context.child("client"),
                 key,
                 address,
-                genesis.get_bank(bank).consensus_key,
+                directory.get_committee().get_bank(bank).consensus_key,
             ),
             custodians: BankId::ALL.map(|bank| self.connect_to_custodian(number, bank)),
             recipient: Recipient::Bank(directory.secrets.read_result_key().unwrap()),
-            committees: (&genesis).into(),
+            committees: directory.committees.clone(),
         }
     }
 

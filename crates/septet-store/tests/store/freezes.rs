@@ -66,7 +66,7 @@ fn sequences_queued_orders_together_at_the_end_of_the_interval() {
     assert_eq!(executed.outcomes, [STALE, Outcome::Duplicate { sequence: Sequence(8) }]);
     assert!(executed.entries.iter().map(|entry| entry.operation_hash).eq(queued.iter().map(Operation::compute_hash)));
     assert_eq!(list_frozen_indexes(&bank), [0, 1, 2]);
-    bank.run_query(GetOrder(order_id)).unwrap().verify(&bank.genesis).unwrap();
+    bank.run_query(GetOrder(order_id)).unwrap().verify(&bank.get_committees()).unwrap();
     assert_eq!(bank.run_query(ListOrders { first_index: 2 })[0].order_id, order_id);
     assert_eq!(bank.run_query(GetWalletOperation(Sequence(8))), None);
 }

@@ -59,13 +59,13 @@ fn completes_key_generation_and_names_two_bad_dealers() {
     }
 
     let mut certified = bank.run_query(GetKeyState);
-    certified.verify(&bank.genesis).unwrap();
+    certified.verify(&bank.get_committees()).unwrap();
     assert!(certified.status.parameters.escrow_key.is_some());
     let expected =
         [(BANK_1, 1), (BANK_2, 2)].map(|(bank, height)| BadDealer { bank, epoch: KeyEpoch(0), height: Height(height) });
     assert_eq!(certified.key_state.bad_dealers, expected);
     certified.key_state.bad_dealers.pop();
-    assert!(certified.verify(&bank.genesis).is_err());
+    assert!(certified.verify(&bank.get_committees()).is_err());
 }
 
 #[test]
@@ -180,7 +180,7 @@ fn verifies_orders_approved_in_the_block_of_a_key_replacement() {
     for order_entry in [executed.entries[2], next_block.entries[0]] {
         let sequences = [bank.run_query(ListResolutions), vec![order_entry.sequence]].concat();
         let proof = bank.run_query(GetEntries { sequences, certified_checkpoint: None });
-        assert_eq!(VerifiedOrder::verify(&bank.genesis, &proof).unwrap().get_entry(), &order_entry);
+        assert_eq!(VerifiedOrder::verify(&bank.get_committees(), &proof).unwrap().get_entry(), &order_entry);
     }
 }
 

@@ -79,7 +79,8 @@ fn counts_nothing_that_a_replaced_key_signs_afterwards() {
 fn refuses_a_bad_replacement_with_its_cause_and_changes_nothing() {
     let mut bank = TestBank::with_escrow_key();
     let [successor, other_successor] = [BANK_7, BANK_6].map(list_successor_keys);
-    let [founder, other_founder] = [BANK_7, BANK_1].map(|owner| NewKeys::from(&bank.genesis.banks[owner.to_index()]));
+    let [founder, other_founder] =
+        [BANK_7, BANK_1].map(|owner| NewKeys::from(&bank.genesis.founding_banks[owner.to_index()]));
     let none = NewKeys::default();
     let withheld = bank.create_replacement(BANK_7, NewKeys { worker_key: other_successor.worker_key, ..none });
     bank.assert_accepted(&bank.create_replacement(BANK_7, successor));

@@ -65,7 +65,7 @@ fn accepts_only_the_registered_key_of_the_court() {
     let [court_key, other_key] = [101, 102].map(derive_court_key);
     let reveal = create_reveal(&bank, 1, "Court A", court_key);
     bank.assert_rejected(&reveal, Rejection::UnknownCourtKey);
-    let bank_key = bank.genesis.get_bank(BANK_1).result_key;
+    let bank_key = bank.genesis.founding_banks[BANK_1.to_index()].result_key;
     for (court, key) in [("", court_key), ("Court  A", court_key), ("Court\nA", court_key)] {
         bank.assert_rejected(&create_registration(&bank, court, key), Rejection::InvalidResolution);
     }

@@ -49,7 +49,7 @@ fn commits_rerandomized_payment_once() {
 
     bank.commit_block(bank.genesis.anchor_lifetime_ms, vec![bank.create_freeze(0, [0])]);
     let PaymentCheck::Committed(certificate) = check_payment(&bank, &body) else { panic!("expected Committed") };
-    certificate.verify(&bank.genesis, &body.compute_hash()).unwrap();
+    certificate.verify(&bank.get_committees(), &body.compute_hash()).unwrap();
     let other_body = PaymentBody { outputs: [body.outputs[1], body.outputs[0]], ..body };
     assert_eq!(check_payment(&bank, &other_body), PaymentCheck::Rejected(Rejection::SpentNullifier));
 }

@@ -78,7 +78,7 @@ fn answers_only_from_certified_blocks() {
     let NullifierStatus::Spent(committed) = bank.run_query(FindPayment(body.nullifiers[1])) else {
         panic!("expected Spent")
     };
-    committed.verify(&bank.genesis).unwrap();
+    committed.verify(&bank.get_committees()).unwrap();
     assert_eq!(committed.operation, Operation::Payment(body));
 }
 

@@ -5,8 +5,8 @@ use rand::SeedableRng;
 use septet_crypto::{AccountId, AccountKey, Amount, BankId, OrderId};
 use septet_escrow::{IdentityCiphertext, IdentityRecord};
 use septet_ledger::{
-    BankAction, Deposit, Genesis, Operation, Order, OrderAction, Registration, Rejection, Resolution, ResolutionAction,
-    Sequence, SignedAction,
+    BankAction, CommitteeChain, Deposit, Genesis, Operation, Order, OrderAction, Registration, Rejection, Resolution,
+    ResolutionAction, Sequence, SignedAction,
     execution::{Block, Outcome},
     view::TypedQuery,
 };
@@ -49,6 +49,10 @@ impl TestBank {
 
     pub fn generate_escrow_key(&mut self) {
         self.commit_block(1_000, create_initial_dealings(self.store.get_state()));
+    }
+
+    pub fn get_committees(&self) -> CommitteeChain {
+        self.store.get_reader().get_committees()
     }
 
     pub fn restart_copy(&self) -> Self {

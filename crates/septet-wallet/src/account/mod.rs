@@ -58,6 +58,12 @@ impl Account {
         &self.network.genesis
     }
 
+    /// Returns the home bank's name in the newest committee of the network file.
+    pub fn find_home_bank_name(&self) -> Result<String> {
+        let committees = self.network.verify_committees().map_err(WalletError::from_invalid_input)?;
+        Ok(committees.get_newest().get_bank(self.get_home_bank()).name.clone())
+    }
+
     /// Returns the words from which anyone can restore and spend the account.
     pub fn expose_seed_phrase(&self) -> &str {
         &self.identity.seed_phrase

@@ -92,7 +92,7 @@ impl ConsortiumFiles {
     /// Returns the genesis and the descriptors, after checking that they name the same keys.
     pub fn read_and_verify(&self) -> Result<(Genesis, [DescriptorFile; BANK_COUNT])> {
         let (genesis, members) = self.read_files()?;
-        for (listed, member) in genesis.banks.iter().zip(&members) {
+        for (listed, member) in genesis.founding_banks.iter().zip(&members) {
             let (path, bank) = (self.genesis.display(), listed.bank);
             ensure!(*listed == member.descriptor, "bank {bank} in {path} does not match its descriptor file");
         }
@@ -134,7 +134,7 @@ impl GenesisCommand {
         };
         let summary = GenesisSummary::new(&genesis);
         let mut text = format!("{summary}Expiry       {} s\n", genesis.anchor_lifetime_ms / 1000);
-        for (descriptor, limit) in genesis.banks.iter().zip(genesis.issuance_limits) {
+        for (descriptor, limit) in genesis.founding_banks.iter().zip(genesis.issuance_limits) {
             let limit = genesis.currency.format_amount(limit);
             text += &format!("Bank {}       {}, issuance limit {limit}\n", descriptor.bank, descriptor.name);
         }

@@ -117,7 +117,7 @@ async fn check_revocation(consoles: &Consoles, context: TokioContext, order_id: 
 
     let directory = consoles.devnet.get_bank(to_bank(7));
     let console_key = directory.read_signing_key(Role::Console).unwrap();
-    let [proposer, faulty_bank] = [1, 7].map(|bank| directory.genesis.get_bank(to_bank(bank)));
+    let [proposer, faulty_bank] = [1, 7].map(|bank| directory.get_committee().get_bank(to_bank(bank)));
     let address = directory.config.get_addresses(proposer.bank).console;
     let client =
         Client::<ConsoleProtocol>::new(context.child("console"), console_key.clone(), address, proposer.console_key);
@@ -165,7 +165,7 @@ fn ignores_invalid_orders_and_statements() {
             .push(Statement { order_id: honest_id, kind: StatementKind::Withdrawal("not the proposer".into()) });
 
         let (mock, key) = (Arc::new(mock), directory.read_signing_key(Role::Console)?);
-        let callers = directory.genesis.banks.iter().map(|bank| bank.console_key);
+        let callers = directory.genesis.founding_banks.iter().map(|bank| bank.console_key);
         let handler = move |_, request| mock.clone().answer_request(request);
         let pool_context = context.child("pool");
         septet_link::serve::<ConsoleProtocol, _>(context, directory.config.console.listen, key, callers, handler)

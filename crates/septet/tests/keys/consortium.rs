@@ -83,7 +83,7 @@ impl Consortium {
         let payments = self.drafter.complete_drafts(drafts.iter().map(|draft| (draft, roots)));
         let certificates = join_all(payments.iter().map(async |payment| {
             let certificate = retry_until_ok(async || self.client.submit_payment(payment).await).await;
-            certificate.verify(&self.devnet.network.genesis, &payment.body.compute_hash()).unwrap();
+            certificate.verify(&self.devnet.banks[0].committees, &payment.body.compute_hash()).unwrap();
             certificate
         }));
         certificates.await.into_iter().zip(plaintexts).collect()

@@ -64,7 +64,7 @@ async fn pays_withdraws_and_proves_a_payment() {
         let mut bytes = receipt.clone();
         bytes[index] ^= 1;
         let result = septet_wallet::Receipt::from_bytes(&bytes)
-            .and_then(|receipt| receipt.verify(&network.devnet.network.genesis));
+            .and_then(|receipt| receipt.verify(&network.devnet.network.verify_committees().unwrap()));
         assert!(result.is_err(), "byte {index}");
     }
 }

@@ -98,9 +98,9 @@ impl Console {
 
     fn export_evidence(&self, order: &OrderRecord) -> Result<WriteContent> {
         check_collected(order)?;
-        let (genesis, result_key) = (self.genesis.clone(), self.directory.secrets.read_result_key()?);
+        let (committees, result_key) = (self.directory.committees.clone(), self.directory.secrets.read_result_key()?);
         let path = self.storage.get_result_path(order.order_id, SHARES_EXTENSION);
-        Ok(Box::new(move |mut output| open_bundle(&genesis, &result_key, &path, &mut output).map(drop)))
+        Ok(Box::new(move |mut output| open_bundle(&committees, &result_key, &path, &mut output).map(drop)))
     }
 
     /// Any bank can collect the shares for the court, so no two banks can withhold them.

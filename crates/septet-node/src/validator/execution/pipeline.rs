@@ -74,7 +74,7 @@ impl<'a, E: Environment> Pipeline<'a, E> {
         let digest = if checkpoint.height == root.height { root.compute_digest() } else { get_block_digest(&store) };
         let config = &executor.services.config;
         let has_epoch_ended =
-            store.get_state().get_committee(&config.genesis).get_epoch() > config.get_committee_epoch();
+            store.get_state().get_committee(config.get_genesis()).get_epoch() > config.get_committee_epoch();
         if has_epoch_ended {
             executor.certifier.sign_final_checkpoint(digest, checkpoint);
         }

@@ -43,7 +43,7 @@ impl<E: Environment> Orderer<E> {
         let now = self.engine_clock.get_uptime();
         let mut offsets = self.clock_offsets.lock();
         offsets.reports[bank.to_index()] = (offset_ms, now);
-        offsets.update_correction(now, self.config.genesis.max_clock_skew_ms / 2);
+        offsets.update_correction(now, self.config.get_genesis().max_clock_skew_ms / 2);
     }
 
     /// Sends this machine's uncorrected time to the peers.

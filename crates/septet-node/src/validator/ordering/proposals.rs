@@ -233,7 +233,7 @@ impl<E: Environment> Orderer<E> {
     /// Returns whether a proposal may have `time_ms` now.
     pub(super) fn is_time_current(&self, time_ms: u64) -> bool {
         let now_ms = self.get_time_ms();
-        let skew_ms = self.config.genesis.max_clock_skew_ms;
+        let skew_ms = self.config.get_genesis().max_clock_skew_ms;
         let max_age_ms = skew_ms + self.engine_clock.get_view_timeout().as_millis() as u64;
         (now_ms.saturating_sub(max_age_ms)..=now_ms.saturating_add(skew_ms)).contains(&time_ms)
     }

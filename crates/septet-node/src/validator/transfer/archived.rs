@@ -34,7 +34,7 @@ impl ArchiveSource {
     /// Returns `None` if the archive has no snapshot, or is unreachable.
     pub async fn open<E: Environment>(context: &E, services: &Services<E>) -> Option<Self> {
         let storage = services.config.archive.as_ref()?.storage.clone();
-        let ledger_id = services.config.genesis.get_ledger_id();
+        let ledger_id = services.config.get_genesis().get_ledger_id();
         let open_snapshot = run_blocking(context, move || ArchivedSnapshot::open(storage, &ledger_id));
         let snapshot = Arc::new(run_with_timeout(context, OPEN_TIMEOUT, open_snapshot).await??);
         Some(Self { snapshot, failure_count: 0.into() })

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
-use septet_ledger::{Genesis, view::GetSnapshotPart};
+use septet_ledger::view::GetSnapshotPart;
 use septet_link::{Environment, run_blocking};
 use septet_store::{Disk, Reader, Store, StoreError, StoreOptions};
 
@@ -24,7 +24,7 @@ pub async fn open_store<E: Environment>(
     disk: Arc<dyn Disk>,
     options: StoreOptions,
 ) -> Result<Store> {
-    let get_arguments = || (disk.clone(), Genesis::clone(&services.config.genesis));
+    let get_arguments = || (disk.clone(), services.config.get_genesis().clone());
     loop {
         let (disk, genesis) = get_arguments();
         match run_blocking(context, move || Store::open_on(disk, genesis, options)).await {

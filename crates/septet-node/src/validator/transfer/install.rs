@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use septet_crypto::BankId;
 use septet_ledger::{
-    CertifiedSnapshot, Genesis, Height, SnapshotId,
+    CertifiedSnapshot, Height, SnapshotId,
     view::{GetSnapshotPart, RESULT_SIZE_TARGET},
 };
 use septet_link::{Environment, run_blocking, run_with_timeout};
@@ -33,7 +33,7 @@ pub(in crate::validator) async fn install_base<E: Environment>(
     services: &Services<E>,
     disk: &Arc<dyn Disk>,
 ) -> Result<()> {
-    if !Install::needs_base(disk.clone(), &services.config.genesis)? {
+    if !Install::needs_base(disk.clone(), services.config.get_genesis())? {
         return Ok(());
     }
     let sources = Sources::new(services);
@@ -41,7 +41,7 @@ pub(in crate::validator) async fn install_base<E: Environment>(
         let query = GetSnapshotPart::Description { height: Height::ZERO, offset: 0 };
         let Some((bank, frame)) = sources.fetch_answer(context, query, None).await else { continue };
         let disk = disk.clone();
-        let genesis = Genesis::clone(&services.config.genesis);
+        let genesis = services.config.get_genesis().clone();
         match run_blocking(context, move || Install::start_base(disk, &genesis, &frame)).await {
             Ok(install) => return run_tasks(context, &sources, None, install).await,
             Err(ImportError::Store(error)) => return Err(error.into()),

@@ -54,7 +54,7 @@ pub async fn complete_reveal(devnet: &Devnet, order_id: OrderId, wallets: [&Wall
     let (mut bundle, mut rows) = (Vec::new(), Vec::new());
     let maker = sign_in(devnet, PROPOSER, OfficerRole::Maker)?;
     maker.download_order_file(order_id, OrderFile::Evidence, &mut bundle).await?;
-    verify_bundle(&devnet.network.genesis, &mut bundle.as_slice(), |chunk| rows.extend(chunk))?;
+    verify_bundle(&devnet.network.verify_committees()?, &mut bundle.as_slice(), |chunk| rows.extend(chunk))?;
     let [Row::Payment { sender, recipient, amount, .. }] = rows[..] else {
         bail!("the result has {} rows, expected one payment", rows.len());
     };

@@ -106,7 +106,8 @@ pub async fn show_bank_view(devnet: &Devnet, payment: &SettledPayment) -> Result
 pub fn verify_certificate(devnet: &Devnet, payment: &SettledPayment) -> Result<((), Vec<String>)> {
     let bytes = payment.certificate.to_bytes();
     let genesis: septet_ledger::Genesis = septet_config::files::read_json(&devnet.path.join("genesis.json"))?;
-    CommitCertificate::from_bytes(&bytes)?.verify(&genesis, &payment.body.compute_hash())?;
+    CommitCertificate::from_bytes(&bytes)?
+        .verify_payment(&septet_ledger::CommitteeChain::new(genesis), &payment.body)?;
     let signers = payment.certificate.certified_checkpoint.signatures.list_banks();
     let signers: Vec<_> = signers.into_iter().map(BankId::get).collect();
     Ok(((), vec![format!("certificate of {}: {} bytes, signed by banks {signers:?}", payment.reference, bytes.len())]))

@@ -11,7 +11,7 @@ use std::fmt::Write;
 
 /// Asks the bank's validator, and verifies the answer.
 pub fn read_key_state(directory: &BankDirectory) -> Result<KeyState> {
-    let fetch = async |connection: BankConnection| fetch_key_state(&connection.validator, &directory.genesis).await;
+    let fetch = async |connection: BankConnection| fetch_key_state(&connection.validator, &directory.committees).await;
     Ok(BankConnection::run(directory, Role::Custodian, fetch)?.key_state)
 }
 

@@ -108,7 +108,7 @@ impl VerifyReceipt {
     pub(super) fn run(self, context: &Context) -> Result<()> {
         let (receipt, network): (_, NetworkFile) = (read_receipt(&self.file)?, files::read_json(&self.network)?);
         let (genesis, committees) = (&network.genesis, network.verify_committees().context("--network is invalid")?);
-        let EscrowPlaintext { sender, recipient, amount } = receipt.verify(committees)?;
+        let EscrowPlaintext { sender, recipient, amount } = receipt.verify(&committees)?;
         let (reference, time) =
             (receipt.certificate.entry.to_reference(), format_time(receipt.certificate.entry.time_ms));
         let (amount, currency) = (genesis.currency.format_number(amount), &genesis.currency.code);

@@ -151,7 +151,7 @@ fn print_account(context: &Context, account: &Account, includes_seed_phrase: boo
     let mut lines = vec![
         format!("Network:     {}{warning}", genesis.network_name),
         format!("Ledger id:   {}", genesis.get_ledger_id()),
-        format!("Home bank:   {home_bank} ({})", genesis.get_bank(home_bank).name),
+        format!("Home bank:   {home_bank} ({})", account.find_home_bank_name()?),
         format!("Account key: {account_key}"),
         format!("Account id:  {}", address.account_id),
         format!("Address:     {address}"),
