@@ -66,9 +66,10 @@ fn rotate_files(directory: &Path, old_key: &DatabaseKey, new_key: &DatabaseKey) 
         ensure!(is_closed(), "another process has {} open", path.display());
         copy_database((&path, old_key), (&copy_path, new_key))?;
         if name == RECORDS_FILE_NAME {
-            // Otherwise the console would take the copy for a restore. An actual restore stays detectable.
+            // Otherwise the console would take the copy for a restore. An actual restore stays detectable, and keeps
+            // the identity secret that recovers its lost registrations. Any other database gets a new one at the start.
             let identities = (read_file_identity(&copy_path)?, read_file_identity(&path)?);
-            let sql = "UPDATE console_state SET file_identity = ? WHERE file_identity = ?";
+            let sql = "UPDATE console_state SET file_identity = ?, identity_secret = NULL WHERE file_identity = ?";
             Database::open(copy_path.clone(), new_key, steps)?
                 .write(|connection| Ok(connection.execute(sql, identities)?))?;
             sync_path(&copy_path)?;

@@ -38,6 +38,11 @@ async fn keeps_records_and_results_under_new_keys() {
     .unwrap();
     consoles.get_client(1, OfficerRole::Administrator).disable_officer("maker-9").await.unwrap();
     let old_seed = directory.secrets.read_seed(SecretName::Result).unwrap();
+    let read_identity_secret = || -> [u8; 32] {
+        let sql = "SELECT identity_secret FROM console_state";
+        open_records(&directory).unwrap().query_one(sql, (), |row| row.get(0)).unwrap()
+    };
+    let old_identity_secret = read_identity_secret();
     let old_approval_seed = directory.secrets.read_seed(SecretName::Approval).unwrap();
 
     let keys = "consensus,worker,custodian,console,approval,result";
@@ -70,6 +75,7 @@ async fn keeps_records_and_results_under_new_keys() {
     consoles.get_checker(1).reject_order(rejected_id, "Wrong court").await.unwrap();
     consoles.wait_until(2, rejected_id, |detail| detail.banks[0].reason.is_some()).await;
 
+    assert_ne!(read_identity_secret(), old_identity_secret);
     let thief_directory = tempfile::tempdir().unwrap();
     let secrets = SecretStore::new(thief_directory.path());
     fs::create_dir_all(secrets.get_path(SecretName::Result).parent().unwrap()).unwrap();
