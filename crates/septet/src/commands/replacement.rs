@@ -8,8 +8,10 @@ use septet_api::{ApiClient, ClientOptions};
 use septet_config::{BankAddresses, BankDirectory, DescriptorFile, SecretName, SecretStore};
 use septet_crypto::SigningKey;
 use septet_escrow::ResultSecretKey;
-use septet_ledger::{Endpoints, MemberReplacement, NewKeys, ResolutionAction, Role};
-use std::{collections::BTreeSet, path::PathBuf};
+use septet_ledger::{Endpoints, MemberReplacement, NewKeys, Resolution, ResolutionAction, Role, Sequence};
+use std::{collections::BTreeSet, path::PathBuf, time::Duration};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 enum KeyKind {
@@ -124,6 +126,19 @@ fn convert_to_endpoints(DescriptorFile { addresses, wallet_urls, tls_certificate
         console: addresses.console.to_string(),
         wallet_urls,
         tls_certificate,
+    }
+}
+
+/// Returns the sequence number of `resolution` once the bank's processes have recorded it as a change.
+///
+/// A change of the submitter's own keys ends its connections, so the answer to the submission may never arrive.
+pub async fn wait_for_change(directory: &BankDirectory, resolution: &Resolution) -> Result<Sequence> {
+    loop {
+        let committees = BankDirectory::open(&directory.path)?.committees;
+        if let Some(change) = committees.get_changes().iter().find(|change| change.resolution.content == *resolution) {
+            return Ok(change.certificate.entry.sequence);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 

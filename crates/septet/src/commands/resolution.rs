@@ -1,7 +1,7 @@
 //! `septet resolution`: changes that take five banks. Operators pass a public file around and each adds an approval.
 
 use super::bank::DirectoryOption;
-use super::replacement::{MemberChanges, check_replacement, describe_replacement, propose_successor};
+use super::replacement::{MemberChanges, check_replacement, describe_replacement, propose_successor, wait_for_change};
 use crate::output::Output;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
@@ -424,9 +424,13 @@ fn submit_resolution(options: &FileOptions, other_files: &[PathBuf], output: Out
         }
         // After a change of the committee, the processes start again and install their own keys.
         let changes_committee = content.get_replacement().is_some();
-        let operation = Operation::Resolution(Approved { content, approvals });
-        let result = connection.workers.submit_operation(operation, COMMIT_TIMEOUT).await;
-        let sequence = result.context(failure_context)?.entry.sequence;
+        let operation = Operation::Resolution(Approved { content: content.clone(), approvals });
+        let sequence = tokio::select! {
+            result = connection.workers.submit_operation(operation, COMMIT_TIMEOUT) => {
+                result.context(failure_context)?.entry.sequence
+            }
+            result = wait_for_change(&directory, &content), if changes_committee => result?,
+        };
         let is_key_installed = !changes_committee && install_approval_key(&directory, &connection).await?;
         let note = if is_key_installed { " The new approval key is installed; run `septet key backup`." } else { "" };
         output.print(

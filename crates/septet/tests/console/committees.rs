@@ -55,7 +55,7 @@ async fn keeps_records_and_results_under_new_keys() {
         let id = proposal["id"].as_str().unwrap();
         run_command(&consoles, bank, &format!("resolution approve member.json --expected-id {id}"));
     }
-    run_command(&consoles, 2, "resolution submit member.json");
+    run_command(&consoles, 1, "resolution submit member.json");
     let is_installed = async || directory.secrets.read_seed(SecretName::Approval).unwrap() != old_approval_seed;
     wait_until("the console installs its approval key", is_installed).await;
     for bank in 2..=7 {
@@ -86,6 +86,7 @@ async fn keeps_records_and_results_under_new_keys() {
     consoles.kill_console(1);
     fs::remove_dir_all(consoles.get_data_directory(1)).unwrap();
     consoles.restart_console(1).await;
+    consoles.devnet.banks[0] = BankDirectory::open(&directory.path).unwrap();
     consoles.provision_officers(1);
     let result = consoles.get_maker(1).make_deposit(&DepositRequest { amount: Amount(6), ..deposit }).await;
     assert_eq!(get_error_code(result), Some(ErrorCode::Conflict));
