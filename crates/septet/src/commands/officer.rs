@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use clap::{Args, Subcommand};
 use septet_config::BankDirectory;
 use septet_console::{
@@ -304,7 +304,9 @@ impl VerifyLogOptions {
         while entries.peek().is_some() {
             let chunk: Vec<_> =
                 entries.by_ref().take(ENTRIES_PER_CHECK).collect::<Result<_, _>>().with_context(describe_failure)?;
-            head.verify_entries(&mut console_keys, &chunk)?;
+            let result = head.verify_entries(&mut console_keys, &chunk);
+            result
+                .map_err(|error| anyhow!("{error}; a console key that is newer than the genesis needs --committees"))?;
             let gaps: Vec<_> = chunk.iter().filter(|entry| entry.action == MISSING_ENTRIES_ACTION).cloned().collect();
             self.gap_options.check_gaps(&gaps)?;
             has_expected_hash |= chunk.iter().any(|entry| Some(entry.hash) == self.expected_hash);

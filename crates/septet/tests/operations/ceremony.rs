@@ -5,7 +5,7 @@ use septet_ceremony::{CeremonyError, Transcript};
 use septet_config::BankDirectory;
 use septet_crypto::{Digest, Scalar};
 use septet_devnet::commit_resolution;
-use septet_ledger::{ResolutionAction, Role};
+use septet_ledger::{ResolutionAction, Role, view::GetStatus};
 use septet_process::{BankConnection, Participant};
 use septet_proof::circuit::{Circuit, ConstraintSystem, INPUT_VARIABLE_COUNT, LinearCombination};
 use serde_json::json;
@@ -102,18 +102,37 @@ fn run_with_cheating_banks(directories: &[BankDirectory], circuit_version: u8) -
 
 /// Writes the resolution `file` with five approvals, and returns the arguments that submit it.
 fn approve_proposal(path: &Path, proposal: &str, file: &str) -> String {
-    run_successfully(path, &format!("resolution propose {proposal} --output {file} --directory 1"));
+    let resolution = run_successfully(path, &format!("resolution propose {proposal} --output {file} --directory 1"));
+    let id = resolution["id"].as_str().unwrap();
     for bank in 1..=5 {
-        run_successfully(path, &format!("resolution approve {file} --directory {bank}"));
+        run_successfully(path, &format!("resolution approve {file} --expected-id {id} --directory {bank}"));
     }
     format!("resolution submit {file} --directory 1")
+}
+
+/// Replaces the console key of bank 1, and returns its directory once every validator runs in the new epoch.
+fn replace_console_key(path: &Path) -> BankDirectory {
+    run_successfully(path, &approve_proposal(path, "member --keys console", "member.json"));
+    let open_directory = |bank: u8| BankDirectory::open(&path.join(bank.to_string())).unwrap();
+    let fetch_epoch = |bank| {
+        BankConnection::run(&open_directory(bank), Role::Custodian, async |connection| {
+            let status = connection.validator.run_query(GetStatus, CEREMONY_TIMEOUT).await?;
+            Ok(status.certified_checkpoint.checkpoint.committee_epoch)
+        })
+    };
+    thread::scope(|scope| {
+        for bank in 1..=7 {
+            scope.spawn(move || wait_until(|| fetch_epoch(bank).is_ok_and(|epoch| epoch.0 == 1)));
+        }
+    });
+    open_directory(1)
 }
 
 #[tokio::test]
 async fn replaces_a_circuit_while_two_banks_cheat_in_each_ceremony() {
     let consortium = create_consortium();
     let path = consortium.get_path();
-    let (directories, _cluster) = consortium.start_banks([1, 2, 3, 4, 5, 6, 7]).await;
+    let (mut directories, _cluster) = consortium.start_banks([1, 2, 3, 4, 5, 6, 7]).await;
     let skipped_version = approve_proposal(path, "ceremony --circuit-version 3", "skipped.json");
     assert_fails(path, &skipped_version, "is not the one that follows");
     run_successfully(path, &approve_proposal(path, "ceremony --circuit-version 2", "superseded.json"));
@@ -129,6 +148,8 @@ async fn replaces_a_circuit_while_two_banks_cheat_in_each_ceremony() {
     let expected_transcript = run_with_cheating_banks(&directories, 3);
     let retirement = approve_proposal(path, "circuit-retirement --circuit-version 3", "retirement.json");
     assert_fails(path, &retirement, "is the only accepted circuit");
+    // The other participants learn this change from the ledger, and the late one below needs the old key.
+    directories[0] = replace_console_key(path);
     open_small_ceremony(path, &directories, 4);
     run_with_cheating_banks(&directories, 4);
     let cutoff = run_successfully(path, &retirement)["sequence"].clone();
