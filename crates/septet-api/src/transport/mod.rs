@@ -6,6 +6,7 @@ mod tls;
 
 pub(crate) use connection::Connection;
 pub use dialer::{ByteStream, CircuitId, Dialer, create_dialer};
+pub use tls::seed_tls_generator;
 
 use std::{error::Error, io, iter, sync::Arc};
 

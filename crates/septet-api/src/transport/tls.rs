@@ -26,6 +26,12 @@ const HTTP2_PROTOCOL: &[u8] = b"h2";
 static SYSTEM_CONNECTOR: LazyLock<Result<TlsConnector, rustls::Error>> =
     LazyLock::new(|| start_config().with_platform_verifier().map(create_connector));
 
+/// Seeds the random generator of TLS, which otherwise blocks a process's first handshake for 40 ms or more.
+pub fn seed_tls_generator() {
+    // A handshake reports a lasting failure.
+    let _ = aws_lc_rs::default_provider().secure_random.fill(&mut [0]);
+}
+
 fn start_config() -> ConfigBuilder<ClientConfig, WantsVerifier> {
     let builder = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into());
     builder.with_safe_default_protocol_versions().expect("the provider supports the default versions")
