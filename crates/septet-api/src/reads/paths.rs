@@ -92,8 +92,15 @@ impl TileSet {
     /// Returns the XOR of the lower paths of the ascending `selected` positions among `positions`. Incomplete nodes are zero.
     pub fn compute_result(&self, positions: &Range<u64>, selected: Vec<u64>) -> Vec<u8> {
         let mut result = vec![0; count_lower_heights(positions) * GROUP_BYTES];
+        // The height, the first index and the nodes of the latest tile, which usually has the next group too.
+        let (mut tail_height, mut first_index, mut tail) = (0, 0, &[][..]);
         xor_paths::<4>(selected, result.chunks_exact_mut(GROUP_BYTES), |target, height, parent_index| {
-            for (target, node) in target.chunks_exact_mut(32).zip(self.get_tail(height, 4 * parent_index)) {
+            let index = 4 * parent_index;
+            if height != tail_height || index - first_index >= tail.len() as u64 {
+                (tail_height, first_index, tail) = (height, index, self.get_tail(height, index));
+            }
+            for (target, node) in target.as_chunks_mut::<32>().0.iter_mut().zip(&tail[(index - first_index) as usize..])
+            {
                 xor_bytes(target, node.as_bytes());
             }
         });

@@ -104,7 +104,7 @@ pub(super) fn list_odd_parents<const ARITY: u64>(indexes: &[u64]) -> Vec<u64> {
 pub(super) fn xor_paths<const ARITY: u64>(
     mut indexes: Vec<u64>,
     targets: ChunksExactMut<u8>,
-    xor_group: impl Fn(&mut [u8], usize, u64),
+    mut xor_group: impl FnMut(&mut [u8], usize, u64),
 ) {
     for (height, target) in targets.enumerate() {
         indexes = list_odd_parents::<ARITY>(&indexes);

@@ -29,10 +29,12 @@ use super::{Worker, ledger_view::LedgerView};
 /// How long a read waits for the checkpoint that it needs. An idle ledger has one every second.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_millis(1_500);
 const DEFAULT_CACHE_MIB: NonZeroUsize = NonZeroUsize::new(1_024).unwrap();
-/// A quarter of the memory holds tiles of 11 KiB, a quarter holds pages of 85 KiB, and half holds directories.
-const TILES_PER_MIB: NonZeroUsize = NonZeroUsize::new(23).unwrap();
-const PAGES_PER_MIB: NonZeroUsize = NonZeroUsize::new(3).unwrap();
-const DIRECTORY_BYTES_PER_MIB: usize = 1 << 19;
+/// A tile takes 11 KiB, and a page 85 KiB.
+const TILES_PER_MIB: usize = 93;
+const PAGES_PER_MIB: usize = 12;
+/// These sizes hold over 16 hours at 3,000 payments/s, so any further memory goes to pages.
+const MAX_DIRECTORY_MIB: usize = 4_096;
+const MAX_TILE_MIB: usize = 16_384;
 /// The validator scans keys slowly, so these queries must not take all calls from the worker.
 const MAX_CONCURRENT_SCANS: usize = 4;
 const MAX_OPEN_REQUESTS: usize = 8_192;
@@ -45,6 +47,25 @@ fn run_loads<T, F: Future<Output = Result<T, ApiError>>>(
     loads: impl Iterator<Item = F>,
 ) -> impl Future<Output = Result<Vec<T>, ApiError>> {
     stream::iter(Vec::from_iter(loads)).buffered(MAX_QUERIES_PER_LOAD).try_collect()
+}
+
+/// The capacities of the caches.
+struct CacheSizes {
+    tile_count: NonZeroUsize,
+    page_count: NonZeroUsize,
+    directory_bytes: usize,
+}
+
+impl CacheSizes {
+    /// Gives up to half of `size_mib` to directories, up to a quarter to tiles, and the remainder to pages.
+    fn new(size_mib: NonZeroUsize) -> Self {
+        let size_mib = size_mib.get();
+        let (directory_mib, tile_mib) = (MAX_DIRECTORY_MIB.min(size_mib / 2), MAX_TILE_MIB.min(size_mib / 4));
+        let page_count = (size_mib - directory_mib - tile_mib).saturating_mul(PAGES_PER_MIB);
+        let [tile_count, page_count] =
+            [tile_mib * TILES_PER_MIB, page_count].map(|count| NonZeroUsize::new(count).unwrap_or(NonZeroUsize::MIN));
+        Self { tile_count, page_count, directory_bytes: directory_mib << 20 }
+    }
 }
 
 pub struct ReadService {
@@ -67,11 +88,12 @@ pub struct ReadService {
 impl ReadService {
     /// Reads use at most half of `thread_count` threads, which leaves the others to proof verification.
     pub fn new(thread_count: usize) -> Self {
+        let sizes = CacheSizes::new(DEFAULT_CACHE_MIB);
         Self {
-            tiles: TileCache::new("tiles", DEFAULT_CACHE_MIB.saturating_mul(TILES_PER_MIB)),
-            pages: TileCache::new("pages", DEFAULT_CACHE_MIB.saturating_mul(PAGES_PER_MIB)),
+            tiles: TileCache::new("tiles", sizes.tile_count),
+            pages: TileCache::new("pages", sizes.page_count),
             paths: PathService::default(),
-            directories: Directories::new(DEFAULT_CACHE_MIB.get() * DIRECTORY_BYTES_PER_MIB),
+            directories: Directories::new(sizes.directory_bytes),
             tags: TagService::default(),
             request_permits: Semaphore::new(MAX_OPEN_REQUESTS),
             payment_permits: Semaphore::new(MAX_CONCURRENT_LOADS),
@@ -83,9 +105,10 @@ impl ReadService {
     }
 
     pub fn resize_caches(&self, size_mib: NonZeroUsize) {
-        self.tiles.set_capacity(size_mib.saturating_mul(TILES_PER_MIB));
-        self.pages.set_capacity(size_mib.saturating_mul(PAGES_PER_MIB));
-        self.directories.set_capacity(size_mib.get().saturating_mul(DIRECTORY_BYTES_PER_MIB));
+        let sizes = CacheSizes::new(size_mib);
+        self.tiles.set_capacity(sizes.tile_count);
+        self.pages.set_capacity(sizes.page_count);
+        self.directories.set_capacity(sizes.directory_bytes);
     }
 }
 
