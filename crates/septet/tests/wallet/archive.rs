@@ -1,7 +1,7 @@
 //! Everything that reads history, after all seven banks have deleted their local copies of it.
 
 use crate::common::{EXECUTABLE, TIMEOUT, commit_order, retry_until_ok, wait_until};
-use crate::network::{HOME_BANK, Network};
+use crate::network::{HOME_BANK, Network, read_metric};
 use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text};
 use septet_config::BankDirectory;
 use septet_console::model::{OfficerRole, OrderRequest};
@@ -25,15 +25,9 @@ fn configure_archive(bank: &BankDirectory) {
     fs::write(path, text).unwrap();
 }
 
-async fn read_metric(bank: &BankDirectory, name: &str) -> Option<f64> {
-    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-    let url = format!("http://{}/metrics", bank.config.get_metrics_address(Role::Validator, 0));
-    let exposition = client.get(url).send().await.ok()?.text().await.ok()?;
-    exposition.lines().find(|line| line.starts_with(&format!("{name}{{")))?.rsplit(' ').next()?.parse().ok()
-}
-
 async fn wait_for_metric(bank: &BankDirectory, name: &str, min_value: f64) {
-    wait_until(name, async || read_metric(bank, name).await.is_some_and(|value| value >= min_value)).await;
+    wait_until(name, async || read_metric(bank, Role::Validator, name).await.is_some_and(|value| value >= min_value))
+        .await;
 }
 
 /// Adds deposits to `account_id` until each of `banks` has archived the present block.
@@ -42,7 +36,7 @@ async fn wait_until_archived(network: &Network, banks: &[BankDirectory], account
     for bank in banks {
         wait_until("the bank has archived the block", async || {
             network.make_deposit(account_id, 1).await;
-            read_metric(bank, "septet_archive_height").await.is_some_and(|archived| archived >= height)
+            read_metric(bank, Role::Validator, "septet_archive_height").await.is_some_and(|archived| archived >= height)
         })
         .await;
     }
@@ -117,9 +111,9 @@ async fn serves_and_repairs_archived_history_and_pays_without_an_archive() {
     .await;
     wait_until_archived(&network, &banks[..1], filler_account).await;
     wait_for_metric(home_bank, "septet_archive_failing", 1.0).await;
-    let archived_height = read_metric(home_bank, "septet_archive_height").await;
+    let archived_height = read_metric(home_bank, Role::Validator, "septet_archive_height").await;
     payer.run_command(&["pay", &payee.create_request("1", "outage").await]).await;
-    assert_eq!(read_metric(home_bank, "septet_archive_height").await, archived_height);
+    assert_eq!(read_metric(home_bank, Role::Validator, "septet_archive_height").await, archived_height);
     damage_first_local_byte(home_bank);
     fs::remove_file(&archive_path).unwrap();
     wait_until("the directory is restored", async || {

@@ -2,17 +2,18 @@
 
 use crate::common::{TIMEOUT, retry_until_ok, wait_until};
 use crate::gateway::{Behavior, Exchange};
-use crate::network::{HOME_BANK, Network};
+use crate::network::{HOME_BANK, Network, read_metric};
 use crate::user::{User, select_after};
 use septet_api::endpoint::{PAYMENTS, PROVING_KEY, STATUS};
 use septet_api::reads::{ContextAnswer, ContextContent, ContextRead, ReadRequest, Share, Table, TableRead};
 use septet_api::{ErrorCode, encode_response};
 use septet_crypto::{AccountId, Amount, BankId, SpendingKey};
-use septet_ledger::Sequence;
 use septet_ledger::view::{GetBucket, LedgerStatus};
+use septet_ledger::{Role, Sequence};
 use septet_wallet::{Instruction, Memo, PaymentId};
 use std::{collections::HashMap, mem::discriminant, process::Stdio};
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
 
 fn generate_account() -> AccountId {
     AccountId(*SpendingKey::generate(&mut rand::rng()).expose_secret())
@@ -186,6 +187,20 @@ async fn pays_and_receives_with_two_faulty_banks() {
     payer.write_file("septet-wallet/network.json", serde_json::to_vec(&network.devnet.network).unwrap());
     let error = payer.try_command(&["sync"]).await.unwrap_err();
     assert!(error["code"] == "unavailable" && error["message"].to_string().contains("are unreachable"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn counts_a_cancelled_submission_as_no_error() {
+    let network = Network::start().await;
+    let address = network.clients[HOME_BANK.to_index()].get_url().trim_start_matches("http://");
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    let head = format!("POST {} HTTP/1.1\r\nHost: {address}\r\nContent-Length: 9\r\n\r\n", PAYMENTS.path);
+    stream.write_all(head.as_bytes()).await.unwrap();
+    stream.shutdown().await.unwrap();
+    let read_count = async || {
+        read_metric(network.devnet.get_bank(HOME_BANK), Role::Worker, "septet_worker_api_cancellations_total").await
+    };
+    wait_until("the cancellation is counted", async || read_count().await == Some(1.0)).await;
 }
 
 /// Sends reads with boundary and random parameters, each of which must get an answer or `invalid_query`.

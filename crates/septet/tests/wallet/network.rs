@@ -3,12 +3,13 @@
 use crate::common::{self, Resources, retry_until_ok, wait_until};
 use septet_api::{ApiClient, ClientOptions};
 use septet_bench::simulator::PROVING_KEY;
+use septet_config::BankDirectory;
 use septet_console::ConsoleClient;
 use septet_console::model::{DepositRequest, OfficerRole, OrderRequest, RegistrationRequest};
 use septet_crypto::{AccountId, AccountKey, Amount, BankId, NoteCommitment, Nullifier};
 use septet_devnet::Devnet;
 use septet_ledger::view::{GetStatus, LedgerStatus};
-use septet_ledger::{Checkpoint, GenesisContent, OrderKind};
+use septet_ledger::{Checkpoint, GenesisContent, OrderKind, Role};
 use septet_node::validator::get_store_directory;
 use septet_process::Cluster;
 use septet_store::BaseSource;
@@ -42,6 +43,14 @@ impl BaseSource for BaseNotes {
     fn get_nullifier(&self, _: u64) -> Nullifier {
         unreachable!("there are no nullifiers")
     }
+}
+
+/// Returns the first series of the metric `name`, from the first process of `role`.
+pub async fn read_metric(bank: &BankDirectory, role: Role, name: &str) -> Option<f64> {
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let url = format!("http://{}/metrics", bank.config.get_metrics_address(role, 0));
+    let exposition = client.get(url).send().await.ok()?.text().await.ok()?;
+    exposition.lines().find(|line| line.starts_with(&format!("{name}{{")))?.rsplit(' ').next()?.parse().ok()
 }
 
 pub struct Network {
