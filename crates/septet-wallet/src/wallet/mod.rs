@@ -20,6 +20,7 @@ use crate::banks::Banks;
 use crate::state::{Identity, State, Watch};
 use crate::storage::Storage;
 use crate::{Account, ConnectionSettings, DelayHandler, Mnemonic, PaymentId, Prover, Result};
+use septet_api::transport::seed_tls_generator;
 use septet_config::files;
 use septet_crypto::{BankId, Digest};
 use septet_ledger::view::LedgerStatus;
@@ -64,6 +65,8 @@ pub struct Wallet {
     /// The circuits that `prover` has.
     circuit_hashes: Vec<Digest>,
     delivers_receipts: bool,
+    /// False for a monitor, which spends nothing.
+    needs_paths: bool,
     progress_handler: ProgressHandler,
 }
 
@@ -107,7 +110,11 @@ impl Wallet {
 
     /// Opens the wallet in `directory`, waiting up to ten seconds for another process to close it.
     pub fn open(directory: &Path, passphrase: &str) -> Result<Self> {
-        let (storage, content) = Storage::open(directory, passphrase)?;
+        let (storage, content) = std::thread::scope(|scope| {
+            // This takes about as long as deriving the file's key, and would otherwise delay the first handshake.
+            scope.spawn(seed_tls_generator);
+            Storage::open(directory, passphrase)
+        })?;
         let account = Account::new(files::read_json(&directory.join(NETWORK_FILE_NAME))?, content)?;
         let settings = files::read_json(&directory.join(SETTINGS_FILE_NAME))?;
         let banks = Banks::new(account.network.clone(), settings)?;
@@ -169,6 +176,7 @@ impl Wallet {
             prover,
             circuit_hashes: Circuit::SUPPORTED.iter().map(|circuit| circuit.hash).collect(),
             delivers_receipts: false,
+            needs_paths: true,
             progress_handler: Box::new(drop),
         }
     }

@@ -143,7 +143,10 @@ impl Wallet {
         let account = Account::new((*self.network).clone(), (identity, state))?;
         let directory = &self.storage.directory;
         let wallet = Self::from_parts(account, Storage::create_volatile(directory), self.banks.isolate_connections());
-        Ok(RequestMonitor { wallet, start_position: self.state.synced_note_count })
+        Ok(RequestMonitor {
+            wallet: Self { needs_paths: false, ..wallet },
+            start_position: self.state.synced_note_count,
+        })
     }
 }
 

@@ -16,6 +16,8 @@ use std::time::{Duration, Instant};
 /// Longest time whose progress an interrupted sync loses.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 const DEFAULT_MAX_SCAN_COUNT: u64 = 1024;
+/// Downloading this many outputs takes three times the bytes of one private read of a note, and far less computation.
+const OUTPUTS_PER_PRIVATE_READ: u64 = 128;
 
 /// The extent of a sync.
 #[derive(Clone, Copy, Debug, Default)]
@@ -179,7 +181,7 @@ impl Wallet {
         while let positions = self.state.take_next_positions(lookup, &mut matches, anchor.note_count)
             && !positions.is_empty()
         {
-            for entry in self.fetch_notes(anchor, positions).await? {
+            for entry in self.fetch_matches(anchor, lookup, positions).await? {
                 let watch = lookup.watches.get(&entry.output.tag);
                 if let Some(&watch) = watch.filter(|watch| self.state.watches.contains_key(watch)) {
                     self.account.apply_tagged_entry(watch, &entry, escrow_key);
@@ -192,6 +194,23 @@ impl Wallet {
         }
         self.account.state.advance_watches(lookup, end);
         Ok(end)
+    }
+
+    /// Returns the entries at the ascending `positions`, which `lookup` has found.
+    async fn fetch_matches(
+        &mut self,
+        anchor: &Anchor,
+        lookup: &Lookup,
+        positions: Vec<u64>,
+    ) -> Result<Vec<BucketEntry>> {
+        let start = lookup.rounded_starts.values().copied().fold(anchor.note_count, u64::min);
+        let max_output_count = WINDOW_SIZE.min(OUTPUTS_PER_PRIVATE_READ * positions.len() as u64);
+        if self.needs_paths || anchor.note_count - start > max_output_count {
+            return self.fetch_notes(anchor, positions).await;
+        }
+        let mut entries = self.sync_banks.fetch_outputs(start..anchor.note_count).await?;
+        entries.retain(|entry| positions.binary_search(&entry.position).is_ok());
+        Ok(entries)
     }
 
     /// Trial-decrypts the positions and the pages to which change records lead.
@@ -229,7 +248,7 @@ impl Wallet {
             // The window of a registration or a deposit would point to the account, so only the cohort supplies its path.
             let mut positions = self.select_notes_without_path();
             positions.retain(|&position| position < anchor.note_count && !self.is_public_note(position));
-            if positions.is_empty() {
+            if positions.is_empty() || !self.needs_paths {
                 return Ok(());
             }
             self.fetch_notes(anchor, positions).await?;
