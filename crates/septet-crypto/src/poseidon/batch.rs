@@ -6,8 +6,8 @@ use rayon::prelude::*;
 use septet_simd::{Backend, BackendKind, Fr, ScalarLanes, dispatch, fuse};
 use std::{array::from_fn, marker::PhantomData, sync::LazyLock};
 
-/// Number of hashes below which another thread costs more than it saves.
-const HASHES_PER_TASK: usize = 128;
+/// Number of permutations below which another thread costs more than it saves. Each hashes one input per lane.
+const PERMUTATIONS_PER_TASK: usize = 16;
 
 static HASHER: LazyLock<Box<dyn BatchHasher>> = LazyLock::new(|| build_hasher(BackendKind::detect()));
 
@@ -23,7 +23,8 @@ pub(crate) fn squeeze_many<const N: usize, const M: usize>(
 ) -> Vec<[FieldElement; M]> {
     const { assert!((N == 2 || N == 4) && M <= N, "a hash has 2 or 4 inputs, and no more outputs than inputs") };
     let mut outputs = vec![[FieldElement::ZERO; M]; inputs.len()];
-    inputs.par_chunks(HASHES_PER_TASK).zip(outputs.par_chunks_mut(HASHES_PER_TASK)).for_each(|(inputs, outputs)| {
+    let task_size = PERMUTATIONS_PER_TASK * HASHER.get_lane_count();
+    inputs.par_chunks(task_size).zip(outputs.par_chunks_mut(task_size)).for_each(|(inputs, outputs)| {
         HASHER.squeeze(domain, inputs.len(), inputs.as_flattened(), outputs.as_flattened_mut());
     });
     outputs
@@ -31,6 +32,8 @@ pub(crate) fn squeeze_many<const N: usize, const M: usize>(
 
 /// Erases the backend and the widths, so that callers do not compile the permutation again.
 trait BatchHasher: Send + Sync {
+    fn get_lane_count(&self) -> usize;
+
     /// Both slices consist of `hash_count` rows.
     fn squeeze(&self, domain: Domain, hash_count: usize, inputs: &[FieldElement], outputs: &mut [FieldElement]);
 }
@@ -52,6 +55,10 @@ impl<F: ScalarLanes> LanePermutations<F> {
 }
 
 impl<F: ScalarLanes> BatchHasher for LanePermutations<F> {
+    fn get_lane_count(&self) -> usize {
+        F::LANE_COUNT
+    }
+
     fn squeeze(&self, domain: Domain, hash_count: usize, inputs: &[FieldElement], outputs: &mut [FieldElement]) {
         let output_count = outputs.len() / hash_count;
         match inputs.len() / hash_count {
