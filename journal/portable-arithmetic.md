@@ -87,7 +87,7 @@ Each change's own effect on CPU time, by the method above, with a batch of 64:
 | A register barrier instead of `black_box`, and a selection instead of a third carry chain in a sum | 0.99 | 0.99 | yes |
 | Three of the four square roots by `blst`, whose squares skip the final subtraction | 0.98 | | yes |
 | No negation in a bucket addition whose signs agree | | 1.00 | yes |
-| The proof for `r = 0`, returned as `(A / t, t * B, C)`, which needs no `B` in G1 | | 0.89 | not merged, so the shipped prover takes about 0.75 of the release's time instead of the 0.67 below |
+| The proof for `r = 0`, returned as `(A / t, t * B, C)`, which needs no `B` in G1 | | 0.89 | [rejected](prover.md#rejected-omitting-b-in-g1), so the shipped prover takes about 0.75 of the release's time instead of the 0.67 below |
 | Own ADX assembly for `Fp2`, as two sums of two products with one reduction each | 0.98 | 1.02 | no |
 
 The guess that assembly for this one modulus would beat `blst` was wrong: a product in `Fp` took 48 to 59 ns against 46 to

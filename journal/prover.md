@@ -43,3 +43,17 @@ threads. The queries are now decoded in parallel: 44 ms on eight threads of the 
 
 Bucket addresses depend on the witness, as in `bellman`. Constant-time table scans would need 64 projective additions
 per point instead of about 22 affine ones, an estimated 4 to 5x the time.
+
+## Rejected: omitting `B` in G1
+
+The proof for `r = 0` needs no sum for `B` in G1, and took 0.89 of the time. Returned as `(A / t, t * B, C)` for a uniform `t`, it has the
+simulator's distribution **unless `A` is the identity**. We had argued that this is negligible for any parameters, because
+`A = alpha + sum of a_i * u_i(tau)` depends on the witness's fresh randomness. That is false:
+
+1. If `tau` is the domain's element for row `j`, then `A` is `alpha` plus the left factor of that one row.
+2. If that factor is a bit of the witness, such as one of a note's position, and `alpha = -1`, then `A` is the identity exactly when the bit is 1.
+3. No `t` hides the identity, so the proof, or the wallet's failure to submit one, shows that bit. Groth16's `r * delta` makes `A` uniform for every `tau`.
+
+One honest contribution to the ceremony excludes such parameters, but the present prover's `A` is uniform without that assumption. Refusing a `tau` in the domain closes this
+example only: we have no proof that no other `tau` and `alpha` make `A` vanish for some witnesses. Falling back to the full prover when `A` is the
+identity restores the distribution, but the proving time then shows the same bit.
