@@ -33,4 +33,15 @@ The tests compare each backend with the `groth16` crate applied to the component
 Another model read the code and the argument, without running the tests, and found no fault in soundness. It found that evidence
 against a bank still used the strict rule, so a committed batch could have been evidence too. Evidence now uses the relayed rule.
 
-The gains of the hints, the shorter weights and the packing were not measured separately.
+## Gains
+
+`cargo bench -p septet-curve --bench verifier -- 11 36 192` in the development profile, in us of CPU time per proof. Each figure is the median of three
+runs on a Zen 5 machine with a load average of 137, and the runs differ by up to 1.6 times.
+
+| Batch | IFMA: all checks | No G1 checks, short weights | And hints | Portable: all checks | No G1 checks, short weights | And hints | `groth16::batch` |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 11 | 175 | 168 | 146 | 734 | 636 | 542 | 1,160 |
+| 36 | 115 | 100 | 70 | 542 | 375 | 331 | 979 |
+| 192 | 69 | 57 | 51 | 331 | 303 | 251 | 649 |
+
+A relayed proof without IFMA thus takes under half of the library's time, though the library makes the G1 checks. The packing's gain was not measured.
