@@ -222,25 +222,34 @@ fn measure_transfer(peer: &Store, replica_path: &Path, genesis: Genesis, entry_c
     })
 }
 
-/// Hashes the keys of the load, and installs the base state's `key_count` keys with one task for each thread.
+/// Installs the base state's `key_count` keys, and then the newest snapshot of the load, with one task for each thread.
 fn measure_install(peer: &Store, path: &Path, genesis: &Genesis, key_count: u64) -> Result<()> {
     let reader = peer.get_reader();
-    if let Some(mut builder) = reader.start_snapshot()? {
-        measure_step("snapshot, per key", 2 * peer.get_checkpoint().entry_count, || {
-            while builder.run_step()?.is_none() {}
-            Ok(())
-        })?;
-    }
-    measure_step("install, per key", key_count, || {
-        let frame = reader.run_query(GetSnapshotPart::Description { height: Height::ZERO, offset: 0 })?;
-        let tasks = Install::start_base(Arc::new(LocalDisk::open(path)?), genesis, &frame)?.tasks;
-        tasks.into_par_iter().with_max_len(1).try_for_each(|mut task| {
+    let read_description = |height| reader.run_query(GetSnapshotPart::Description { height, offset: 0 });
+    let run_tasks = |install: Install| {
+        install.tasks.into_par_iter().with_max_len(1).try_for_each(|mut task| {
             while let Some(query) = task.get_query() {
                 task.import_answer(&reader.run_query(query)?)?;
             }
-            Ok(())
+            anyhow::Ok(())
         })
-    })
+    };
+    measure_step("install of the base state, per key", key_count, || {
+        run_tasks(Install::start_base(Arc::new(LocalDisk::open(path)?), genesis, &read_description(Height::ZERO)?)?)
+    })?;
+    let Some(mut builder) = reader.start_snapshot()? else { return Ok(()) };
+    let id = measure_step("snapshot, per key", 2 * peer.get_checkpoint().entry_count, || {
+        Ok(std::iter::repeat_with(|| builder.run_step()).find_map(Result::transpose).expect("the steps are endless")?)
+    })?;
+    let mut store = Store::open(path, genesis.clone())?;
+    if store.should_install(&id.checkpoint) {
+        measure_step("install of the snapshot, per key", 2 * id.checkpoint.entry_count, || {
+            run_tasks(store.start_install(sign_snapshot(id), &read_description(id.checkpoint.height)?)?)?;
+            ensure!(store.finish_install()?.get_checkpoint() == id.checkpoint);
+            Ok(())
+        })?;
+    }
+    Ok(())
 }
 
 /// Freezes a million accounts with orders of the largest size.

@@ -1,7 +1,8 @@
-//! The shared fixtures, and a base state.
+//! The shared fixtures, a base state, and the signatures of a snapshot.
 
-use septet_crypto::{AccountId, NoteCommitment, Nullifier};
+use septet_crypto::{AccountId, BankId, NoteCommitment, Nullifier};
 pub use septet_fixtures::*;
+use septet_ledger::{CertifiedSnapshot, Role, SnapshotId};
 
 /// A base state of pseudorandom items, with one note for each account.
 pub struct SyntheticBase {
@@ -33,4 +34,9 @@ impl septet_store::BaseSource for SyntheticBase {
     fn get_nullifier(&self, index: u64) -> Nullifier {
         Nullifier(derive_element("test/base-nullifier", index))
     }
+}
+
+pub fn sign_snapshot(id: SnapshotId) -> CertifiedSnapshot {
+    let sign = |bank| (bank, derive_link_key(bank, Role::Validator).sign(&id.compute_hash()));
+    CertifiedSnapshot { id, signatures: BankId::ALL.into_iter().take(5).map(sign).collect() }
 }

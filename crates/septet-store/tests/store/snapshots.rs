@@ -8,9 +8,9 @@ use crate::{
     test_bank::*,
 };
 use rayon::prelude::*;
-use septet_crypto::{BankId, Digest, Nullifier};
+use septet_crypto::{Digest, Nullifier};
 use septet_ledger::{
-    CertifiedSnapshot, Height, Operation, PaymentReference, Rejection, Role, Sequence, SnapshotId,
+    CertifiedSnapshot, Height, Operation, PaymentReference, Rejection, Sequence, SnapshotId,
     execution::{Block, Outcome, PaymentProbe},
     view::*,
 };
@@ -24,9 +24,7 @@ fn hash_snapshot(reader: &Reader) -> SnapshotId {
 }
 
 pub fn certify_snapshot(bank: &TestBank) -> CertifiedSnapshot {
-    let id = hash_snapshot(&bank.store.get_reader());
-    let sign = |bank| (bank, derive_link_key(bank, Role::Validator).sign(&id.compute_hash()));
-    CertifiedSnapshot { id, signatures: BankId::ALL.into_iter().take(5).map(sign).collect() }
+    sign_snapshot(hash_snapshot(&bank.store.get_reader()))
 }
 
 fn read_description(peer: &TestBank, certified: &CertifiedSnapshot) -> Vec<u8> {
