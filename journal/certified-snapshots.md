@@ -53,6 +53,18 @@ it filters its live index by sequence number.
 A test network's preloaded state is now the snapshot at height 0, which genesis names instead of five signatures. Its keys
 are runs of the one key index. Only its notes remain a separate kind of file, because no block can derive them.
 
+What remains of the special case is that install before the store opens, the notes' files, and the index value 0 for keys without an
+entry. Three ways to delete it were considered, and none was built:
+
+| Option | Obstacle |
+|---|---|
+| The benchmark signs an ordinary snapshot with its test keys, and genesis names nothing | Its gap could never be filled, so the store would never archive, install again or pass an audit, and would have no tiles for real proofs |
+| The state at height 0 has the ordinary encoding | That state contains the ledger id, which is a hash of the genesis that names the state |
+| Base notes go into the ordinary tile streams | Appended files cannot be hard-linked: 6.3 GB more for seven banks. The first archive segment would have 900 MB, and no block authenticates it |
+
+All three also keep the code: a released genesis names its base state, that field is part of the ledger id, and such stores must open.
+A ledger without a base state runs none of it.
+
 ## Lookups at 190 billion keys
 
 Tiering left up to nine runs without a filter for a key. Runs that leave the filtered levels are now merged with all

@@ -342,7 +342,7 @@ change adds no test of the lookup. These limits follow from the code and were no
 
 Run 13 checked the release's code, which has the fixes for [three slow resumptions](timeout-backoff.md#three-slow-resumptions).
 Each part ran once, with run 10's seed, rates and limits. **No part had a violation, but the ledger twice missed the 3 s
-target for resumption.** [Recovery](../docs/recovery.md#measured-recovery-times) has all times. Of the payments, 503 had
+target for resumption.** [recovery-times.md](recovery-times.md) has all times. Of the payments, 503 had
 real proofs.
 
 | Resumption after | Runs 10 to 12, 4 cores per bank | Run 13, 2 cores per bank |
