@@ -88,6 +88,7 @@ struct Queue {
     /// Number of messages in `effects` for each recipient.
     message_counts: BTreeMap<Option<BankId>, usize>,
     lowest_retained_height: Height,
+    last_sync_duration: Duration,
 }
 
 impl Queue {
@@ -202,6 +203,10 @@ impl ConsensusLog {
         }
     }
 
+    pub fn get_last_sync_duration(&self) -> Duration {
+        self.0.lock().last_sync_duration
+    }
+
     /// Permits the removal of blocks below `height`.
     pub fn prune_blocks(&self, height: Height) {
         self.0.lock_silently().lowest_retained_height = height;
@@ -286,6 +291,7 @@ impl<E: Environment> LogWriter<E> {
         let segment_index = segment_index.context("cannot write the consensus log")?;
         let duration = self.context.current().duration_since(start_time).unwrap_or_default();
         metrics::histogram!("septet_consensus_sync_seconds").record(duration);
+        self.log.0.lock_silently().last_sync_duration = duration;
         raise_height(self.segment_heights.entry(segment_index).or_default(), &records);
         if let Some(first_retained_index) = first_retained_index {
             self.segment_heights = self.segment_heights.split_off(&first_retained_index);

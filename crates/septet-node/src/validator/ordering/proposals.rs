@@ -90,6 +90,10 @@ impl<E: Environment> Orderer<E> {
         if ancestry.parent.is_last_of_term() && !is_term_start(round.view) {
             return std::future::pending().await;
         }
+        if self.monitor.lock().declines_term(self.engine_clock.get_uptime()) {
+            tracing::debug!("proposing no block, because the consensus log's disk is slower than the quorum");
+            return std::future::pending().await;
+        }
         let elapsed = self.monitor.lock().get_time_since_parent_vote(round.view, self.engine_clock.get_uptime());
         if let Some(delay) = elapsed.and_then(|elapsed| MIN_BLOCK_INTERVAL.checked_sub(elapsed)) {
             self.context.sleep(delay).await;

@@ -25,6 +25,10 @@ const TERM_DURATION: Duration = Duration::from_secs(4);
 /// While this many notarized blocks lack a finalization, only the first block of each term gets votes. The terms then
 /// fail and the timeouts grow, so the engine's memory and the log grow by one block in several seconds.
 const MAX_UNFINALIZED_VIEW_COUNT: usize = 64;
+/// Syncs below this duration never make a bank decline its terms.
+const MIN_SLOW_SYNC_DURATION: Duration = Duration::from_millis(20);
+/// A bank with a slow disk leads after all if no other leader has had a block finalized for this time.
+const MAX_DECLINED_DURATION: Duration = Duration::from_secs(2);
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -42,6 +46,10 @@ pub(super) struct TermMonitor {
     vote_times: BTreeMap<View, Duration>,
     /// The last view whose timeout this validator fired early.
     abandoned_view: View,
+    finalization_time: Duration,
+    /// Whether the own log's syncs outlasted the finalizations of the last measured term. A finalization includes two
+    /// syncs of five banks, so this holds for at most two banks.
+    has_slow_disk: bool,
     pub term: TermState,
 }
 
@@ -56,6 +64,8 @@ pub(super) struct TermState {
     /// The sum and the number of the delays from a vote to the finalization of its block.
     total_delay: Duration,
     delay_count: u32,
+    /// The sum of the durations of the own log's last sync before each of those finalizations.
+    total_sync_duration: Duration,
     /// As leader: the origins of listed batches that a voter lacked. Their batches now need a certificate.
     pub is_origin_demoted: [bool; BANK_COUNT],
 }
@@ -68,6 +78,11 @@ impl TermMonitor {
     /// Returns whether a block of `view` may get this validator's vote now.
     pub fn permits_vote(&self, view: View) -> bool {
         is_term_start(view) || self.unfinalized_views.len() < MAX_UNFINALIZED_VIEW_COUNT
+    }
+
+    /// Returns whether this validator proposes nothing, so that it is suspended instead of delaying every block.
+    pub fn declines_term(&self, now: Duration) -> bool {
+        self.has_slow_disk && now < self.finalization_time + MAX_DECLINED_DURATION
     }
 
     /// Returns whether the leader's block for `view` must be its last.
@@ -86,11 +101,13 @@ impl TermMonitor {
         }
     }
 
-    fn record_finalization(&mut self, view: View, now: Duration) {
+    fn record_finalization(&mut self, view: View, sync_duration: Duration, now: Duration) {
         if let Some(vote_time) = self.vote_times.get(&view).filter(|_| Term::from_view(view) == self.get_term()) {
             self.term.total_delay += now - *vote_time;
             self.term.delay_count += 1;
+            self.term.total_sync_duration += sync_duration;
         }
+        self.finalization_time = now;
         self.finalized_view = view;
         self.vote_times = self.vote_times.split_off(&(view + 1));
         self.unfinalized_views = self.unfinalized_views.split_off(&(view + 1));
@@ -126,12 +143,13 @@ impl<E: Environment> Orderer<E> {
     /// Records that the block `digest` of `view` is notarized and stored, or finalized if `is_finalized` is true.
     pub fn record_block_certificate(&self, view: View, digest: Digest, is_finalized: bool) {
         let is_last_of_term = self.chain.lock().get_block(&digest).is_some_and(|block| block.is_last_of_term());
+        let sync_duration = self.log.get_last_sync_duration();
         self.monitor.update(|monitor| {
             if view <= monitor.finalized_view {
                 return;
             }
             if is_finalized {
-                monitor.record_finalization(view, self.engine_clock.get_uptime());
+                monitor.record_finalization(view, sync_duration, self.engine_clock.get_uptime());
                 let leader = Term::from_view(view).get_leader();
                 self.engine_clock
                     .update_backoff(|backoff| backoff.record_finalization(leader, self.peers.list_connected_banks()));
@@ -169,6 +187,10 @@ impl<E: Environment> Orderer<E> {
                 let labels = [("leader", leader.to_string()), ("outcome", outcome.get_name().into())];
                 metrics::counter!("septet_consensus_terms_total", &labels).increment(1);
                 self.engine_clock.update_backoff(|backoff| backoff.record_term(leader, outcome));
+            }
+            let TermState { total_delay, delay_count, total_sync_duration, .. } = monitor.term;
+            if delay_count > 0 {
+                monitor.has_slow_disk = total_sync_duration > total_delay.max(delay_count * MIN_SLOW_SYNC_DURATION);
             }
             // Validators with different finalized blocks can disagree on the suspensions, so a stall lifts them.
             let is_stalled = term.count_terms_after(Term::from_view(monitor.finalized_view)) > BANK_COUNT as u64;
