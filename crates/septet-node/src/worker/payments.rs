@@ -27,6 +27,7 @@ use super::{
 /// A request without a result is answered `pending` after this time. The payment continues.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same while the ledger is stalled. It covers the ledger check, and lets the batch reach the banks of a retry.
+/// A backup keeps the longer timeout, so that its wallet has the certificate as soon as the stall ends.
 const STALLED_RESPONSE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Groups are closed at multiples of this interval, so all banks' batches arrive together and share a verifier call
 /// and a sync.
@@ -49,8 +50,8 @@ impl<E: Environment> Worker<E> {
         }
         let was_stalled = self.get_settling_view()?.is_stalled(self.get_time_ms());
         let body_hash = payment.body.compute_hash();
-        let mut timeout =
-            pin!(self.context.sleep(if was_stalled { STALLED_RESPONSE_TIMEOUT } else { RESPONSE_TIMEOUT }));
+        let timeout = if was_stalled && hold.is_zero() { STALLED_RESPONSE_TIMEOUT } else { RESPONSE_TIMEOUT };
+        let mut timeout = pin!(self.context.sleep(timeout));
         let has_timed_out = tokio::select! {
             biased;
             certificate = self.wait_for_peer_certificate(&body_hash, payment.body.nullifiers[0], hold) => match certificate {

@@ -18,6 +18,8 @@ pub const RETRY_TIMEOUT: Duration = Duration::from_millis(750);
 /// How much longer each backup holds the payment than the previous bank. It exceeds the time in which five banks
 /// acknowledge a batch: a seal, two verifications and a round trip.
 pub const HOLD_STEP: Duration = Duration::from_millis(60);
+/// A `pending` after this time shows that the bank has waited for the result, so repeating the request is a long poll.
+const MIN_POLL_DURATION: Duration = Duration::from_secs(1);
 /// Number of banks among which one is honest.
 const AGREEMENT_COUNT: usize = MAX_FAULTY_BANKS + 1;
 
@@ -119,6 +121,11 @@ impl Schedule {
     ) -> Result<Option<Attempt>, ApiError> {
         let code = error.get_code();
         self.codes[failed.bank.to_index()] = code;
+        // Without a request in flight, the oldest payments of a stall would learn of their certificates last.
+        let has_waited = failed.admission_time.elapsed() >= MIN_POLL_DURATION;
+        if code == Some(ErrorCode::Pending) && failed.hold == HOLD_STEP && has_waited {
+            return Ok(Some(Attempt { delay: Duration::ZERO, admission_time: Instant::now() + HOLD_STEP, ..failed }));
+        }
         self.idle_banks.push_back(failed.bank);
         if let ClientError::Api(rejection) = error
             && !rejection.code.is_transient()

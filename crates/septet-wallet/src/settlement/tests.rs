@@ -11,6 +11,8 @@ enum Behavior {
     Silent,
     RefusesConnection,
     Answers(ErrorCode, Duration),
+    /// The ledger has no quorum until this time.
+    Stalls(Duration),
 }
 
 struct Trace {
@@ -23,7 +25,7 @@ struct Trace {
 async fn run_policy(behaviors: &[Behavior]) -> Trace {
     let start = Instant::now();
     let request_times = Mutex::new(Vec::new());
-    let submit = async |bank: BankId, hold| {
+    let submit = async |bank: BankId, hold: Duration| {
         request_times.lock().push(start.elapsed());
         match behaviors[bank.to_index().min(behaviors.len() - 1)] {
             Behavior::Commits => sleep(hold + COMMIT_TIME).await,
@@ -32,6 +34,11 @@ async fn run_policy(behaviors: &[Behavior]) -> Trace {
             Behavior::Answers(code, latency) => {
                 sleep(latency).await;
                 return Err(ClientError::Api(code.into()));
+            }
+            Behavior::Stalls(duration) => {
+                let response_timeout = Duration::from_millis(if hold.is_zero() { 250 } else { 3_000 });
+                let commit = timeout(response_timeout, sleep_until(start + duration));
+                commit.await.map_err(|_| ClientError::Api(ErrorCode::Pending.into()))?;
             }
         }
         Ok(bank)
@@ -83,6 +90,13 @@ async fn backs_off_while_all_banks_are_busy() {
         let times = run_policy(&[Behavior::Answers(code, Duration::from_millis(latency_ms))]).await.request_times;
         // The shortest delays are 0.5 s, 1 s and then 2 s.
         assert!((6..=16).contains(&times.len()) && times[5] >= Duration::from_millis(500), "{code}: {times:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn has_the_certificate_as_soon_as_a_stall_ends() {
+    for duration in [2, 5, 10, 17].map(Duration::from_secs) {
+        assert_eq!(run_policy(&[Behavior::Stalls(duration)]).await.duration, duration);
     }
 }
 
