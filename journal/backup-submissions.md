@@ -42,6 +42,10 @@ in the simulation before a returning bank got the old batches first:
 | The first acknowledgement wakes all retries | The new batch was that first one, so the older ones were still over 50 ms later |
 | In addition, a new batch waits with them while three banks are absent | Chosen |
 
+That ordered the ledger, but not what wallets saw. In `lost-quorum.toml` at 1,000/s, new payments were normal 1 s after the quorum's return, and
+the oldest had their certificates 5.5 s after it, on an idle machine: those wallets were in their longest backoff. A backup now stays open for
+3 s during a stall, and the wallet repeats one of them at once. A shorter backoff would have tripled the requests during the stall.
+
 ## Two entry banks that drop payments
 
 One 7 s phase each at 1,500/s, with simulated proofs and 30 ms round trips, on one shared 32-core machine without AVX-512 IFMA. Banks 1

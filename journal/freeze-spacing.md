@@ -15,6 +15,12 @@ period and advance notice are excluded.
 The wallet needs twice its proving time in the worst case, because it can start just before an invalidation and learns of it
 only when it submits. The store's test runs that wallet against freezes every 1, 5 and 9 s.
 
+## What one freeze costs a payment
+
+A trace of two freezes at 200/s with two banks down, on a loaded machine with a proving time of 180 ms, shows no timeout. A payment that is
+already in a batch is rejected after 110 to 180 ms, and a later one after three checks of about 10 ms each. It then proves again and settles,
+which gives 330 to 630 ms. The payments of one proving time and one settlement are affected. That follows from the exact cutoff.
+
 ## The second proof
 
 This is calculated, not built. The payment circuit needs no change. The witness is `S` and a gap. The statement derives

@@ -71,6 +71,13 @@ the certificate first. Two leaders whose blocks are from the future give 351 ms 
 help, because a leader can get the same wait by sending its block to too few banks. The bound for two consecutive faulty leaders is
 two view timeouts and one commit, and 250 ms would need a timeout of about 90 ms, which one bank at 90 ms already exceeds.
 
+## Slow disks within the timeouts
+
+In the simulation, two leaders with 100 ms syncs time out and are suspended. On a busy real machine the view timeout grows with the load, and they
+kept leading: at 3,000/s without IFMA, p99 was 440 to 480 ms at every entry bank, and the wait for a proposal was 43 ms instead of 24. A bank
+now declines its terms when its own syncs outlast the quorum's finalizations. A threshold relative to the view timeout was rejected on paper,
+because banks that share a slow disk, or are all slow, would then all decline. With 45 ms syncs, the simulation suspends neither bank without the rule.
+
 ## Decisions
 
 - **Acknowledgements count without a signature check.** The link already authenticates the worker. Signatures are verified only
