@@ -189,6 +189,11 @@ impl LocalBanks {
         [Role::Validator, Role::Worker, Role::Custodian].into_iter().try_for_each(start_process)
     }
 
+    /// Fails if a process with replaced keys has exited, because the run would then not test those keys.
+    pub fn check_replaced_operators(&self) -> Result<()> {
+        self.replaced_operators.lock().check_alive()
+    }
+
     /// Heals the partition, and resumes or restarts every process.
     pub fn remove_faults(&self, clock: Clock) -> Result<()> {
         let banks = BankId::ALL.to_vec();

@@ -155,6 +155,7 @@ impl Run {
     /// Records the processes that exited by themselves, and then brings every local process back.
     fn remove_faults(&self) -> Result<()> {
         let Some(banks) = &self.local_banks else { return Ok(()) };
+        banks.check_replaced_operators()?;
         let exit = banks.cluster.lock().check_alive().err();
         self.results.lock().0.process_exits.extend(exit.map(|error| format!("{error:#}")));
         block_in_place(|| banks.remove_faults(self.get_clock()))

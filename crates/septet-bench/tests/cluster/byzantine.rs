@@ -14,7 +14,7 @@ use std::time::UNIX_EPOCH;
 /// They lead consecutive terms.
 const FAULTY_BANKS: [BankId; 2] = [BANKS[1], BANKS[2]];
 const HONEST_BANKS: [BankId; 5] = [BANKS[0], BANKS[3], BANKS[4], BANKS[5], BANKS[6]];
-const VIOLATIONS_METRIC: &str = "septet_validator_violations_total";
+pub const VIOLATIONS_METRIC: &str = "septet_validator_violations_total";
 const ORDER_EVENTS: [&str; 2] = [
     "at_s = 1, action = 'freeze', label = 'a', first_payer_rank = 1, wallet_count = 9, approving_banks = [1, 4, 5, 6, 7]",
     "at_s = 2, action = 'reveal', payment_count = 20, approving_banks = [1, 4, 5, 6, 7]",
@@ -50,7 +50,7 @@ pub async fn sum_metric(run: &TestRun, banks: &[BankId], role: Role, name: &str,
     Ok(sum)
 }
 
-async fn wait_for_metric(run: &TestRun, banks: &[BankId], role: Role, name: &str, label: &str) {
+pub async fn wait_for_metric(run: &TestRun, banks: &[BankId], role: Role, name: &str, label: &str) {
     let check_metric = async || {
         ensure!(sum_metric(run, banks, role, name, label).await? > 0, "{name}{{{label}}} is 0 at banks {banks:?}");
         Ok(())

@@ -1,11 +1,67 @@
 //! Rules, keys and operators change under load.
 
-use crate::harness::{BANKS, create_workload, start_run};
+use crate::{
+    byzantine::{VIOLATIONS_METRIC, sum_metric, wait_for_metric},
+    harness::{BANKS, TestRun, create_workload, start_run},
+    mock_worker::MockWorker,
+};
+use anyhow::Result;
+use commonware_runtime::Supervisor as _;
 use septet_bench::banks::successors::open_current_operator;
 use septet_config::BankDirectory;
-use septet_ledger::{CommitteeChain, CommitteeEpoch, ResolutionAction, Role};
+use septet_crypto::Amount;
+use septet_devnet::commit_resolution;
+use septet_ledger::{CommitteeEpoch, Rejection, ResolutionAction, Role, batch::BatchCertificate};
+use septet_link::run_without_signals;
+use septet_messages::validator::ValidatorClient;
 use septet_process::BankConnection;
 use std::time::Duration;
+use tokio::task::spawn_blocking;
+
+/// `replaced` is the directory of the former operator of bank 3.
+fn assert_replaced_keys_refused(current: &[BankDirectory], replaced: &BankDirectory) -> Result<()> {
+    let approvers = [&current[0], &current[1], replaced, &current[3], &current[4]];
+    let result = BankConnection::run(&current[0], Role::Console, async |connection| {
+        commit_resolution(&connection, approvers, |_| ResolutionAction::Reshare).await
+    });
+    let error = format!("{:#}", result.unwrap_err());
+    assert!(error.contains(&Rejection::InsufficientApprovals.to_string()), "{error}");
+
+    // Bank 1 has kept its keys, so only the caller's key decides whether the link opens.
+    let address = current[0].config.get_addresses(BANKS[0]).validator;
+    let server_key = current[0].get_committee().get_bank(BANKS[0]).consensus_key;
+    run_without_signals(tempfile::tempdir()?.path(), 1, async |context| {
+        let is_answered = async |directory: &BankDirectory, role, timeout_s| {
+            let key = directory.secrets.read_signing_key(role).unwrap();
+            let client = ValidatorClient::new(context.child("client"), key, address, server_key);
+            client.get_status(Duration::from_secs(timeout_s)).await.is_ok()
+        };
+        assert!(is_answered(&current[2], Role::Custodian, 60).await, "the new key is refused");
+        let answers = futures::future::join_all(Role::ALL.map(|role| is_answered(replaced, role, 1))).await;
+        assert_eq!(answers, [false; 4]);
+        Ok(())
+    })
+}
+
+/// Bank 1 sends a certificate that was valid before the last change, and bank 4 one that never was.
+async fn assert_only_invalid_certificate_reported(run: &TestRun) {
+    let mut workers = Vec::new();
+    for (origin, signer_indexes) in [(BANKS[0], &[0, 2, 3, 4, 5][..]), (BANKS[3], &[0, 2, 3, 4])] {
+        let worker = MockWorker::start(run, origin).await;
+        let payment = run.generator.complete_draft(&run.generator.draft_payment(1, 2, Amount(1)));
+        let (header, ledger_id) = (worker.seal_payment(&payment).header, worker.config.get_genesis().get_ledger_id());
+        let sign_header = |&index: &usize| {
+            let key = run.devnet.banks[index].secrets.read_signing_key(Role::Worker).unwrap();
+            (BANKS[index], header.sign_acknowledgement(&ledger_id, &key))
+        };
+        let acknowledgements = signer_indexes.iter().map(sign_header).collect();
+        worker.submit_certificate(&BatchCertificate { header, acknowledgements }).await;
+        // The submission is one-way, so its connection must stay open.
+        workers.push(worker);
+    }
+    wait_for_metric(run, &BANKS, Role::Validator, VIOLATIONS_METRIC, r#"bank="4""#).await;
+    assert_eq!(sum_metric(run, &BANKS, Role::Validator, VIOLATIONS_METRIC, r#"bank="1""#).await.unwrap(), 0);
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn follows_new_rules_keys_and_operators() {
@@ -25,32 +81,7 @@ async fn follows_new_rules_keys_and_operators() {
 
     let current = BANKS.map(|bank| open_current_operator(&run.devnet.path, bank).unwrap());
     let replaced = run.devnet.banks[2].clone();
-    let use_replaced_keys = move || {
-        let approvers = [&current[0], &current[1], &replaced, &current[3], &current[4]];
-        let result = BankConnection::run(&current[0], Role::Console, async |connection| {
-            septet_devnet::commit_resolution(&connection, approvers, |_| ResolutionAction::Reshare).await
-        });
-        let error = format!("{:#}", result.unwrap_err());
-        assert!(error.contains(&septet_ledger::Rejection::InsufficientApprovals.to_string()), "{error}");
-
-        // Bank 1 has kept its keys, so only the caller's key decides whether the link opens.
-        let founder = BankDirectory { committees: CommitteeChain::new(replaced.genesis.clone()), ..replaced };
-        let address = current[0].config.get_addresses(BANKS[0]).validator;
-        let server_key = founder.get_committee().get_bank(BANKS[0]).consensus_key;
-        septet_link::run_without_signals(tempfile::tempdir()?.path(), 1, async |context| {
-            use commonware_runtime::Supervisor as _;
-            let is_answered = async |directory: &BankDirectory, role, timeout_s| {
-                let key = directory.read_signing_key(role).unwrap();
-                let client =
-                    septet_messages::validator::ValidatorClient::new(context.child("client"), key, address, server_key);
-                client.get_status(Duration::from_secs(timeout_s)).await.is_ok()
-            };
-            let role = Role::Custodian;
-            assert!(is_answered(&current[2], role, 60).await, "the new {role} key is refused");
-            assert!(!is_answered(&founder, role, 1).await, "the replaced {role} key is accepted");
-            Ok(())
-        })
-    };
-    tokio::task::spawn_blocking(use_replaced_keys).await.unwrap().unwrap();
+    spawn_blocking(move || assert_replaced_keys_refused(&current, &replaced)).await.unwrap().unwrap();
+    assert_only_invalid_certificate_reported(&run).await;
     run.check_history().await;
 }

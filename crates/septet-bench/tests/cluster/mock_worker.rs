@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context as _, ensure};
 use commonware_runtime::{Runner as _, Supervisor as _, tokio as runtime};
-use septet_bench::retry::retry_until;
+use septet_bench::{banks::successors::open_current_operator, retry::retry_until};
 use septet_crypto::BankId;
 use septet_ledger::{
     CommitCertificate, Operation, Payment,
@@ -41,8 +41,8 @@ impl MockWorker {
             runtime::Runner::new(config)
                 .start(async |context| (context_sender.send(Arc::new(context)).ok(), stop.await))
         });
-        let (context, config) =
-            (context.await.unwrap(), WorkerConfig::from_directory(run.devnet.get_bank(bank), 0).unwrap());
+        let operator = open_current_operator(&run.devnet.path, bank).unwrap();
+        let (context, config) = (context.await.unwrap(), WorkerConfig::from_directory(&operator, 0).unwrap());
         let (key, committee) = (&config.signing_key, config.get_committee());
         let workers = BANKS.map(|peer| {
             let addresses = &config.worker_addresses[peer.to_index()];

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use septet_crypto::{BANK_COUNT, BankId, Digest, QUORUM};
-use septet_ledger::batch::{BatchAcknowledgement, BatchCertificate};
+use septet_ledger::{
+    CommitteeChain,
+    batch::{BatchAcknowledgement, BatchCertificate},
+};
 use septet_link::{Environment, run_blocking};
 use septet_messages::validator::PeerMessage;
 use tokio::sync::Semaphore;
@@ -23,6 +26,25 @@ const INVALID_ACKNOWLEDGEMENT_PENALTY: Duration = Duration::from_secs(10);
 const FORWARDING_DELAY: Duration = Duration::from_millis(40);
 /// Number of batches per queue that are forwarded at once.
 const MAX_FORWARDED_BATCH_COUNT: usize = 8;
+
+/// Returns the `batches` that the newest committee has certified, or `None` if any certificate is invalid.
+///
+/// An honest worker sends certificates of the previous committee until it learns of the change. They are only dropped.
+fn select_current_batches(
+    committees: &CommitteeChain,
+    batches: Vec<(Digest, BatchCertificate)>,
+) -> Option<Vec<(Digest, BatchCertificate)>> {
+    let previous = committees.get_committees().iter().nth_back(1);
+    let mut current_batches = Vec::with_capacity(batches.len());
+    for (digest, batch) in batches {
+        if batch.verify(committees.get_newest()).is_ok() {
+            current_batches.push((digest, batch));
+        } else {
+            batch.verify(previous?).ok()?;
+        }
+    }
+    Some(current_batches)
+}
 
 impl<E: Environment> Orderer<E> {
     pub(super) fn update_pool(&self, change: impl FnOnce(&mut Pool)) {
@@ -116,8 +138,8 @@ impl<E: Environment> Orderer<E> {
             return;
         }
         metrics::counter!("septet_consensus_verified_batches_total").increment(batches.len() as u64);
-        let committee = self.config.get_committee().clone();
-        let verify = move || batches.iter().all(|(_, batch)| batch.verify(&committee).is_ok()).then_some(batches);
+        let committees = self.config.committees.clone();
+        let verify = move || select_current_batches(&committees, batches);
         match run_blocking(&self.context, verify).await {
             Some(batches) => self.add_certificates(batches),
             None => {
