@@ -5,10 +5,12 @@
 
 use super::share::xor_bytes;
 use septet_simd::{Backend, BackendKind, dispatch, fuse};
+use std::{hint::black_box, ops::BitXor as _};
 
 /// Number of rows in one call of [`Scan::add_rows`].
 pub(super) const BLOCK_SIZE: usize = u32::BITS as usize;
 const STRIPE_BYTES: usize = 256;
+const CACHE_LINE_BYTES: usize = 64;
 const GROUP_SIZE: usize = 4;
 const SUBSET_COUNT: usize = 1 << GROUP_SIZE;
 
@@ -54,6 +56,12 @@ impl Scan {
     fn add_rows_inline(&mut self, rows: &[&[u8]; BLOCK_SIZE], selections: &[u32]) {
         let stripe_count = rows.iter().map(|row| row.len()).fold(0, usize::max).div_ceil(STRIPE_BYTES);
         self.sums.resize_with(stripe_count.max(self.sums.len()), || vec![Stripe::ZERO; selections.len()]);
+        // The processor overlaps these loads from memory, whereas those of the stripes would wait for each other.
+        black_box(
+            rows.iter()
+                .map(|row| row.iter().step_by(CACHE_LINE_BYTES).copied().fold(0, u8::bitxor))
+                .fold(0, u8::bitxor),
+        );
         for (stripe_index, sums) in self.sums[..stripe_count].iter_mut().enumerate() {
             for (subset_sums, rows) in self.subset_sums.iter_mut().zip(rows.as_chunks::<GROUP_SIZE>().0) {
                 for (index, row) in rows.iter().enumerate() {

@@ -7,7 +7,7 @@ use septet_api::reads::{RowTable, Share};
 use tokio::sync::oneshot;
 
 /// Bounds the duration and the memory of one pass.
-const MAX_SHARES_PER_PASS: usize = 256;
+const MAX_SHARES_PER_PASS: usize = 512;
 
 type Results = Vec<Vec<u8>>;
 
@@ -77,7 +77,8 @@ mod tests {
             pass_count.set(pass_count.get() + 1);
             table.run_pass();
         };
-        let create_shares = |index: u8| vec![Share::Seed([index; 32]), Share::Bits(vec![index])];
+        let create_shares =
+            |index: u8| [Share::Seed([index; 32]), Share::Bits(vec![index])].map(|share| vec![share; 2]).concat();
         // A request that is cancelled before its pass blocks no other, and takes no part of a pass.
         assert!(table.compute_results(create_shares(0), schedule_pass).now_or_never().is_none());
         let results = join_all((0..=255).map(|index| table.compute_results(create_shares(index), schedule_pass))).await;
