@@ -77,6 +77,8 @@ In the simulation, two leaders with 100 ms syncs time out and are suspended. On 
 kept leading: at 3,000/s without IFMA, p99 was 440 to 480 ms at every entry bank, and the wait for a proposal was 43 ms instead of 24. A bank
 now declines its terms when its own syncs outlast the quorum's finalizations. A threshold relative to the view timeout was rejected on paper,
 because banks that share a slow disk, or are all slow, would then all decline. With 45 ms syncs, the simulation suspends neither bank without the rule.
+The first version judged by one term. A model's review found that a faulty leader could then shorten an honest bank's measured delay by sending it
+its blocks late, so it now takes the terms of three leaders.
 
 ## Decisions
 

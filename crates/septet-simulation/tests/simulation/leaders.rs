@@ -107,9 +107,10 @@ fn suspends_leaders_whose_disks_are_slower_than_the_quorum() {
     for (slow_count, expected_count) in [(2, 2), (7, 0)] {
         run_scenario(0, async |cluster, clients| {
             let mut banks = cluster.wait_for_next_term().await?;
-            banks.rotate_left(2);
+            banks.rotate_left(4);
             cluster.set_sync_duration(&banks[..slow_count], Duration::from_millis(45));
             clients.select_banks(&banks[2..]);
+            while cluster.wait_for_next_term().await?[0] != banks[6] {}
             while !banks[2..5].contains(&cluster.wait_for_next_term().await?[0]) {}
             assert_eq!(cluster.list_suspended_banks(), banks[..expected_count]);
             Ok(())

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use septet_crypto::{BANK_COUNT, Digest};
+use septet_crypto::{BANK_COUNT, BankId, Digest, MAX_FAULTY_BANKS};
 use septet_link::{Environment, run_with_timeout};
 use septet_messages::validator::{RestartEpoch, View};
 
@@ -47,9 +47,9 @@ pub(super) struct TermMonitor {
     /// The last view whose timeout this validator fired early.
     abandoned_view: View,
     finalization_time: Duration,
-    /// Whether the own log's syncs outlasted the finalizations of the last measured term. A finalization includes two
-    /// syncs of five banks, so this holds for at most two banks.
-    has_slow_disk: bool,
+    /// The leaders of the last consecutive terms in which the own log's syncs outlasted the finalizations. A faulty
+    /// leader can cause that by sending its blocks late, so it takes three.
+    slow_sync_leaders: BTreeSet<BankId>,
     pub term: TermState,
 }
 
@@ -82,7 +82,7 @@ impl TermMonitor {
 
     /// Returns whether this validator proposes nothing, so that it is suspended instead of delaying every block.
     pub fn declines_term(&self, now: Duration) -> bool {
-        self.has_slow_disk && now < self.finalization_time + MAX_DECLINED_DURATION
+        self.slow_sync_leaders.len() > MAX_FAULTY_BANKS && now < self.finalization_time + MAX_DECLINED_DURATION
     }
 
     /// Returns whether the leader's block for `view` must be its last.
@@ -189,8 +189,10 @@ impl<E: Environment> Orderer<E> {
                 self.engine_clock.update_backoff(|backoff| backoff.record_term(leader, outcome));
             }
             let TermState { total_delay, delay_count, total_sync_duration, .. } = monitor.term;
-            if delay_count > 0 {
-                monitor.has_slow_disk = total_sync_duration > total_delay.max(delay_count * MIN_SLOW_SYNC_DURATION);
+            if total_sync_duration > total_delay.max(delay_count * MIN_SLOW_SYNC_DURATION) {
+                monitor.slow_sync_leaders.insert(leader);
+            } else if delay_count > 0 {
+                monitor.slow_sync_leaders.clear();
             }
             // Validators with different finalized blocks can disagree on the suspensions, so a stall lifts them.
             let is_stalled = term.count_terms_after(Term::from_view(monitor.finalized_view)) > BANK_COUNT as u64;
