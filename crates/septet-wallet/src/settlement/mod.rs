@@ -66,7 +66,10 @@ where
             }
         };
         if let Some(attempt) = next_attempt {
-            retry_time = retry_time.max(Instant::now() + attempt.delay + retry_timeout);
+            // A faulty bank could otherwise postpone every retry by answering `pending`.
+            if !attempt.is_poll {
+                retry_time = retry_time.max(Instant::now() + attempt.delay + retry_timeout);
+            }
             attempts.push(run_attempt(attempt));
         }
     }
@@ -82,6 +85,8 @@ struct Attempt {
     hold: Duration,
     /// The time at which both have passed.
     admission_time: Instant,
+    /// Whether it repeats a request that was answered `pending`.
+    is_poll: bool,
 }
 
 struct Schedule {
@@ -109,7 +114,7 @@ impl Schedule {
         let repeat_delay = &mut self.repeat_delays[bank.to_index()];
         let delay = min_delay.max(*repeat_delay);
         *repeat_delay = increase_repeat_delay(*repeat_delay);
-        Some(Attempt { bank, delay, hold, admission_time: Instant::now() + delay + hold })
+        Some(Attempt { bank, delay, hold, admission_time: Instant::now() + delay + hold, is_poll: false })
     }
 
     /// Returns the attempt that replaces the `failed` one, if any does, or the rejection on which three banks agree.
@@ -124,7 +129,8 @@ impl Schedule {
         // Without a request in flight, the oldest payments of a stall would learn of their certificates last.
         let has_waited = failed.admission_time.elapsed() >= MIN_POLL_DURATION;
         if code == Some(ErrorCode::Pending) && failed.hold == HOLD_STEP && has_waited {
-            return Ok(Some(Attempt { delay: Duration::ZERO, admission_time: Instant::now() + HOLD_STEP, ..failed }));
+            let admission_time = Instant::now() + HOLD_STEP;
+            return Ok(Some(Attempt { delay: Duration::ZERO, admission_time, is_poll: true, ..failed }));
         }
         self.idle_banks.push_back(failed.bank);
         if let ClientError::Api(rejection) = error
