@@ -129,7 +129,7 @@ impl Report {
             real_proof_count: outcomes.count_acknowledged(ProofSource::Real),
             simulated_proof_count: outcomes.count_acknowledged(ProofSource::Simulated),
             total,
-            max_commit_gap_ms: outcomes.find_max_commit_gap_us() as f64 / 1e3,
+            max_commit_gap_ms: outcomes.find_max_commit_gap_us(workload.get_deadline()) as f64 / 1e3,
             phases: phases.collect(),
             entry_banks: outcomes.summarize_entry_banks(),
             wallets: workload.wallets.is_some().then(|| SessionReport::new(histories)),

@@ -5,7 +5,7 @@ use crate::workload::Workload;
 use itertools::Itertools;
 use septet_crypto::BankId;
 use serde::Serialize;
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 /// The valid payments that arrived in an interval, and the responses that were received in it.
 #[derive(Debug, PartialEq, Serialize)]
@@ -133,18 +133,16 @@ impl Outcomes {
         last_arrival_us.max(self.certificate_times_us.last().copied()).unwrap_or(0)
     }
 
-    /// Returns the longest interval without a new certificate between the first arrival and the last arrival or certificate.
-    ///
-    /// It omits the real wallets, whose last `pay` returns after the load has ended.
-    pub fn find_max_commit_gap_us(&self) -> u64 {
+    /// Returns the longest interval without a new certificate between the first arrival and the end of the last payment,
+    /// which is its certificate or `deadline`. It omits the real wallets, whose last `pay` returns after the load has ended.
+    pub fn find_max_commit_gap_us(&self, deadline: Duration) -> u64 {
         let payments = self.payments.iter().filter(|outcome| outcome.entry_bank.is_some());
-        let certificate_times_us =
-            payments.clone().filter_map(|outcome| Some(outcome.arrival_us + outcome.latency_us?));
-        let mut arrival_times_us = payments.map(|outcome| outcome.arrival_us);
-        let mut times_us =
-            arrival_times_us.next().into_iter().chain(certificate_times_us).sorted_unstable().collect_vec();
-        times_us.extend(arrival_times_us.next_back().max(times_us.last().copied()));
-        times_us.array_windows().map(|[earlier_us, later_us]| later_us - earlier_us).max().unwrap_or(0)
+        let get_end_us =
+            |outcome: &Outcome| outcome.arrival_us + outcome.latency_us.unwrap_or(deadline.as_micros() as u64);
+        let bounds_us = [payments.clone().next().map(|first| first.arrival_us), payments.clone().map(get_end_us).max()];
+        let certificate_times_us = payments.filter(|outcome| outcome.latency_us.is_some()).map(get_end_us);
+        let times_us = certificate_times_us.chain(bounds_us.into_iter().flatten()).sorted_unstable();
+        times_us.tuple_windows().map(|(earlier_us, later_us)| later_us - earlier_us).max().unwrap_or(0)
     }
 }
 

@@ -54,12 +54,12 @@ fn counts_a_conflicting_pair_once_and_omits_preloaded_and_invalid_payments() {
 }
 
 #[test]
-fn measures_a_commit_gap_that_lasts_until_the_last_arrival() {
+fn measures_a_commit_gap_that_lasts_until_the_last_deadline() {
     let payments = [(0, Some(100)), (200, Some(900)), (9_000, None)];
     let records = payments.map(|(arrival_ms, latency_ms)| create_record(PaymentKind::Valid, arrival_ms, latency_ms));
     assert_eq!(create_report(records[..2].to_vec()).max_commit_gap_ms, 1_000.0);
     let report = create_report(records.to_vec());
-    assert_eq!(report.max_commit_gap_ms, 7_900.0);
+    assert_eq!(report.max_commit_gap_ms, 7_900.0 + report.workload.deadline_ms);
     assert_eq!((report.timeline.len(), report.timeline[1].goodput_per_s), (10, 1.0));
 }
 
