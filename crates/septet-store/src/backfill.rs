@@ -73,7 +73,7 @@ impl Backfill {
 
     /// Verifies a chunk from another bank, and makes its missing blocks readable.
     pub fn import_chunk(&mut self, mut chunk: BlockChunk) -> Result<(), ImportError> {
-        chunk.verify(&self.tables.committees.get_chain(), &self.executor.state)?;
+        chunk.verify(&self.tables.committees.get_current(), &self.executor.state)?;
         chunk.blocks.retain(|block| block.height <= self.gap.end.checkpoint.height);
         self.tables.check_failure()?;
         let result = self.write_blocks(chunk.blocks).and_then(|()| self.publish_progress());

@@ -6,7 +6,7 @@ use crate::{
     frame::{encode_frame, read_frame_file},
 };
 use parking_lot::{Mutex, RwLock};
-use septet_ledger::{CommitteeChain, CommitteeChange, Genesis, view::AnswerError};
+use septet_ledger::{CommitteeChain, CommitteeChange, CurrentCommittee, Genesis, view::AnswerError};
 
 const FILE_NAME: &str = "committees";
 
@@ -26,6 +26,10 @@ impl Committees {
             chain.extend(changes).map_err(|error| to_error(error.to_string()))?;
         }
         Ok(Self { directory: directory.clone(), chain: RwLock::new(chain), write_lock: Mutex::default() })
+    }
+
+    pub fn get_current(&self) -> CurrentCommittee {
+        CurrentCommittee(self.get_chain())
     }
 
     pub fn get_chain(&self) -> CommitteeChain {

@@ -197,7 +197,7 @@ impl Store {
 
     /// Verifies a chunk from another bank, executes its blocks and makes them durable.
     pub fn import_chunk(&mut self, chunk: BlockChunk) -> Result<TransferProgress, ImportError> {
-        chunk.verify(&self.tables.committees.get_chain(), self.get_state())?;
+        chunk.verify(&self.tables.committees.get_current(), self.get_state())?;
         self.run_write(|store| {
             store.apply_recorded_blocks(chunk.blocks, BlockSource::Network)?;
             store.reader.sync_blocks()

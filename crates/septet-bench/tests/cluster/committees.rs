@@ -11,11 +11,13 @@ use septet_bench::banks::successors::open_current_operator;
 use septet_config::BankDirectory;
 use septet_crypto::Amount;
 use septet_devnet::commit_resolution;
-use septet_ledger::{CommitteeEpoch, Rejection, ResolutionAction, Role, batch::BatchCertificate};
-use septet_link::run_without_signals;
-use septet_messages::validator::ValidatorClient;
+use septet_ledger::{
+    CertifiedCheckpoint, Checkpoint, CommitteeEpoch, Height, Rejection, ResolutionAction, Role, batch::BatchCertificate,
+};
+use septet_link::{run_without_signals, serve};
+use septet_messages::validator::{Request, Response, ValidatorClient, ValidatorProtocol};
 use septet_process::BankConnection;
-use std::time::Duration;
+use std::{future::ready, sync::Arc, time::Duration};
 use tokio::task::spawn_blocking;
 
 /// `replaced` is the directory of the former operator of bank 3.
@@ -63,6 +65,34 @@ async fn assert_only_invalid_certificate_reported(run: &TestRun) {
     assert_eq!(sum_metric(run, &BANKS, Role::Validator, VIOLATIONS_METRIC, r#"bank="1""#).await.unwrap(), 0);
 }
 
+/// Answers each peer of the killed bank 7 three times with a false checkpoint of epoch 0 that has five signatures.
+fn serve_abandoned_checkpoint(current: &[BankDirectory]) -> Result<()> {
+    let last = *current[0].committees.get_last_checkpoint(CommitteeEpoch(0)).unwrap();
+    let (height, time_ms, entry_count) = (Height(last.height.0 - 1), last.time_ms - 1, last.entry_count - 1);
+    let checkpoint = Checkpoint { height, time_ms, entry_count, ..last };
+    let keys = Vec::from_iter(current.iter().map(|bank| bank.read_signing_key(Role::Validator).unwrap()));
+    let signatures = [0, 3, 4, 5, 6].map(|index| (BANKS[index], keys[index].sign(&checkpoint.compute_hash())));
+    let certified = Arc::new(CertifiedCheckpoint { checkpoint, signatures: signatures.into_iter().collect() });
+    certified.verify(&current[0].committees)?;
+    let callers = Vec::from_iter(keys[..6].iter().map(|key| key.get_public_key()));
+    let (sender, mut polls) = tokio::sync::mpsc::unbounded_channel();
+    let answer_request = move |caller, request| {
+        let is_poll = matches!(request, Request::GetCertifiedCheckpoint) && sender.send(caller).is_ok();
+        ready(if is_poll { Response::CertifiedCheckpoint(Some(certified.clone())) } else { Response::Unavailable })
+    };
+    run_without_signals(tempfile::tempdir()?.path(), 1, async |context| {
+        let address = current[6].config.validator.listen;
+        serve::<ValidatorProtocol, _>(context, address, keys[6].clone(), callers.clone(), answer_request).await?;
+        // A validator that has halted stops polling.
+        let mut awaited = callers.repeat(3);
+        while !awaited.is_empty() {
+            let caller = tokio::time::timeout(Duration::from_secs(120), polls.recv()).await?;
+            awaited.iter().position(|key| Some(*key) == caller).map(|index| awaited.swap_remove(index));
+        }
+        Ok(())
+    })
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn follows_new_rules_keys_and_operators() {
     let events = [
@@ -81,7 +111,10 @@ async fn follows_new_rules_keys_and_operators() {
 
     let current = BANKS.map(|bank| open_current_operator(&run.devnet.path, bank).unwrap());
     let replaced = run.devnet.banks[2].clone();
-    spawn_blocking(move || assert_replaced_keys_refused(&current, &replaced)).await.unwrap().unwrap();
+    let directories = current.clone();
+    spawn_blocking(move || assert_replaced_keys_refused(&directories, &replaced)).await.unwrap().unwrap();
     assert_only_invalid_certificate_reported(&run).await;
+    run.apply_action("action = 'kill', banks = [7]");
+    spawn_blocking(move || serve_abandoned_checkpoint(&current)).await.unwrap().unwrap();
     run.check_history().await;
 }

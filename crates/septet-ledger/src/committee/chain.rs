@@ -177,6 +177,8 @@ impl CommitteeChain {
     }
 }
 
+/// Accepts the earlier checkpoints of ended epochs, so it suits only stored files and snapshots, which honest banks
+/// sign when they are final. Verify a bank's answer with a [`CurrentCommittee`].
 impl CommitteeSource for CommitteeChain {
     fn find_signers(&self, checkpoint: &Checkpoint) -> Result<&Committee, CertificateError> {
         let epoch = checkpoint.committee_epoch;
@@ -193,8 +195,10 @@ impl CommitteeSource for CommitteeChain {
     }
 }
 
-/// Verifies answers about the present. It refuses what precedes the newest known change, because replaced keys can
-/// sign any backdated state.
+/// Verifies what a bank sends. It refuses every checkpoint that precedes the newest known change.
+///
+/// Two honest banks may have signed a block of an ended epoch that was then abandoned, so three other keys of that
+/// epoch can certify it.
 pub struct CurrentCommittee(pub CommitteeChain);
 
 impl CommitteeSource for CurrentCommittee {

@@ -300,7 +300,7 @@ impl<E: Environment> Certifier<E> {
             if known_certified.is_some_and(|known| known.checkpoint == certified.checkpoint) {
                 continue;
             }
-            if certified.verify(&config.committees).is_err() {
+            if certified.verify(&config.get_current_committee()).is_err() {
                 faults.report_misbehavior(bank, "its certified checkpoint is invalid");
             } else if is_executed {
                 let reader = self.reader.clone();

@@ -35,7 +35,7 @@ use anyhow::{Result, bail};
 use commonware_runtime::Handle;
 use futures::{FutureExt as _, future::BoxFuture};
 use septet_crypto::{BANK_COUNT, BankId, SigningKey};
-use septet_ledger::{Committee, CommitteeChain, CommitteeEpoch, Genesis};
+use septet_ledger::{Committee, CommitteeChain, CommitteeEpoch, CurrentCommittee, Genesis};
 use septet_link::{Environment, PeerAddress};
 use septet_messages::worker::WorkerPool;
 use septet_store::{Disk, Store, StoreError, StoreOptions};
@@ -93,6 +93,11 @@ impl ValidatorConfig {
 
     fn get_committee(&self) -> &Committee {
         self.committees.get_newest()
+    }
+
+    /// Returns the signers of the checkpoints that a peer sends.
+    fn get_current_committee(&self) -> CurrentCommittee {
+        CurrentCommittee(self.committees.clone())
     }
 
     fn get_committee_epoch(&self) -> CommitteeEpoch {

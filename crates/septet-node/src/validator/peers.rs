@@ -12,7 +12,9 @@ use std::{
 use commonware_runtime::Clock;
 use futures::{Stream, StreamExt as _};
 use septet_crypto::{BankId, MAX_FAULTY_BANKS};
-use septet_ledger::{CertifiedCheckpoint, CommitteeEpoch, view::QueryResult};
+use septet_ledger::{
+    CertificateError, CertifiedCheckpoint, CommitteeEpoch, CommitteeSource as _, CurrentCommittee, view::QueryResult,
+};
 use septet_link::{Client, Environment, find_first_success};
 use septet_messages::validator::{MAX_REQUEST_ITEMS, PeerMessage, Request, Response, ValidatorProtocol};
 
@@ -23,6 +25,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Peers {
     clients: Vec<(BankId, Client<ValidatorProtocol>)>,
     committee_epoch: CommitteeEpoch,
+    committee: CurrentCommittee,
     hooks: Arc<dyn Hooks>,
     hedged_call_count: AtomicUsize,
 }
@@ -38,6 +41,7 @@ impl Peers {
         Self {
             clients,
             committee_epoch: config.get_committee_epoch(),
+            committee: config.get_current_committee(),
             hooks: config.hooks.clone(),
             hedged_call_count: config.bank.to_index().into(),
         }
@@ -102,11 +106,14 @@ impl Peers {
         self.send_messages(&messages.into_iter().map(|message| (None, message)).collect::<Vec<_>>());
     }
 
-    /// Returns false for the votes of another committee, and for what only a later one has certified.
+    /// Returns false for the votes and the checkpoints of another committee, except the last one of the previous epoch.
     ///
     /// An honest peer sends these between its own change of committee and this validator's.
     fn is_relevant(&self, response: &Response) -> bool {
-        let is_known = |certified: &CertifiedCheckpoint| certified.checkpoint.committee_epoch <= self.committee_epoch;
+        let is_known = |certified: &CertifiedCheckpoint| {
+            let signers = self.committee.find_signers(&certified.checkpoint);
+            !matches!(signers, Err(CertificateError::UnknownEpoch { .. } | CertificateError::FormerEpoch(_)))
+        };
         match response {
             Response::VoteReport(report) => report.committee_epoch == self.committee_epoch,
             Response::CertifiedCheckpoint(Some(certified)) => is_known(certified),

@@ -276,3 +276,24 @@ fn refuses_a_certificate_that_replaced_keys_backdate_for_a_later_payment() {
     let expected = CertificateError::Backdated { time_ms: early.time_ms, anchor_time_ms: body.anchor_time_ms };
     assert_eq!(forged.verify_payment(&chain, &body), Err(expected));
 }
+
+#[test]
+fn imports_no_abandoned_block_of_an_ended_epoch() {
+    let mut bank = TestBank::with_escrow_key();
+    let (mut fork, mut follower) = (bank.restart_copy(), bank.restart_copy());
+    fork.commit_block(1, fork.create_payments(0..1));
+    bank.commit_block(1, bank.create_payments(1..4));
+    bank.assert_accepted(&bank.create_replacement(BANK_7, list_successor_keys(BANK_7)));
+    let chain = bank.get_committees();
+    follower.store.get_reader().add_committee_changes(chain.get_changes().to_vec()).unwrap();
+
+    let abandoned = fork.run_query(follower.store.get_transfer_query());
+    abandoned.certified_checkpoint.verify(&chain).unwrap();
+    let result = follower.store.import_chunk(abandoned);
+    assert!(matches!(
+        result,
+        Err(ImportError::InvalidChunk(AnswerError::Certificate(CertificateError::FormerEpoch(CommitteeEpoch(0)))))
+    ));
+    assert!(follower.store.import_chunk(bank.run_query(follower.store.get_transfer_query())).unwrap().is_complete);
+    assert_eq!(follower.store.get_checkpoint(), bank.store.get_checkpoint());
+}

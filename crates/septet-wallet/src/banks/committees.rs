@@ -54,7 +54,7 @@ impl Banks {
         self.known_network.lock().committees.clone()
     }
 
-    /// Returns the signers of an answer about the ledger's present state.
+    /// Returns the signers of a bank's answer.
     pub(crate) fn get_current_committee(&self) -> CurrentCommittee {
         CurrentCommittee(self.get_committees())
     }

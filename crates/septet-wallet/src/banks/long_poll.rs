@@ -31,14 +31,10 @@ impl Banks {
             }
             Ok((operations, start.elapsed() >= MIN_HOLD_TIME))
         };
-        // The payer chooses the anchor, so only the time of this call excludes a committee that was already replaced.
-        let min_epoch = self.get_committees().get_newest().get_epoch();
         let open_payment = |payment: CommittedOperation| {
             let Operation::Payment(body) = &payment.operation else { return None };
             let content = open_output(&body.outputs[1]).filter(|_| body.outputs[1].tag == tag)?;
-            let is_valid =
-                payment.certificate.get_epoch() >= min_epoch && payment.verify(&self.get_committees()).is_ok();
-            is_valid.then_some((payment, content))
+            payment.verify(&self.get_current_committee()).is_ok().then_some((payment, content))
         };
         let mut queue: VecDeque<_> = self.preference.lock().iter().copied().map(Attempt::from).collect();
         let mut calls = FuturesUnordered::new();

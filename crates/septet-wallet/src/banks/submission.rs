@@ -21,7 +21,7 @@ impl Banks {
         let failures = Mutex::new(Failures::default());
         let submit = async |bank: BankId, hold| {
             let verify = |certificate: CommitCertificate| {
-                certificate.verify_payment(&self.get_committees(), &payment.body).map_err(reject_response)?;
+                certificate.verify_payment(&self.get_current_committee(), &payment.body).map_err(reject_response)?;
                 Ok(certificate)
             };
             failures.lock().record_attempt(Attempt::from(bank));

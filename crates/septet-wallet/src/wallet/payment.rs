@@ -243,8 +243,8 @@ impl Wallet {
                 Some(CommittedOperation { operation: Operation::Payment(body), certificate })
                     if certificate.entry.to_reference() == reference =>
                 {
-                    let committees = self.banks.learn_committees(&client, &certificate.certified_checkpoint).await?;
-                    certificate.verify_payment(&committees, &body).map_err(reject_response)?;
+                    self.banks.learn_committees(&client, &certificate.certified_checkpoint).await?;
+                    certificate.verify_payment(&self.banks.get_current_committee(), &body).map_err(reject_response)?;
                     Ok(SettledPayment { reference, body, certificate, was_already_paid: true })
                 }
                 _ => Err(reject_response("the entry is not the requested payment")),

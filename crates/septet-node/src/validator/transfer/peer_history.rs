@@ -83,8 +83,8 @@ async fn fetch_entries<E: Environment>(
         let (bank, proven) = services.peers.find_response(context, request, HEDGE_DELAY, accept_response).await?;
         let (config, query) = (services.config.clone(), query.clone());
         let verify_answer = move || {
-            let is_valid =
-                proven.certified_checkpoint.verify(&config.committees).is_ok() && is_answer_to(&proven, &query);
+            let is_valid = proven.certified_checkpoint.verify(&config.get_current_committee()).is_ok()
+                && is_answer_to(&proven, &query);
             is_valid.then_some(proven)
         };
         match run_blocking(context, verify_answer).await {
