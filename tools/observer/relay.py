@@ -10,6 +10,7 @@ from dataclasses import dataclass
 import h2.config
 import h2.connection
 import h2.events
+import h2.settings
 import h11
 
 
@@ -35,6 +36,9 @@ def parse_http1(data: bytes) -> Iterator[Request]:
 
 def parse_http2(data: bytes) -> Iterator[Request]:
     parser = h2.connection.H2Connection(h2.config.H2Configuration(client_side=False))
+    # The parser answers nothing, so its windows must hold all that the wallet sent.
+    window_size = {h2.settings.SettingCodes.INITIAL_WINDOW_SIZE: len(data)}
+    parser.local_settings = h2.settings.Settings(client=False, initial_values=window_size)
     parser.initiate_connection()
     parser.increment_flow_control_window(len(data))
     requests: dict[int, Request] = {}
