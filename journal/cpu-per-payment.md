@@ -34,7 +34,10 @@ threads on an idle Zen 3 machine without IFMA, at 2,000/s with 30 ms round trips
 | 2 | 113, 112, 111 | 187, 187, 178 | 558, 538, 494 | 3,300 | 1,837, 1,845, 1,731 | 4,000 |
 | 1 | 112, 114, 112 | 160, 205, 164 | 450, 465, 408 | 2,300 | 1,701, 1,784, 1,593 | 2,700 |
 
-At 8,000/s, one thread would save about 17 us per payment in the validator and 22 in the worker.
+At 8,000/s, one thread would save about 17 us per payment in the validator and 22 in the worker. **The product keeps four**, because p50 rose by 1 to 4 ms
+in every run, and no saving may cost latency. Four always ran first, and both roles changed together, so we do not know whether one thread in the validator
+alone would cost any. That is the next measurement: it is `MAX_RUNTIME_THREAD_COUNT` in each role's `process.rs`, and the cluster tests pass with one thread
+in the validator. A worker also needs its threads for TLS handshakes, which these runs did not have.
 
 ## Tried or calculated, and not kept
 
@@ -57,4 +60,4 @@ At 8,000/s, one thread would save about 17 us per payment in the validator and 2
 
 At 45,000/s, verification alone takes nearly the whole budget. Even with the generator on another machine, the budget of 102 us leaves no idle time.
 At 8,000/s the sum is below the target, so the rest is the cost of 100 blocks and 700 batches a second on idle virtual cores, where each wake-up is slow. We infer that, and
-have no profile of it. Fewer blocks and batches would reach the target, at the latency that they were introduced to save.
+have no profile of it. Fewer blocks and batches would cut it, at the latency that they were introduced to save.
