@@ -31,4 +31,4 @@ These options were compared by argument; none of the rejected ones was built or 
 ## Not solved
 
 Five consensus keys of one past epoch can forge a fork for a verifier that has only the genesis. Forward-secure signatures would
-remove that, at the cost of a second signature scheme in both verifiers.
+remove that, at the cost of a second signature scheme in both verifiers. Three keys suffice for some files: see [member-replacement.md](member-replacement.md).
