@@ -73,3 +73,23 @@ dropped all unsynced writes. It did not tear blocks or undo renames that a later
 A deletion is never synced, so any power loss can undo the last ones. The history check found no violation, `septet audit ledger` passed at all seven
 banks, their first 4,000 objects were equal, and none needed a repair. Processes exited only on the full disk. Of 660,520 payments, 4,633 missed
 their 10 s deadline: around the three outages, and during a reveal on the saturated cores.
+
+## The hour, and latency
+
+[docs/performance.md](../docs/performance.md#storage-and-recovery) has both runs. The hour was the first long run with archiving whose history check was clean. The
+earlier violations came from the console that waited for its gap, from the wallet's loop, and from an S3 server that refused uploads.
+
+- A store held 83 to 99 MB after three minutes and 190 to 205 MB after sixty. Without archiving it would have held 1.96 GB. The slope is a linear fit of
+  one sample per minute, since a sample varies by one or two segments.
+- Its latency says nothing, because the machine's load average was mostly between 100 and 300. The recovery with less history took longer for the same reason, and because
+  it executed 20,000 blocks after its snapshot instead of 8,600.
+- On the quiet machine, p99 in the phase of the recovery was 6% above the first phase and 10% above the phase before it. The install took only 16 of that phase's 90 s, so its own
+  seconds may be worse. The earlier figure, a quarter, is of another workload and machine, so the gain of the low priority is not measured by itself.
+- A large reveal of archived payments tripled p99 in its phase. Every console resolves the targets at the normal priority. That is a guess at the cause, without a profile.
+
+## Not shown
+
+- Ready times for 1 and 10 million payments in equal conditions. The part of an install that depends on history took 0.5 and 1.5 s in the store's benchmark, against
+  75 s or more for the full-size keys. But the only banks that recovered with 10 million took 104 and 108 s, beside another bank's backfill.
+- The index of the lookup benchmark was evicted from the page cache, not larger than the machine's memory.
+- The hour at the sustained rate and full size, with a clean check.
