@@ -17,8 +17,8 @@ No run had a clean history check. [recovery-without-history.md](recovery-without
   grows with history. Not fixed.
 - **`incomplete_ledger`.** Bank 7 served 11.6 of 12.9 million rows. Its S3 server, which had received the history several times, refused
   uploads, and the backfill waits for the archive. The other six banks served every row.
-- **`wallet_failure`.** A real wallet had no result after 120 s, in both runs with over 10 million payments. The cause was not traced.
-  A wallet's reads of archived history are a suspect.
+- **`wallet_failure`.** A real wallet had no result after 120 s, in both runs with over 10 million payments. [Its final sync](wallet-halts.md)
+  read the whole archive.
 - **Missed deadlines.** All 24,638 arrived while two banks were recovering, on machines with about a tenth of their CPU to spare.
   Serving a peer has the same priority as payments. There is no profile.
 

@@ -77,4 +77,4 @@ survived. The cause was not isolated, and the limit of 16,384 connections was no
 
 `tools/observer` ran on an overloaded machine. Against `0cf39a3` it linked 6 of 18 first payments to their registration, where chance gives 2.2. An earlier
 version, which guessed the nearest position, was at chance there. Against `634bfe1` it gave no result: the restores had not finished after 19 minutes, where the
-release's took 30 s. The cause is unknown.
+release's took 30 s. [The cause](wallet-halts.md) was a loop in the lookup, and [Repeated tags](repeated-tags.md#the-observer) has the later result.
