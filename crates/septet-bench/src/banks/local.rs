@@ -203,7 +203,10 @@ impl LocalBanks {
 
     /// Returns the banks that corrupt shares, if no other fault of the run so far could have silenced them.
     pub fn list_corrupting_banks(&self) -> BTreeSet<BankId> {
-        let corrupting = self.state.lock().corrupting.clone();
+        let corrupting = {
+            let state = self.state.lock();
+            &state.corrupting - &state.byzantine
+        };
         if self.quorum_changes.lock().len() == 1 { corrupting } else { BTreeSet::new() }
     }
 

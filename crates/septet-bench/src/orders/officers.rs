@@ -112,7 +112,10 @@ impl Officers {
         let (is_committed, corrupting_banks) = (!record.sequences.is_empty(), record.corrupting_banks.clone());
         let is_current = |detail: &OrderDetail| {
             let is_blamed = |bank: &BankId| detail.banks[bank.to_index()].blame_sequence.is_some();
-            !is_committed || (detail.order.sequence.is_some() && corrupting_banks.iter().all(is_blamed))
+            // A Byzantine bank may send no shares, but any bad ones that the console has received must be blamed.
+            let invalid_banks = detail.banks.iter().filter(|other| other.shares == Some(model::ShareStatus::Invalid));
+            let mut expected_banks = corrupting_banks.iter().chain(invalid_banks.map(|other| &other.bank));
+            !is_committed || (detail.order.sequence.is_some() && expected_banks.all(is_blamed))
         };
         let order = self.wait_for_state(bank, record, deadline, is_current).await?.order;
         // An order without five approvals is asked for its result too, which every bank must refuse.
