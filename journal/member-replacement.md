@@ -40,7 +40,7 @@ accept from a bank only the current epoch and the previous one's last checkpoint
 
 ## Runs
 
-All ran on a shared 32-core machine with a load average of 50 to 165, in the development profile. The last row has the fix for ended epochs.
+All ran on a shared 32-core machine with a load average of 50 to 165, in the development profile. The last three rows have the fix for ended epochs, and the last two the corrected checker.
 
 | Workload | Certified | Longest commit gap | p99 | Violations |
 |---|--:|--:|--:|--:|
@@ -50,12 +50,15 @@ All ran on a shared 32-core machine with a load average of 50 to 165, in the dev
 | `stolen-keys` | 45,103 of 45,103 | 2,726 ms | 5,660 ms | 0 |
 | | 45,107 of 45,107 | 1,384 ms | 2,559 ms | 3 |
 | | 45,111 of 45,111 | 1,432 ms | 2,321 ms | 0 |
+| | 45,108 of 45,108 | 2,355 ms | 4,377 ms | 0 |
+| | 45,110 of 45,110 | 1,487 ms | 1,745 ms | 0 |
 
 Two more runs of `stolen-keys` at 300 payments/s had no violation.
 
 **The three violations** have one cause: bank 6 was not blamed, and the generator then never read the rows, which the console had after 585 ms. That run's
 logs were lost. Four further runs waited in the same way and were stopped. In each, the custodian of the bank that was not blamed had never served the order, because its
-twin validator kept falling behind, and all three recipients had reported the bank that did answer. The checker's expectation is wrong for a bank with a Byzantine validator.
+twin validator kept falling behind, and all three recipients had reported the bank that did answer. The checker's expectation was wrong for a bank with a Byzantine validator.
+It now requires that bank's blame only for bad shares that a console has received, and a separate model review accepted the change. In the last run, only bank 6 was blamed.
 
 The cluster test once had a commit gap of 26 s, at a load average of about 300, and its logs were not kept. Five later runs had 1.4 to 3.3 s. The cause is unknown.
 
