@@ -76,3 +76,6 @@ The nonce rule marked the log `complete` in memory, and readiness did not wait f
 The seed proves nothing about the fix: the scenario shares the runtime's random numbers, so any change to the code gives it other steps.
 The first version of `keeps_a_complete_log_when_power_fails_right_after_recovery` passed without the wait, because the test's own link
 took 1.8 s to reconnect, by which time a sync of 200 ms had finished. With syncs of 2 s it fails without the wait and passes with it.
+
+With that fix, the rule for slow disks and the earlier anchor block, at `3d69211`, 4,325 seeds from the range 0 to 9,999 ran before the machines'
+time ended. All passed.
