@@ -18,7 +18,7 @@ pub const RETRY_TIMEOUT: Duration = Duration::from_millis(750);
 /// How much longer each backup holds the payment than the previous bank. It exceeds the time in which five banks
 /// acknowledge a batch: a seal, two verifications and a round trip.
 pub const HOLD_STEP: Duration = Duration::from_millis(60);
-/// A `pending` after this time shows that the bank has waited for the result, so repeating the request is a long poll.
+/// Polling starts when a payment is still `pending` after this time, and continues while the bank holds each poll as long.
 const MIN_POLL_DURATION: Duration = Duration::from_secs(1);
 /// Number of banks among which one is honest.
 const AGREEMENT_COUNT: usize = MAX_FAULTY_BANKS + 1;
@@ -97,6 +97,9 @@ struct Schedule {
     /// The code of each bank's latest answer.
     codes: [Option<ErrorCode>; BANK_COUNT],
     backoff: Backoff,
+    start_time: Instant,
+    /// Whether a poll is in flight. There is at most one.
+    is_polling: bool,
 }
 
 impl Schedule {
@@ -106,6 +109,8 @@ impl Schedule {
             repeat_delays: [Duration::ZERO; BANK_COUNT],
             codes: [None; BANK_COUNT],
             backoff: Backoff::default(),
+            start_time: Instant::now(),
+            is_polling: false,
         }
     }
 
@@ -127,10 +132,13 @@ impl Schedule {
         let code = error.get_code();
         self.codes[failed.bank.to_index()] = code;
         // Without a request in flight, the oldest payments of a stall would learn of their certificates last.
-        let has_waited = failed.admission_time.elapsed() >= MIN_POLL_DURATION;
-        if code == Some(ErrorCode::Pending) && failed.hold == HOLD_STEP && has_waited {
-            let admission_time = Instant::now() + HOLD_STEP;
-            return Ok(Some(Attempt { delay: Duration::ZERO, admission_time, is_poll: true, ..failed }));
+        let wait_start_time = if failed.is_poll { failed.admission_time } else { self.start_time };
+        self.is_polling &= !failed.is_poll;
+        if code == Some(ErrorCode::Pending) && !self.is_polling && wait_start_time.elapsed() >= MIN_POLL_DURATION {
+            self.is_polling = true;
+            // During a stall, a bank keeps a request open only if it has a hold.
+            let (hold, admission_time) = (HOLD_STEP, Instant::now() + HOLD_STEP);
+            return Ok(Some(Attempt { delay: Duration::ZERO, hold, admission_time, is_poll: true, ..failed }));
         }
         self.idle_banks.push_back(failed.bank);
         if let ClientError::Api(rejection) = error

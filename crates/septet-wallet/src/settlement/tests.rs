@@ -100,6 +100,16 @@ async fn has_the_certificate_as_soon_as_a_stall_ends() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn polls_another_bank_during_a_stall_if_the_first_ones_are_silent() {
+    let duration = Duration::from_secs(10);
+    for silent_mask in 1..8 {
+        let get_behavior =
+            |index| if silent_mask >> index & 1 == 1 { Behavior::Silent } else { Behavior::Stalls(duration) };
+        assert_eq!(run_policy(&[0, 1, 2, 3].map(get_behavior)).await.duration, duration, "{silent_mask:03b}");
+    }
+}
+
 #[test]
 fn ranks_banks_last_that_most_reports_omit() {
     let mut banks = BankId::ALL;
