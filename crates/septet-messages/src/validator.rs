@@ -21,6 +21,8 @@ use septet_link::{CallerLimits, Client, EncodedRequest, Environment, LinkError, 
 
 /// A validator answers [`Request::GetResults`] within this time even if no checkpoint is certified.
 pub const RESULTS_POLL_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// A validator answers [`Request::WaitForOrders`] within this time even if no order commits.
+pub const ORDERS_POLL_TIMEOUT: Duration = Duration::from_millis(200);
 /// A message with more consensus messages, certificates, queries or results than this is malformed.
 pub const MAX_REQUEST_ITEMS: usize = 128;
 /// [`Response::Blocks`] ends with the block that brings its batch certificates to this number.
@@ -52,6 +54,7 @@ impl Protocol for ValidatorProtocol {
             | Request::SubmitAcknowledgements(_)
             | Request::Deliver(..)
             | Request::GetStatus
+            | Request::WaitForOrders { .. }
             | Request::GetCertifiedCheckpoint => ResponseLimit::from_size(ResponseLimit::UNCONDITIONAL_SIZE),
             Request::GetVoteReport => ResponseLimit::from_size(1 << 20),
             Request::GetBlocks { .. } => ResponseLimit {
@@ -117,6 +120,11 @@ pub enum Request {
     ),
     /// The own bank: any query, of which no other bank may learn.
     PrivateQuery(Box<Query>),
+    /// The own bank: waits until queries return an order that the caller does not know.
+    WaitForOrders {
+        /// Number of committed orders that the caller knows.
+        known_count: u64,
+    },
 }
 
 /// A validator's response.
@@ -266,6 +274,14 @@ impl ValidatorClient {
     ) -> Result<Option<CertifiedResults>, ValidatorError> {
         match self.call(Request::GetResults { after_height, worker_index }, 4 * RESULTS_POLL_TIMEOUT).await? {
             Response::Results(results) => Ok(results.map(|results| *results)),
+            _ => Err(ValidatorError::Refused),
+        }
+    }
+
+    /// Calls [`Request::WaitForOrders`].
+    pub async fn wait_for_orders(&self, known_count: u64) -> Result<(), ValidatorError> {
+        match self.call(Request::WaitForOrders { known_count }, 4 * ORDERS_POLL_TIMEOUT).await? {
+            Response::Done => Ok(()),
             _ => Err(ValidatorError::Refused),
         }
     }

@@ -64,7 +64,6 @@ pub(crate) struct Console {
     approval_keys: Mutex<Option<[PublicKey; BANK_COUNT]>>,
     /// For each bank, wakes the consoles that wait for its statements.
     feeds_extended: [Notify; BANK_COUNT],
-    order_committed: Notify,
     /// The block time up to which the console has recorded the ledger's orders.
     synchronized_ms: watch::Sender<u64>,
     jobs: jobs::JobTable,
@@ -104,7 +103,6 @@ impl Console {
             peers: peers.collect(),
             approval_keys: Mutex::default(),
             feeds_extended: Default::default(),
-            order_committed: Notify::new(),
             synchronized_ms: watch::Sender::new(0),
             jobs: Default::default(),
             reconciliation: Default::default(),

@@ -7,6 +7,7 @@ use std::time::Duration;
 use septet_crypto::{BANK_COUNT, BankId};
 use septet_ledger::view::{GetSnapshotPart, Query, QueryError, QueryResult};
 use septet_link::{Environment, run_blocking, run_with_timeout};
+use septet_messages::validator::ORDERS_POLL_TIMEOUT;
 use septet_store::Reader;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -54,6 +55,11 @@ impl<E: Environment> QueryService<E> {
 
     pub fn get_durable_time_ms(&self) -> u64 {
         self.reader.get_durable_time_ms()
+    }
+
+    pub async fn wait_for_orders(&self, known_count: u64) {
+        let wait = self.services.progress.wait_until(|_| (self.reader.count_orders() > known_count).then_some(()));
+        run_with_timeout(&self.context, ORDERS_POLL_TIMEOUT, wait).await;
     }
 
     pub async fn answer_own_bank(&self, query: Query) -> Answer {

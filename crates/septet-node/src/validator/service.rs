@@ -81,6 +81,10 @@ impl<E: Environment> LinkService<E> {
                 );
                 Response::Results(run_with_timeout(&self.context, RESULTS_POLL_TIMEOUT, results).await.map(Box::new))
             }
+            Request::WaitForOrders { known_count } if is_own_bank => {
+                self.queries.wait_for_orders(known_count).await;
+                Response::Done
+            }
             // A worker's public query is a wallet's, of which only the banks that the wallet asks may learn.
             Request::Query(query) if is_own_bank && !(role == Role::Worker && query.is_public()) => {
                 progress.wait_until_readable().await;

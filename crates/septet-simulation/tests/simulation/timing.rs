@@ -5,6 +5,8 @@ use std::time::Duration;
 use commonware_runtime::Clock as _;
 use septet_api::ErrorCode;
 use septet_crypto::FreezeRoot;
+use septet_ledger::view::ListOrders;
+use septet_messages::validator::ORDERS_POLL_TIMEOUT;
 use septet_simulation::{CrashKind, ProcessId, measure_latency};
 
 use crate::{BANKS, assert_within, run_scenario, settle_payments};
@@ -33,6 +35,24 @@ fn anchors_the_last_payment_of_a_burst_without_the_idle_interval() {
             let (_, checkpoint) = clients.fetch_checkpoint().await;
             assert_eq!(checkpoint.anchor.note_count, checkpoint.note_count);
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn ends_a_wait_for_orders_when_one_commits() {
+    run_scenario(0, async |cluster, clients| {
+        let measure_wait = async |known_count| {
+            let start_time = cluster.context.current();
+            cluster.get_validator(BANKS[0]).wait_for_orders(known_count).await?;
+            anyhow::Ok(cluster.context.current().duration_since(start_time)?)
+        };
+        assert!(measure_wait(0).await? >= ORDERS_POLL_TIMEOUT);
+        clients.start_freeze();
+        assert!(measure_wait(0).await? < ORDERS_POLL_TIMEOUT);
+        let query = cluster.get_validator(BANKS[0]).run_query(ListOrders { first_index: 0 }, Duration::from_secs(1));
+        assert_eq!(query.await?.len(), 1);
+        assert!(measure_wait(1).await? >= ORDERS_POLL_TIMEOUT);
         Ok(())
     });
 }

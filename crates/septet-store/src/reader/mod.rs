@@ -158,6 +158,11 @@ impl Reader {
         self.get_tables().certificates.get_durable_time_ms()
     }
 
+    /// Returns the number of orders that queries return.
+    pub fn count_orders(&self) -> u64 {
+        self.get_view().map_or(0, |view| view.state.orders.len() as u64)
+    }
+
     /// Returns the durable chain of committees, which can be ahead of the executed blocks.
     pub fn get_committees(&self) -> CommitteeChain {
         self.get_tables().committees.get_chain()

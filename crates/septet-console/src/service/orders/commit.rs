@@ -123,8 +123,11 @@ impl Console {
         let mut cursor = LedgerCursor::default();
         let mut failures = FailureTracker::new("follow_ledger", "this bank's validator");
         loop {
-            failures.record_result(&self.read_ledger(&mut cursor).await);
-            let _ = tokio::time::timeout(LEDGER_POLL_INTERVAL, self.order_committed.notified()).await;
+            let result = self.read_ledger(&mut cursor).await;
+            failures.record_result(&result);
+            if result.is_err() || self.get_validator().wait_for_orders(cursor.order_count).await.is_err() {
+                tokio::time::sleep(LEDGER_POLL_INTERVAL).await;
+            }
         }
     }
 

@@ -56,7 +56,6 @@ impl Console {
         self.refresh_ledger_status().await?;
         if let Some(order) = self.assemble_order(order_id)? {
             self.send_order(order_id, order).await?;
-            self.order_committed.notify_one();
         }
         Ok(())
     }
