@@ -86,9 +86,8 @@ fn retrieve_by_xor(cohort: &[(u32, u64)], account: u32, cost: &mut Cost) -> Note
     for share in split_selection(0, 1) {
         let answer = measure_time(&mut cost.answer_time, || {
             let keys = cohort.iter().map(|&(owner, position)| (derive_key(owner), (position - SYNC_START) as u32));
-            let mut builder =
-                DirectoryBuilder::new(DirectoryLayout { positions: SYNC_START..NOTE_COUNT, slot_bits: 0 });
-            builder.insert_keys(BucketKeys { keys: keys.collect(), end: NOTE_COUNT });
+            let mut builder = DirectoryBuilder::new(DirectoryLayout::for_public_notes(SYNC_START..NOTE_COUNT));
+            builder.insert_public_keys(BucketKeys { keys: keys.collect(), end: NOTE_COUNT });
             let table = builder.build_table();
             (table.get_root(), table.compute_results(&[share]))
         });

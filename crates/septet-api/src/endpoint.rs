@@ -73,7 +73,7 @@ define_endpoints! {
     READS = "read_privately", "/v1/reads", BINARY_MEDIA_TYPE, MAX_EXCERPT_BYTES,
         "`ReadResponse`: one bank's part of reads that no two banks can tell apart.";
     TAG = "wait_for_tag", "/v1/tags/{tag}", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
-        "`Vec<CommittedOperation>`: the recent operations with this tag, or none after waiting 10 seconds.";
+        "`Vec<CommittedOperation>`: the recent operations with this tag's last 13 bytes, or none after 10 seconds.";
     NULLIFIER = "find_payment", "/v1/nullifiers/{nullifier}", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
         "`NullifierStatus`: the payment that spent the nullifier, with its certificate, if there is one.";
     OPERATION = "get_operation", "/v1/operations/{sequence}", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,

@@ -5,11 +5,11 @@
 //! ```
 
 use septet_api::reads::{
-    DirectoryBuilder, DirectoryLayout, HashedTile, MAX_DIRECTORY_POSITIONS, MAX_SHARES, RecentPaths, RowTable, Share,
-    TileSet, WINDOW_SIZE, get_window, list_tiles,
+    DirectoryBuilder, DirectoryKind, DirectoryLayout, HashedTile, MAX_DIRECTORY_POSITIONS, MAX_SHARES, RecentPaths,
+    RowTable, Share, TileSet, WINDOW_SIZE, get_window, list_tiles,
 };
 use septet_crypto::TileId;
-use septet_ledger::view::{BucketEntry, BucketKey, BucketKeys};
+use septet_ledger::view::{BucketEntry, BucketKey, NullifierPrefix, PaymentKey, TagPrefix};
 use std::{hint::black_box, sync::Arc, time::Instant};
 
 fn measure_computation<T>(label: &str, compute: impl Fn() -> T) {
@@ -45,16 +45,23 @@ fn measure_reads() {
     paths.add_tables(note_counts[2], note_count, &tiles);
     measure_computation("One context under three anchors", || paths.compute_results(&share, &note_counts));
 
-    for key_count in [1 << 16, 1 << 20, MAX_DIRECTORY_POSITIONS] {
-        let keys = (0..key_count as u32).map(|offset| (BucketKey(rand::random()), offset)).collect();
-        let (layout, start) = (DirectoryLayout::for_lookup(0..key_count), Instant::now());
+    let draw_key = || PaymentKey {
+        nullifier_prefix: NullifierPrefix(rand::random()),
+        tag_prefix: TagPrefix(BucketKey(rand::random()), rand::random()),
+    };
+    for note_count in [1 << 16, 1 << 20, MAX_DIRECTORY_POSITIONS] {
+        let payments = (0..note_count).step_by(2).map(|position| (position, draw_key())).collect();
+        let (layout, start) = (DirectoryLayout::for_lookup(DirectoryKind::Payee, 0..note_count), Instant::now());
         let mut builder = DirectoryBuilder::new(layout);
-        builder.insert_keys(BucketKeys { keys, end: key_count });
+        builder.insert_payments(payments, note_count);
         let table = builder.build_table();
         let (duration, result_size) = (start.elapsed(), table.compute_results(&shares[..1])[0].len());
-        println!("{key_count} keys: built in {duration:.1?}, {} bytes, {result_size} per result", table.count_bytes());
+        println!(
+            "{note_count} notes: built in {duration:.1?}, {} bytes, {result_size} per result",
+            table.count_bytes()
+        );
         for count in [1, 2, 3, MAX_SHARES, 8 * MAX_SHARES] {
-            measure_computation(&format!("{count} tags among {key_count} keys"), || {
+            measure_computation(&format!("{count} tags among {note_count} notes"), || {
                 table.compute_results(&shares[..count])
             });
         }

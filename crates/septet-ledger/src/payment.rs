@@ -21,6 +21,18 @@ pub struct NoteTag(pub [u8; 16]);
 
 impl_hex_format!(NoteTag);
 
+impl NoteTag {
+    /// The number of leading bytes in which the tags of one request's payments differ.
+    pub const AUTHENTICATOR_BYTES: usize = 3;
+
+    /// Returns the tag with zeros in those bytes.
+    #[must_use]
+    pub fn remove_authenticator(mut self) -> Self {
+        self.0[..Self::AUTHENTICATOR_BYTES].fill(0);
+        self
+    }
+}
+
 /// A note encrypted to its owner. Banks store it without interpreting it.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct NoteCiphertext(pub [u8; NOTE_CIPHERTEXT_SIZE]);

@@ -12,8 +12,8 @@ use std::ops::Range;
 
 /// The version of every file format of the store.
 const FORMAT_VERSION: u8 = 5;
-/// The version of the first release. Only its manifest has another payload. Blocks are still written with it, so
-/// that banks have equal logs whenever each was upgraded.
+/// The version of the first release. Its manifest and its note records differ. Blocks are still written with it,
+/// so that banks have equal logs whenever each was upgraded.
 pub(crate) const FIRST_FORMAT_VERSION: u8 = 4;
 pub(crate) const HEADER_SIZE: usize = 9;
 

@@ -19,6 +19,7 @@ mod gap;
 mod index;
 mod maintenance;
 mod manifest;
+mod note_record;
 mod preparer;
 mod reader;
 mod record_array;

@@ -56,28 +56,29 @@ impl Manifest {
         Ok(manifest)
     }
 
-    /// Returns `None` if the store is new.
+    /// Returns `None` if the store starts at height 0: it is new, or has the first format, whose note records lack the
+    /// nullifiers. Replaying its log then derives all other files again.
     pub fn read_file(directory: &Directory, genesis: &Genesis) -> Result<Option<Self>> {
         if !Self::exists(directory)? && BlockLog::open(directory)?.file.get_size() == 0 {
             return Ok(None);
         }
-        let manifest = Self::decode_file(&directory.open_file(FILE_NAME)?)?;
+        let (version, manifest) = Self::decode_file(&directory.open_file(FILE_NAME)?)?;
         let (actual, expected) = (manifest.snapshot.get_checkpoint().ledger_id, genesis.get_ledger_id());
         if actual != expected {
             let cause = format!("it is of ledger {actual}, but the genesis is of ledger {expected}");
             return Err(StoreError::Incompatible { file: directory.get_path(FILE_NAME), cause });
         }
-        Ok(Some(manifest))
+        Ok((version != FIRST_FORMAT_VERSION).then_some(manifest))
     }
 
-    fn decode_file(file: &File) -> Result<Self> {
+    fn decode_file(file: &File) -> Result<(u8, Self)> {
         let frame = file.read_bytes(0, file.get_size()? as usize)?;
         let (version, payload) = split_frame(&frame, file.get_path())?;
         if version == FIRST_FORMAT_VERSION {
             let extension = septet_crypto::encode(&StateExtension::new(RuleVersion::V1));
-            return decode_payload(&[&extension, payload].concat(), file.get_path());
+            return Ok((version, decode_payload(&[&extension, payload].concat(), file.get_path())?));
         }
-        decode_payload(payload, file.get_path())
+        Ok((version, decode_payload(payload, file.get_path())?))
     }
 
     pub fn write_file(&self, directory: &Directory) -> Result<()> {

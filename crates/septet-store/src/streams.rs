@@ -4,9 +4,10 @@ use crate::{
     block_log::BlockLog,
     disk::Directory,
     error::Result,
+    note_record::NoteRecord,
     record_array::RecordArray,
     segmented_file::SegmentedFile,
-    tables::{BlockRecord, EntryRecord, NoteRecord},
+    tables::{BlockRecord, EntryRecord},
     tiles::Tiles,
 };
 use septet_crypto::{Digest, TILE_LEVEL_COUNT, TILE_WIDTH};

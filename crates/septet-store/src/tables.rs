@@ -53,22 +53,12 @@ impl EntryRecord {
     }
 }
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct NoteRecord {
-    pub tag_prefix: u32,
-    pub sequence: Sequence,
-}
-
 impl Record for BlockRecord {
     const SIZE: usize = 288;
 }
 
 impl Record for EntryRecord {
     const SIZE: usize = 32;
-}
-
-impl Record for NoteRecord {
-    const SIZE: usize = 12;
 }
 
 impl Record for Digest {

@@ -5,12 +5,13 @@ use crate::{
     block_log::encode_block,
     error::Result,
     frame::compute_checksum,
+    note_record::NoteRecord,
     store::BlockSource,
     streams::Streams,
-    tables::{BlockRecord, EntryRecord, NoteRecord},
+    tables::{BlockRecord, EntryRecord},
 };
 use septet_crypto::Digest;
-use septet_ledger::{execution::BlockResult, view::BucketKey};
+use septet_ledger::execution::BlockResult;
 use std::{mem::take, sync::Arc};
 
 #[derive(Default)]
@@ -61,8 +62,7 @@ impl WriteBatch {
             time_ms: sequenced.entry.time_ms,
             first_note_position: sequenced.first_note_position,
         }));
-        let to_record = |(BucketKey(tag_prefix), sequence)| NoteRecord { tag_prefix, sequence };
-        records.notes.extend(BucketKey::list_for_block(result).map(to_record));
+        records.notes.extend(NoteRecord::list_for_block(result));
         records.ledger_nodes.extend(&result.ledger_nodes);
         records.history_nodes.extend(&result.history_nodes);
     }

@@ -1,6 +1,6 @@
 //! Everything that derives from the seed.
 
-use crate::{Result, WalletError};
+use crate::{RequestTag, Result, WalletError};
 use bip39::{Language, Mnemonic};
 use borsh::BorshSerialize;
 use hkdf::Hkdf;
@@ -81,8 +81,8 @@ impl Keys {
         Self { root_key, spending_key, decryption_key, address }
     }
 
-    pub fn derive_request_tag(&self, ledger_id: &LedgerId, index: u32) -> NoteTag {
-        NoteTag(*expand_key(&self.root_key, "request-tag", &(ledger_id, index)))
+    pub fn derive_request_tag(&self, ledger_id: &LedgerId, index: u32) -> RequestTag {
+        RequestTag::from_secret(&expand_key(&self.root_key, "request-tag", &(ledger_id, index)))
     }
 
     /// Returns the tag of the change of the payment whose input 0 has `nullifier`.
@@ -141,6 +141,7 @@ mod tests {
         let keys = Keys::derive(&Mnemonic::from_entropy(&[0; 32]).unwrap().to_seed(""), BankId::ALL[0]);
         let commitment = septet_crypto::Note::for_registration(keys.address.account_id).commit();
         let nullifier = keys.spending_key.derive_nullifier(&commitment, 5);
+        let request_tag = keys.derive_request_tag(&LedgerId(Default::default()), 1);
         let values = [
             keys.spending_key.expose_secret().to_string(),
             keys.address.account_id.to_string(),
@@ -149,7 +150,8 @@ mod tests {
             nullifier.to_string(),
             keys.derive_change_tag(&nullifier).to_string(),
             hex::encode(keys.derive_change_key(&commitment)),
-            keys.derive_request_tag(&LedgerId(Default::default()), 1).to_string(),
+            request_tag.0.to_string(),
+            request_tag.derive_payment_tag((&nullifier).into()).to_string(),
             keys.derive_change_blinding(&[0; 16]).to_string(),
             keys.derive_escrow_randomness(&[0; 16]).derive_ephemeral_key().to_string(),
         ];

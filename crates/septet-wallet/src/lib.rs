@@ -18,6 +18,7 @@ mod planner;
 pub mod reads;
 mod receipt;
 mod request;
+mod request_tag;
 pub mod settlement;
 mod state;
 mod storage;
@@ -31,6 +32,7 @@ pub use instruction::{Destination, Instruction, Memo, PaymentId, Transfer};
 pub use keys::{derive_home_bank, generate_mnemonic, generate_mnemonic_for_bank, parse_mnemonic};
 pub use receipt::Receipt;
 pub use request::{MAX_REQUEST_LIFETIME, Payee, PaymentRequest};
+pub use request_tag::RequestTag;
 pub use state::{Event, HistoryEntry};
 pub use wallet::{
     Progress, ProgressHandler, RequestMonitor, ReservedRequest, SettledPayment, SyncOptions, SyncReport, Wallet,

@@ -3,11 +3,10 @@
 //! That format kept two partial note trees and the state of a cohort. They are dropped, so the next sync or payment
 //! fetches every note's path again.
 
-use crate::reads::Cohort;
-use crate::state::{Identity, Paths};
+use crate::state::{Identity, State};
 use borsh::BorshDeserialize;
 use septet_crypto::{Note, PartialNoteTree, encode};
-use septet_ledger::{Height, view::PublicParameters};
+use septet_ledger::Height;
 use std::{collections::BTreeMap, io};
 use zeroize::Zeroizing;
 
@@ -25,7 +24,8 @@ pub(crate) fn upgrade_content(plaintext: &[u8]) -> io::Result<Zeroizing<Vec<u8>>
     <(PartialNoteTree, PreviousCohort)>::deserialize(&mut remainder)?;
     // Payments of that version did not all spend the oldest flagged note, so the next sync looks up every change tag.
     let foreign_payment_deadline_ms = synced_time_ms.unwrap_or_default() + 1;
+    let State { paths, cohort, parameters, min_payment_time_ms, request_payments, .. } = State::default();
     let new_fields =
-        encode(&(Paths::default(), Cohort::default(), None::<PublicParameters>, foreign_payment_deadline_ms, 0u64));
+        encode(&(paths, cohort, parameters, foreign_payment_deadline_ms, min_payment_time_ms, request_payments));
     Ok(Zeroizing::new([leading_bytes, &new_fields, remainder].concat()))
 }

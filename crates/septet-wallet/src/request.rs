@@ -19,7 +19,7 @@ pub struct PaymentRequest {
     pub address: Address,
     /// The first bytes of the id of the payee's ledger.
     pub ledger_prefix: [u8; 4],
-    /// The tag of output 1.
+    /// The [`RequestTag`](crate::RequestTag), from which the tag of output 1 derives.
     pub tag: NoteTag,
     /// The ledger time, in Unix seconds, from which wallets refuse to pay.
     pub expiry_seconds: u64,

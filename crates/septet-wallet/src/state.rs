@@ -6,7 +6,7 @@ use crate::reads::Cohort;
 use crate::{Instruction, Memo, PaymentId, Transfer};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Amount, BankId, LedgerId, Note, PartialNoteTree, TILE_WIDTH};
-use septet_ledger::view::PublicParameters;
+use septet_ledger::view::{NullifierPrefix, PublicParameters};
 use septet_ledger::{Height, NoteTag, Payment, PaymentReference, Sequence};
 use std::collections::{BTreeMap, BTreeSet};
 use zeroize::ZeroizeOnDrop;
@@ -127,6 +127,8 @@ pub(crate) struct State {
     pub foreign_payment_deadline_ms: u64,
     /// The local Unix time before which the wallet starts no payment, so that none closely follows a sync.
     pub min_payment_time_ms: u64,
+    /// The payments of watched requests that the wallet has read, by request index. Any other with the prefix is a copy.
+    pub request_payments: BTreeSet<(u32, NullifierPrefix)>,
     pub freeze_view: Option<FreezeView>,
     pub pending: Vec<PendingPayment>,
     /// The outgoing payments that expired, until a sync reports them.

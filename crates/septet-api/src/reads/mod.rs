@@ -8,6 +8,7 @@
 //! This module has the messages and the computations of both sides, and does no I/O.
 
 mod directory;
+mod directory_key;
 mod paths;
 mod recent_paths;
 mod rows;
@@ -15,6 +16,7 @@ mod scan;
 mod share;
 
 pub use directory::{DirectoryBuilder, DirectoryLayout, MAX_DIRECTORY_POSITIONS, MAX_SLOT_BITS, list_directories};
+pub use directory_key::{DirectoryKey, DirectoryKind};
 pub use paths::{HashedTile, TileSet, decode_path, list_common_nodes, list_frontier_nodes, list_tiles};
 pub use recent_paths::{CHANGE_SUBTREE_SIZE, PATH_ROW_COUNT, PathRow, RETAINED_NOTE_COUNT, RecentPaths};
 pub use rows::{RowChunk, RowTable, verify_row};
@@ -88,10 +90,8 @@ pub struct TableRead {
 /// A list of rows that all honest banks compute alike.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Table {
-    /// The keys and positions of the bucket's notes, in the rows of a [`DirectoryLayout`].
-    ///
-    /// The bucket is at most [`MAX_DIRECTORY_POSITIONS`] positions without a prefix, or has only public notes.
-    Keys { bucket: GetBucket, slot_bits: u8 },
+    /// One row of [`DirectoryLayout::for_public_notes`]: the keys and positions of a bucket that has only such notes.
+    Keys(GetBucket),
     /// One `BucketEntry` for each of the bucket's notes, each with its path in the tree of `note_count` notes.
     ///
     /// The bucket is a whole window without a prefix, or at most [`MAX_PUBLIC_ROWS`] registrations and deposits.
@@ -105,6 +105,8 @@ pub enum Table {
     FreezeUpdate { since_version: u64, known_root: Option<FreezeRoot> },
     /// One row: a `FreezeExcerpt`. It must be the request's only table.
     FreezeExcerpt(GetFreezeExcerpt),
+    /// The keys and positions of one output of each payment, among at most [`MAX_DIRECTORY_POSITIONS`] positions.
+    Directory(DirectoryLayout),
 }
 
 /// Where a payment's outputs are, and what their paths need.
@@ -171,7 +173,8 @@ impl ReadRequest {
                 request.tables[index].shares = request.tables[index - 1].shares.clone();
             }
             let TableRead { table, shares } = &request.tables[index];
-            let has_many_rows = matches!(table, Table::Keys { slot_bits: 1.., .. } | Table::Notes { .. });
+            let has_many_rows =
+                matches!(table, Table::Directory(DirectoryLayout { slot_bits: 1.., .. }) | Table::Notes { .. });
             let max_count = if has_many_rows { MAX_SHARES } else { 1 };
             let count = shares.len();
             require_valid((1..=max_count).contains(&count), || format!("{count} shares, expected 1 to {max_count}"))?;
@@ -190,20 +193,18 @@ fn has_only_public_notes(&GetBucket { prefix, prefix_bits, .. }: &GetBucket) -> 
 impl Table {
     fn validate_parameters(&self) -> Result<(), DecodeError> {
         match self {
-            Self::Keys { bucket, slot_bits } => {
-                let Range { start, end } = bucket.positions;
-                let is_directory = (bucket.prefix, bucket.prefix_bits) == (0, 0)
-                    && end.saturating_sub(start) <= MAX_DIRECTORY_POSITIONS
-                    && *slot_bits <= MAX_SLOT_BITS;
-                require_valid(
-                    start < end && (is_directory || (has_only_public_notes(bucket) && *slot_bits == 0)),
-                    || {
-                        format!(
-                            "the bucket at {start}..{end} with slot_bits {slot_bits} is neither one row of public notes nor \
-                         1 to {MAX_DIRECTORY_POSITIONS} positions without a prefix and with at most {MAX_SLOT_BITS} bits"
-                        )
-                    },
-                )
+            Self::Keys(bucket) => require_valid(!bucket.positions.is_empty() && has_only_public_notes(bucket), || {
+                format!("the bucket is {bucket:?}, expected at least one position and only public notes")
+            }),
+            Self::Directory(layout @ DirectoryLayout { kind, positions: Range { start, end }, slot_bits }) => {
+                let has_valid_size =
+                    start < end && end - start <= MAX_DIRECTORY_POSITIONS && *slot_bits <= MAX_SLOT_BITS;
+                require_valid(has_valid_size && *kind != DirectoryKind::Public, || {
+                    format!(
+                        "the directory is {layout:?}, expected 1 to {MAX_DIRECTORY_POSITIONS} positions of payments and \
+                         at most {MAX_SLOT_BITS} slot_bits"
+                    )
+                })
             }
             Self::Notes { bucket, note_count } => {
                 let Range { start, end } = bucket.positions;
@@ -241,19 +242,18 @@ mod tests {
         };
         assert!(decode(create_notes(0, 0, 20_480..50_000), MAX_SHARES, MAX_TABLES).is_ok());
         assert!(decode(create_notes(1, 9, 5..9), 1, 1).is_ok());
-        let create_keys = |prefix, prefix_bits, positions, slot_bits| Table::Keys {
-            bucket: GetBucket { prefix, prefix_bits, positions },
-            slot_bits,
-        };
+        let create_directory =
+            |kind, positions, slot_bits| Table::Directory(DirectoryLayout { kind, positions, slot_bits });
         let excerpt = Table::FreezeExcerpt(GetFreezeExcerpt { first_shard: 0, shard_count: 1 });
         let cases = [
             (create_notes(0, 0, 0..20_480), 33, 1, "33 shares"),
             (create_notes(0, 0, 0..20_480), 1, 9, "9 tables"),
             (create_notes(0, 0, 0..20_480), 0, 2, "0 shares"),
             (create_notes(0, 0, 40_960..50_000), 1, 1, "neither a window"),
-            (create_keys(1, 1, 0..9, 0), 1, 1, "without a prefix"),
-            (create_keys(0, 0, 0..(1 << 24) + 1, 0), 1, 1, "1 to 16777216 positions"),
-            (create_keys(0, 0, 0..9, 17), 1, 1, "at most 16 bits"),
+            (Table::Keys(GetBucket { prefix: 1, prefix_bits: 1, positions: 0..9 }), 1, 1, "only public notes"),
+            (create_directory(DirectoryKind::Public, 0..9, 0), 1, 1, "of payments"),
+            (create_directory(DirectoryKind::Payee, 0..(1 << 24) + 1, 0), 1, 1, "1 to 16777216 positions"),
+            (create_directory(DirectoryKind::Change, 0..9, 17), 1, 1, "at most 16 slot_bits"),
             (create_notes(2, 9, 5..9), 1, 1, "neither a window"),
             (create_notes(0, 33, 5..9), 1, 1, "neither a window"),
             (Table::Outputs { positions: 0..40_960 }, 1, 1, "expected 1 to 40959"),

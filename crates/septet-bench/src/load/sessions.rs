@@ -9,6 +9,7 @@ use crate::{
     client::{AccessNetwork, LedgerClient},
     history::{PaymentKind, SessionHistory, SessionRecord, SyncRecord},
     random::derive_rng,
+    simulator::derive_request_tag,
     workload::WalletActivity,
 };
 use anyhow::{Result, ensure};
@@ -16,8 +17,8 @@ use futures::future::{Either, select};
 use parking_lot::Mutex;
 use rand::{RngExt as _, seq::IndexedRandom as _};
 use rand_distr::Exp1;
-use septet_ledger::{NetworkFile, NoteTag};
-use septet_wallet::{Banks, ConnectionSettings};
+use septet_ledger::NetworkFile;
+use septet_wallet::{Banks, ConnectionSettings, RequestTag};
 use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 use tokio::time::{sleep_until, timeout_at};
 use tokio_util::task::TaskTracker;
@@ -48,7 +49,7 @@ pub(super) struct Sessions {
     payees: WalletClass,
     syncs: WalletClass,
     /// The tags of the settled payments, each with the ledger's note count after it, for syncs to find.
-    paid_tags: Mutex<Vec<(u64, NoteTag)>>,
+    paid_tags: Mutex<Vec<(u64, RequestTag)>>,
     history: Mutex<SessionHistory>,
 }
 
@@ -77,7 +78,7 @@ impl Sessions {
     }
 
     /// Draws tags of payments among the last `notes_per_sync` of `note_count` notes.
-    fn draw_paid_tags(&self, note_count: u64) -> BTreeSet<NoteTag> {
+    fn draw_paid_tags(&self, note_count: u64) -> BTreeSet<RequestTag> {
         let paid_tags = self.paid_tags.lock();
         // A payment's note count is an upper bound, so the older half of the range leaves a margin.
         let oldest_count = note_count.saturating_sub(self.activity.notes_per_sync / 2);
@@ -102,8 +103,8 @@ impl Generator {
     pub(super) async fn run_payment_sessions(self: Arc<Self>, arrival: Arrival, timeouts: Timeouts) {
         let (sessions, clock) = (self.get_sessions(), self.client.clock);
         let tag = match &arrival.content {
-            Content::Simulated(draft) => draft.get_payee_tag(),
-            Content::Real(_, payment) => payment.body.outputs[1].tag,
+            Content::Simulated(draft) => draft.derive_request_tag(),
+            Content::Real(_, payment) => derive_request_tag(&payment.body.outputs[1].commitment),
         };
         let start_us = arrival.schedule.arrival_us + (sessions.activity.payee_lead_ms * 1e3) as u64;
         let payee = pin!(async {
@@ -190,7 +191,7 @@ impl Generator {
         let note_count = self.client.get_newest_checkpoint().anchor.note_count;
         let mut tags = sessions.draw_paid_tags(note_count.saturating_sub(self.get_notes_per_second()));
         let expected_count = tags.len();
-        tags.extend((0..sessions.activity.unpaid_requests_per_sync).map(|_| NoteTag(rand::random())));
+        tags.extend((0..sessions.activity.unpaid_requests_per_sync).map(|_| RequestTag::from_secret(&rand::random())));
         let sync = async {
             let count = sessions.knowledge.sync_wallet(&sessions.syncs.start_session(), &tags).await?;
             ensure!(count == expected_count, "the sync found {count} payments, expected {expected_count}");

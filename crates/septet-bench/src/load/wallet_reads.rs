@@ -2,10 +2,10 @@
 
 use anyhow::Result;
 use septet_api::reads::MAX_TABLES;
-use septet_ledger::{Anchor, CommitCertificate, NoteTag, view::BucketKey};
+use septet_ledger::{Anchor, CommitCertificate, NoteTag};
 use septet_wallet::{
-    Banks,
-    reads::{Cohort, ContextQuery, StatusQuery, StatusUpdate, round_start},
+    Banks, RequestTag,
+    reads::{Cohort, ContextQuery, LookupKey, StatusQuery, StatusUpdate, round_start},
 };
 use std::collections::BTreeSet;
 
@@ -50,7 +50,7 @@ impl WalletKnowledge {
     }
 
     /// Makes the reads of a routine sync of a random account that watches `tags`. Returns the number that it finds.
-    pub async fn sync_wallet(&self, banks: &Banks, tags: &BTreeSet<NoteTag>) -> Result<usize> {
+    pub async fn sync_wallet(&self, banks: &Banks, tags: &BTreeSet<RequestTag>) -> Result<usize> {
         let status = banks.fetch_status_update(&self.status_query).await?.status;
         let min_note_count = status.certified_checkpoint.checkpoint.note_count;
         let context = banks.fetch_context(&ContextQuery { min_note_count, ..ContextQuery::default() }).await?;
@@ -59,12 +59,13 @@ impl WalletKnowledge {
         banks.fetch_public_keys(self.cohort.select_bucket(&NoteTag(rand::random()), positions.clone())).await?;
         let (mut start, mut found) = (round_start(positions).start, BTreeSet::new());
         while start < anchor.note_count {
-            let starts = tags.iter().map(|tag| (BucketKey::for_payment(tag), start)).collect();
-            let (directory, end) = banks.look_up_keys(&starts, anchor.note_count, MAX_TABLES).await?;
-            found.extend(directory.into_iter().map(|(_, position)| position));
+            let starts = tags.iter().map(|&tag| (LookupKey::Request(tag), start)).collect();
+            let (matches, end) = banks.look_up_keys(&starts, anchor.note_count, MAX_TABLES).await?;
+            found.extend(matches.iter().map(|key_match| key_match.position));
             start = end;
         }
         let notes = banks.fetch_notes(&anchor, &context.nodes, &Vec::from_iter(found)).await?;
-        Ok(notes.entries.iter().filter(|entry| tags.contains(&entry.output.tag)).count())
+        let public_tags: BTreeSet<_> = tags.iter().map(RequestTag::derive_public_tag).collect();
+        Ok(notes.entries.iter().filter(|entry| public_tags.contains(&entry.output.tag.remove_authenticator())).count())
     }
 }

@@ -6,7 +6,7 @@
 
 mod payment;
 
-pub use payment::{Draft, PaymentDrafter, Roots};
+pub use payment::{Draft, PaymentDrafter, Roots, derive_request_tag};
 
 use crate::random::derive_rng;
 use blstrs::{G1Affine, G2Affine};

@@ -17,6 +17,7 @@ use septet_crypto::{
 use septet_curve::{BackendKind, FixedBaseMultiplier, get_jubjub_arithmetic};
 use septet_ledger::{Anchor, NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag, OutputNote, Payment, PaymentBody};
 use septet_proof::CIRCUIT_VERSION;
+use septet_wallet::RequestTag;
 use std::sync::atomic::{AtomicU8, Ordering};
 
 /// The ledger state that a payment is proved against.
@@ -38,18 +39,25 @@ pub struct Draft {
 }
 
 impl Draft {
-    /// Returns the tag of the payment's output 1.
-    pub fn get_payee_tag(&self) -> NoteTag {
-        create_outputs(self.commitments)[1].tag
+    /// Returns the tag of the request that the payment pays.
+    pub fn derive_request_tag(&self) -> RequestTag {
+        derive_request_tag(&self.commitments[1])
     }
 }
 
-fn create_outputs(commitments: [NoteCommitment; 2]) -> [OutputNote; 2] {
+/// Returns the tag of the request that the generator pays with the output of `commitment`.
+pub fn derive_request_tag(commitment: &NoteCommitment) -> RequestTag {
+    RequestTag::from_secret(&commitment.0.as_bytes().as_chunks().0[0])
+}
+
+fn create_outputs(first_nullifier: &Nullifier, commitments: [NoteCommitment; 2]) -> [OutputNote; 2] {
     let mut rng = ChaCha8Rng::from_seed(*commitments[0].0.as_bytes());
-    commitments.map(|commitment| {
+    let change_tag = NoteTag(rng.random::<u128>().to_le_bytes());
+    let payee_tag = derive_request_tag(&commitments[1]).derive_payment_tag(first_nullifier.into());
+    [(commitments[0], change_tag), (commitments[1], payee_tag)].map(|(commitment, tag)| {
         let mut ciphertext = NoteCiphertext([0; NOTE_CIPHERTEXT_SIZE]);
         rng.fill_bytes(&mut ciphertext.0);
-        OutputNote { commitment, tag: NoteTag(rng.random::<u128>().to_le_bytes()), ciphertext }
+        OutputNote { commitment, tag, ciphertext }
     })
 }
 
@@ -135,7 +143,7 @@ impl PaymentDrafter {
             anchor: roots.anchor.root,
             freeze_root: roots.freeze_root,
             nullifiers,
-            outputs: create_outputs(commitments),
+            outputs: create_outputs(&nullifiers[0], commitments),
             escrow,
             withdrawal: None,
         }

@@ -6,6 +6,7 @@
 mod actions;
 mod bank;
 mod history;
+mod payment_keys;
 mod wallet;
 
 pub use crate::execution::{
@@ -15,6 +16,7 @@ pub use crate::execution::{
 pub use actions::*;
 pub use bank::*;
 pub use history::*;
+pub use payment_keys::*;
 pub use wallet::*;
 
 use crate::{Checkpoint, CommitteeChange, CourtKeys, LedgerEntry, Operation, RuleSchedule, Sequence};
@@ -97,6 +99,7 @@ define_queries! {
     GetTile -> Vec<FieldElement>,
     GetBucket -> Bucket,
     GetBucketKeys -> BucketKeys,
+    GetPaymentKeys -> Vec<(u64, PaymentKey)>,
     GetNotePosition -> Option<u64>,
     GetFreezeUpdate -> FreezeUpdate,
     GetFreezeExcerpt -> FreezeExcerpt,
@@ -152,6 +155,7 @@ impl Query {
                 | Self::GetTile(_)
                 | Self::GetBucket(_)
                 | Self::GetBucketKeys(_)
+                | Self::GetPaymentKeys(_)
                 | Self::GetNotePosition(_)
                 | Self::GetFreezeUpdate(_)
                 | Self::GetFreezeExcerpt(_)

@@ -109,7 +109,7 @@ impl<E: Environment> QueryService<E> {
 
     /// The answers share one response, so none may wait for the archive. The worker repeats such a query by itself.
     pub async fn answer_wallets(&self, queries: Vec<Query>) -> Vec<Answer> {
-        let is_scan = queries.iter().any(|query| matches!(query, Query::GetBucketKeys(_)));
+        let is_scan = queries.iter().any(|query| matches!(query, Query::GetBucketKeys(_) | Query::GetPaymentKeys(_)));
         let answer_queries = |reader: Reader| queries.into_iter().map(|query| reader.answer(query)).collect();
         self.read_store(if is_scan { &self.scan_permits } else { &self.wallet_permits }, answer_queries).await
     }

@@ -10,9 +10,10 @@ use crate::{
     error::{Result, StoreError},
     frame::decode_frame,
     gap::Gap,
+    note_record::NoteRecord,
     record_array::{Record, RecordArray},
     streams::{BLOCKS_INDEX, ENTRIES_INDEX, FIRST_TILES_INDEX, LOG_INDEX, MerkleLog, NOTES_INDEX, STREAM_COUNT},
-    tables::{BlockRecord, EntryRecord, NoteRecord, Tables},
+    tables::{BlockRecord, EntryRecord, Tables},
 };
 use septet_crypto::Digest;
 use septet_ledger::{

@@ -41,6 +41,7 @@ impl CertifiedView {
             Query::GetTile(query) => self.wrap_answer(query),
             Query::GetBucket(query) => self.wrap_answer(query),
             Query::GetBucketKeys(query) => self.wrap_answer(query),
+            Query::GetPaymentKeys(query) => self.wrap_answer(query),
             Query::GetNotePosition(query) => self.wrap_answer(query),
             Query::GetFreezeUpdate(query) => self.wrap_answer(query),
             Query::GetFreezeExcerpt(query) => self.wrap_answer(query),

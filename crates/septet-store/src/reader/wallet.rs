@@ -12,8 +12,8 @@ use septet_ledger::{
     execution::{IndexKey, KeyOrigin, list_outputs},
     view::{
         Bucket, BucketEntry, BucketKey, BucketKeys, CommittedOperation, FindPayment, GetBucket, GetBucketKeys,
-        GetFreezeExcerpt, GetFreezeUpdate, GetNotePosition, GetStatus, GetTile, GetWalletOperation, LedgerStatus,
-        MAX_BUCKET_ENTRIES, MAX_BUCKET_KEYS, NullifierStatus,
+        GetFreezeExcerpt, GetFreezeUpdate, GetNotePosition, GetPaymentKeys, GetStatus, GetTile, GetWalletOperation,
+        LedgerStatus, MAX_BUCKET_ENTRIES, MAX_BUCKET_KEYS, MAX_PAYMENT_KEY_POSITIONS, NullifierStatus, PaymentKey,
     },
 };
 use std::ops::{Range, RangeInclusive};
@@ -65,6 +65,22 @@ impl Answer for GetBucketKeys {
         bucket.positions.end = bucket.positions.end.min(start.saturating_add(MAX_PAGE_POSITIONS));
         let (keys, end) = view.find_bucket_page(&bucket, MAX_BUCKET_KEYS / 2, MAX_BUCKET_KEYS)?;
         Ok(BucketKeys { keys: keys.into_iter().map(|(key, position)| (key, (position - start) as u32)).collect(), end })
+    }
+}
+
+impl Answer for GetPaymentKeys {
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<Vec<(u64, PaymentKey)>> {
+        let (Range { start, end }, note_count) = (self.positions, view.state.checkpoint.note_count);
+        require_valid(start < end && end - start <= MAX_PAYMENT_KEY_POSITIONS, || {
+            format!("positions are {start}..{end}, expected 1 to {MAX_PAYMENT_KEY_POSITIONS}")
+        })?;
+        require_certified(end <= note_count)?;
+        // A payment at either end can have its other output beyond it.
+        let base_count = view.tables.base.get_note_count();
+        let [start, end] = [start.saturating_sub(1), end + 1].map(|position| position.clamp(base_count, note_count));
+        let notes = view.tables.notes.read_records(start - base_count..end - base_count)?;
+        let keys = notes.iter().tuple_windows().map(|(note, next)| note.to_payment_key(next));
+        Ok((start..).zip(keys).filter_map(|(position, key)| Some((position, key?))).collect())
     }
 }
 

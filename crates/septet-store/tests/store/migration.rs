@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use septet_ledger::{
     Genesis, Height, Operation, Sequence,
-    view::{FindPayment, GetBlocks, GetBucket, ListEntries, Query, QueryResult},
+    view::{FindPayment, GetBlocks, GetBucket, GetPaymentKeys, ListEntries, PaymentKey, Query, QueryResult},
 };
 use septet_store::{Disk, MemoryDisk, Store, StoreError, StoreOptions};
 use std::{fs, io, process::Command, sync::Arc};
@@ -47,8 +47,10 @@ fn read_ledger(store: &Store) -> Vec<QueryResult> {
         GetBlocks { first_height: Height(1) }.into(),
         GetBucket { prefix: 0, prefix_bits: 0, positions: 0..note_count }.into(),
     ];
+    let mut payment_keys = reader.run_query(GetPaymentKeys { positions: 0..note_count }).unwrap().into_iter();
     for (_, operation) in reader.run_query(entries_query).unwrap() {
         if let Operation::Payment(body) = operation {
+            assert_eq!(payment_keys.next().unwrap().1, PaymentKey::from(&body));
             queries.extend(body.nullifiers.map(|nullifier| FindPayment(nullifier).into()));
         }
     }

@@ -83,6 +83,19 @@ fn answers_only_from_certified_blocks() {
 }
 
 #[test]
+fn lists_the_keys_of_the_payments_that_overlap_a_range() {
+    let mut bank = TestBank::with_escrow_key();
+    let bodies = [0, 1].map(|index| create_payment_body(bank.store.get_state(), index));
+    let keys = [(0, PaymentKey::from(&bodies[0])), (4, PaymentKey::from(&bodies[1]))];
+    let [first, second] = bodies.map(Operation::Payment);
+    bank.commit_block(1, vec![first.clone(), first, bank.create_registration(0), bank.create_registration(1), second]);
+    for (positions, indexes) in [(0..6, 0..2), (1..5, 0..2), (0..1, 0..1), (2..4, 0..0), (5..6, 1..2)] {
+        assert_eq!(bank.run_query(GetPaymentKeys { positions }), keys[indexes]);
+    }
+    assert_eq!(bank.store.get_reader().run_query(GetPaymentKeys { positions: 0..7 }), Err(QueryError::NotCertified));
+}
+
+#[test]
 fn returns_the_same_buckets_as_a_scan_of_all_outputs() {
     let mut bank = TestBank::with_escrow_key();
     let copied_tag = NoteTag(derive_account_tag(&derive_account(0)));

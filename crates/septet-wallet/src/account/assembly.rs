@@ -4,7 +4,7 @@ use super::Account;
 use crate::keys::Salt;
 use crate::note_encryption::{ChangeRecord, encrypt_note};
 use crate::state::PendingPayment;
-use crate::{Destination, Instruction, Memo, Result, Transfer, WalletError};
+use crate::{Destination, Instruction, Memo, PaymentRequest, RequestTag, Result, Transfer, WalletError};
 use septet_crypto::{Amount, EscrowPoint, FreezeRoot, GapWitness};
 use septet_ledger::{Anchor, NoteTag, OutputNote, Payment, PaymentBody, Withdrawal, WithdrawalClaim};
 use septet_proof::{Proof, ProveError, ProvingKey, PublicInputs, SpentNote, Witness};
@@ -70,9 +70,11 @@ impl Account {
             ciphertext: record.encrypt(&self.keys, &change_commitment),
         };
         let memo = if let Destination::Account { memo, .. } = &transfer.destination { memo } else { &Memo::default() };
+        let derive_tag =
+            |request: &PaymentRequest| RequestTag(request.tag).derive_payment_tag((&effects.nullifiers[0]).into());
         let output = OutputNote {
             commitment,
-            tag: instruction.request.as_ref().map_or_else(|| NoteTag(rand::random()), |request| request.tag),
+            tag: instruction.request.as_ref().map_or_else(|| NoteTag(rand::random()), derive_tag),
             ciphertext: encrypt_note(instruction.encryption_key, &effects.outputs[1], memo),
         };
         let body = PaymentBody {

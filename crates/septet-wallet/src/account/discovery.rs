@@ -3,12 +3,13 @@
 use super::Account;
 use crate::keys::Salt;
 use crate::note_encryption::{ChangeRecord, decrypt_note, read_public_note};
+use crate::reads::LookupKey;
 use crate::request::get_ledger_prefix;
 use crate::state::{PAGE_SIZE, PendingPayment, SCANNED_PREFIX_LENGTH, SentPayment, Watch};
-use crate::{Destination, Event, HistoryEntry, MAX_REQUEST_LIFETIME, Memo, PaymentRequest, Transfer};
+use crate::{Destination, Event, HistoryEntry, MAX_REQUEST_LIFETIME, Memo, PaymentRequest, RequestTag, Transfer};
 use rayon::prelude::*;
 use septet_crypto::{Amount, EscrowKeystream, EscrowPoint, Note, derive_account_tag};
-use septet_ledger::view::BucketEntry;
+use septet_ledger::view::{BucketEntry, NullifierPrefix};
 use septet_ledger::{NoteTag, PaymentReference};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -22,11 +23,20 @@ pub(crate) fn compute_watch_deadline(issue_time_ms: u64, lifetime: Duration) -> 
 }
 
 impl Account {
-    pub(crate) fn derive_tag(&self, watch: Watch) -> NoteTag {
+    pub(crate) fn derive_account_tag(&self) -> NoteTag {
+        NoteTag(derive_account_tag(&self.keys.address.account_id))
+    }
+
+    fn derive_request_tag(&self, index: u32) -> RequestTag {
+        self.keys.derive_request_tag(&self.identity.ledger_id, index)
+    }
+
+    /// Returns `None` for the account, whose notes are in its cohort's bucket.
+    pub(crate) fn derive_lookup_key(&self, watch: Watch) -> Option<LookupKey> {
         match watch {
-            Watch::Account => NoteTag(derive_account_tag(&self.keys.address.account_id)),
-            Watch::Request(index) => self.keys.derive_request_tag(&self.identity.ledger_id, index),
-            Watch::Change(position) => self.keys.derive_change_tag(&self.derive_nullifier(position)),
+            Watch::Account => None,
+            Watch::Request(index) => Some(LookupKey::Request(self.derive_request_tag(index))),
+            Watch::Change(position) => Some(LookupKey::Change((&self.derive_nullifier(position)).into())),
         }
     }
 
@@ -66,7 +76,7 @@ impl Account {
         PaymentRequest {
             address: self.keys.address,
             ledger_prefix: get_ledger_prefix(&self.identity.ledger_id),
-            tag: self.derive_tag(Watch::Request(index)),
+            tag: self.derive_request_tag(index).0,
             expiry_seconds: time_ms / 1000 + lifetime.as_secs(),
             amount,
             memo,
@@ -104,32 +114,35 @@ impl Account {
         }
     }
 
-    /// Applies an output that has the tag of `watch`. Anyone can copy a tag, so an output that does not open is ignored.
-    pub(crate) fn apply_tagged_entry(&mut self, watch: Watch, entry: &BucketEntry, escrow_key: &EscrowPoint) {
-        match watch {
-            Watch::Account => {
-                let Some(note) = read_public_note(&self.keys, &entry.output) else { return };
-                let event =
-                    if note.is_registered { Event::Registration } else { Event::Deposit { amount: note.amount } };
-                self.credit_note(entry, note, event);
+    /// Applies `entry` if it is the account's registration or one of its deposits.
+    pub(crate) fn apply_public_entry(&mut self, entry: &BucketEntry) {
+        let Some(note) = read_public_note(&self.keys, &entry.output) else { return };
+        let event = if note.is_registered { Event::Registration } else { Event::Deposit { amount: note.amount } };
+        self.credit_note(entry, note, event);
+    }
+
+    /// Applies `entry`, whose payment has `nullifier_prefix`, if it pays the request with `index`.
+    pub(crate) fn apply_request_entry(&mut self, index: u32, nullifier_prefix: NullifierPrefix, entry: &BucketEntry) {
+        let Some(tag) = self.derive_request_tag(index).match_output(&entry.output.tag) else { return };
+        let Some((note, memo)) = decrypt_note(&self.keys, &entry.output) else { return };
+        self.record_request_count(index + 1, entry.time_ms);
+        self.credit_note(entry, note, Event::Received { amount: note.amount, memo, tag });
+        self.state.unrecorded_positions.remove(&entry.position);
+        self.state.request_payments.insert((index, nullifier_prefix));
+    }
+
+    /// Applies `entry` if it is the change of a payment whose input 0 is the unspent note at `input_position`.
+    pub(crate) fn apply_change_entry(&mut self, input_position: u64, entry: &BucketEntry, escrow_key: &EscrowPoint) {
+        if self.state.notes.contains_key(&input_position)
+            && entry.output.tag == self.keys.derive_change_tag(&self.derive_nullifier(input_position))
+            && let Some((record, change)) = ChangeRecord::decrypt(&self.keys, &entry.output)
+        {
+            let is_own_attempt = |pending: &PendingPayment| pending.instruction.transfer.id == record.transfer.id;
+            if !self.state.pending.iter().any(is_own_attempt) {
+                self.watch_unknown_requests();
             }
-            Watch::Request(index) => {
-                let Some((note, memo)) = decrypt_note(&self.keys, &entry.output) else { return };
-                self.record_request_count(index + 1, entry.time_ms);
-                self.credit_payment(entry, note, memo);
-                self.state.unrecorded_positions.remove(&entry.position);
-            }
-            Watch::Change(position) => {
-                if let Some((record, change)) = ChangeRecord::decrypt(&self.keys, &entry.output) {
-                    let is_own_attempt =
-                        |pending: &PendingPayment| pending.instruction.transfer.id == record.transfer.id;
-                    if !self.state.pending.iter().any(is_own_attempt) {
-                        self.watch_unknown_requests();
-                    }
-                    self.spend_note(position);
-                    self.apply_change(entry, record, change, escrow_key);
-                }
-            }
+            self.spend_note(input_position);
+            self.apply_change(entry, record, change, escrow_key);
         }
     }
 
@@ -161,8 +174,15 @@ impl Account {
         positions
     }
 
+    /// Credits a payment to which no lookup of a request has led. It may still be the payment of one.
     pub(crate) fn credit_payment(&mut self, entry: &BucketEntry, note: Note, memo: Memo) {
-        self.credit_note(entry, note, Event::Received { amount: note.amount, memo, tag: entry.output.tag });
+        let mut indexes = (0..self.state.requests.issued_count).rev();
+        let tag = indexes.find_map(|index| self.derive_request_tag(index).match_output(&entry.output.tag));
+        self.credit_note(
+            entry,
+            note,
+            Event::Received { amount: note.amount, memo, tag: tag.unwrap_or(entry.output.tag) },
+        );
     }
 
     fn credit_note(&mut self, entry: &BucketEntry, note: Note, event: Event) {
@@ -257,6 +277,7 @@ impl Account {
             *deadline_ms >= time_ms || !is_current(&state.watches, Watch::Request(index))
         });
         state.watches.retain(|watch, _| !matches!(watch, Watch::Request(index) if !deadlines_ms.contains_key(index)));
+        state.request_payments.retain(|(index, _)| deadlines_ms.contains_key(index));
         let expired = state.pending.extract_if(.., |pending| {
             pending.is_expired(time_ms, lifetime_ms) && is_current(&state.watches, Watch::Change(pending.inputs.0))
         });

@@ -2,11 +2,12 @@
 
 use super::schedule::Attempt;
 use super::{AGREEMENT_COUNT, Banks};
+use crate::RequestTag;
 use crate::backoff::increase_repeat_delay;
 use futures::{StreamExt, stream::FuturesUnordered};
 use septet_api::ApiClient;
 use septet_ledger::view::CommittedOperation;
-use septet_ledger::{NoteTag, Operation, OutputNote};
+use septet_ledger::{Operation, OutputNote};
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
@@ -14,15 +15,17 @@ use std::time::{Duration, Instant};
 const MIN_HOLD_TIME: Duration = Duration::from_secs(1);
 
 impl Banks {
-    /// Returns the first verified payment whose output 1 has `tag` and which `open_output` accepts. The caller sets the timeout.
+    /// Returns the first verified payment of the request with `request_tag` that `open_output` accepts. The caller sets
+    /// the timeout.
     ///
-    /// Three banks hold the request, since one of them is honest. They see the tag, so the session must carry nothing
-    /// else. They know only recent payments, so call this before the payment can be made.
+    /// Three banks hold the request, since one of them is honest. They see the public tag, so the session must carry
+    /// nothing else. They know only recent payments, so call this before the payment can be made.
     pub async fn wait_for_tag<T>(
         &self,
-        tag: NoteTag,
+        request_tag: RequestTag,
         open_output: impl Fn(&OutputNote) -> Option<T>,
     ) -> (CommittedOperation, T) {
+        let tag = request_tag.derive_public_tag();
         let request = |_, client: ApiClient| async move {
             let start = Instant::now();
             let operations = client.wait_for_tag(&tag).await?;
@@ -33,7 +36,9 @@ impl Banks {
         };
         let open_payment = |payment: CommittedOperation| {
             let Operation::Payment(body) = &payment.operation else { return None };
-            let content = open_output(&body.outputs[1]).filter(|_| body.outputs[1].tag == tag)?;
+            // A sync finds only an authentic payment.
+            request_tag.match_output(&body.outputs[1].tag).filter(|_| request_tag.is_authentic(&body.into()))?;
+            let content = open_output(&body.outputs[1])?;
             payment.verify(&self.get_current_committee()).is_ok().then_some((payment, content))
         };
         let mut queue: VecDeque<_> = self.preference.lock().iter().copied().map(Attempt::from).collect();

@@ -1,9 +1,11 @@
 //! Finds the positions of the notes with given keys. Banks see a range of positions, and no bit of a payment's key.
 
-use super::{Rows, Selection};
+use super::{KeyMatch, LookupKey, Rows, Selection};
 use crate::banks::reject_response;
 use crate::{Banks, Result};
-use septet_api::reads::{DirectoryLayout, MAX_SHARES, Table, list_directories};
+use septet_api::reads::{
+    DirectoryKey, DirectoryKind, DirectoryLayout, MAX_SHARES, MAX_SLOT_BITS, Table, list_directories,
+};
 use septet_ledger::view::{BucketKey, GetBucket, MAX_BUCKET_KEYS};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{ops::Range, time::Duration};
@@ -15,9 +17,6 @@ const KEY_LOAD_ALLOWANCE: Duration = Duration::from_nanos(100);
 /// The time that one key takes at 1 MB/s.
 const KEY_TRANSFER_ALLOWANCE: Duration = Duration::from_micros(8);
 const COHORT_ALLOWANCE: Duration = Duration::from_millis(100);
-
-/// The keys and positions of notes, in order of position.
-pub type Directory = Vec<(BucketKey, u64)>;
 
 /// Moves the start of `positions` back, so that it shows only their number rounded up to a power of two, or else a
 /// multiple of [`MAX_ROUNDING`].
@@ -33,72 +32,97 @@ fn pad_key_count(key_count: usize) -> usize {
 
 /// The part of a directory that remains to be read.
 struct Lookup {
-    bucket: GetBucket,
-    slot_bits: u8,
-    /// The keys to find, or `None` for all.
-    keys: Option<BTreeSet<BucketKey>>,
+    layout: DirectoryLayout,
+    content: Content,
+}
+
+enum Content {
+    /// All registrations and deposits with this bucket's prefix.
+    Bucket(GetBucket),
+    /// The rows with these indexes.
+    Rows(Vec<usize>),
 }
 
 impl Lookup {
-    /// Looks up those of `starts` that start before the end of `directory`, in rows or by a download.
-    fn for_directory(directory: Range<u64>, starts: &BTreeMap<BucketKey, u64>) -> Self {
-        let starts = starts.iter().filter(|&(_, &start)| start < directory.end);
-        let first_start = starts.clone().map(|(_, &start)| start).min().unwrap_or_default().max(directory.start);
-        let download = DirectoryLayout { positions: first_start..directory.end, slot_bits: 0 };
-        let keys: BTreeSet<_> = starts.map(|(&key, _)| key).collect();
-        let layouts = [download, DirectoryLayout::for_lookup(directory)];
-        let layout = layouts.into_iter().min_by_key(|layout| layout.estimate_bytes(pad_key_count(keys.len())));
-        let DirectoryLayout { positions, slot_bits } = layout.expect("there are two layouts");
-        Self { bucket: GetBucket { prefix: 0, prefix_bits: 0, positions }, slot_bits, keys: Some(keys) }
-    }
-
-    fn get_layout(&self) -> DirectoryLayout {
-        DirectoryLayout { positions: self.bucket.positions.clone(), slot_bits: self.slot_bits }
+    /// Looks up those of `starts` that have `kind` and start before the end of `directory`, in rows or by a download.
+    fn for_directory(kind: DirectoryKind, directory: Range<u64>, starts: &BTreeMap<LookupKey, u64>) -> Option<Self> {
+        let starts = starts.iter().filter(|&(key, &start)| key.get_kind() == kind && start < directory.end);
+        let first_start = starts.clone().map(|(_, &start)| start).min()?.max(directory.start);
+        let download = DirectoryLayout { kind, positions: first_start..directory.end, slot_bits: 0 };
+        let row_count = pad_key_count(starts.clone().count());
+        let layouts = [download, DirectoryLayout::for_lookup(kind, directory.clone())];
+        let layout = layouts.into_iter().min_by_key(|layout| layout.estimate_bytes(row_count))?;
+        let mut row_indexes: Vec<_> = starts.map(|(key, _)| key.get_slot_index(layout.slot_bits)).collect();
+        row_indexes.resize(row_count, 0);
+        Some(Self { layout, content: Content::Rows(row_indexes) })
     }
 
     fn select_rows(&self) -> Vec<Selection> {
-        let table = Table::Keys { bucket: self.bucket.clone(), slot_bits: self.slot_bits };
-        let Some(keys) = &self.keys else { return vec![Selection::for_single_row(table, COHORT_ALLOWANCE)] };
-        let (layout, key_count) = (self.get_layout(), (self.bucket.positions.end - self.bucket.positions.start) as u32);
-        if self.slot_bits == 0 {
-            return vec![Selection::for_single_row(
-                table,
-                KEY_TRANSFER_ALLOWANCE * key_count.min(MAX_BUCKET_KEYS as u32),
-            )];
+        let DirectoryLayout { positions, slot_bits, .. } = self.layout.clone();
+        let (table, key_count) = (Table::Directory(self.layout.clone()), (positions.end - positions.start) as u32);
+        match &self.content {
+            Content::Bucket(bucket) => {
+                vec![Selection::for_single_row(Table::Keys(GetBucket { positions, ..*bucket }), COHORT_ALLOWANCE)]
+            }
+            Content::Rows(_) if slot_bits == 0 => {
+                vec![Selection::for_single_row(table, KEY_TRANSFER_ALLOWANCE * key_count.min(MAX_BUCKET_KEYS as u32))]
+            }
+            Content::Rows(indexes) => {
+                Selection::for_rows(table, 1 << slot_bits, indexes, KEY_LOAD_ALLOWANCE * key_count)
+            }
         }
-        let mut row_indexes: Vec<_> = keys.iter().map(|&key| layout.get_slot_index(key)).collect();
-        row_indexes.resize(pad_key_count(keys.len()), 0);
-        Selection::for_rows(table, 1 << self.slot_bits, &row_indexes, KEY_LOAD_ALLOWANCE * key_count)
     }
 }
 
+fn plan_lookups(directories: &[Range<u64>], starts: &BTreeMap<LookupKey, u64>) -> Vec<Lookup> {
+    let plan_kind =
+        |kind| directories.iter().filter_map(move |directory| Lookup::for_directory(kind, directory.clone(), starts));
+    [DirectoryKind::Change, DirectoryKind::Payee].into_iter().flat_map(plan_kind).collect()
+}
+
 impl Banks {
-    /// Returns all notes of `bucket`, which has only registrations and deposits.
-    pub async fn fetch_public_keys(&self, bucket: GetBucket) -> Result<Directory> {
-        self.run_lookups(vec![Lookup { bucket, slot_bits: 0, keys: None }]).await
+    /// Returns the keys and the ascending positions of all notes of `bucket`, which has only registrations and deposits.
+    pub async fn fetch_public_keys(&self, bucket: GetBucket) -> Result<Vec<(BucketKey, u64)>> {
+        let (layout, mut keys) = (DirectoryLayout::for_public_notes(bucket.positions.clone()), Vec::new());
+        let lookup = Lookup { layout, content: Content::Bucket(bucket) };
+        self.run_lookups(vec![lookup], |_, key, position| keys.push((key.to_bucket_key(), position))).await?;
+        Ok(keys)
     }
 
     /// Looks for each key of `starts` from its position, which banks may learn, in at most `max_directory_count`
-    /// directories below `note_count`. Returns the notes, which can include earlier ones, and the end of the search.
+    /// directories below `note_count`. Returns the matches in order of position, which can include earlier ones, and
+    /// the end of the search.
     pub async fn look_up_keys(
         &self,
-        starts: &BTreeMap<BucketKey, u64>,
+        starts: &BTreeMap<LookupKey, u64>,
         note_count: u64,
         max_directory_count: usize,
-    ) -> Result<(Directory, u64)> {
+    ) -> Result<(Vec<KeyMatch>, u64)> {
         let first_start = starts.values().copied().fold(note_count, u64::min);
-        let directories = list_directories(first_start..note_count).take(max_directory_count);
-        let lookups: Vec<_> = directories.map(|directory| Lookup::for_directory(directory, starts)).collect();
-        let end = lookups.last().map_or(note_count, |lookup| lookup.bucket.positions.end);
-        Ok((self.run_lookups(lookups).await?, end))
+        let directories: Vec<_> = list_directories(first_start..note_count).take(max_directory_count).collect();
+        // A shop has many requests, and each check of an entry against one takes a hash.
+        let (mut keys_by_slot, mut matches) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        for &key in starts.keys() {
+            keys_by_slot.entry((key.get_kind(), key.get_slot_index(MAX_SLOT_BITS))).or_default().push(key);
+        }
+        let check_entry = |kind, directory_key: DirectoryKey, position| {
+            let keys = keys_by_slot.get(&(kind, directory_key.get_slot_index(MAX_SLOT_BITS))).into_iter().flatten();
+            matches.extend(keys.filter_map(|key| key.match_entry(directory_key, position)));
+        };
+        self.run_lookups(plan_lookups(&directories, starts), check_entry).await?;
+        Ok((matches.into_iter().collect(), directories.last().map_or(note_count, |directory| directory.end)))
     }
 
-    async fn run_lookups(&self, mut lookups: Vec<Lookup>) -> Result<Directory> {
-        let mut matches = BTreeSet::new();
+    /// Calls `visit_entry` with each key and position in the rows of `lookups`.
+    async fn run_lookups(
+        &self,
+        mut lookups: Vec<Lookup>,
+        mut visit_entry: impl FnMut(DirectoryKind, DirectoryKey, u64),
+    ) -> Result<()> {
         loop {
-            lookups.retain(|lookup| !lookup.bucket.positions.is_empty());
+            lookups.retain(|lookup| !lookup.layout.positions.is_empty());
             if lookups.is_empty() {
-                return Ok(matches.into_iter().map(|(position, key)| (key, position)).collect());
+                return Ok(());
             }
             let mut parts = Vec::new();
             for (index, lookup) in lookups.iter().enumerate() {
@@ -106,10 +130,10 @@ impl Banks {
                 parts.extend(selections.map(|(part_index, selection)| (part_index, (index, selection))));
             }
             // Adjacent selections of the same rows need one set of shares.
-            parts.sort_by_key(|&(part_index, _)| part_index);
+            parts.sort_by_key(|&(part_index, (index, _))| (lookups[index].layout.kind, part_index));
             let (lookup_indexes, selections): (Vec<_>, Vec<_>) = parts.into_iter().map(|(_, part)| part).unzip();
             let decode = |index: usize, Rows { rows, .. }| {
-                let layout = lookups[lookup_indexes[index]].get_layout();
+                let layout = &lookups[lookup_indexes[index]].layout;
                 let decode_row = |(row, &slot_index): (&Vec<u8>, &usize)| {
                     let row = layout.decode_row(slot_index, row).filter(|&(_, end)| end > layout.positions.start);
                     row.ok_or_else(|| reject_response("the directory is empty"))
@@ -117,12 +141,10 @@ impl Banks {
                 rows.iter().zip(&selections[index].row_indexes).map(decode_row).collect::<Result<Vec<_>, _>>()
             };
             for (rows, &index) in self.read_tables(&selections, decode).await?.into_iter().zip(&lookup_indexes) {
-                let Lookup { bucket, keys, .. } = &mut lookups[index];
-                for (notes, end) in rows {
-                    let selected =
-                        notes.into_iter().filter(|(key, _)| keys.as_ref().is_none_or(|keys| keys.contains(key)));
-                    matches.extend(selected.map(|(key, position)| (position, key)));
-                    bucket.positions.start = end;
+                let layout = &mut lookups[index].layout;
+                for (entries, end) in rows {
+                    entries.into_iter().for_each(|(key, position)| visit_entry(layout.kind, key, position));
+                    layout.positions.start = end;
                 }
             }
         }
@@ -133,7 +155,9 @@ impl Banks {
 mod tests {
     use super::super::split_selections;
     use super::*;
+    use crate::RequestTag;
     use proptest::prelude::*;
+    use septet_ledger::view::NullifierPrefix;
 
     proptest! {
         #[test]
@@ -145,11 +169,13 @@ mod tests {
         }
 
         #[test]
-        fn names_the_same_tables_for_any_keys(keys: [u32; 3], other_keys: [u32; 4], note_count in 1u64..1 << 27) {
-            let list_tables = |keys: &[u32]| {
-                let starts = (0..).zip(keys).map(|(index, key)| (BucketKey(key << 2 | index), 0)).collect();
-                let lookups = list_directories(0..note_count).map(|directory| Lookup::for_directory(directory, &starts));
-                let selections: Vec<_> = lookups.flat_map(|lookup| lookup.select_rows()).collect();
+        fn names_the_same_tables_for_any_keys(keys: [[u8; 12]; 3], other_keys: [[u8; 12]; 4], note_count in 1u64..1 << 27) {
+            let list_tables = |secrets: &[[u8; 12]]| {
+                let requests = secrets.iter().map(|secret| LookupKey::Request(RequestTag::from_secret(secret)));
+                let change = secrets.iter().map(|secret| LookupKey::Change(NullifierPrefix(secret.as_chunks().0[0])));
+                let starts = requests.chain(change).map(|key| (key, 0)).collect();
+                let lookups = plan_lookups(&Vec::from_iter(list_directories(0..note_count)), &starts);
+                let selections: Vec<_> = lookups.iter().flat_map(Lookup::select_rows).collect();
                 let [request, ..] = split_selections(&selections);
                 request.tables.into_iter().map(|read| (read.table, read.shares.len())).collect::<Vec<_>>()
             };

@@ -5,6 +5,7 @@ mod change;
 mod cohort;
 mod context;
 mod keys;
+mod lookup_key;
 mod notes;
 mod status;
 
@@ -12,7 +13,8 @@ pub use change::Change;
 pub(crate) use change::is_busy;
 pub use cohort::Cohort;
 pub use context::{Context, ContextQuery};
-pub use keys::{Directory, round_start};
+pub use keys::round_start;
+pub use lookup_key::{KeyMatch, LookupKey};
 pub use notes::Notes;
 pub use status::{StatusQuery, StatusUpdate};
 
@@ -21,8 +23,8 @@ use crate::{Banks, Result};
 use borsh::BorshDeserialize;
 use septet_api::ClientError;
 use septet_api::reads::{
-    ContextAnswer, MAX_REQUEST_BYTES, MAX_SHARES, MAX_TABLES, ReadRequest, ReadResponse, SHARE_COUNT, Table,
-    TableAnswer, TableRead, combine_results, split_selection, verify_row,
+    ContextAnswer, DirectoryLayout, MAX_REQUEST_BYTES, MAX_SHARES, MAX_TABLES, ReadRequest, ReadResponse, SHARE_COUNT,
+    Table, TableAnswer, TableRead, combine_results, split_selection, verify_row,
 };
 use septet_crypto::{FieldElement, FreezeExcerpt};
 use septet_ledger::{Height, view::GetFreezeExcerpt};
@@ -69,10 +71,12 @@ impl Selection {
     /// Returns whether the shares of `previous` serve this selection too. Banks see that, so it must not depend on the
     /// rows: it holds for directories in which the wallet looks up the same keys.
     fn repeats_shares(&self, previous: Option<&Self>) -> bool {
-        let is_directory = |selection: &Self| matches!(selection.table, Table::Keys { slot_bits: 1.., .. });
+        let get_kind = |selection: &Self| match selection.table {
+            Table::Directory(DirectoryLayout { kind, slot_bits: 1.., .. }) => Some(kind),
+            _ => None,
+        };
         previous.is_some_and(|previous| {
-            is_directory(self)
-                && is_directory(previous)
+            get_kind(self).is_some_and(|kind| get_kind(previous) == Some(kind))
                 && (self.row_count, &self.row_indexes) == (previous.row_count, &previous.row_indexes)
         })
     }

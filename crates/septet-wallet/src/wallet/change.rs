@@ -39,7 +39,7 @@ impl Wallet {
             time_ms: payment.certificate.entry.time_ms,
             output: payment.body.outputs[index],
         });
-        self.account.apply_tagged_entry(Watch::Change(input_position), &change, &escrow_key);
+        self.account.apply_change_entry(input_position, &change, &escrow_key);
         if self.state.expected_positions.contains(&output.position) {
             self.account.apply_expected_entries(&[output]);
         }

@@ -1,10 +1,8 @@
 //! Which tags a wallet looks up, and from which positions.
 
-use crate::reads::{Directory, round_start};
+use crate::reads::{KeyMatch, LookupKey, round_start};
 use crate::state::{State, Watch};
 use septet_api::reads::{MAX_TABLES, WINDOW_SIZE, get_window};
-use septet_ledger::NoteTag;
-use septet_ledger::view::BucketKey;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -18,7 +16,7 @@ pub(super) enum Scope {
     PendingChange,
     /// Also the change tags of unspent notes, which show whether another copy of the wallet has spent them.
     AllChange,
-    /// The pending change, the requests, the account, and the other change tags if they cost little.
+    /// The requests, the account, and the change tags if they cost little.
     Sync,
     /// The account tag alone.
     Deposits,
@@ -27,13 +25,13 @@ pub(super) enum Scope {
 /// The next step of a lookup of payments' tags.
 #[derive(Default)]
 pub(super) struct Lookup {
-    pub watches: BTreeMap<NoteTag, Watch>,
+    pub watches: BTreeMap<LookupKey, Watch>,
     /// The watches whose lookup omits earlier positions, so that they must not advance.
     partial_watches: BTreeSet<Watch>,
     /// For each key, the first position at which a note is new.
-    pub exact_starts: BTreeMap<BucketKey, u64>,
+    pub exact_starts: BTreeMap<LookupKey, u64>,
     /// For each key, an earlier position that banks may learn.
-    pub rounded_starts: BTreeMap<BucketKey, u64>,
+    pub rounded_starts: BTreeMap<LookupKey, u64>,
     pub max_directory_count: usize,
 }
 
@@ -47,25 +45,23 @@ impl State {
         scope: Scope,
         note_count: u64,
         previous_end: Option<u64>,
-        derive_tag: impl Fn(Watch) -> NoteTag,
+        derive_key: impl Fn(Watch) -> Option<LookupKey>,
     ) -> Option<Lookup> {
         let (mut lookup, sync_start) = (Lookup::default(), self.synced_note_count);
         for (&watch, &watch_start) in &self.watches {
             let is_optional = self.is_optional(scope, watch);
             let start = if is_optional { previous_end.unwrap_or_default().max(sync_start) } else { watch_start };
             let is_too_costly = is_optional && note_count.saturating_sub(sync_start) > MAX_OPTIONAL_POSITIONS;
-            if start >= note_count || watch == Watch::Account || !self.is_in_scope(scope, watch) || is_too_costly {
+            if start >= note_count || !self.is_in_scope(scope, watch) || is_too_costly {
                 continue;
             }
+            let Some(key) = derive_key(watch) else { continue };
             lookup.partial_watches.extend((start > watch_start).then_some(watch));
             let rounded_start = self.round_watch_start(scope, start..note_count);
             let rounded_start = rounded_start.max(previous_end.filter(|&end| end <= start).unwrap_or_default());
-            let tag = derive_tag(watch);
-            lookup.watches.insert(tag, watch);
-            for (starts, start) in [(&mut lookup.exact_starts, start), (&mut lookup.rounded_starts, rounded_start)] {
-                let other_start = starts.entry(BucketKey::for_payment(&tag)).or_insert(start);
-                *other_start = start.min(*other_start);
-            }
+            lookup.watches.insert(key, watch);
+            lookup.exact_starts.insert(key, start);
+            lookup.rounded_starts.insert(key, rounded_start);
         }
         // The next payment that a restore finds is usually near the previous one.
         let first_start = *lookup.exact_starts.values().min()?;
@@ -73,25 +69,28 @@ impl State {
         Some(Lookup { max_directory_count: if is_near { 1 } else { MAX_TABLES }, ..lookup })
     }
 
-    /// Removes the `matches` of `lookup` that the wallet reads next, and returns their positions.
+    /// Removes the `matches` of `lookup` that the wallet reads next, and returns them.
     ///
-    /// They are in at most [`MAX_TABLES`] windows, so that an interruption loses little. One output has a true change
-    /// tag, so the wallet reads no later one. A bank could otherwise recognize the wallet by copies of that tag.
-    pub(super) fn take_next_positions(&self, lookup: &Lookup, matches: &mut Directory, note_count: u64) -> Vec<u64> {
-        // The keys of the remaining watches, each with whether several outputs can be true.
-        let mut keys = BTreeMap::new();
-        for (tag, watch) in lookup.watches.iter().filter(|(_, watch)| self.watches.contains_key(watch)) {
-            *keys.entry(BucketKey::for_payment(tag)).or_insert(false) |= matches!(watch, Watch::Request(_));
-        }
-        matches.retain(|(key, _)| keys.contains_key(key));
-        let (mut window_starts, mut taken_keys) = (BTreeSet::new(), BTreeSet::new());
-        let next_matches = matches.extract_if(.., |&mut (key, position)| {
-            (taken_keys.insert(key) || keys[&key]) && {
+    /// They are in at most [`MAX_TABLES`] windows, so that an interruption loses little. Given time, a bank can find
+    /// another nullifier with a payment's prefix, so the wallet reads no match that repeats the prefix of a true one.
+    pub(super) fn take_next_matches(
+        &self,
+        lookup: &Lookup,
+        matches: &mut Vec<KeyMatch>,
+        note_count: u64,
+    ) -> Vec<KeyMatch> {
+        matches.retain(|KeyMatch { key, nullifier_prefix, .. }| match lookup.watches[key] {
+            Watch::Request(index) => !self.request_payments.contains(&(index, *nullifier_prefix)),
+            watch => self.watches.contains_key(&watch),
+        });
+        let (mut window_starts, mut taken_payments) = (BTreeSet::new(), BTreeSet::new());
+        let next_matches = matches.extract_if(.., |&mut KeyMatch { position, key, nullifier_prefix }| {
+            taken_payments.insert((key, nullifier_prefix)) && {
                 window_starts.insert(get_window(position, note_count).start);
                 window_starts.len() <= MAX_TABLES
             }
         });
-        next_matches.map(|(_, position)| position).collect()
+        next_matches.collect()
     }
 
     /// Records that the notes of `lookup` before position `end` are applied.
@@ -124,9 +123,8 @@ impl State {
     }
 
     fn is_optional(&self, scope: Scope, watch: Watch) -> bool {
-        let Watch::Change(position) = watch else { return false };
         let may_have_foreign_payment = self.synced_time_ms.unwrap_or_default() < self.foreign_payment_deadline_ms;
-        !(self.is_restoring || scope == Scope::AllChange || may_have_foreign_payment || self.is_pending_input(position))
+        matches!((scope, watch), (Scope::Sync, Watch::Change(_))) && !self.is_restoring && !may_have_foreign_payment
     }
 
     fn is_pending_input(&self, position: u64) -> bool {
@@ -140,28 +138,40 @@ mod tests {
     use proptest::prelude::*;
     use septet_api::reads::list_directories;
 
-    fn derive_tag(watch: Watch) -> NoteTag {
+    use crate::RequestTag;
+    use septet_ledger::view::NullifierPrefix;
+
+    const PREFIX: NullifierPrefix = NullifierPrefix([u8::MAX; 5]);
+
+    fn derive_key(watch: Watch) -> Option<LookupKey> {
         match watch {
-            Watch::Request(index) => NoteTag([index as u8 + 1; 16]),
-            _ => NoteTag([u8::MAX; 16]),
+            Watch::Request(index) => Some(LookupKey::Request(RequestTag::from_secret(&[index as u8; 12]))),
+            _ => Some(LookupKey::Change(PREFIX)),
         }
     }
 
     #[test]
-    fn reads_few_windows_at_once_and_no_copy_of_a_found_change_tag() {
+    fn reads_few_windows_at_once_and_no_copy_of_a_found_payment() {
         let (note_count, watches) = (100 * WINDOW_SIZE, [Watch::Request(0), Watch::Change(0)]);
-        let mut state = State { watches: watches.map(|watch| (watch, 0)).into(), ..State::default() };
-        let lookup = state.plan_lookup(Scope::AllChange, note_count, None, derive_tag).unwrap();
-        let [request_key, change_key] = watches.map(|watch| BucketKey::for_payment(&derive_tag(watch)));
-        let mut matches = vec![(change_key, 5), (change_key, 9), (change_key, 50_000)];
-        assert_eq!(state.take_next_positions(&lookup, &mut matches, note_count), [5]);
-        assert_eq!(state.take_next_positions(&lookup, &mut matches, note_count), [9]);
+        let mut state =
+            State { watches: watches.map(|watch| (watch, 0)).into(), is_restoring: true, ..State::default() };
+        let lookup = state.plan_lookup(Scope::Sync, note_count, None, derive_key).unwrap();
+        let keys = watches.map(|watch| derive_key(watch).unwrap());
+        let create_matches = |position| keys.map(|key| KeyMatch { position, key, nullifier_prefix: PREFIX });
+        let mut matches = [5, 9, 50_000].map(create_matches).concat();
+        assert_eq!(state.take_next_matches(&lookup, &mut matches, note_count), create_matches(5));
+        assert_eq!(state.take_next_matches(&lookup, &mut matches, note_count), create_matches(9));
         state.watches.remove(&Watch::Change(0));
-        assert!(state.take_next_positions(&lookup, &mut matches, note_count).is_empty());
+        state.request_payments.insert((0, PREFIX));
+        assert_eq!(state.take_next_matches(&lookup, &mut matches, note_count), []);
 
-        let lookup = state.plan_lookup(Scope::Sync, note_count, None, derive_tag).unwrap();
-        let mut matches = (0..20).map(|index| (request_key, index * WINDOW_SIZE / 2)).collect();
-        let counts = [(); 3].map(|()| state.take_next_positions(&lookup, &mut matches, note_count).len());
+        let create_match = |index| KeyMatch {
+            position: u64::from(index) * WINDOW_SIZE / 2,
+            key: keys[0],
+            nullifier_prefix: NullifierPrefix([index; 5]),
+        };
+        let mut matches = (0..20).map(create_match).collect();
+        let counts = [(); 3].map(|()| state.take_next_matches(&lookup, &mut matches, note_count).len());
         assert_eq!(counts, [16, 4, 0]);
     }
 
@@ -177,7 +187,7 @@ mod tests {
             let synced_note_count = *watches.values().min().unwrap();
             let mut state = State { watches, synced_note_count, is_restoring, ..State::default() };
             let (mut previous_end, mut searched_starts) = (None, BTreeSet::new());
-            while let Some(lookup) = state.plan_lookup(Scope::Sync, note_count, previous_end, derive_tag) {
+            while let Some(lookup) = state.plan_lookup(Scope::Sync, note_count, previous_end, derive_key) {
                 let start = *lookup.rounded_starts.values().min().unwrap();
                 for directory in list_directories(start..note_count).take(lookup.max_directory_count) {
                     prop_assert!(searched_starts.insert(directory.start), "{:?} is searched again", directory);

@@ -6,8 +6,8 @@ use super::{SyncOptions, Wallet};
 use crate::keys::Keys;
 use crate::note_encryption::decrypt_note;
 use crate::{
-    Destination, Event, HistoryEntry, Instruction, MAX_REQUEST_LIFETIME, Memo, PaymentRequest, Receipt, Result,
-    Transfer, WalletError,
+    Destination, Event, HistoryEntry, Instruction, MAX_REQUEST_LIFETIME, Memo, PaymentRequest, Receipt, RequestTag,
+    Result, Transfer, WalletError,
 };
 use septet_crypto::Amount;
 use septet_ledger::PaymentReference;
@@ -88,7 +88,7 @@ impl Wallet {
             (Keys::derive(&self.identity.seed, self.identity.home_bank), request.amount.unwrap_or(Amount(1)));
         Ok(async move {
             let open_output = |output: &_| decrypt_note(&keys, output).filter(|(note, _)| note.amount >= min_amount);
-            let (payment, (note, memo)) = banks.wait_for_tag(tag, open_output).await;
+            let (payment, (note, memo)) = banks.wait_for_tag(RequestTag(tag), open_output).await;
             let entry = payment.certificate.entry;
             HistoryEntry {
                 reference: entry.to_reference(),

@@ -3,7 +3,7 @@
 use super::Wallet;
 use super::lookup::{Lookup, Scope};
 use crate::banks::is_outdated;
-use crate::reads::{Directory, round_start};
+use crate::reads::{KeyMatch, round_start};
 use crate::state::{PAGE_SIZE, SCANNED_PREFIX_LENGTH, Watch};
 use crate::{HistoryEntry, Result, Transfer};
 use septet_api::reads::{MAX_PUBLIC_ROWS, WINDOW_SIZE, get_window};
@@ -78,6 +78,11 @@ impl Wallet {
 
     /// Looks up all tags, and scans as far as `options` allows.
     pub(super) async fn update_notes(&mut self, options: SyncOptions) -> Result<()> {
+        // Few syncs look for change, and banks know which payments ended without reading theirs.
+        if !self.state.pending.is_empty() && !self.state.is_restoring {
+            self.find_outputs(Scope::PendingChange).await?;
+            self.sync_banks = self.sync_banks.isolate_connections();
+        }
         let anchor = self.find_outputs(Scope::Sync).await?;
         self.scan_outputs(anchor.note_count, options).await?;
         self.complete_paths(&anchor).await
@@ -105,10 +110,10 @@ impl Wallet {
         let (mut completed, mut last_save, mut previous_end) = (0, Instant::now(), None);
         loop {
             if self.state.is_in_scope(scope, Watch::Account) {
-                self.find_public_notes(&horizon.anchor, &escrow_key, &mut last_save).await?;
+                self.find_public_notes(&horizon.anchor, &mut last_save).await?;
             }
-            let (note_count, derive_tag) = (horizon.anchor.note_count, |watch| self.derive_tag(watch));
-            let Some(lookup) = self.state.plan_lookup(scope, note_count, previous_end, derive_tag) else { break };
+            let (note_count, derive_key) = (horizon.anchor.note_count, |watch| self.derive_lookup_key(watch));
+            let Some(lookup) = self.state.plan_lookup(scope, note_count, previous_end, derive_key) else { break };
             previous_end = Some(self.apply_lookup(&lookup, &horizon.anchor, &escrow_key, &mut last_save).await?);
             self.save_periodically(&mut last_save)?;
             completed += 1;
@@ -138,16 +143,11 @@ impl Wallet {
     }
 
     /// Finds the registration and the deposits, with the same requests as every other account of the cohort.
-    async fn find_public_notes(
-        &mut self,
-        anchor: &Anchor,
-        escrow_key: &EscrowPoint,
-        last_save: &mut Instant,
-    ) -> Result<()> {
+    async fn find_public_notes(&mut self, anchor: &Anchor, last_save: &mut Instant) -> Result<()> {
         let Some(&start) = self.state.watches.get(&Watch::Account).filter(|&&start| start < anchor.note_count) else {
             return Ok(());
         };
-        let tag = self.derive_tag(Watch::Account);
+        let tag = self.derive_account_tag();
         self.account.state.cohort.update_size(&self.sync_banks, anchor.note_count).await?;
         let bucket = self.state.cohort.select_bucket(&tag, start..anchor.note_count);
         let directory = self.sync_banks.fetch_public_keys(bucket.clone()).await?;
@@ -156,7 +156,7 @@ impl Wallet {
             let notes = self.sync_banks.fetch_public_notes(anchor, &self.state.paths.tree, &bucket, page, key).await?;
             self.account.state.paths.tree.merge_nodes(notes.nodes);
             for entry in notes.entries.iter().filter(|entry| entry.output.tag == tag) {
-                self.account.apply_tagged_entry(Watch::Account, entry, escrow_key);
+                self.account.apply_public_entry(entry);
             }
             self.account.state.watches.insert(Watch::Account, start.max(page[page.len() - 1].1 + 1));
             self.save_periodically(last_save)?;
@@ -174,21 +174,25 @@ impl Wallet {
         last_save: &mut Instant,
     ) -> Result<u64> {
         let Lookup { rounded_starts, max_directory_count, .. } = lookup;
-        let (directory, end) =
+        let (mut matches, end) =
             self.sync_banks.look_up_keys(rounded_starts, anchor.note_count, *max_directory_count).await?;
-        let mut matches: Directory =
-            directory.into_iter().filter(|(key, position)| *position >= lookup.exact_starts[key]).collect();
-        while let positions = self.state.take_next_positions(lookup, &mut matches, anchor.note_count)
-            && !positions.is_empty()
+        matches.retain(|key_match| key_match.position >= lookup.exact_starts[&key_match.key]);
+        while let next_matches = self.state.take_next_matches(lookup, &mut matches, anchor.note_count)
+            && !next_matches.is_empty()
         {
-            for entry in self.fetch_matches(anchor, lookup, positions).await? {
-                let watch = lookup.watches.get(&entry.output.tag);
-                if let Some(&watch) = watch.filter(|watch| self.state.watches.contains_key(watch)) {
-                    self.account.apply_tagged_entry(watch, &entry, escrow_key);
+            let positions = next_matches.iter().map(|key_match| key_match.position).collect();
+            let entries = self.fetch_matches(anchor, lookup, positions).await?;
+            for KeyMatch { position, key, nullifier_prefix } in next_matches {
+                let Ok(entry_index) = entries.binary_search_by_key(&position, |entry| entry.position) else { continue };
+                let entry = &entries[entry_index];
+                match lookup.watches[&key] {
+                    Watch::Account => unreachable!("the account has no lookup key"),
+                    Watch::Request(index) => self.account.apply_request_entry(index, nullifier_prefix, entry),
+                    Watch::Change(input_position) => self.account.apply_change_entry(input_position, entry, escrow_key),
                 }
             }
-            if let Some(&(_, next_position)) = matches.first() {
-                self.account.state.advance_watches(lookup, next_position);
+            if let Some(next_match) = matches.first() {
+                self.account.state.advance_watches(lookup, next_match.position);
                 self.save_periodically(last_save)?;
             }
         }

@@ -5,7 +5,9 @@ use crate::gateway::{Behavior, Exchange};
 use crate::network::{HOME_BANK, Network, read_metric};
 use crate::user::{User, select_after};
 use septet_api::endpoint::{PAYMENTS, PROVING_KEY, STATUS};
-use septet_api::reads::{ContextAnswer, ContextContent, ContextRead, ReadRequest, Share, Table, TableRead};
+use septet_api::reads::{
+    ContextAnswer, ContextContent, ContextRead, DirectoryKind, DirectoryLayout, ReadRequest, Share, Table, TableRead,
+};
 use septet_api::{ErrorCode, encode_response};
 use septet_crypto::{AccountId, Amount, BankId, SpendingKey};
 use septet_ledger::view::{GetBucket, LedgerStatus};
@@ -214,13 +216,13 @@ async fn answers_or_refuses_any_read() {
     let values = [0, 1, 255, 256, 16_000, 16_001, 16_383, 16_384, note_count - 1, note_count];
     let draw_value = || values[rand::random_range(0..values.len())];
     let (client, mut answer_count) = (&network.clients[0], 0);
-    for index in 0..1_500 {
+    for index in 0..1_800 {
         let positions = draw_value()..draw_value();
         let (prefix, prefix_bits) =
             [(0, 0), (0, 8), (1, 9), (u32::MAX, 32), (7, 1), (0, 200)][rand::random_range(0..6)];
         let bucket = GetBucket { prefix, prefix_bits, positions: positions.clone() };
-        let table = match index % 5 {
-            0 => Table::Keys { bucket, slot_bits: rand::random_range(0..14) },
+        let table = match index % 6 {
+            0 => Table::Keys(bucket),
             1 => Table::Notes { bucket, note_count: draw_value() },
             2 => Table::Outputs { positions },
             3 => Table::Change {
@@ -228,6 +230,11 @@ async fn answers_or_refuses_any_read() {
                 since_note_count: draw_value(),
                 awaits_subtree: false,
             },
+            4 => Table::Directory(DirectoryLayout {
+                kind: [DirectoryKind::Change, DirectoryKind::Payee, DirectoryKind::Public][rand::random_range(0..3)],
+                positions,
+                slot_bits: rand::random_range(0..14),
+            }),
             _ => Table::FreezeUpdate { since_version: rand::random(), known_root: None },
         };
         let share =

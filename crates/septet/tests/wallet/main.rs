@@ -5,6 +5,7 @@ mod commands;
 mod committees;
 #[path = "../common/mod.rs"]
 mod common;
+mod copied_tags;
 mod faults;
 mod gateway;
 mod network;

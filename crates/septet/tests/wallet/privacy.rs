@@ -267,7 +267,8 @@ async fn isolates_requests_through_socks5_proxy() {
     let exchanges = run_through_proxy(&["pay", "--batch", "batch.csv", "--id", "1", "--receipts", "."]).await;
     let mut uses_by_username = BTreeMap::<_, BTreeSet<_>>::new();
     for (username, exchange) in &exchanges {
-        let is_lookup = exchange.list_tables().iter().any(|table| matches!(table, Table::Keys { .. }));
+        let is_lookup =
+            exchange.list_tables().iter().any(|table| matches!(table, Table::Keys(_) | Table::Directory(_)));
         let purpose = if exchange.is_submission() { Some(exchange.body.to_vec()) } else { is_lookup.then(Vec::new) };
         uses_by_username.entry(username).or_default().extend(purpose);
         assert!(exchange.is_submission() || exchange.to_reads().is_some(), "{} names a payment", exchange.path);

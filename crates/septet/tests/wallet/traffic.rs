@@ -8,8 +8,8 @@ use futures::{StreamExt, stream};
 use septet_bench::simulator::{PaymentDrafter, Roots, SIMULATOR};
 use septet_console::ConsoleClient;
 use septet_console::model::{OfficerRole, RegistrationRequest};
-use septet_crypto::{AccountId, Amount, BankId, EscrowPlaintext, Hasher, Note, SpendingKey};
-use septet_ledger::{NoteCiphertext, OutputNote, Payment};
+use septet_crypto::{AccountId, Amount, BankId, EscrowPlaintext, Hasher, Note, Nullifier, SpendingKey};
+use septet_ledger::{NoteCiphertext, NoteTag, OutputNote, Payment, PaymentBody};
 use septet_proof::{Proof, PublicInputs};
 use septet_wallet::{Memo, PaymentRequest};
 use std::time::Duration;
@@ -30,16 +30,38 @@ pub fn create_output(request: &PaymentRequest, amount: u64, claimed_amount: u64)
     OutputNote { commitment: note.commit(), tag: request.tag, ciphertext }
 }
 
+/// Returns the tag with which the payment of `nullifier` pays the request with `tag`. Any other tag stays unchanged.
+pub fn derive_payment_tag(tag: NoteTag, nullifier: &Nullifier) -> NoteTag {
+    if !tag.0.ends_with(&[0, 0, 0, 2]) {
+        return tag;
+    }
+    let authenticator =
+        Hasher::new("septet/tag-authenticator/v1").update(&tag.0).update(&nullifier.0.as_bytes()[..5]).finalize();
+    let request_id = Hasher::new("septet/request-id/v1").update(&tag.0).finalize();
+    NoteTag([&authenticator.0[..3], &tag.0[3..5], &request_id.0[5..16]].concat().try_into().unwrap())
+}
+
+pub fn set_output(body: &mut PaymentBody, output: &Option<OutputNote>) {
+    if let Some(output) = output {
+        body.outputs[1] = OutputNote { tag: derive_payment_tag(output.tag, &body.nullifiers[0]), ..*output };
+    }
+}
+
 impl Network {
     /// Commits one payment for each of `outputs`. `None` pays an unrelated account.
     pub async fn commit_outputs(&self, outputs: &[Option<OutputNote>]) {
+        self.commit_payments(outputs, set_output).await;
+    }
+
+    /// Commits one payment for each of `items`, after `edit_body` has changed it.
+    pub async fn commit_payments<T>(&self, items: &[T], edit_body: impl Fn(&mut PaymentBody, &T)) {
         let status = self.get_status().await;
         let (checkpoint, escrow_key) = (status.certified_checkpoint.checkpoint, status.parameters.escrow_key.unwrap());
         let (drafter, roots) = (
             PaymentDrafter::new(checkpoint.ledger_id, escrow_key),
             Roots { anchor: checkpoint.anchor, freeze_root: checkpoint.freeze_root },
         );
-        let payments = outputs.chunks(256).flat_map(|outputs| simulate_payments(&drafter, roots, outputs));
+        let payments = items.chunks(256).flat_map(|items| simulate_payments(&drafter, roots, items, &edit_body));
         let submissions = stream::iter(payments.zip(self.clients.iter().cycle()));
         submissions
             .for_each_concurrent(256, |(payment, client)| {
@@ -88,15 +110,21 @@ pub fn simulate_proof(inputs: PublicInputs) -> Proof {
         [0]
 }
 
-pub fn simulate_payments(drafter: &PaymentDrafter, roots: Roots, outputs: &[Option<OutputNote>]) -> Vec<Payment> {
+pub fn simulate_payments<T>(
+    drafter: &PaymentDrafter,
+    roots: Roots,
+    items: &[T],
+    edit_body: impl Fn(&mut PaymentBody, &T),
+) -> Vec<Payment> {
     let plaintext = EscrowPlaintext { sender: AccountId(1.into()), recipient: AccountId(2.into()), amount: Amount(3) };
-    let drafts = drafter.draft_payments(&vec![plaintext; outputs.len()], &mut rand::rng());
+    let drafts = drafter.draft_payments(&vec![plaintext; items.len()], &mut rand::rng());
     let mut payments = drafter.complete_drafts(drafts.iter().map(|draft| (draft, roots)));
-    for (Payment { body, proof }, output) in payments.iter_mut().zip(outputs) {
-        let Some(output) = output else { continue };
-        body.outputs[1] = *output;
-        let inputs = body.to_public_inputs(body.compute_hash(), drafter.escrow_key);
-        *proof = simulate_proof(inputs);
+    for (Payment { body, proof }, item) in payments.iter_mut().zip(items) {
+        let proved_body = body.clone();
+        edit_body(body, item);
+        if *body != proved_body {
+            *proof = simulate_proof(body.to_public_inputs(body.compute_hash(), drafter.escrow_key));
+        }
     }
     payments
 }

@@ -9,7 +9,7 @@ use septet_api::{
     ApiError,
     reads::{DirectoryBuilder, DirectoryLayout, RowTable, Share, TableAnswer},
 };
-use septet_ledger::view::{GetBucket, GetBucketKeys};
+use septet_ledger::view::{GetBucket, GetBucketKeys, GetPaymentKeys, MAX_PAYMENT_KEY_POSITIONS};
 use septet_link::Environment;
 use tokio::sync::{OnceCell, Semaphore};
 
@@ -96,14 +96,12 @@ impl Directories {
 }
 
 impl<E: Environment> Worker<E> {
-    pub(super) async fn answer_keys(
+    pub(super) async fn answer_directory(
         &self,
-        bucket: GetBucket,
-        slot_bits: u8,
+        layout: DirectoryLayout,
         shares: Vec<Share>,
     ) -> Result<TableAnswer, ApiError> {
-        let layout = DirectoryLayout { positions: bucket.positions.clone(), slot_bits };
-        if bucket.prefix_bits == 0 && layout.positions.end - layout.positions.start >= MIN_LARGE_POSITIONS {
+        if layout.positions.end - layout.positions.start >= MIN_LARGE_POSITIONS {
             let table =
                 self.reads.directories.large.get_or_build(&layout, self.build_directory(layout.clone())).await?;
             let schedule_pass = || async {
@@ -113,15 +111,20 @@ impl<E: Environment> Worker<E> {
             return Ok(create_answer(&table.rows, table.compute_results(shares, schedule_pass).await));
         }
         let _permit = self.reads.sync_permits.acquire().await;
-        if bucket.prefix_bits == 0 {
-            let table =
-                self.reads.directories.small.get_or_build(&layout, self.build_directory(layout.clone())).await?;
-            return Ok(self.run_computation(move || compute_answer(&table.rows, &shares)).await);
-        }
-        let _permit = self.reads.scan_permits.acquire().await;
-        let (page, mut builder) = (self.answer_query(GetBucketKeys(bucket)).await?, DirectoryBuilder::new(layout));
+        let table = self.reads.directories.small.get_or_build(&layout, self.build_directory(layout.clone())).await?;
+        Ok(self.run_computation(move || compute_answer(&table.rows, &shares)).await)
+    }
+
+    pub(super) async fn answer_public_keys(
+        &self,
+        bucket: GetBucket,
+        shares: Vec<Share>,
+    ) -> Result<TableAnswer, ApiError> {
+        let _permits = (self.reads.sync_permits.acquire().await, self.reads.scan_permits.acquire().await);
+        let mut builder = DirectoryBuilder::new(DirectoryLayout::for_public_notes(bucket.positions.clone()));
+        let page = self.answer_query(GetBucketKeys(bucket)).await?;
         let compute = move || {
-            builder.insert_keys(page);
+            builder.insert_public_keys(page);
             compute_answer(&builder.build_table(), &shares)
         };
         Ok(self.run_computation(compute).await)
@@ -129,13 +132,14 @@ impl<E: Environment> Worker<E> {
 
     async fn build_directory(&self, layout: DirectoryLayout) -> Result<RowTable, ApiError> {
         let mut builder = self.run_computation(|| DirectoryBuilder::new(layout)).await;
-        while let Some(positions) = builder.get_missing_positions() {
-            let page = self.answer_query(GetBucketKeys(GetBucket { prefix: 0, prefix_bits: 0, positions })).await?;
-            let insert_keys = move || {
-                builder.insert_keys(page);
+        while let Some(missing) = builder.get_missing_positions() {
+            let end = missing.end.min(missing.start + MAX_PAYMENT_KEY_POSITIONS);
+            let payments = self.answer_query(GetPaymentKeys { positions: missing.start..end }).await?;
+            let insert_payments = move || {
+                builder.insert_payments(payments, end);
                 builder
             };
-            builder = self.run_computation(insert_keys).await;
+            builder = self.run_computation(insert_payments).await;
         }
         Ok(self.run_computation(|| builder.build_table()).await)
     }
@@ -155,7 +159,7 @@ mod tests {
                 build_count.set(build_count.get() + 1);
                 Ok(RowTable::from_rows([vec![0; 1_000]]))
             };
-            cache.get_or_build(&DirectoryLayout { positions: 0..end, slot_bits: 0 }, build).await.unwrap();
+            cache.get_or_build(&DirectoryLayout::for_public_notes(0..end), build).await.unwrap();
             assert_eq!(build_count.get(), expected_count, "directory 0..{end}");
         }
     }

@@ -4,7 +4,10 @@ use std::{ops::Range, sync::Arc};
 
 use septet_api::{
     ApiError, ErrorCode,
-    reads::{ChangeRow, MAX_PUBLIC_ROWS, RowChunk, RowTable, Share, Table, TableAnswer, TableRead, list_common_nodes},
+    reads::{
+        ChangeRow, DirectoryLayout, MAX_PUBLIC_ROWS, RowChunk, RowTable, Share, Table, TableAnswer, TableRead,
+        list_common_nodes,
+    },
 };
 use septet_crypto::{TILE_WIDTH, TileId, encode};
 use septet_ledger::{
@@ -29,9 +32,9 @@ pub(super) fn compute_answer(table: &RowTable, shares: &[Share]) -> TableAnswer 
 /// Returns whether the ledger at `checkpoint` holds all of `table`.
 fn is_certified(table: &Table, checkpoint: &Checkpoint) -> bool {
     match table {
-        Table::Keys { bucket: GetBucket { positions, .. }, .. } | Table::Outputs { positions } => {
-            positions.end <= checkpoint.note_count
-        }
+        Table::Keys(GetBucket { positions, .. })
+        | Table::Directory(DirectoryLayout { positions, .. })
+        | Table::Outputs { positions } => positions.end <= checkpoint.note_count,
         Table::Notes { note_count, .. } => *note_count <= checkpoint.note_count,
         Table::Change { sequence, .. } => sequence.0 < checkpoint.entry_count,
         Table::FreezeUpdate { .. } | Table::FreezeExcerpt(_) => true,
@@ -47,7 +50,8 @@ impl<E: Environment> Worker<E> {
         }
         let ReadService { payment_permits, sync_permits, .. } = &self.reads;
         let (_permit, row) = match table {
-            Table::Keys { bucket, slot_bits } => return self.answer_keys(bucket, slot_bits, shares).await,
+            Table::Keys(bucket) => return self.answer_public_keys(bucket, shares).await,
+            Table::Directory(layout) => return self.answer_directory(layout, shares).await,
             Table::Notes { bucket, note_count } => return self.answer_notes(bucket, note_count, shares).await,
             Table::Outputs { positions } => (sync_permits.acquire().await, self.load_outputs(positions).await?),
             Table::Change { sequence, since_note_count, awaits_subtree } => {

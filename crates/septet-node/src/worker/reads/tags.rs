@@ -102,9 +102,10 @@ impl TagService {
 }
 
 impl<E: Environment> Worker<E> {
-    /// Returns the recent operations that have an output with `tag`, or none after [`WAIT_TIMEOUT`].
+    /// Returns the recent operations that have an output with `tag`, whatever its authenticator, or none after
+    /// [`WAIT_TIMEOUT`].
     pub async fn wait_for_tag(&self, tag: NoteTag) -> Result<Vec<CommittedOperation>, ApiError> {
-        let service = &self.reads.tags;
+        let (service, tag) = (&self.reads.tags, tag.remove_authenticator());
         let _permit = service.waiter_permits.try_acquire().map_err(|_| ErrorCode::Overloaded)?;
         self.ledger.get_current_view().ok_or(ErrorCode::Unavailable)?;
         service.last_request_time_ms.update(|time_ms| *time_ms = Some(self.get_time_ms()));
@@ -129,7 +130,9 @@ impl<E: Environment> Worker<E> {
                 continue;
             };
             let mut recent = service.recent.lock();
-            entries.iter().for_each(|entry| recent.insert_output(entry.output.tag, entry.reference.sequence));
+            for entry in entries {
+                recent.insert_output(entry.output.tag.remove_authenticator(), entry.reference.sequence);
+            }
             next_position = end;
         }
     }

@@ -4,7 +4,7 @@ use super::Shop;
 use crate::common::retry_until_ok;
 use crate::network::Network;
 use crate::timing::format_percentiles;
-use crate::traffic::simulate_payments;
+use crate::traffic::{set_output, simulate_payments};
 use crate::user::User;
 use futures::{StreamExt as _, stream::FuturesUnordered};
 use septet_bench::simulator::{PaymentDrafter, Roots};
@@ -36,8 +36,9 @@ async fn measure_sales() {
         let output = shop.create_sale(index as usize).await;
         let issue_latency = scheduled_time.elapsed();
         let drafter = drafter.clone();
-        let payments =
-            tokio::task::spawn_blocking(move || simulate_payments(&drafter, roots, &[output])).await.unwrap();
+        let payments = tokio::task::spawn_blocking(move || simulate_payments(&drafter, roots, &[output], set_output))
+            .await
+            .unwrap();
         let submit_payment = async {
             sleep_until(scheduled_time + CUSTOMER_DELAY).await;
             let client = &network.clients[index as usize % network.clients.len()];

@@ -1,0 +1,50 @@
+//! What the store keeps of each note besides its entry, so that a search for tags reads no bodies.
+
+use crate::record_array::Record;
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_ledger::{
+    Operation, Sequence,
+    execution::{BlockResult, OperationSource},
+    view::{BucketKey, NullifierPrefix, PaymentKey, TagPrefix},
+};
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct NoteRecord {
+    pub tag_prefix: u32,
+    pub sequence: Sequence,
+    /// The two records of a payment each have half of the bytes that its [`PaymentKey`] needs besides `tag_prefix`.
+    key_bytes: [u8; 3],
+}
+
+impl Record for NoteRecord {
+    const SIZE: usize = 15;
+}
+
+impl NoteRecord {
+    pub fn list_for_block(result: &BlockResult) -> Vec<Self> {
+        let to_record = |(BucketKey(tag_prefix), sequence)| Self { tag_prefix, sequence, key_bytes: [0; 3] };
+        let mut records: Vec<_> = BucketKey::list_for_block(result).map(to_record).collect();
+        let first_position = result.checkpoint.note_count - records.len() as u64;
+        for entry in &result.entries {
+            if let OperationSource::Block(index) = entry.source
+                && let Operation::Payment(body) = &result.recorded_block.operations[index]
+            {
+                let PaymentKey { nullifier_prefix: NullifierPrefix([leading @ .., fourth, fifth]), tag_prefix } =
+                    body.into();
+                let offset = (entry.first_note_position - first_position) as usize;
+                records[offset].key_bytes = leading;
+                records[offset + 1].key_bytes = [fourth, fifth, tag_prefix.1];
+            }
+        }
+        records
+    }
+
+    /// Returns the key of the payment whose output 0 has this record, if `next` is that of its output 1.
+    pub fn to_payment_key(&self, next: &Self) -> Option<PaymentKey> {
+        let ([first, second, third], [fourth, fifth, tag_byte]) = (self.key_bytes, next.key_bytes);
+        (self.sequence == next.sequence).then_some(PaymentKey {
+            nullifier_prefix: NullifierPrefix([first, second, third, fourth, fifth]),
+            tag_prefix: TagPrefix(BucketKey(next.tag_prefix), tag_byte),
+        })
+    }
+}
