@@ -14,6 +14,7 @@ mod instruction;
 mod keys;
 mod migration;
 mod note_encryption;
+mod payment_delay;
 mod planner;
 pub mod reads;
 mod receipt;

@@ -24,8 +24,7 @@ pub(crate) fn upgrade_content(plaintext: &[u8]) -> io::Result<Zeroizing<Vec<u8>>
     <(PartialNoteTree, PreviousCohort)>::deserialize(&mut remainder)?;
     // Payments of that version did not all spend the oldest flagged note, so the next sync looks up every change tag.
     let foreign_payment_deadline_ms = synced_time_ms.unwrap_or_default() + 1;
-    let State { paths, cohort, parameters, min_payment_time_ms, request_payments, .. } = State::default();
-    let new_fields =
-        encode(&(paths, cohort, parameters, foreign_payment_deadline_ms, min_payment_time_ms, request_payments));
+    let State { paths, cohort, parameters, payment_delay, request_payments, .. } = State::default();
+    let new_fields = encode(&(paths, cohort, parameters, foreign_payment_deadline_ms, payment_delay, request_payments));
     Ok(Zeroizing::new([leading_bytes, &new_fields, remainder].concat()))
 }

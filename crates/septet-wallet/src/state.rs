@@ -2,6 +2,7 @@
 
 use crate::freeze::FreezeView;
 use crate::keys::Salt;
+use crate::payment_delay::PaymentDelay;
 use crate::reads::Cohort;
 use crate::{Instruction, Memo, PaymentId, Transfer};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -125,8 +126,7 @@ pub(crate) struct State {
     pub parameters: Option<PublicParameters>,
     /// The ledger time until which a payment that another copy of the wallet had started can commit.
     pub foreign_payment_deadline_ms: u64,
-    /// The local Unix time before which the wallet starts no payment, so that none closely follows a sync.
-    pub min_payment_time_ms: u64,
+    pub payment_delay: PaymentDelay,
     /// The payments of watched requests that the wallet has read, by request index. Any other with the prefix is a copy.
     pub request_payments: BTreeSet<(u32, NullifierPrefix)>,
     pub freeze_view: Option<FreezeView>,

@@ -9,15 +9,12 @@ use septet_api::reads::PathRow;
 use septet_crypto::{EscrowPoint, PartialNoteTree};
 use septet_ledger::view::LedgerStatus;
 use septet_ledger::{Anchor, CertifiedCheckpoint, Checkpoint};
-use std::ops::Range;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 /// Longest time for which a status supplies a payment's anchor. One that no other wallet still uses would mark it.
 const STATUS_LIFETIME: Duration = Duration::from_secs(1);
 /// How long a sync waits for an anchor over the newest notes, before it ends at the previous anchor.
 const ANCHOR_TIMEOUT: Duration = Duration::from_secs(4);
-/// The time from a sync to the next payment on a busy ledger. At 3,000 payments/s, 13,500 others start in this range.
-const PAYMENT_DELAYS_MS: Range<u64> = 500..5_000;
 
 /// The part of the ledger that one sync covers.
 #[derive(Clone, Copy)]
@@ -70,17 +67,27 @@ impl Wallet {
         Ok(Horizon { anchor, time_ms })
     }
 
-    /// Draws the earliest time of the next payment, if the ledger was busy up to `horizon`. Banks could otherwise link
-    /// that payment to the sync by its time, and a sync can closely follow a public deposit.
-    pub(super) fn delay_next_payment(&mut self, horizon: &Horizon) {
+    /// Records whether the ledger was busy up to `horizon`, which a sync has yet to record as its end.
+    pub(super) fn estimate_traffic(&mut self, horizon: &Horizon) {
         let previous_sync = self.state.synced_time_ms.map(|time_ms| (self.state.synced_note_count, time_ms));
         let newest_time_ms = self.list_history().next_back().map(|entry| entry.time_ms);
         let newest_note = self.state.notes.keys().next_back().copied().zip(newest_time_ms);
         let was_busy_since = |(note_count, time_ms)| {
             is_busy(horizon.anchor.note_count.saturating_sub(note_count), horizon.time_ms.saturating_sub(time_ms))
         };
-        if previous_sync.into_iter().chain(newest_note).any(was_busy_since) {
-            self.account.state.min_payment_time_ms = get_clock_time_ms() + rand::random_range(PAYMENT_DELAYS_MS);
+        self.account.state.payment_delay.is_ledger_busy =
+            previous_sync.into_iter().chain(newest_note).any(was_busy_since);
+    }
+
+    /// Call it after the last request of a sync or a download.
+    pub(super) fn delay_next_payment(&mut self) {
+        self.account.state.payment_delay.record_read(get_clock_time_ms());
+    }
+
+    /// Call it before a request that banks must not link to the previous reads by its time.
+    pub(super) async fn wait_after_reads(&mut self) {
+        if let Some(delay) = self.account.state.payment_delay.take_delay(get_clock_time_ms()) {
+            tokio::time::sleep(delay).await;
         }
     }
 
@@ -92,11 +99,7 @@ impl Wallet {
         let mut wait_start = None;
         loop {
             self.recover_missing_paths().await?;
-            let delay_ms =
-                std::mem::take(&mut self.account.state.min_payment_time_ms).saturating_sub(get_clock_time_ms());
-            if delay_ms > 0 {
-                tokio::time::sleep(Duration::from_millis(delay_ms.min(PAYMENT_DELAYS_MS.end))).await;
-            }
+            self.wait_after_reads().await;
             self.banks = self.banks.isolate_connections();
             self.sync_banks = self.banks.isolate_connections();
             let cached_key = self.read_proving_key();

@@ -237,19 +237,21 @@ impl Wallet {
     }
 
     /// Fetches a committed payment with a new certificate.
-    pub(super) async fn fetch_payment(&self, reference: PaymentReference) -> Result<SettledPayment> {
+    pub(super) async fn fetch_payment(&mut self, reference: PaymentReference) -> Result<SettledPayment> {
+        self.wait_after_reads().await;
+        let banks = &self.banks;
         let request = |client: ApiClient| async move {
             match client.send_query(&GetWalletOperation(reference.sequence)).await? {
                 Some(CommittedOperation { operation: Operation::Payment(body), certificate })
                     if certificate.entry.to_reference() == reference =>
                 {
-                    self.banks.learn_committees(&client, &certificate.certified_checkpoint).await?;
-                    certificate.verify_payment(&self.banks.get_current_committee(), &body).map_err(reject_response)?;
+                    banks.learn_committees(&client, &certificate.certified_checkpoint).await?;
+                    certificate.verify_payment(&banks.get_current_committee(), &body).map_err(reject_response)?;
                     Ok(SettledPayment { reference, body, certificate, was_already_paid: true })
                 }
                 _ => Err(reject_response("the entry is not the requested payment")),
             }
         };
-        self.banks.isolate_connections().request_verified(request).await
+        banks.isolate_connections().request_verified(request).await
     }
 }

@@ -100,7 +100,11 @@ impl Wallet {
         let hash = self.select_circuit()?.proving_key_hash;
         let key = match self.read_proving_key().await {
             Some(key) => key,
-            None => Arc::new(self.download_proving_key(&hash).await?),
+            None => {
+                let key = self.download_proving_key(&hash).await?;
+                self.delay_next_payment();
+                Arc::new(key)
+            }
         };
         if !self.is_current_key(&key) {
             return Err(WalletError::Proof("the certified proving key has another verifying key".to_owned()));

@@ -39,7 +39,7 @@ impl Wallet {
         if self.get_proving_key_hash().is_some() {
             self.load_proving_key().await?;
         }
-        Ok(())
+        self.save_state()
     }
 
     /// Creates a request that can be paid for `lifetime`, while the wallet is offline.
@@ -139,11 +139,14 @@ impl Wallet {
         let (checkpoint, reference) =
             (&receipt.certificate.certified_checkpoint.checkpoint, receipt.certificate.entry.to_reference());
         self.account.state.height = self.state.height.max(checkpoint.height);
-        let (anchor, position) = (self.start_sync().await?.anchor, receipt.position);
+        let horizon = self.start_sync().await?;
+        let (anchor, position) = (horizon.anchor, receipt.position);
         if position < checkpoint.note_count && position >= anchor.note_count {
             return Err(WalletError::Unavailable("the ledger does not advance".to_owned()));
         }
         let entries = self.fetch_notes(&anchor, (position < anchor.note_count).then_some(position)).await?;
+        self.estimate_traffic(&horizon);
+        self.delay_next_payment();
         let entry = entries.iter().find(|entry| {
             (entry.position, entry.reference, entry.output) == (position, reference, receipt.body.outputs[1])
         });

@@ -116,7 +116,7 @@ impl Wallet {
     /// Makes one round of parallel payments to the wallet itself, which has at least one payment. Repeated rounds
     /// leave one note. The round has no delay after a sync, because a shop syncs continuously.
     pub async fn merge_notes(&mut self) -> Result<()> {
-        self.account.state.min_payment_time_ms = 0;
+        self.account.state.payment_delay.is_ledger_busy = false;
         self.complete_pending_payments().await?;
         self.locate_change().await?;
         let max_count = (2 * rayon::current_num_threads()).min(MAX_PARALLEL_MERGES);

@@ -50,6 +50,7 @@ impl Wallet {
         if indexes.is_empty() {
             return Ok(None);
         }
+        self.wait_after_reads().await;
         // A bank can link the payments of one session.
         let get_session = |_| if indexes.len() == 1 { self.banks.clone() } else { self.banks.isolate_connections() };
         let sessions = indexes.iter().map(get_session);

@@ -81,11 +81,13 @@ impl Wallet {
         // Few syncs look for change, and banks know which payments ended without reading theirs.
         if !self.state.pending.is_empty() && !self.state.is_restoring {
             self.find_outputs(Scope::PendingChange).await?;
+            self.delay_next_payment();
+            self.wait_after_reads().await;
             self.sync_banks = self.sync_banks.isolate_connections();
         }
         let anchor = self.find_outputs(Scope::Sync).await?;
         self.scan_outputs(anchor.note_count, options).await?;
-        self.complete_paths(&anchor).await
+        self.complete_paths(Scope::Sync, &anchor).await
     }
 
     /// Syncs if a note lacks its path: after an interrupted sync, from an older file format, or beyond a context's reach.
@@ -97,7 +99,7 @@ impl Wallet {
     /// Looks up the tags of `scope`.
     pub(super) async fn run_lookups(&mut self, scope: Scope) -> Result<()> {
         let anchor = self.find_outputs(scope).await?;
-        self.complete_paths(&anchor).await
+        self.complete_paths(scope, &anchor).await
     }
 
     /// Looks up the tags of `scope`, including those that the results lead to. Returns the anchor that it reached.
@@ -128,7 +130,9 @@ impl Wallet {
         }
         self.find_expected_notes(&horizon.anchor).await?;
         if self.state.is_in_scope(scope, Watch::Account) {
-            self.delay_next_payment(&horizon);
+            self.estimate_traffic(&horizon);
+            // Any scope can end a restore here.
+            self.delay_next_payment();
         }
         let state = &mut self.account.state;
         if scope == Scope::Sync
@@ -260,9 +264,12 @@ impl Wallet {
     }
 
     /// Fetches the missing paths, and saves the result of the sync.
-    async fn complete_paths(&mut self, anchor: &Anchor) -> Result<()> {
+    async fn complete_paths(&mut self, scope: Scope, anchor: &Anchor) -> Result<()> {
         self.fetch_missing_paths(anchor).await?;
         self.account.prune_paths();
+        if self.state.is_in_scope(scope, Watch::Account) {
+            self.delay_next_payment();
+        }
         self.save_state()
     }
 

@@ -2,6 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
+use futures::future::try_join;
 use septet_api::{
     ApiError, ErrorCode,
     reads::{
@@ -82,8 +83,9 @@ impl<E: Environment> Worker<E> {
     ) -> Result<TableAnswer, ApiError> {
         let (_permit, range) = (self.reads.sync_permits.acquire().await, bucket.positions.clone());
         let (table, positions, tiles) = if bucket.prefix_bits == 0 {
-            let tiles = self.load_tiles(range.clone().step_by(TILE_WIDTH), note_count).await?;
-            (RowTable::from_chunks(self.load_pages(range.clone()).await?), range.clone().collect(), tiles)
+            let tiles = self.load_tiles(range.clone().step_by(TILE_WIDTH), note_count);
+            let (tiles, pages) = try_join(tiles, self.load_pages(range.clone())).await?;
+            (RowTable::from_chunks(pages), range.clone().collect(), tiles)
         } else {
             let entries = self.load_public_entries(bucket).await?;
             let positions: Vec<_> = entries.iter().map(|entry| entry.position).collect();
