@@ -6,6 +6,7 @@ use septet_config::BankLayout;
 use septet_crypto::BANK_COUNT;
 use septet_devnet::{Devnet, PortReservation};
 use septet_ledger::CircuitParameters;
+use septet_wallet::PaymentRequest;
 use serde_json::Value;
 use std::{
     fs,
@@ -113,10 +114,16 @@ impl ReleaseData {
         self.run(&format!("wallet pay {} --wallet payee", get_text(&request, "request")));
         assert_eq!([self.sync_balance("payer"), self.sync_balance("payee")], ["190.00", "5.00"]);
         self.assert_fails(&format!("wallet pay {} --amount 1 --wallet frozen", get_text(&payer, "address")), "frozen");
-        fs::write(self.directory.path().join("seed.txt"), get_text(&payer, "seed_phrase")).unwrap();
-        let report = self.run("wallet restore --seed-file seed.txt --network devnet/network.json --wallet restored");
-        assert_eq!(report["balance"]["available"], "190.00");
-        assert_eq!(self.run("wallet history --wallet restored"), self.run("wallet history --wallet payer"));
+        let released_tag = get_text(&self.read_json("request.json"), "request").parse::<PaymentRequest>().unwrap().tag;
+        assert!(self.run("wallet history --wallet payee").to_string().contains(&released_tag.to_string()));
+        // Without a scan, only the release's tags lead to its payments.
+        let restore = "wallet restore --seed-file seed.txt --network devnet/network.json --max-scan-count 0";
+        for (name, account, expected) in [("payer", payer, "190.00"), ("payee", payee, "5.00")] {
+            fs::write(self.directory.path().join("seed.txt"), get_text(&account, "seed_phrase")).unwrap();
+            assert_eq!(self.run(&format!("{restore} --wallet restored-{name}"))["balance"]["available"], expected);
+            let read_history = |prefix| self.run(&format!("wallet history --wallet {prefix}{name}"));
+            assert_eq!(read_history("restored-"), read_history(""));
+        }
     }
 
     /// Repeats the deposits around the crash. Each must be credited once, whether or not it had committed.
