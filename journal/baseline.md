@@ -1,6 +1,6 @@
 # The baseline, and the first full-size runs
 
-**Baseline: `925c218`** (tag `baseline`), the first commit at which the demo and the benchmark both ran. It verifies with
+**Baseline: `925c218`**, the first commit at which the demo and the benchmark both ran. It verifies with
 `groth16::batch` and proves with bellman. Poseidon and the Jubjub arithmetic were already in vector lanes, and the store
 already had its own index, so the comparison understates the total gain.
 
