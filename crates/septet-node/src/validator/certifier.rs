@@ -116,13 +116,11 @@ impl<E: Environment> Certifier<E> {
         self.reader.add_committee_changes(changes.to_vec())?;
         publish_changes(&self.published_changes, &self.reader.get_committees());
         match changes.last().map(|change| &change.certificate.certified_checkpoint) {
-            Some(last) if last.checkpoint.height == store.get_checkpoint().height => {
+            Some(last) if last.checkpoint.height <= store.get_checkpoint().height => {
                 record_certificate(&self.reader, last)?;
             }
-            Some(last) if last.checkpoint.height > store.get_checkpoint().height => {
-                self.services.progress.raise_peer_certified(Arc::new(last.clone()))
-            }
-            _ => {}
+            Some(last) => self.services.progress.raise_peer_certified(Arc::new(last.clone())),
+            None => {}
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use septet_archive::ArchiveStorage;
 use septet_config::BankDirectory;
 use septet_crypto::BankId;
-use septet_ledger::Role;
+use septet_ledger::{CommitteeEpoch, Role};
 use septet_link::{Environment, TokioContext, run_process, run_without_signals};
 use septet_messages::validator::{RestartConsent, RestartEpoch, View};
 use septet_store::{ArchiveOptions, LocalDisk, StoreOptions};
@@ -33,9 +33,14 @@ pub struct LogSummary {
     pub finalized_view: View,
 }
 
-/// Applies `change` to the consensus log of a stopped validator.
-async fn change_log(context: impl Environment, change: impl FnOnce(&mut VoteState) -> Result<()>) -> Result<()> {
+/// Applies `change` to the consensus log of a stopped validator, in `min_committee_epoch` or a later one.
+async fn change_log(
+    context: impl Environment,
+    min_committee_epoch: CommitteeEpoch,
+    change: impl FnOnce(&mut VoteState) -> Result<()>,
+) -> Result<()> {
     let (mut writer, _) = LogWriter::open(context).await?;
+    _ = writer.get_log().enter_committee(min_committee_epoch);
     let mut state = writer.get_log().read_state(VoteState::clone);
     change(&mut state)?;
     writer.get_log().change_state(|old_state| *old_state = state);
@@ -44,7 +49,7 @@ async fn change_log(context: impl Environment, change: impl FnOnce(&mut VoteStat
 
 /// Declares that the consensus key has never voted. Only a log that began this way can vote on a new ledger.
 pub async fn initialize_log(context: impl Environment) -> Result<()> {
-    change_log(context, |state| {
+    change_log(context, CommitteeEpoch::default(), |state| {
         ensure!(state.is_unused(), "the validator already has a consensus log");
         state.status = LogStatus::Complete { after_view: View::ZERO };
         Ok(())
@@ -53,8 +58,10 @@ pub async fn initialize_log(context: impl Environment) -> Result<()> {
 }
 
 /// Ends the validator's voting in the current epoch and agrees to an all-bank restart in `epoch`.
-pub async fn seal_log(context: impl Environment, epoch: RestartEpoch) -> Result<()> {
-    change_log(context, |state| {
+///
+/// A consent ends with its committee, so a log from before `committee_epoch` enters that one first.
+pub async fn seal_log(context: impl Environment, committee_epoch: CommitteeEpoch, epoch: RestartEpoch) -> Result<()> {
+    change_log(context, committee_epoch, |state| {
         let last_epoch = match &state.status {
             LogStatus::Halted { reason } => bail!(HaltError(reason.clone())),
             LogStatus::Sealed(consent) if consent.epoch == epoch => return Ok(()),
@@ -70,7 +77,7 @@ pub async fn seal_log(context: impl Environment, epoch: RestartEpoch) -> Result<
 
 /// Declares that the log may lack votes, so that the validator votes only once five other banks finalize its nonce.
 pub async fn mark_log_incomplete(context: impl Environment) -> Result<()> {
-    change_log(context, |state| {
+    change_log(context, CommitteeEpoch::default(), |state| {
         if let LogStatus::Halted { reason } = &state.status {
             bail!(HaltError(reason.clone()));
         }
@@ -105,7 +112,7 @@ pub fn initialize(directory: &BankDirectory) -> Result<()> {
 
 /// Agrees to an all-bank restart in `epoch`. See [`seal_log`].
 pub fn agree_to_restart(directory: &BankDirectory, epoch: RestartEpoch) -> Result<()> {
-    run_offline(directory, |context| seal_log(context, epoch))
+    run_offline(directory, |context| seal_log(context, directory.committees.get_newest().get_epoch(), epoch))
 }
 
 /// Prepares a validator whose disk was restored from a copy. See [`mark_log_incomplete`].
@@ -157,4 +164,21 @@ pub fn run_with_hooks(directory: &BankDirectory, hooks: Arc<dyn Hooks>) -> Resul
         let Err(error) = super::start(context, config, disk, options).await;
         Err(error)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_runtime::{Runner as _, Supervisor as _, deterministic};
+
+    use super::*;
+
+    #[test]
+    fn keeps_the_consent_of_an_empty_log_in_a_later_committee() {
+        deterministic::Runner::default().start(|context| async move {
+            seal_log(context.child("operator"), CommitteeEpoch(1), RestartEpoch(1)).await.unwrap();
+            let log = LogWriter::open(context.child("validator")).await.unwrap().0.get_log();
+            assert!(log.enter_committee(CommitteeEpoch(1)));
+            assert!(log.read_state(|state| matches!(state.status, LogStatus::Sealed(_))));
+        });
+    }
 }

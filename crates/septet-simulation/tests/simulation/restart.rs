@@ -6,7 +6,7 @@ use commonware_runtime::Clock as _;
 use futures::future::BoxFuture;
 use septet_api::ErrorCode;
 use septet_crypto::BankId;
-use septet_ledger::{Sequence, view::GetWalletOperation};
+use septet_ledger::{CommitteeEpoch, Sequence, view::GetWalletOperation};
 use septet_messages::validator::{PeerMessage, Response, RestartEpoch, VotingMode};
 use septet_node::validator;
 use septet_simulation::{Cluster, CrashKind, DiskImages, ProcessId};
@@ -155,7 +155,8 @@ fn restarts_after_three_lost_disks() {
             for bank in BANKS {
                 assert!(!cluster.get_status(BANKS[3]).await.unwrap().is_ready);
                 cluster.crash_process(ProcessId::Validator(bank), CrashKind::Kill);
-                validator::seal_log(cluster.create_operator_context(bank), RestartEpoch(epoch)).await?;
+                validator::seal_log(cluster.create_operator_context(bank), CommitteeEpoch(0), RestartEpoch(epoch))
+                    .await?;
                 cluster.start_banks(&[bank]);
                 cluster.context.sleep(Duration::from_secs(2)).await;
             }
@@ -163,7 +164,7 @@ fn restarts_after_three_lost_disks() {
         }
         // A bank that loses its disk later learns the epoch from its peers, even if its operator repeats the command.
         cluster.replace_disks(&BANKS[5..], &DiskImages::default());
-        validator::seal_log(cluster.create_operator_context(BANKS[6]), RestartEpoch(2)).await
+        validator::seal_log(cluster.create_operator_context(BANKS[6]), CommitteeEpoch(0), RestartEpoch(2)).await
     });
 }
 

@@ -155,6 +155,9 @@ impl ConsensusLog {
     pub fn enter_committee(&self, epoch: CommitteeEpoch) -> bool {
         self.0.update(|queue| {
             if queue.committee_epoch < epoch {
+                if matches!(queue.state.status, LogStatus::Sealed(_)) {
+                    tracing::warn!(%epoch, "the committee has changed; run `septet recovery restart` again");
+                }
                 let is_complete = queue.state.is_complete();
                 let status =
                     if is_complete { LogStatus::Complete { after_view: View::ZERO } } else { LogStatus::Incomplete };

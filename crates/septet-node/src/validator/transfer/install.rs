@@ -1,12 +1,12 @@
 //! Downloads a snapshot from the archive, or from all peers at once. The store verifies each part before it writes it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use futures::{StreamExt as _, TryStreamExt as _, stream};
-use septet_crypto::BankId;
+use septet_crypto::{BankId, MAX_FAULTY_BANKS};
 use septet_ledger::{
-    CertifiedSnapshot, Height, SnapshotId,
+    CertifiedSnapshot, CommitteeEpoch, Height, SnapshotId,
     view::{GetSnapshotPart, RESULT_SIZE_TARGET},
 };
 use septet_link::{Environment, run_blocking, run_with_timeout};
@@ -109,15 +109,31 @@ async fn finish_install<E: Environment>(
 }
 
 async fn find_newest_snapshot<E: Environment>(context: &E, services: &Services<E>) -> Option<CertifiedSnapshot> {
-    let mut offers = Vec::new();
+    let mut offers = BTreeMap::new();
     let statuses = poll_snapshot_statuses(context, services, OFFER_TIMEOUT);
-    let collect_offers = statuses.for_each(|(_, status)| {
-        offers.extend(status.certified);
+    let collect_offers = statuses.for_each(|(bank, status)| {
+        offers.extend(status.certified.map(|offer| (bank, offer)));
         async {}
     });
     run_with_timeout(context, OFFER_TIMEOUT, collect_offers).await;
-    offers.sort_by_key(|offer| offer.id.checkpoint.height);
-    offers.into_iter().rfind(|offer| offer.verify(&services.config.committees).is_ok())
+    let offers = list_credible_offers(&offers, services.config.get_committee_epoch());
+    offers.into_iter().rfind(|offer| offer.verify(&services.config.committees).is_ok()).cloned()
+}
+
+/// Returns the `offers` that valid signatures would prove, by ascending height.
+///
+/// Any number of an ended epoch's keys may be stolen, so a snapshot from before `epoch` must come from an honest bank.
+fn list_credible_offers(
+    offers: &BTreeMap<BankId, CertifiedSnapshot>,
+    epoch: CommitteeEpoch,
+) -> Vec<&CertifiedSnapshot> {
+    let is_credible = |id: &SnapshotId| {
+        id.checkpoint.committee_epoch >= epoch
+            || offers.values().filter(|offer| offer.id == *id).count() > MAX_FAULTY_BANKS
+    };
+    let mut credible_offers = Vec::from_iter(offers.values().filter(|offer| is_credible(&offer.id)));
+    credible_offers.sort_by_key(|offer| offer.id.checkpoint.height);
+    credible_offers
 }
 
 async fn start_install<E: Environment>(
@@ -199,4 +215,32 @@ async fn run_task<E: Environment>(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use septet_crypto::{Digest, NoteFrontier};
+    use septet_ledger::execution::Executor;
+
+    use super::*;
+
+    #[test]
+    fn requires_three_equal_offers_of_an_ended_epoch() {
+        let executor = Executor::new(septet_fixtures::create_genesis(None), NoteFrontier::default());
+        let count_credible_offers = |sizes: &[u64], epoch| {
+            let create_offer = |&description_size| CertifiedSnapshot {
+                id: SnapshotId {
+                    checkpoint: executor.get_state().checkpoint,
+                    digest: Digest::default(),
+                    description_size,
+                },
+                signatures: std::iter::empty().collect(),
+            };
+            let offers = BankId::ALL.into_iter().zip(sizes.iter().map(create_offer)).collect();
+            list_credible_offers(&offers, CommitteeEpoch(epoch)).len()
+        };
+        assert_eq!(count_credible_offers(&[1], 0), 1);
+        assert_eq!(count_credible_offers(&[1, 1, 2, 2], 1), 0);
+        assert_eq!(count_credible_offers(&[1, 1, 2, 2, 2], 1), 3);
+    }
 }
