@@ -41,10 +41,6 @@ struct Arguments {
     base_account_count: u64,
     #[arg(long, default_value_t = 22_000_000)]
     base_nullifier_count: u64,
-    /// Runs the load as if the base keys did not fit in memory: without their filters, and evicted from the page cache
-    /// every second.
-    #[arg(long)]
-    uncached_base: bool,
     /// State transfer stops after this many entries.
     #[arg(long, default_value_t = 500_000)]
     transfer_entry_count: u64,
@@ -68,17 +64,7 @@ fn main() -> Result<()> {
     println!("base size: {base_size} bytes");
     [&store_path, &replica_path, &replay_path].into_iter().try_for_each(|path| link_base(&base_path, path))?;
 
-    let mut options = StoreOptions::default();
-    options.max_filtered_level -= u8::from(arguments.uncached_base);
-    let mut store = Store::open_on(Arc::new(LocalDisk::open(&store_path)?), genesis.clone(), options)?;
-    if arguments.uncached_base {
-        evict_page_cache(&base_path)?;
-        thread::spawn(move || {
-            while evict_page_cache(&base_path).is_ok() {
-                thread::sleep(Duration::from_secs(1));
-            }
-        });
-    }
+    let mut store = Store::open(&store_path, genesis.clone())?;
     generate_escrow_key(&mut store)?;
     let payment_count = run_load(&mut store, &base, &arguments)?;
     println!("disk: {} bytes per payment", (sum_file_sizes(&store_path)? - base_size) / payment_count);
@@ -149,13 +135,6 @@ fn run_load(store: &mut Store, base: &SyntheticBase, arguments: &Arguments) -> R
     Ok(payment_count)
 }
 
-/// Returns the number of this process's read calls, and the bytes that they have read from a device.
-fn read_io_counts() -> Result<Vec<u64>> {
-    let text = std::fs::read_to_string("/proc/self/io")?;
-    let values = text.lines().filter_map(|line| line.strip_prefix("syscr: ").or(line.strip_prefix("read_bytes: ")));
-    Ok(values.map(str::parse).collect::<Result<_, _>>()?)
-}
-
 fn measure_queries(store: &Store, payment_count: u64) -> Result<()> {
     let (reader, state) = (store.get_reader(), store.get_state());
     let note_count = state.checkpoint.note_count;
@@ -170,11 +149,7 @@ fn measure_queries(store: &Store, payment_count: u64) -> Result<()> {
 
     let new_bodies = indexes.iter().map(|index| create_body(&(payment_count + index)));
     let probes: Vec<_> = new_bodies.map(|body| PaymentProbe::new(&body, body.compute_hash())).collect();
-    let initial_counts = read_io_counts()?;
     measure("CheckPayments, 100 new", probes.chunks(100).map(|chunk| CheckPayments(chunk.to_vec()).into()).collect())?;
-    let counts = read_io_counts()?;
-    let [reads, bytes] = [0, 1].map(|index| (counts[index] - initial_counts[index]) as f64 / (2 * probes.len()) as f64);
-    println!("per lookup of an unspent nullifier: {reads:.3} page reads, {bytes:.0} bytes from the device");
     let bodies: Vec<_> = indexes[..5_000].iter().map(create_body).collect();
     measure("FindPayment, spent", bodies.iter().map(|body| FindPayment(body.nullifiers[0]).into()).collect())?;
     let create_tile = |index| TileId { level: 0, index: index % (note_count / 256), width: 256 };

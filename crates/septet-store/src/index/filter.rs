@@ -3,7 +3,7 @@
 use super::{Key, Partition};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// Gives a false-positive rate of about 0.4%.
+/// Gives a false-positive rate of about 0.4%, and of 0.6% for nullifiers, whose keys all have the same lowest bit.
 const BITS_PER_KEY: u64 = 12;
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
