@@ -3,45 +3,90 @@
 //! A page depends only on the ledger and on the query, not on what is archived, so banks can compare their answers.
 
 use super::view::{Answer, CertifiedView, ReadResult, require_certified};
-use crate::tables::StoredEntry;
+use crate::{archive::map_reads, tables::StoredEntry};
 use septet_ledger::{
     BankAction, Operation, Sequence, SignedAction,
     view::{BankActionPage, CeremonyPage, ListBankActions, ListCeremonyEntries},
 };
 use std::ops::Range;
 
-/// One page reads at most 144 MiB of entry records.
-const MAX_SCANNED_ENTRIES: u64 = 1 << 22;
-const ENTRIES_PER_READ: u64 = 1 << 16;
 /// Bounds the separate reads of one page.
 const MAX_READ_BODIES: usize = 1024;
 /// Every other operation creates at most one note.
 const NOTES_PER_PAYMENT: u64 = 2;
 
+/// Consecutive entries, and the notes that they have created.
+#[derive(Clone)]
+struct EntryRange {
+    sequences: Range<u64>,
+    positions: Range<u64>,
+}
+
+impl EntryRange {
+    fn count_entries(&self) -> u64 {
+        self.sequences.end - self.sequences.start
+    }
+
+    /// Returns a lower bound of the entries that are no payments, which is 0 only if there are none.
+    fn bound_control_entries(&self) -> u64 {
+        self.count_entries() - (self.positions.end - self.positions.start) / NOTES_PER_PAYMENT
+    }
+}
+
 impl CertifiedView {
     /// Returns the entries of the first page of `sequences` that are no payments, and the end of that page.
     fn read_control_page(&self, sequences: Range<u64>) -> ReadResult<(Vec<StoredEntry>, Sequence)> {
-        let end = sequences.end.clamp(sequences.start, sequences.start.saturating_add(MAX_SCANNED_ENTRIES));
-        let (mut control_sequences, mut start) =
+        let end = sequences.end.max(sequences.start);
+        let (mut control_sequences, start) =
             self.tables.archive.list_control_entries(sequences.start..end, MAX_READ_BODIES + 1);
-        while start < end && control_sequences.len() <= MAX_READ_BODIES {
-            control_sequences.extend(self.scan_control_entries(start..end.min(start + ENTRIES_PER_READ))?);
-            start += ENTRIES_PER_READ;
-        }
+        control_sequences.extend(self.find_control_entries(start..end, MAX_READ_BODIES + 1 - control_sequences.len())?);
         let entries = self.read_sorted_entries(&control_sequences[..control_sequences.len().min(MAX_READ_BODIES)])?;
         let next_sequence = control_sequences.get(entries.len()).copied().unwrap_or(Sequence(end));
         Ok((entries, next_sequence))
     }
 
-    /// Returns those of the certified `sequences` whose records show that they are no payments.
-    fn scan_control_entries(&self, sequences: Range<u64>) -> ReadResult<Vec<Sequence>> {
-        let checkpoint = &self.state.checkpoint;
-        let records =
-            self.tables.entries.read_records(sequences.start..checkpoint.entry_count.min(sequences.end + 1))?;
-        let end_positions = records.iter().skip(1).map(|next| next.first_note_position).chain([checkpoint.note_count]);
-        let note_counts = records.iter().zip(end_positions).map(|(record, end)| end - record.first_note_position);
-        let entries = sequences.map(Sequence).zip(note_counts);
-        Ok(entries.filter(|&(_, note_count)| note_count != NOTES_PER_PAYMENT).map(|(sequence, _)| sequence).collect())
+    /// Returns the first `max_count` of the certified `sequences` that are no payments.
+    ///
+    /// It bisects the ranges that have such an entry, so its reads grow with the logarithm of the number of payments.
+    fn find_control_entries(&self, sequences: Range<u64>, max_count: usize) -> ReadResult<Vec<Sequence>> {
+        if sequences.is_empty() || max_count == 0 {
+            return Ok(Vec::new());
+        }
+        let positions = self.read_first_position(sequences.start)?..self.read_first_position(sequences.end)?;
+        let mut ranges = vec![EntryRange { sequences, positions }];
+        loop {
+            let mut preceding_count = 0;
+            ranges.retain(|range| {
+                let is_needed = preceding_count < max_count as u64 && range.bound_control_entries() > 0;
+                preceding_count += range.bound_control_entries();
+                is_needed
+            });
+            if ranges.iter().all(|range| range.count_entries() == 1) {
+                return Ok(ranges.into_iter().map(|range| Sequence(range.sequences.start)).collect());
+            }
+            ranges = map_reads(ranges, |range| self.split_range(range))?.concat();
+        }
+    }
+
+    fn split_range(&self, range: EntryRange) -> ReadResult<Vec<EntryRange>> {
+        if range.count_entries() == 1 {
+            return Ok(vec![range]);
+        }
+        let EntryRange { sequences, positions } = range;
+        let sequence = sequences.start.midpoint(sequences.end);
+        let position = self.read_first_position(sequence)?;
+        Ok(vec![
+            EntryRange { sequences: sequences.start..sequence, positions: positions.start..position },
+            EntryRange { sequences: sequence..sequences.end, positions: position..positions.end },
+        ])
+    }
+
+    /// Returns the number of notes before the entry `sequence`, which may be the end of the certified ledger.
+    fn read_first_position(&self, sequence: u64) -> ReadResult<u64> {
+        if !self.is_certified(Sequence(sequence)) {
+            return Ok(self.state.checkpoint.note_count);
+        }
+        Ok(self.tables.entries.read_record(sequence)?.first_note_position)
     }
 }
 

@@ -83,3 +83,17 @@ fn lists_archived_actions_without_reading_the_records_of_payments() {
     let query = ListBankActions { end_sequence: Sequence(end_sequence.0 + 1), ..query };
     assert_eq!(bank.store.get_reader().run_query(query), Err(QueryError::NotCertified));
 }
+
+#[test]
+fn lists_local_actions_without_reading_the_records_of_most_payments() {
+    let mut bank = TestBank::with_escrow_key();
+    bank.commit_block(1, [vec![create_anchor(&bank, 0, 0)], bank.create_payments(0..1_000)].concat());
+    let end_sequence = Sequence(bank.store.get_checkpoint().entry_count);
+    // A read of any record in the last 40% of the ledger fails.
+    let records = bank.disk.open_file("entries.000000").unwrap();
+    let size = records.get_size().unwrap();
+    records.write_at(size * 6 / 10, &vec![0xff; size as usize * 4 / 10]).unwrap();
+    let page = bank.run_query(ListBankActions { bank: BANK_1, first_sequence: Sequence(0), end_sequence });
+    let sequences = Vec::from_iter(page.actions.iter().map(|(entry, _)| entry.sequence.0));
+    assert_eq!((sequences, page.next_sequence), (vec![0, 5], end_sequence));
+}
