@@ -2,7 +2,7 @@
 
 use super::{
     create_network, fault_state::FaultState, impairment::impair_program, network_emulator::NetworkEmulator,
-    s3_archive::configure_s3_archives,
+    s3_archive::configure_s3_archives, shared_segments::SharedSegments,
 };
 use crate::{
     base_state::BaseState,
@@ -46,6 +46,9 @@ pub struct LocalOptions {
     /// The content of an `[archive.s3]` table, for the workload's `s3_banks`. Bank N uses the bucket BUCKET-N
     #[arg(long, env = "SEPTET_TEST_S3_CONFIG", value_name = "FILE")]
     pub s3_config: Option<PathBuf>,
+    /// Keep one copy of the banks' equal archive segments below this directory, instead of one in each bank's
+    #[arg(long, value_name = "DIRECTORY")]
+    pub segment_directory: Option<PathBuf>,
 }
 
 /// The local banks and their faults. The processes are killed on drop.
@@ -59,6 +62,8 @@ pub struct LocalBanks {
     quorum_changes: Mutex<Vec<QuorumChange>>,
     /// Their workers report that they are not ready.
     wrong_clock_banks: BTreeSet<BankId>,
+    /// Declared after the processes, so that it is deleted once they have been killed.
+    shared_segments: Option<SharedSegments>,
     _ports: PortReservation,
 }
 
@@ -96,6 +101,10 @@ impl LocalBanks {
                 .unwrap_or(address)
         })?;
         proxy_result?;
+        let shared_segments = options.segment_directory.as_deref().map(SharedSegments::create).transpose()?;
+        if let Some(segments) = &shared_segments {
+            devnet.banks.iter().try_for_each(|bank| segments.link_archive(bank))?;
+        }
 
         let honest_program = Program::from_septet(septet_binary);
         let mut cluster = Cluster::new(&devnet.banks, honest_program.clone());
@@ -121,7 +130,16 @@ impl LocalBanks {
             Cluster::new(&devnet.banks, faulty::Behavior::ReplacedKeys.to_program(&bench_binary)).into();
         Ok((
             devnet,
-            Self { cluster, replaced_operators, network, state, quorum_changes, wrong_clock_banks, _ports: ports },
+            Self {
+                cluster,
+                replaced_operators,
+                network,
+                state,
+                quorum_changes,
+                wrong_clock_banks,
+                shared_segments,
+                _ports: ports,
+            },
         ))
     }
 
@@ -167,7 +185,14 @@ impl LocalBanks {
             Action::Restart { banks } => banks.iter().try_for_each(|bank| cluster.start_bank(*bank))?,
             Action::Pause { banks } => banks.iter().for_each(|bank| cluster.pause_bank(*bank)),
             Action::Resume { banks } => banks.iter().for_each(|bank| cluster.resume_bank(*bank)),
-            Action::Wipe { banks } => banks.iter().try_for_each(|bank| cluster.wipe_bank(*bank))?,
+            Action::Wipe { banks } => {
+                for &bank in banks {
+                    cluster.wipe_bank(bank)?;
+                    if let Some(segments) = &self.shared_segments {
+                        segments.link_archive(cluster.get_directory(bank))?;
+                    }
+                }
+            }
             Action::Partition { groups } => self.network.set_partition(groups),
             Action::Heal {} => self.network.set_partition(&[]),
             Action::SendBadShares { banks, fraction } => banks

@@ -6,6 +6,7 @@ mod impairment;
 mod local;
 mod network_emulator;
 mod s3_archive;
+mod shared_segments;
 pub mod successors;
 
 pub use fault_log::FaultLog;
