@@ -1,16 +1,18 @@
-//! Archives a ledger on a real disk, and times the ledger reads of a reveal at a fixed latency per request.
+//! Archives a ledger on a real disk, and times the ledger reads of a wallet and of a reveal at a fixed latency per request.
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use clap::Parser;
+use futures::{FutureExt as _, future::BoxFuture};
 use rand::seq::IndexedRandom;
 use septet_archive::ArchiveStorage;
 use septet_config::ArchiveConfig;
+use septet_crypto::{TILE_WIDTH, TileId};
 use septet_fixtures::{certify_checkpoint, create_genesis, create_initial_dealings, create_payment_body};
 use septet_ledger::{
     Operation, PaymentReference,
     execution::Block,
-    view::{GetEntries, MAX_QUERY_ITEMS, ResolveReferences, TypedQuery},
+    view::{GetBucket, GetEntries, GetTile, MAX_QUERY_ITEMS, Query, ResolveReferences, TypedQuery},
 };
 use septet_store::{ArchiveOptions, Archiver, ObjectStorage, Reader, Store};
 use std::{
@@ -19,12 +21,13 @@ use std::{
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering},
     },
     thread,
     time::{Duration, Instant},
 };
+use tokio::runtime::{Builder, Runtime};
 
 /// The blocks of 3,000 payments/s.
 const PAYMENTS_PER_BLOCK: u64 = 100;
@@ -32,6 +35,9 @@ const BLOCKS_PER_SYNC: u64 = 100;
 /// A collector asks for this many entries in one query, and the validator runs this many queries at a time.
 const CHUNK_SIZE: usize = 1_024;
 const CONCURRENT_QUERY_COUNT: usize = 4;
+/// A wallet reads this many leaf tiles with their notes, and a worker sends this many of the queries at a time.
+const TILES_PER_WINDOW: u64 = 80;
+const CONCURRENT_WALLET_QUERY_COUNT: usize = 16;
 
 #[derive(Parser)]
 struct Arguments {
@@ -51,6 +57,7 @@ struct Arguments {
 
 struct DelayedStorage {
     inner: ArchiveStorage,
+    timers: Runtime,
     latency: Duration,
     read_count: AtomicU64,
 }
@@ -61,10 +68,14 @@ impl ObjectStorage for DelayedStorage {
         self.inner.write_object(name, bytes)
     }
 
-    fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+    fn start_read(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Bytes>> {
         self.read_count.fetch_add(1, Ordering::Relaxed);
-        thread::sleep(self.latency);
-        self.inner.read_range(name, range)
+        let response = self.inner.start_read(name, range);
+        if self.latency.is_zero() {
+            return response;
+        }
+        let _guard = self.timers.enter();
+        tokio::time::sleep(self.latency).then(|()| response).boxed()
     }
 }
 
@@ -81,6 +92,7 @@ fn main() -> Result<()> {
 
     let storage = Arc::new(DelayedStorage {
         inner: ArchiveStorage::open(&config, directory.path())?,
+        timers: Builder::new_multi_thread().worker_threads(1).enable_time().build()?,
         latency: Duration::from_millis(arguments.latency_ms),
         read_count: 0.into(),
     });
@@ -99,7 +111,10 @@ fn main() -> Result<()> {
         println!("local disk after, {name}*: {} bytes", sum_disk_use(&store_path, name)?);
     }
 
-    let targets = Vec::from_iter(archived.sample(&mut rand::rng(), arguments.target_count).copied());
+    measure_windows(&store.get_reader(), &storage, 2 * archived.len() as u64)?;
+    let mut targets = Vec::from_iter(archived.sample(&mut rand::rng(), arguments.target_count).copied());
+    // An order lists its targets in ascending order.
+    targets.sort_unstable_by_key(|reference| reference.sequence);
     measure_reveal(&store.get_reader(), &storage, &targets)
 }
 
@@ -149,6 +164,41 @@ fn run_query<Q: TypedQuery>(reader: &Reader, query: Q) -> Result<Q::Output> {
     Ok(Q::extract_output(reader.answer_from_archive(query.into())?)?)
 }
 
+/// Reads the leaf tiles and then the notes of windows, as a worker does for a wallet.
+fn measure_windows(reader: &Reader, storage: &DelayedStorage, note_count: u64) -> Result<()> {
+    let get_tile = |index| Query::from(GetTile(TileId { level: 0, index, width: TILE_WIDTH as u16 }));
+    let get_notes = |index: u64| {
+        let positions = index * TILE_WIDTH as u64..(index + 1) * TILE_WIDTH as u64;
+        Query::from(GetBucket { prefix: 0, prefix_bits: 0, positions })
+    };
+    let window_count = (note_count / TILE_WIDTH as u64 / TILES_PER_WINDOW).min(20);
+    storage.read_count.store(0, Ordering::Relaxed);
+    let start = Instant::now();
+    for tiles in (0..window_count).map(|index| index * TILES_PER_WINDOW..(index + 1) * TILES_PER_WINDOW) {
+        for queries in [Vec::from_iter(tiles.clone().map(get_tile)), tiles.map(get_notes).collect()] {
+            run_concurrently(queries.iter(), CONCURRENT_WALLET_QUERY_COUNT, |query| {
+                Ok(reader.answer_from_archive(query.clone()).map(drop)?)
+            })?;
+        }
+    }
+    let request_count = storage.read_count.load(Ordering::Relaxed);
+    println!("read {window_count} windows: {:.2?}, {request_count} requests", start.elapsed());
+    Ok(())
+}
+
+fn run_concurrently<T>(
+    items: impl Iterator<Item = T> + Send,
+    thread_count: usize,
+    process_item: impl Fn(T) -> Result<()> + Sync,
+) -> Result<()> {
+    let items = Mutex::new(items);
+    let process_items = || std::iter::from_fn(|| items.lock().ok()?.next()).try_for_each(&process_item);
+    thread::scope(|scope| {
+        let threads = Vec::from_iter((0..thread_count).map(|_| scope.spawn(process_items)));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a query does not panic"))
+    })
+}
+
 /// A proposal resolves the references, and the collection fetches the entries with their paths.
 fn measure_reveal(reader: &Reader, storage: &DelayedStorage, targets: &[PaymentReference]) -> Result<()> {
     let report_step = |name: &str, start: Instant| {
@@ -178,12 +228,7 @@ fn measure_reveal(reader: &Reader, storage: &DelayedStorage, targets: &[PaymentR
             .try_for_each(|entry| entry.verify_inclusion(&proven.certified_checkpoint.checkpoint))?)
     };
     let start = Instant::now();
-    thread::scope(|scope| {
-        let shares = targets.chunks(targets.len().div_ceil(CONCURRENT_QUERY_COUNT));
-        let threads =
-            Vec::from_iter(shares.map(|share| scope.spawn(move || share.chunks(CHUNK_SIZE).try_for_each(fetch_chunk))));
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a query does not panic"))
-    })?;
+    run_concurrently(targets.chunks(CHUNK_SIZE), CONCURRENT_QUERY_COUNT, fetch_chunk)?;
     report_step("fetch", start);
     Ok(())
 }

@@ -2,19 +2,14 @@
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use futures::{FutureExt as _, executor::block_on, future::BoxFuture};
 use object_store::{
     ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem,
     path::Path as ObjectPath, prefix::PrefixStore,
 };
 use septet_config::{ArchiveConfig, S3Config, S3Credentials};
 use septet_store::ObjectStorage;
-use std::{
-    io,
-    ops::Range,
-    path::Path,
-    sync::{Arc, mpsc},
-    time::Duration,
-};
+use std::{io, ops::Range, path::Path, sync::Arc, time::Duration};
 use tokio::runtime::{Builder, Runtime};
 
 /// A call, with its retries, may take this long plus the time of its bytes at [`MIN_BYTES_PER_SECOND`].
@@ -32,6 +27,8 @@ pub struct ArchiveStorage {
 
 impl ArchiveStorage {
     /// Returns the storage of the bank in `bank_directory`. It makes no request, so the storage may be unreachable.
+    ///
+    /// Its threads inherit the priority of the calling thread.
     pub fn open(config: &ArchiveConfig, bank_directory: &Path) -> Result<Self> {
         let objects = match &config.s3 {
             Some(s3) => open_bucket(s3, &s3.read_credentials(bank_directory)?)?,
@@ -42,23 +39,20 @@ impl ArchiveStorage {
         Ok(Self { objects, runtime: Some(builder.build().context("cannot start the archive's threads")?) })
     }
 
-    /// The caller may be a blocking task of another runtime, in which `Runtime::block_on` panics.
-    fn run_call<T: Send + 'static>(
+    fn start_call<T: Send + 'static>(
         &self,
         byte_count: u64,
         call: impl Future<Output = object_store::Result<T>> + Send + 'static,
-    ) -> io::Result<T> {
+    ) -> BoxFuture<'static, io::Result<T>> {
         let timeout = BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND);
-        let (sender, receiver) = mpsc::sync_channel(1);
-        let runtime = self.runtime.as_ref().expect("the runtime exists until the drop");
-        let task = runtime.spawn(async move { sender.send(call.await).is_ok() });
-        match receiver.recv_timeout(timeout) {
-            Ok(result) => Ok(result?),
-            Err(error) => {
-                task.abort();
-                Err(io::Error::new(io::ErrorKind::TimedOut, format!("no response within {timeout:?}: {error}")))
-            }
-        }
+        let call_with_timeout = async move {
+            let to_error = |_| io::Error::new(io::ErrorKind::TimedOut, format!("no response within {timeout:?}"));
+            Ok(tokio::time::timeout(timeout, call).await.map_err(to_error)??)
+        };
+        // A `JoinHandle` would use up the cooperative budget of a caller that blocks inside another runtime.
+        let (task, result) = call_with_timeout.remote_handle();
+        self.runtime.as_ref().expect("the runtime exists until the drop").spawn(task);
+        result.boxed()
     }
 }
 
@@ -91,13 +85,13 @@ impl ObjectStorage for ArchiveStorage {
     fn write_object(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         let objects = self.objects.clone();
         let path = ObjectPath::from(name);
-        self.run_call(bytes.len() as u64, async move { objects.put(&path, bytes.into()).await }).map(drop)
+        block_on(self.start_call(bytes.len() as u64, async move { objects.put(&path, bytes.into()).await })).map(drop)
     }
 
-    fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+    fn start_read(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Bytes>> {
         let objects = self.objects.clone();
         let path = ObjectPath::from(name);
-        self.run_call(range.end - range.start, async move { objects.get_range(&path, range).await })
+        self.start_call(range.end - range.start, async move { objects.get_range(&path, range).await })
     }
 }
 

@@ -13,7 +13,8 @@ use crate::{
     streams::{MerkleLog, count_deletable_bytes},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::RwLock;
+use lru::LruCache;
+use parking_lot::{Mutex, RwLock};
 use septet_crypto::{Digest, LedgerId};
 use septet_ledger::{
     Sequence,
@@ -21,6 +22,7 @@ use septet_ledger::{
 };
 use std::{
     io,
+    num::NonZeroUsize,
     ops::Range,
     sync::{
         Arc,
@@ -29,6 +31,8 @@ use std::{
 };
 
 const FILE_NAME: &str = "archive";
+/// Searches for nearby offsets visit the same boundaries, so most need no read.
+const CACHE_BOUNDARY_COUNT: NonZeroUsize = NonZeroUsize::new(8_192).unwrap();
 /// Nodes from this level up stay local, at 1.1 bytes per leaf. The rest of a path is within 4.5 KiB of its stream.
 pub(super) const MIN_UPPER_LEVEL: u32 = 6;
 
@@ -63,6 +67,7 @@ pub(super) struct Catalog {
     archived_sizes: PerStream<AtomicU64>,
     /// The end of each segment.
     boundaries: RecordArray<Boundary>,
+    cached_boundaries: Mutex<LruCache<u64, Boundary>>,
     pub page_hashes: RecordArray<Digest>,
     /// By [`MerkleLog`], in post-order.
     upper_nodes: [RecordArray<Digest>; 2],
@@ -93,6 +98,7 @@ impl Catalog {
             ledger_id,
             archived_sizes: position.boundary.stream_sizes.map(AtomicU64::new),
             boundaries,
+            cached_boundaries: Mutex::new(LruCache::sparse(CACHE_BOUNDARY_COUNT)),
             page_hashes: RecordArray::open(directory, "archive-hashes")?,
             upper_nodes: [
                 RecordArray::open(directory, "archive-ledger-nodes")?,
@@ -143,15 +149,18 @@ impl Catalog {
     }
 
     pub fn read_segment(&self, index: u64) -> Result<Segment> {
-        let start = index.checked_sub(1).map(|previous| self.boundaries.read_record(previous)).transpose()?;
-        Ok(Segment { start: start.unwrap_or_default(), end: self.boundaries.read_record(index)? })
+        build_segment(index, |index| self.boundaries.read_record(index))
     }
 
-    /// Returns the index of the segment that holds the archived byte at `offset` of stream `stream_index`.
-    pub fn find_segment(&self, stream_index: usize, offset: u64) -> Result<u64> {
-        find_first(0..self.get_position().segment_count, |index| {
-            Ok(self.boundaries.read_record(index)?.stream_sizes[stream_index] > offset)
-        })
+    /// Returns the segment that holds the archived byte at `offset` of stream `stream_index`, with its index.
+    pub fn find_segment(&self, stream_index: usize, offset: u64) -> Result<(u64, Segment)> {
+        let get_boundary = |index| {
+            self.cached_boundaries.lock().try_get_or_insert(index, || self.boundaries.read_record(index)).copied()
+        };
+        let index = find_first(0..self.get_position().segment_count, |index| {
+            Ok(get_boundary(index)?.stream_sizes[stream_index] > offset)
+        })?;
+        Ok((index, build_segment(index, get_boundary)?))
     }
 
     /// Returns up to `max_count` archived entries within `sequences` that are no payments, and the end of the archived
@@ -183,6 +192,11 @@ impl Catalog {
             self.upper_nodes[log as usize].read_record(upper_index).ok()
         })
     }
+}
+
+fn build_segment(index: u64, get_boundary: impl Fn(u64) -> Result<Boundary>) -> Result<Segment> {
+    let start = index.checked_sub(1).map(&get_boundary).transpose()?;
+    Ok(Segment { start: start.unwrap_or_default(), end: get_boundary(index)? })
 }
 
 /// Returns the first of `indexes` for which the monotonic `predicate` holds, or their end.

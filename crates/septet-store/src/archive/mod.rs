@@ -13,7 +13,7 @@ mod segment;
 mod snapshot;
 mod verification;
 
-pub(crate) use access::{map_reads, map_reads_with, run_with_access};
+pub(crate) use access::{map_reads, run_with_access};
 pub use archiver::{ArchiveError, ArchiveOptions, Archiver};
 pub use repair::HistoryRepair;
 pub use scan::HistoryScan;
@@ -22,6 +22,7 @@ pub use snapshot::ArchivedSnapshot;
 use crate::{disk::Directory, error::Result, streams::STREAM_COUNT};
 use bytes::Bytes;
 use catalog::Catalog;
+use futures::{executor::block_on, future::BoxFuture};
 use parking_lot::Mutex;
 use reading::{EntryCache, PageCache};
 use septet_crypto::LedgerId;
@@ -35,12 +36,17 @@ use std::{
 /// Further reports are dropped. A later read or the scan repeats them.
 const MAX_DAMAGE_COUNT: usize = 64;
 
-/// Named byte strings. Every call blocks, and must fail after a timeout.
+/// Named byte strings. Every request must fail after a timeout.
 pub trait ObjectStorage: Send + Sync {
-    /// Creates or replaces an object, atomically and durably.
+    /// Creates or replaces an object, atomically and durably. It blocks.
     fn write_object(&self, name: &str, bytes: Bytes) -> io::Result<()>;
-    /// Returns the bytes of an object in `range`, or fewer if it ends earlier.
-    fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
+    /// Starts a request for the bytes of an object in `range`, or fewer if it ends earlier. The future needs no runtime.
+    fn start_read(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Bytes>>;
+
+    /// Blocks until the result of [`Self::start_read`].
+    fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        block_on(self.start_read(name, range))
+    }
 }
 
 /// History that a read could not use.

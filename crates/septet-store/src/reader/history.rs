@@ -4,7 +4,7 @@ use super::view::{
     Answer, CertifiedView, ReadResult, check_item_count, create_node_reader, require_certified, require_valid,
 };
 use crate::{
-    archive::{map_reads, map_reads_with},
+    archive::map_reads,
     record_array::{Record, RecordArray},
     streams::MerkleLog,
     tables::{BlockRecord, EntryRecord, StoredEntry, Tables},
@@ -37,15 +37,17 @@ impl Answer for GetEntries {
         require_certified(self.sequences.iter().all(|sequence| sequence.0 < checkpoint.entry_count))?;
 
         let tables = &view.tables;
-        let create_reader = || create_node_reader(tables, MerkleLog::Ledger);
-        let path_builder = Frontier::from_nodes(checkpoint.entry_count, create_reader())?.to_path_builder();
+        let mut get_node = create_node_reader(tables, MerkleLog::Ledger);
+        let path_builder = Frontier::from_nodes(checkpoint.entry_count, &mut get_node)?.to_path_builder();
         let read_record = |sequence: Sequence| tables.entries.read_record(sequence.0).map(|record| (sequence, record));
         let stored_entries = view.read_bodies(map_reads(self.sequences, read_record)?)?;
-        let entries = map_reads_with(stored_entries, create_reader, |get_node, stored| {
-            let StoredEntry { entry, operation, .. } = stored;
-            path_builder.build_path(entry.sequence.0, get_node).map(|path| ProvenEntry { entry, operation, path })
-        })?;
-        Ok(ProvenEntries { certified_checkpoint, entries })
+        let indexes = stored_entries.iter().map(|stored| stored.entry.sequence.0).collect();
+        let paths = map_reads(indexes, |index| path_builder.build_path(index, &mut get_node))?;
+        let add_path = |(StoredEntry { entry, operation, .. }, path)| ProvenEntry { entry, operation, path };
+        Ok(ProvenEntries {
+            certified_checkpoint,
+            entries: stored_entries.into_iter().zip(paths).map(add_path).collect(),
+        })
     }
 }
 

@@ -7,12 +7,23 @@ use crate::{
     test_bank::*,
 };
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use septet_crypto::TileId;
 use septet_ledger::{Checkpoint, Height, Sequence, merkle_log::compute_path_root, view::*};
 use septet_store::{ArchiveError, ArchiveOptions, Archiver, Disk, MemoryDisk, ObjectStorage, Reader, StoreError};
-use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    io,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    thread::{self, ThreadId},
+    time::Duration,
+};
 
 const OPTIONS: ArchiveOptions = ArchiveOptions { retention: Duration::from_secs(1), segment_size: 12_000 };
 
@@ -32,6 +43,10 @@ pub struct MemoryStorage {
     pub objects: Mutex<BTreeMap<String, Bytes>>,
     pub fault: Mutex<Option<Fault>>,
     pub read_count: Mutex<usize>,
+    reading_threads: Mutex<HashSet<ThreadId>>,
+    /// Each read holds a reference until its result is taken.
+    pending_reads: Arc<()>,
+    max_pending_count: AtomicUsize,
 }
 
 impl ObjectStorage for MemoryStorage {
@@ -48,17 +63,24 @@ impl ObjectStorage for MemoryStorage {
         if fault == Some(Fault::LostResponse) { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
     }
 
-    fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+    fn start_read(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Bytes>> {
         *self.read_count.lock() += 1;
+        self.reading_threads.lock().insert(thread::current().id());
+        self.max_pending_count.fetch_max(Arc::strong_count(&self.pending_reads), Ordering::Relaxed);
+        let (result, reference) = (self.read_object(name, range), self.pending_reads.clone());
+        Box::pin(async move { (result, reference).0 })
+    }
+}
+
+impl MemoryStorage {
+    fn read_object(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         if *self.fault.lock() == Some(Fault::Unreachable) {
             return Err(io::ErrorKind::TimedOut.into());
         }
         let object = self.objects.lock().get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
         Ok(object.slice(object.len().min(range.start as usize)..object.len().min(range.end as usize)))
     }
-}
 
-impl MemoryStorage {
     fn list_segments(&self) -> Vec<(String, Bytes)> {
         self.objects.lock().clone().into_iter().filter(|(name, _)| name.ends_with(".segment")).collect()
     }
@@ -174,6 +196,32 @@ fn reads_consecutive_bodies_with_one_request() {
     let query = ListEntries { first_sequence: Sequence(10), max_count: 400 };
     // The entries' records take one page or two.
     assert!((2..=3).contains(&count_requests(&bank, &storage, query)));
+}
+
+#[test]
+fn reads_adjacent_tiles_with_one_request() {
+    let mut bank = TestBank::with_escrow_key();
+    bank.commit_block(1, bank.create_payments(0..1_300));
+    bank.commit_block(2_000, bank.create_payments(1_300..1_400));
+    let (bank, storage) = create_archived_bank(&bank);
+    let read_tile = |index| count_requests(&bank, &storage, GetTile(TileId { level: 0, index, width: 256 }));
+    // They take six pages, in one extent or two.
+    assert!((1..=2).contains(&(0..10).map(read_tile).sum::<usize>()));
+}
+
+#[test]
+fn overlaps_a_bounded_number_of_requests_on_the_calling_thread() {
+    let mut reference = TestBank::with_escrow_key();
+    for first_index in (0..12_000).step_by(2_000) {
+        reference.commit_block(2_000, reference.create_payments(first_index..first_index + 2_000));
+    }
+    let (bank, storage) = create_archived_bank(&reference);
+    // No two of these bodies share a page.
+    let sequences = (5..12_000).step_by(25).map(Sequence).collect();
+    let query = Query::from(GetEntries { sequences, certified_checkpoint: None });
+    assert!(bank.store.get_reader().answer_from_archive(query.clone()) == reference.store.get_reader().answer(query));
+    assert_eq!(*storage.reading_threads.lock(), [thread::current().id()].into());
+    assert_eq!(storage.max_pending_count.load(Ordering::Relaxed), 256);
 }
 
 #[test]
