@@ -118,9 +118,10 @@ impl From<QueryError> for ApiError {
         let code = match error {
             QueryError::NotCertified => ErrorCode::NotCertified,
             QueryError::Invalid(_) => ErrorCode::InvalidQuery,
-            QueryError::StorageFailure | QueryError::HistoryUnavailable | QueryError::UnexpectedResult => {
-                ErrorCode::Unavailable
-            }
+            QueryError::StorageFailure
+            | QueryError::HistoryUnavailable
+            | QueryError::HistoryIncomplete { .. }
+            | QueryError::UnexpectedResult => ErrorCode::Unavailable,
         };
         Self::new(code, error)
     }

@@ -40,6 +40,12 @@ impl<T: Record> RecordArray<T> {
         self.file.get_size() / Self::STRIDE as u64
     }
 
+    /// Returns the indexes of the records in the file's hole.
+    pub fn get_missing_indexes(&self) -> Range<u64> {
+        let Range { start, end } = self.file.get_missing_range();
+        start / Self::STRIDE as u64..end / Self::STRIDE as u64
+    }
+
     /// Durably discards the records from `index` on.
     pub fn truncate(&self, index: u64) -> Result<()> {
         self.file.truncate(self.get_offset(index))

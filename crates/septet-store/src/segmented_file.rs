@@ -116,6 +116,10 @@ impl SegmentedFile {
         *self.missing_range.write() = range;
     }
 
+    pub fn get_missing_range(&self) -> Range<u64> {
+        self.missing_range.read().clone()
+    }
+
     /// Makes this handle end at the start of the hole `range`, and append only up to its end.
     pub fn append_within(&self, range: Range<u64>) {
         self.size.store(range.start, Ordering::Release);

@@ -46,6 +46,16 @@ pub enum QueryError {
     /// The answer needs history that this bank cannot read at present. Another bank can answer.
     #[error("the bank cannot read this part of the history at present")]
     HistoryUnavailable,
+    /// The answer needs entries that an installed snapshot has skipped. Another bank can answer.
+    #[error(
+        "the validator is recovering its history from the other banks, and still lacks the entries {first_sequence} to {last_sequence}"
+    )]
+    HistoryIncomplete {
+        /// The oldest missing entry, which is restored next.
+        first_sequence: Sequence,
+        /// The newest missing entry.
+        last_sequence: Sequence,
+    },
 }
 
 /// A query with the type of its result.

@@ -16,7 +16,7 @@ pub(super) fn run_in_background<E: Environment, T: Send + 'static, F: FnOnce() -
 }
 
 /// Only a privileged thread can raise its priority again, so `work` gets a new one.
-fn run_with_low_priority<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+pub(super) fn run_with_low_priority<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     let lower_priority_and_work = || {
         if let Err(error) = rustix::process::nice(NICENESS_INCREMENT) {
             tracing::debug!(%error, "cannot lower the priority of a background thread");

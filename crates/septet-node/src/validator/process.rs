@@ -13,6 +13,7 @@ use septet_store::{ArchiveOptions, LocalDisk, StoreOptions};
 
 use super::{
     ArchiveSettings, Hooks, ValidatorConfig,
+    background::run_with_low_priority,
     faults::HaltError,
     log::{LogStatus, LogWriter, VoteState},
 };
@@ -144,7 +145,7 @@ pub fn run_with_hooks(directory: &BankDirectory, hooks: Arc<dyn Hooks>) -> Resul
         retention: Duration::from_secs(archive.retention_seconds),
         segment_size: archive.segment_size,
     };
-    let storage = Arc::new(ArchiveStorage::open(archive, &directory.path)?);
+    let storage = Arc::new(run_with_low_priority(|| ArchiveStorage::open(archive, &directory.path))?);
     let mut options = StoreOptions::default();
     options.snapshot_interval_bytes =
         options.snapshot_interval_bytes.min(MAX_SEGMENTS_PER_SNAPSHOT * archive.segment_size);

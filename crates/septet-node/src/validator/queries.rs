@@ -1,6 +1,7 @@
 //! Answers queries from certified state, with limits such that no class of caller can delay another.
 //!
-//! A query that needs archived history runs again under other permits, so a slow archive delays no other query.
+//! A query that needs archived history runs again under other permits and at a low priority, so that it delays neither
+//! another query nor a payment.
 
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use septet_ledger::view::{GetSnapshotPart, Query, QueryError, QueryResult};
 use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_messages::validator::ORDERS_POLL_TIMEOUT;
 use septet_store::Reader;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 
 use super::{Services, background::run_in_background, transfer::answer_from_peers};
 
@@ -62,7 +63,7 @@ impl<E: Environment> QueryService<E> {
         run_with_timeout(&self.context, ORDERS_POLL_TIMEOUT, wait).await;
     }
 
-    pub async fn answer_own_bank(&self, query: Query) -> Answer {
+    async fn answer_locally(&self, query: Query) -> Answer {
         if matches!(query, Query::CheckPayments(_)) {
             return self.read_store(&self.admission_permits, |reader| reader.answer(query)).await;
         }
@@ -71,17 +72,21 @@ impl<E: Environment> QueryService<E> {
         self.answer_with_archive(&self.own_bank_permits, archive_permits, query).await
     }
 
-    /// Like [`Self::answer_own_bank`], but the peers supply the entries that this bank cannot read.
-    pub async fn answer_own_bank_with_peers(&self, query: Query) -> Answer {
+    /// If `may_ask_peers` is true, the peers supply the entries that this bank cannot read.
+    pub async fn answer_own_bank(&self, query: Query, may_ask_peers: bool) -> Answer {
         let may_lack_history = self.reader.has_gap() || self.reader.has_archived_history();
         let copy = (may_lack_history && !matches!(query, Query::CheckPayments(_))).then(|| query.clone());
-        match (self.answer_own_bank(query).await, copy) {
-            (Err(QueryError::HistoryUnavailable), Some(query)) => {
-                let result = answer_from_peers(&self.context, &self.services, self.reader.clone(), query).await;
-                result.ok_or(QueryError::HistoryUnavailable)
-            }
-            (answer, _) => answer,
+        let query = match (self.answer_locally(query).await, copy) {
+            (Err(QueryError::HistoryUnavailable), Some(query)) => query,
+            (answer, _) => return answer,
+        };
+        let reader = self.reader.clone();
+        if may_ask_peers
+            && let Some(result) = answer_from_peers(&self.context, &self.services, reader.clone(), query.clone()).await
+        {
+            return Ok(result);
         }
+        Err(run_blocking(&self.context, move || reader.diagnose_unavailable_history(&query)).await)
     }
 
     pub async fn answer_peer(&self, bank: BankId, query: Query) -> Answer {
@@ -98,10 +103,9 @@ impl<E: Environment> QueryService<E> {
         let copy = self.reader.has_archived_history().then(|| query.clone());
         match (self.read_store(permits, |reader| reader.answer(query)).await, copy) {
             (Err(QueryError::HistoryUnavailable), Some(query)) => {
-                match run_with_timeout(&self.context, ARCHIVE_QUEUE_TIMEOUT, archive_permits.acquire()).await {
-                    Some(Ok(permit)) => self.run_read(permit, |reader| reader.answer_from_archive(query)).await,
-                    _ => Err(QueryError::HistoryUnavailable),
-                }
+                let permit = run_with_timeout(&self.context, ARCHIVE_QUEUE_TIMEOUT, archive_permits.acquire()).await;
+                let (_permit, reader) = (permit.ok_or(QueryError::HistoryUnavailable)?, self.reader.clone());
+                run_in_background(&self.context, move || reader.answer_from_archive(query)).await
             }
             (answer, _) => answer,
         }
@@ -119,14 +123,7 @@ impl<E: Environment> QueryService<E> {
         permits: &Semaphore,
         read: impl FnOnce(Reader) -> T + Send + 'static,
     ) -> T {
-        self.run_read(permits.acquire().await.expect("the semaphore is never closed"), read).await
-    }
-
-    async fn run_read<T: Send + 'static>(
-        &self,
-        _permit: SemaphorePermit<'_>,
-        read: impl FnOnce(Reader) -> T + Send + 'static,
-    ) -> T {
+        let _permit = permits.acquire().await;
         let reader = self.reader.clone();
         run_blocking(&self.context, move || read(reader)).await
     }

@@ -85,14 +85,15 @@ impl<E: Environment> LinkService<E> {
                 self.queries.wait_for_orders(known_count).await;
                 Response::Done
             }
-            // A worker's public query is a wallet's, of which only the banks that the wallet asks may learn.
-            Request::Query(query) if is_own_bank && !(role == Role::Worker && query.is_public()) => {
+            Request::Query(query) if is_own_bank => {
+                // A worker's public query is a wallet's, of which only the banks that the wallet asks may learn.
+                let may_ask_peers = !(role == Role::Worker && query.is_public());
                 progress.wait_until_readable().await;
-                Response::Query(self.queries.answer_own_bank_with_peers(*query).await)
+                Response::Query(self.queries.answer_own_bank(*query, may_ask_peers).await)
             }
-            Request::Query(query) | Request::PrivateQuery(query) if is_own_bank => {
+            Request::PrivateQuery(query) if is_own_bank => {
                 progress.wait_until_readable().await;
-                Response::Query(self.queries.answer_own_bank(*query).await)
+                Response::Query(self.queries.answer_own_bank(*query, false).await)
             }
             Request::Query(query) if is_peer && query.is_for_state_transfer() => {
                 Response::Query(self.queries.answer_peer(bank, *query).await)

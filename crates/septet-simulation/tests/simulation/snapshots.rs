@@ -145,7 +145,8 @@ fn answers_its_own_bank_from_peers_before_the_backfill_while_two_of_them_lie() {
         let query = ListBankActions { bank: dealing.bank, first_sequence: Sequence(0), end_sequence: Sequence(20) };
         assert_eq!(recovered.run_query(query, timeout).await?.actions[0], (entries[0].0, dealing.action.clone()));
         let private_answer = recovered.run_private_query(ResolveReferences(references), timeout).await;
-        assert_eq!(private_answer, Err(QueryError::HistoryUnavailable.into()));
+        let message = private_answer.expect_err("the entries are in the gap").to_string();
+        assert!(message.contains("still lacks the entries 0 to "), "{message}");
         serves_history.store(true, Ordering::Relaxed);
         Ok(())
     });

@@ -21,6 +21,21 @@ impl Reader {
         self.get_view()?.list_required_entries(query).map_err(|error| self.convert_error(error))
     }
 
+    /// Returns the error for a `query` that has failed with [`QueryError::HistoryUnavailable`].
+    ///
+    /// It names the gap, unless the query needs only entries outside it.
+    pub fn diagnose_unavailable_history(&self, query: &Query) -> QueryError {
+        let missing = self.get_tables().entries.get_missing_indexes();
+        let is_outside_gap = |sequences: Vec<Sequence>| !sequences.iter().any(|sequence| missing.contains(&sequence.0));
+        if missing.is_empty() || self.list_required_entries(query).ok().flatten().is_some_and(is_outside_gap) {
+            return QueryError::HistoryUnavailable;
+        }
+        QueryError::HistoryIncomplete {
+            first_sequence: Sequence(missing.start),
+            last_sequence: Sequence(missing.end - 1),
+        }
+    }
+
     /// Like [`Self::answer`], but it reads none of `entries` from the store. The caller must have verified them.
     pub fn answer_with_entries(
         &self,

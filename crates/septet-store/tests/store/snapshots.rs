@@ -14,7 +14,7 @@ use septet_ledger::{
     execution::{Block, Outcome, PaymentProbe},
     view::*,
 };
-use septet_store::{Disk, ImportError, Install, InstallTask, MemoryDisk, Reader, Store, StoreOptions};
+use septet_store::{Disk, ImportError, Install, InstallTask, MemoryDisk, Reader, Store, StoreError, StoreOptions};
 use std::{io, sync::Arc, time::Duration};
 
 /// Hashes the newest snapshot of `reader`.
@@ -230,6 +230,56 @@ fn answers_from_fetched_entries_before_the_backfill() {
         let entries = entries.into_iter().map(|proven| proven.into_committed(certified_checkpoint.clone())).collect();
         assert_eq!(reader.answer_with_entries(query.clone(), entries), peer.store.get_reader().answer(query));
     }
+}
+
+#[test]
+fn names_the_gap_only_for_a_query_that_needs_it() {
+    let (peer, certified) = create_peer();
+    let bank = catch_up(TestBank::with_escrow_key(), &peer, &certified).unwrap();
+    let (first_sequence, last_sequence) = (Sequence(5), Sequence(certified.id.checkpoint.entry_count - 1));
+    let diagnose_entry =
+        |sequence| bank.store.get_reader().diagnose_unavailable_history(&GetWalletOperation(sequence).into());
+    assert_eq!(diagnose_entry(last_sequence), QueryError::HistoryIncomplete { first_sequence, last_sequence });
+    assert_eq!(diagnose_entry(Sequence(4)), QueryError::HistoryUnavailable);
+    fill_gap(&bank, &peer).unwrap();
+    assert_eq!(diagnose_entry(last_sequence), QueryError::HistoryUnavailable);
+}
+
+#[test]
+fn offers_an_installable_snapshot_after_power_loss_at_every_write_of_the_next() {
+    let publish_snapshot = |bank: &TestBank| -> Result<SnapshotId, StoreError> {
+        let reader = bank.store.get_reader();
+        let mut builder = reader.start_snapshot()?.expect("a snapshot is due");
+        let id = std::iter::repeat_with(|| builder.run_step()).find_map(Result::transpose).unwrap()?;
+        let certified = sign_snapshot(id);
+        reader.record_signed_snapshot(id, certified.signatures.0[&BANK_1])?;
+        reader.record_certified_snapshot(certified).map(|()| id)
+    };
+    let add_payments = |mut bank: TestBank, first_index: u64| {
+        bank.commit_block(1, bank.create_payments(first_index..first_index + 16));
+        bank
+    };
+    // The third snapshot also removes the description of the first.
+    let initial = add_payments(create_peer().0, 200);
+    publish_snapshot(&initial).unwrap();
+    let reference = add_payments(initial.restart_copy(), 300);
+    let first_write = reference.disk.get_write_count();
+    publish_snapshot(&reference).unwrap();
+    let write_counts = first_write..reference.disk.get_write_count();
+    assert!(write_counts.clone().count() > 8, "write_counts is {write_counts:?}");
+    let expected = publish_snapshot(&add_payments(reference, 400)).unwrap();
+    write_counts.into_par_iter().for_each(|write_count| {
+        let bank = add_payments(initial.restart_copy(), 300);
+        bank.disk.fail_writes_from(write_count, io::ErrorKind::StorageFull);
+        assert!(matches!(publish_snapshot(&bank), Err(StoreError::DiskFull { .. })), "write_count is {write_count}");
+        for disk in [bank.disk.copy_after_power_loss(), bank.disk.copy_after_torn_writes(write_count)] {
+            let recovered = add_payments(TestBank::open(disk, &bank.genesis).unwrap(), 400);
+            let offered = recovered.run_query(GetSnapshotStatus).certified.unwrap();
+            let installed = install_snapshot(TestBank::at_genesis(), &recovered, &offered).unwrap();
+            assert_eq!(installed.store.get_checkpoint(), offered.id.checkpoint);
+            assert_eq!(publish_snapshot(&recovered).unwrap(), expected, "write_count is {write_count}");
+        }
+    });
 }
 
 #[test]

@@ -4,11 +4,12 @@ use std::fmt::Display;
 
 use septet_crypto::{AccountId, Address};
 use septet_evidence::{PrivateLedger, resolve_targets};
-use septet_ledger::{Disclosure, DisclosureTarget, OrderAction, OrderKind, Recipients, TargetLabel};
+use septet_ledger::{Disclosure, DisclosureTarget, OrderAction, OrderKind, Recipients, TargetLabel, view::QueryError};
+use septet_messages::validator::ValidatorError;
 use septet_table::{ListFormat, ReportedRow, RowLocation, Table};
 
 use crate::{
-    Result,
+    ConsoleError, ErrorCode, Result,
     model::{OrderRequest, RowReport},
     service::{Console, is_control_character, to_ledger_error},
 };
@@ -146,13 +147,31 @@ impl TargetList {
     }
 }
 
+/// Adds the remedy to a failure of this bank to read the targets of a draft from its own history.
+fn to_draft_error(error: anyhow::Error) -> ConsoleError {
+    let (cause, condition) = match error.downcast_ref() {
+        Some(ValidatorError::Query(QueryError::HistoryIncomplete { .. })) => {
+            (error.to_string(), "the validator has them")
+        }
+        Some(ValidatorError::Query(QueryError::HistoryUnavailable)) => (
+            "its archive is unreachable or busy, or its history awaits repair".into(),
+            "an operator has checked the validator's log",
+        ),
+        _ => return to_ledger_error(error),
+    };
+    ErrorCode::Unavailable.with_message(format_args!(
+        "this bank cannot read some targets, because {cause}. Ask another bank to propose the order, which this bank can \
+         still approve and receive, or try again when {condition}"
+    ))
+}
+
 impl Console {
     /// Reports the targets that this bank's ledger does not have as invalid rows.
     pub(super) async fn check_targets(&self, request: &OrderRequest, targets: &mut TargetList) -> Result<()> {
         if request.kind != OrderKind::Freeze {
             // No other bank knows the targets of a draft.
             let outcomes = resolve_targets(&PrivateLedger(self.get_validator()), &targets.labels).await;
-            targets.resolved_targets = targets.retain_valid(outcomes.map_err(to_ledger_error)?);
+            targets.resolved_targets = targets.retain_valid(outcomes.map_err(to_draft_error)?);
             return Ok(());
         }
         let statuses = self.query_accounts(&select_accounts(&targets.labels).collect::<Vec<_>>()).await?;
@@ -179,6 +198,19 @@ mod tests {
         assert_eq!(list_rows(targets.skipped_rows), ["row 1"]);
         assert_eq!(list_rows(targets.invalid_rows), ["row 2", "row 6"]);
         assert_eq!(list_rows(targets.duplicate_rows), ["row 5"]);
+    }
+
+    #[test]
+    fn names_the_cause_and_the_remedy_of_missing_history() {
+        let (first_sequence, last_sequence) = (septet_ledger::Sequence(7), septet_ledger::Sequence(900));
+        for (error, expected_cause) in [
+            (QueryError::HistoryIncomplete { first_sequence, last_sequence }, "lacks the entries 7 to 900"),
+            (QueryError::HistoryUnavailable, "archive is unreachable"),
+        ] {
+            let ConsoleError { code, message } = to_draft_error(ValidatorError::Query(error).into());
+            assert_eq!(code, ErrorCode::Unavailable);
+            assert!(message.contains(expected_cause) && message.contains("another bank to propose"), "{message}");
+        }
     }
 
     #[test]
