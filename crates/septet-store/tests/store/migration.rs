@@ -1,12 +1,16 @@
 //! The store that release 0cf39a3 left when its bank crashed.
 
+use crate::archive::{MemoryStorage, archive_all};
 use rayon::prelude::*;
 use septet_ledger::{
     Genesis, Height, Operation, Sequence,
-    view::{FindPayment, GetBlocks, GetBucket, GetPaymentKeys, ListEntries, PaymentKey, Query, QueryResult},
+    view::{
+        FindPayment, GetBlocks, GetBucket, GetPaymentKeys, ListEntries, PaymentKey, Query, QueryError, QueryResult,
+        TypedQuery,
+    },
 };
-use septet_store::{Disk, MemoryDisk, Store, StoreError, StoreOptions};
-use std::{fs, io, process::Command, sync::Arc};
+use septet_store::{ArchiveOptions, Archiver, Disk, MemoryDisk, Store, StoreError, StoreOptions};
+use std::{fs, io, process::Command, sync::Arc, time::Duration};
 
 const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/release-data/0cf39a3.tar.xz");
 const STORE_PATH: &str = "./devnet/bank-1/data/validator/ledger";
@@ -38,6 +42,10 @@ fn open_store(disk: &MemoryDisk, genesis: &Genesis) -> Result<Store, StoreError>
     Ok(store)
 }
 
+fn run_query<Q: TypedQuery>(store: &Store, query: Q) -> Q::Output {
+    Q::extract_output(store.get_reader().answer_from_archive(query.into()).unwrap()).unwrap()
+}
+
 /// Reads all blocks and entries, and looks up every tag and nullifier.
 fn read_ledger(store: &Store) -> Vec<QueryResult> {
     let reader = store.get_reader();
@@ -47,15 +55,15 @@ fn read_ledger(store: &Store) -> Vec<QueryResult> {
         GetBlocks { first_height: Height(1) }.into(),
         GetBucket { prefix: 0, prefix_bits: 0, positions: 0..note_count }.into(),
     ];
-    let mut payment_keys = reader.run_query(GetPaymentKeys { positions: 0..note_count }).unwrap().into_iter();
-    for (_, operation) in reader.run_query(entries_query).unwrap() {
+    let mut payment_keys = run_query(store, GetPaymentKeys { positions: 0..note_count }).into_iter();
+    for (_, operation) in run_query(store, entries_query) {
         if let Operation::Payment(body) = operation {
             assert_eq!(payment_keys.next().unwrap().1, PaymentKey::from(&body));
             queries.extend(body.nullifiers.map(|nullifier| FindPayment(nullifier).into()));
         }
     }
     assert!(queries.len() > 2, "the released ledger has no payment");
-    queries.into_iter().chain([entries_query.into()]).map(|query| reader.answer(query).unwrap()).collect()
+    queries.into_iter().chain([entries_query.into()]).map(|query| reader.answer_from_archive(query).unwrap()).collect()
 }
 
 #[test]
@@ -77,4 +85,16 @@ fn migrates_the_released_store_after_a_crash_at_every_write() {
             assert!(read_ledger(&store) == expected, "write_count is {write_count}");
         }
     });
+}
+
+#[test]
+fn archives_the_history_of_the_released_store() {
+    let (disk, genesis) = read_released_store().unwrap();
+    let store = open_store(&disk, &genesis).unwrap();
+    let expected = read_ledger(&store);
+    let options = ArchiveOptions { retention: Duration::ZERO, segment_size: 16 << 10 };
+    archive_all(&mut Archiver::new(store.get_reader(), Arc::<MemoryStorage>::default(), options)).unwrap();
+    let local_answer = store.get_reader().run_query(GetBlocks { first_height: Height(1) });
+    assert_eq!(local_answer, Err(QueryError::HistoryUnavailable));
+    assert!(read_ledger(&store) == expected);
 }

@@ -3,24 +3,32 @@
 use crate::common::{EXECUTABLE, TIMEOUT, commit_order, retry_until_ok, wait_until};
 use crate::network::{HOME_BANK, Network, read_metric};
 use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text};
-use septet_config::BankDirectory;
+use septet_config::{BankDirectory, files::write_private_file};
 use septet_console::model::{OfficerRole, OrderRequest};
 use septet_crypto::{AccountId, BankId};
 use septet_ledger::{OrderKind, Role};
 use septet_node::validator::get_store_directory;
-use std::{ffi::OsStr, fs, os::unix::fs::FileExt, path::PathBuf};
+use std::{ffi::OsStr, fs, net::TcpListener, os::unix::fs::FileExt, path::PathBuf};
 use tokio::process::Command;
 
 /// It archives to the server of `scripts/with-s3-server` if that runs, and else to a directory like the others.
 const S3_BANK: BankId = BankId::ALL[0];
+const S3_HEADER: &str = "\n[archive.s3]\n";
 
-fn configure_archive(bank: &BankDirectory) {
+fn configure_archive(bank: &BankDirectory, silent_server: Option<&TcpListener>) {
     let path = bank.path.join("bank.toml");
     let mut text = fs::read_to_string(&path).unwrap();
     text = text.replace("retention_seconds = 604800", "retention_seconds = 1");
     text = text.replace("segment_size = 16777216", "segment_size = 4096");
-    if let Some(s3_path) = std::env::var_os("SEPTET_TEST_S3_CONFIG").filter(|_| bank.get_bank() == S3_BANK) {
-        text += &format!("\n[archive.s3]\n{}", fs::read_to_string(s3_path).unwrap());
+    text.truncate(text.find(S3_HEADER).unwrap_or(text.len()));
+    if let Some(server) = silent_server {
+        write_private_file(&bank.path.join("key.toml"), b"access_key_id = 'test'\nsecret_access_key = 'test'").unwrap();
+        let address = server.local_addr().unwrap();
+        text += &format!(
+            "{S3_HEADER}endpoint = 'http://{address}'\nregion = 'test'\nbucket = 'test'\ncredentials = 'key.toml'"
+        );
+    } else if let Some(s3_path) = std::env::var_os("SEPTET_TEST_S3_CONFIG").filter(|_| bank.get_bank() == S3_BANK) {
+        text += &format!("{S3_HEADER}{}", fs::read_to_string(s3_path).unwrap());
     }
     fs::write(path, text).unwrap();
 }
@@ -56,6 +64,10 @@ fn find_first_object(network: &Network, bank: &BankDirectory) -> PathBuf {
     fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).min().unwrap()
 }
 
+fn has_deleted_history(bank: &BankDirectory) -> bool {
+    fs::read(get_store_directory(bank).join("log.000000")).unwrap()[..4_096].iter().all(|&byte| byte == 0)
+}
+
 fn damage_first_local_byte(bank: &BankDirectory) {
     let path = get_store_directory(bank).join("log.000000");
     let (offset, byte) = (0..).zip(fs::read(&path).unwrap()).find(|&(_, byte)| byte != 0).unwrap();
@@ -78,19 +90,29 @@ async fn check_reveal(network: &Network, user: &User, reference: &str) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn serves_and_repairs_archived_history_and_pays_without_an_archive() {
+    // At first, every bank's archive accepts connections and never responds.
+    let silent_server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let use_silent_server = |bank: &_| configure_archive(bank, Some(&silent_server));
     let mut network =
-        Network::start_with_genesis(|_| {}, |devnet| devnet.banks.iter().for_each(configure_archive)).await;
+        Network::start_with_genesis(|_| {}, |devnet| devnet.banks.iter().for_each(use_silent_server)).await;
     let banks = network.devnet.banks.clone();
     let (payer, payee, filler) =
         tokio::join!(User::create(&network, 10_000), User::create(&network, 0), User::create(&network, 0));
     let filler_account = filler.get_address().account_id;
     let request = payee.create_request("12.50", "archived").await;
     let reference = get_text(&payer.run_command(&["pay", &request]).await["reference"]);
+    for bank in &banks {
+        wait_for_metric(bank, "septet_archive_failing", 1.0).await;
+        assert!(!has_deleted_history(bank), "bank {} has deleted history without a copy", bank.get_bank());
+        configure_archive(bank, None);
+    }
+    network.cluster.kill_processes(|process| process.role == Role::Validator);
+    network.cluster.start_all().unwrap();
+    network.cluster.wait_until_ready(TIMEOUT).await.unwrap();
     network.wait_for_all_banks().await;
     wait_until_archived(&network, &banks, filler_account).await;
     for bank in &banks {
-        let log = fs::read(get_store_directory(bank).join("log.000000")).unwrap();
-        assert!(log[..4_096].iter().all(|&byte| byte == 0), "bank {} has deleted nothing", bank.get_bank());
+        assert!(has_deleted_history(bank), "bank {} has deleted nothing", bank.get_bank());
     }
 
     assert_eq!(payee.sync_balance().await, "12.50");
