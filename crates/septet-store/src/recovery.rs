@@ -12,6 +12,8 @@ impl Store {
     pub(crate) fn replay_log(&mut self) -> Result<()> {
         let (tables, reader) = (self.tables.clone(), self.get_reader());
         let snapshot_height = self.get_checkpoint().height;
+        let certified = reader.get_certified();
+        let certified_height = certified.as_ref().map_or(Height::ZERO, |certified| certified.checkpoint.height);
         let (mut blocks, mut offset) = tables.log.recover_blocks(self.batch.get_log_size(), REPLAY_BATCH_SIZE)?;
         while !blocks.is_empty() {
             let mut next_batch = Ok(Default::default());
@@ -20,12 +22,14 @@ impl Store {
                 self.replay_blocks(blocks)
             })?;
             (blocks, offset) = next_batch?;
+            // A migration replays the whole log, whose keys do not fit the overlays. Later blocks may not be synced.
+            if !blocks.is_empty() && self.get_checkpoint().height <= certified_height {
+                self.start_maintenance()?;
+            }
         }
 
         // A block is synced before its certificate is saved, so a bad frame at or below that height is not a torn write.
         let (height, log_size) = (self.get_checkpoint().height, self.batch.get_log_size());
-        let certified = reader.get_certified();
-        let certified_height = certified.as_ref().map_or(Height::ZERO, |certified| certified.checkpoint.height);
         if certified_height > height {
             let cause = format!("its last valid block is {height}, but block {certified_height} was synced");
             return Err(tables.log.file.report_corruption(log_size, cause));

@@ -293,7 +293,7 @@ impl Store {
     }
 
     /// A due snapshot is postponed while the previous one is written. Three intervals late, execution waits for it.
-    fn start_maintenance(&mut self) -> Result<()> {
+    pub(crate) fn start_maintenance(&mut self) -> Result<()> {
         let interval = self.options.snapshot_interval_bytes;
         let postponement = if self.maintenance.is_writing_snapshot() { 3 * interval } else { 0 };
         if self.get_replay_cost() >= self.next_snapshot_cost + postponement {

@@ -99,6 +99,28 @@ fn makes_a_recovered_block_durable_after_its_sync_failed() {
 }
 
 #[test]
+fn writes_snapshots_during_a_long_replay() {
+    let mut bank = TestBank::with_escrow_key();
+    bank.disk = bank.disk.copy_after_process_crash();
+    let options = StoreOptions { use_background_threads: false, ..StoreOptions::default() };
+    bank.store = Store::open_on(Arc::new(bank.disk.clone()), bank.genesis.clone(), options).unwrap();
+    for first_index in (0..12_000).step_by(1_000) {
+        bank.commit_block(1, bank.create_payments(first_index..first_index + 1_000));
+    }
+    let count_runs =
+        |bank: &TestBank| bank.disk.list_files().unwrap().iter().filter(|name| name.starts_with("keys.")).count();
+    let replayed = bank.restart_copy();
+    let resumed = TestBank::open(replayed.disk.copy_after_power_loss(), &bank.genesis).unwrap();
+    assert_eq!([count_runs(&replayed), count_runs(&resumed)], [count_runs(&bank) + 1; 2]);
+    // The newest certificate is never synced.
+    resumed.store.get_reader().record_certified(certify_checkpoint(bank.store.get_checkpoint())).unwrap();
+    for index in [0, 11_999] {
+        let query = FindPayment(create_payment_body(bank.store.get_state(), index).nullifiers[0]);
+        assert!(matches!(resumed.run_query(query), NullifierStatus::Spent(_)), "index is {index}");
+    }
+}
+
+#[test]
 fn serves_blocks_up_to_the_durable_time_after_power_loss() {
     let mut bank = TestBank::with_escrow_key();
     for index in 0..30 {
