@@ -17,6 +17,8 @@ const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
 const MAX_RETRY_COUNT: usize = 3;
 const RUNTIME_THREAD_COUNT: usize = 2;
+/// Bounds the concurrent calls to a directory. A bucket needs no such threads.
+const MAX_BLOCKING_THREAD_COUNT: usize = 64;
 
 /// An [`ObjectStorage`] with its own threads, so that its transfers never occupy those of consensus.
 pub struct ArchiveStorage {
@@ -35,6 +37,7 @@ impl ArchiveStorage {
             None => open_directory(&config.get_directory(bank_directory))?,
         };
         let mut builder = Builder::new_multi_thread();
+        builder.max_blocking_threads(MAX_BLOCKING_THREAD_COUNT);
         builder.worker_threads(RUNTIME_THREAD_COUNT).thread_name("archive-io").enable_all();
         Ok(Self { objects, runtime: Some(builder.build().context("cannot start the archive's threads")?) })
     }

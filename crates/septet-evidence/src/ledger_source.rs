@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use septet_crypto::{Digest, OrderId};
 use septet_ledger::view::{
     CertifiedKeyState, FindRegistrations, GetCommitteeChanges, GetEntries, GetKeyState, GetOrder, GetStatus,
-    ListResolutions, MAX_QUERY_ITEMS, ProvenEntries, ProvenEntry, ReferenceError, ResolveReferences, TypedQuery,
+    ListResolutions, ProvenEntries, ProvenEntry, ReferenceError, ResolveReferences, TypedQuery,
 };
 use septet_ledger::{
     Approved, CommitteeChain, CommitteeEpoch, CommitteeSource, DisclosureTarget, Operation, ResolutionAction, Sequence,
@@ -16,6 +16,8 @@ use std::time::Duration;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
 /// This many resolutions of the largest kind fit in one answer.
 const RESOLUTION_PAGE_SIZE: usize = 128;
+/// A saturated validator reads its archive at a low priority, so a larger page could exceed [`QUERY_TIMEOUT`].
+const TARGET_PAGE_SIZE: usize = 4_096;
 
 /// Something that answers ledger queries, normally the bank's validator.
 pub trait LedgerSource: Send + Sync {
@@ -55,7 +57,7 @@ pub async fn resolve_targets(
     labels: &[TargetLabel],
 ) -> Result<Vec<Result<DisclosureTarget, TargetError>>> {
     let mut targets = Vec::with_capacity(labels.len());
-    for page in labels.chunks(MAX_QUERY_ITEMS) {
+    for page in labels.chunks(TARGET_PAGE_SIZE) {
         let (references, accounts) = split_labels(page);
         let mut payments = ledger.query(references).await?.into_iter();
         let mut accounts = ledger.query(accounts).await?.into_iter();
