@@ -68,7 +68,7 @@ A model that did not write the wallet reviewed the design and the code. It found
 
 | Finding | State |
 |---|---|
-| The delay after a sync elapsed during a scan, the proving key's download or the next command's start. A resubmission and a receipt had none. | Fixed: it is drawn when the next request is ready. |
+| The delay after a sync elapsed during a scan, the proving key's download or the next command's start. A resubmission, a receipt and a payment after the lookup of an earlier one's change had none. | Fixed: it is drawn when the next request is ready. |
 | The holder of a request can mark the payee's sync or restore. A sync reads a given window by chance once in 2,400 times, so seeing it confirms a suspicion. | Open. Reading each note on its own connections within a random 5 s would raise that chance to 83%, but a sync could not keep to three connections. |
 | Syncs under 3 s apart, and the shop's polls, show a range that is shorter than a window. | Open. A read in every short sync would hide whether it found anything, at 10 kB each. |
 | A window counts positions, so banks' own payments shrink its cover. | Open |

@@ -60,7 +60,12 @@ impl Wallet {
                 state.watches.insert(Watch::Change(pending.inputs.0), anchor.note_count);
             }
         }
-        self.run_lookups(Scope::PendingChange).await
+        self.run_lookups(Scope::PendingChange).await?;
+        // Without an anchor, the payments whose windows banks have just seen are of an earlier command.
+        if self.last_anchor.is_none() {
+            self.delay_next_payment();
+        }
+        Ok(())
     }
 
     /// Drops the payments that the ledger shows as committed, superseded or expired, and proves the stale ones again.
