@@ -43,6 +43,9 @@ pub struct LocalOptions {
     /// Computation threads per bank process [default: a quarter of the cores, and at least 2]
     #[arg(long, value_name = "COUNT")]
     pub thread_count: Option<NonZeroUsize>,
+    /// Confine the honest banks to these cores, such as 0-15, so that overload cannot starve the generator
+    #[arg(long, value_name = "LIST")]
+    pub bank_cores: Option<String>,
     /// The content of an `[archive.s3]` table, for the workload's `s3_banks`. Bank N uses the bucket BUCKET-N
     #[arg(long, env = "SEPTET_TEST_S3_CONFIG", value_name = "FILE")]
     pub s3_config: Option<PathBuf>,
@@ -106,7 +109,11 @@ impl LocalBanks {
             devnet.banks.iter().try_for_each(|bank| segments.link_archive(bank))?;
         }
 
-        let honest_program = Program::from_septet(septet_binary);
+        let mut honest_program = Program::from_septet(septet_binary);
+        if let Some(cores) = &options.bank_cores {
+            let executable = std::mem::replace(&mut honest_program.executable, "taskset".into());
+            honest_program.arguments.splice(..0, ["--cpu-list".into(), cores.into(), executable.into()]);
+        }
         let mut cluster = Cluster::new(&devnet.banks, honest_program.clone());
         for (index, impairment) in workload.impairments.iter().enumerate() {
             let library_path = path.join(format!("impairment-{index}.so"));

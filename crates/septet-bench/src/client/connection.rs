@@ -11,6 +11,7 @@ use septet_api::{
 use std::time::Duration;
 use tokio::{
     io::{copy_bidirectional_with_sizes, duplex},
+    runtime::Handle,
     sync::watch,
     time::{Instant, sleep_until, timeout},
 };
@@ -38,11 +39,11 @@ enum State {
 }
 
 impl Connection {
-    /// Keeps a connection on `route` open until it is dropped.
-    pub fn new(route: Route) -> Result<Self> {
+    /// Keeps a connection on `route` open in a task of `runtime`, until it is dropped.
+    pub fn new(route: Route, runtime: &Handle) -> Result<Self> {
         let base_url = route.get_url().parse()?;
         let (sender, state) = watch::channel(State::Connecting);
-        let task = AbortOnDropHandle::new(tokio::spawn(maintain_connection(route, sender)));
+        let task = AbortOnDropHandle::new(runtime.spawn(maintain_connection(route, sender)));
         Ok(Self { base_url, state, _task: task })
     }
 

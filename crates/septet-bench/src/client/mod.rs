@@ -3,9 +3,11 @@
 mod access_network;
 mod connection;
 mod ledger_view;
+mod shards;
 
 pub(crate) use access_network::AccessNetwork;
 pub use ledger_view::{LedgerView, ProvingState};
+pub(crate) use shards::{SHARD_COUNT, get_shard_runtime};
 
 use crate::harness_failure::HarnessFailure;
 use crate::history::{Clock, Response};
@@ -31,7 +33,6 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-const CONNECTIONS_PER_WORKER: usize = 4;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -69,7 +70,8 @@ pub struct LedgerClient {
     pub(crate) failure: HarnessFailure,
     /// The time between a wallet and any bank and back.
     pub(crate) round_trip: Duration,
-    connections: Vec<Vec<Connection>>,
+    /// By bank, shard and worker.
+    connections: Vec<Vec<Vec<Connection>>>,
     /// By height. Banks certify one checkpoint with different sets of signatures.
     verified_checkpoints: RwLock<HashMap<u64, Vec<CertifiedCheckpoint>>>,
     /// The highest verified checkpoint and the bank that sent it.
@@ -84,11 +86,10 @@ impl LedgerClient {
         let create_connections = |(urls, certificate): (&Vec<String>, &Option<String>)| {
             let root_certificates = certificate.clone().map(String::into_bytes);
             let options = ClientOptions { allow_direct_connection: true, root_certificates, ..Default::default() };
-            urls.iter()
-                .cycle()
-                .take(urls.len() * CONNECTIONS_PER_WORKER)
-                .map(|url| Connection::new(Route::new(url, &options, dialer.clone())?))
-                .collect()
+            let connect_shard = |runtime| {
+                urls.iter().map(|url| Connection::new(Route::new(url, &options, dialer.clone())?, runtime)).collect()
+            };
+            (0..SHARD_COUNT).map(get_shard_runtime).map(connect_shard).collect()
         };
         let workers = network.wallet_urls.iter().zip(&network.tls_certificates);
         Ok(Self {
@@ -103,18 +104,23 @@ impl LedgerClient {
         })
     }
 
-    /// Rotates every millisecond, so that simultaneous requests to one bank share a write.
-    fn select_connection(&self, bank: BankId) -> &Connection {
-        let connections = &self.connections[bank.to_index()];
-        &connections[(self.clock.read_us() / 1_000) as usize % connections.len()]
+    /// Returns the calling thread's connection to each worker of `bank`.
+    ///
+    /// A thread without a shard rotates every millisecond, so that simultaneous requests to one bank share a write.
+    fn list_connections(&self, bank: BankId) -> &[Connection] {
+        let rotate_shards = || (self.clock.read_us() / 1_000) as usize % SHARD_COUNT;
+        &self.connections[bank.to_index()][shards::get_current_shard_index().unwrap_or_else(rotate_shards)]
     }
 
-    /// Like [`Self::select_connection`], among the connections to the worker that takes the payments with `first_nullifier`.
+    fn select_connection(&self, bank: BankId) -> &Connection {
+        let connections = self.list_connections(bank);
+        &connections[(self.clock.read_us() / 1_000) as usize / SHARD_COUNT % connections.len()]
+    }
+
+    /// Selects a connection to the worker that takes the payments with `first_nullifier`.
     fn select_entry_connection(&self, bank: BankId, first_nullifier: &Nullifier) -> &Connection {
-        let connections = &self.connections[bank.to_index()];
-        let worker_count = connections.len() / CONNECTIONS_PER_WORKER;
-        let round_index = (self.clock.read_us() / 1_000) as usize % CONNECTIONS_PER_WORKER;
-        &connections[round_index * worker_count + select_entry_worker(first_nullifier, worker_count)]
+        let connections = self.list_connections(bank);
+        &connections[select_entry_worker(first_nullifier, connections.len())]
     }
 
     /// Submits `payment` to one worker of `bank`, and verifies the answer. The caller sets the timeout.

@@ -14,7 +14,7 @@ pub use real_wallets::RealWallets;
 
 use crate::{
     base_state,
-    client::{LedgerClient, LedgerView},
+    client::{LedgerClient, LedgerView, SHARD_COUNT},
     history::{History, PaymentRecord},
     progress::start_progress,
     simulator::{Draft, PaymentDrafter},
@@ -25,7 +25,11 @@ use parking_lot::Mutex;
 use septet_crypto::{Amount, EscrowPlaintext};
 use septet_ledger::{NetworkFile, Payment};
 use sessions::Sessions;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
+};
 use tokio::{
     sync::Semaphore,
     task::spawn_blocking,
@@ -35,7 +39,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 const KEY_GENERATION_TIMEOUT: Duration = Duration::from_secs(300);
 /// Most payments that one task completes, so that a burst spreads over all threads.
-const MAX_BATCH_SIZE: usize = 32;
+const MAX_BATCH_SIZE: usize = 128;
 const PRELOAD_CONCURRENCY: usize = 2_048;
 const PRELOAD_TIMEOUTS: Timeouts = Timeouts { retry: Duration::from_secs(5), deadline: Duration::from_secs(120) };
 
@@ -56,6 +60,7 @@ pub struct Generator {
     /// `None` unless the workload has a `[wallets]` table.
     sessions: Option<Sessions>,
     payers: TaskTracker,
+    started_batch_count: AtomicUsize,
     /// Bounds the queued proof completions, behind which the connections' tasks would otherwise wait.
     completion_permits: Arc<Semaphore>,
     _view_task: AbortOnDropHandle<()>,
@@ -78,7 +83,8 @@ impl Generator {
             drafter: spawn_blocking(create_drafter).await?,
             records: Mutex::default(),
             payers: TaskTracker::new(),
-            completion_permits: Arc::new(Semaphore::new(2 * rayon::current_num_threads())),
+            started_batch_count: AtomicUsize::new(0),
+            completion_permits: Arc::new(Semaphore::new(4 * SHARD_COUNT)),
             _view_task: AbortOnDropHandle::new(tokio::spawn(view.clone().follow_ledger())),
             view,
         }))

@@ -5,7 +5,7 @@ use super::{
     arrivals::{Arrival, Content},
 };
 use crate::{
-    client::{EncodedPayment, LedgerClient},
+    client::{EncodedPayment, LedgerClient, SHARD_COUNT, get_shard_runtime},
     history::{PaymentKind, PaymentRecord, ProofSource, Response, Submission},
     simulator::{Draft, Roots},
 };
@@ -15,23 +15,28 @@ use septet_api::{ClientError, ErrorCode};
 use septet_crypto::{BANK_COUNT, BankId, EscrowPlaintext, FreezeRoot};
 use septet_ledger::{Anchor, CommitCertificate, Payment, Sequence};
 use septet_wallet::{Banks, settlement::settle_payment};
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 use tokio::time::{Instant, timeout, timeout_at};
 
 impl Generator {
-    /// Completes the proofs of `arrivals` together, and then runs one task for each arrival.
+    /// Completes the proofs of `arrivals` together, and then runs one task for each arrival, all in the next shard.
     pub(super) async fn start_payers(self: &Arc<Self>, arrivals: Vec<Arrival>, timeouts: Timeouts) {
         if arrivals.is_empty() {
             return;
         }
         let generator = self.clone();
         let permit = self.completion_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
-        self.payers.spawn(async move {
+        let shard_index = self.started_batch_count.fetch_add(1, Ordering::Relaxed) % SHARD_COUNT;
+        let start_batch = async move {
             let _permit = permit;
             for payers in generator.create_payers(arrivals, None) {
                 generator.payers.spawn(generator.clone().run_payers(payers, timeouts));
             }
-        });
+        };
+        self.payers.spawn_on(start_batch, get_shard_runtime(shard_index));
     }
 
     async fn run_payers(self: Arc<Self>, payers: Vec<Payer>, timeouts: Timeouts) {

@@ -42,7 +42,7 @@ pub struct RunOptions {
     #[arg(long, default_value_t = 300, value_name = "SECONDS")]
     pub catch_up_timeout: u32,
     /// Drive the running banks that `prepare` wrote to this directory, instead of starting banks
-    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["septet_binary", "worker_count", "thread_count"])]
+    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["septet_binary", "worker_count", "thread_count", "bank_cores"])]
     pub network: Option<PathBuf>,
     /// Write everything that clients sent and received to this file, for `check`
     #[arg(long, value_name = "FILE", requires = "network")]
