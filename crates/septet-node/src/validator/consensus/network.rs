@@ -143,6 +143,11 @@ impl<E: Environment> CheckedSender for ChannelSender<E> {
         };
         for recipient in recipients {
             let message = PeerMessage::Engine { epoch: voters.epoch, channel: self.channel, bytes: bytes.clone() };
+            // Every bank forms the same certificates from the votes, unless a voter withholds its own from some.
+            if self.channel == EngineChannel::Certificates && recipient.is_none() {
+                validator.log.defer_broadcast(message);
+                continue;
+            }
             let effect = Effect::Send { recipient, message };
             if self.channel == EngineChannel::Votes {
                 let vote = super::artifact::decode_own_vote(&bytes);

@@ -12,7 +12,7 @@ use anyhow::Context as _;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_runtime::Handle;
-use futures::FutureExt as _;
+use futures::{FutureExt as _, future::OptionFuture};
 use septet_crypto::{BANK_COUNT, BankId, Digest};
 use septet_ledger::{CommitteeEpoch, Height};
 use septet_link::{Environment, Watched};
@@ -24,6 +24,8 @@ pub use self::votes::{Artifact, ArtifactKind, LogStatus, RETAINED_PEER_VOTE_COUN
 
 /// Records that no effect depends on are written within this time.
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(100);
+/// A deferred broadcast waits this long for another one. Under load, the next vote follows sooner.
+const MAX_BROADCAST_DELAY: Duration = Duration::from_millis(12);
 /// While a sync holds back this many broadcasts, further ones are dropped. They follow the rate of views, which no
 /// peer can raise, so only a disk that stalls for several seconds reaches the limit.
 const MAX_QUEUED_BROADCASTS: usize = 4_096;
@@ -85,6 +87,8 @@ struct Queue {
     /// Whether `records` must be durable before `effects` are released.
     needs_sync: bool,
     effects: Vec<Effect>,
+    /// Messages for all banks that leave with the next broadcast in `effects`.
+    deferred_messages: Vec<PeerMessage>,
     /// Number of messages in `effects` for each recipient.
     message_counts: BTreeMap<Option<BankId>, usize>,
     lowest_retained_height: Height,
@@ -103,7 +107,12 @@ impl Queue {
         self.effects.push(effect);
     }
 
-    fn take_effects(&mut self) -> Vec<Effect> {
+    /// The deferred messages come first if `are_deferred_due`, or if any effect is a broadcast.
+    fn take_effects(&mut self, are_deferred_due: bool) -> Vec<Effect> {
+        if are_deferred_due || self.message_counts.contains_key(&None) {
+            let broadcasts = self.deferred_messages.drain(..).map(|message| Effect::Send { recipient: None, message });
+            self.effects.splice(..0, broadcasts);
+        }
         self.message_counts.clear();
         std::mem::take(&mut self.effects)
     }
@@ -197,6 +206,14 @@ impl ConsensusLog {
         self.0.update(|queue| queue.add_effect(effect));
     }
 
+    /// Queues a broadcast that peers rarely need, so that it shares the socket writes of the next other one.
+    pub fn defer_broadcast(&self, message: PeerMessage) {
+        self.0.update(|queue| match queue.deferred_messages.len() {
+            MAX_QUEUED_BROADCASTS => queue.add_effect(Effect::Send { recipient: None, message }),
+            _ => queue.deferred_messages.push(message),
+        });
+    }
+
     /// Waits until all earlier votes and state changes are durable.
     pub async fn wait_until_durable(&self) {
         let (sender, receiver) = oneshot::channel();
@@ -265,15 +282,26 @@ impl<E: Environment> LogWriter<E> {
     /// Writes records and passes effects to `release`, in order, until a write fails.
     pub async fn run(mut self, mut release: impl FnMut(Vec<Effect>)) -> anyhow::Result<Infallible> {
         let mut write_timer = Box::pin(self.context.sleep(MAX_WRITE_DELAY));
+        let mut broadcast_timer = None;
         loop {
-            let is_write_due = tokio::select! {
+            let has_timer = broadcast_timer.is_some();
+            let has_work = |queue: &mut Queue| {
+                let needs_timer = !has_timer && !queue.deferred_messages.is_empty();
+                (queue.needs_sync || !queue.effects.is_empty() || needs_timer).then_some(())
+            };
+            let (is_write_due, is_broadcast_due) = tokio::select! {
                 biased;
-                () = &mut write_timer => true,
-                () = self.log.0.wait_until(|queue| (queue.needs_sync || !queue.effects.is_empty()).then_some(())) => false,
+                () = &mut write_timer => (true, false),
+                Some(()) = OptionFuture::from(broadcast_timer.as_mut()) => (false, true),
+                () = self.log.0.wait_until(has_work) => (false, false),
             };
             let (effects, needs_write) = {
                 let mut queue = self.log.0.lock_silently();
-                (queue.take_effects(), queue.needs_sync || (is_write_due && queue.has_unwritten_records()))
+                let effects = queue.take_effects(is_broadcast_due);
+                let start_timer = || Box::pin(self.context.sleep(MAX_BROADCAST_DELAY));
+                broadcast_timer =
+                    (!queue.deferred_messages.is_empty()).then(|| broadcast_timer.unwrap_or_else(start_timer));
+                (effects, queue.needs_sync || (is_write_due && queue.has_unwritten_records()))
             };
             if needs_write {
                 self.write_records().await?;
@@ -376,9 +404,34 @@ mod tests {
         for recipient in std::iter::repeat_n(Some(BankId::ALL[1]), 10_000).chain([Some(BankId::ALL[2]), None]) {
             queue.add_effect(Effect::Send { recipient, message: PeerMessage::Nonce(Digest::default()) });
         }
-        let effects = queue.take_effects();
+        let effects = queue.take_effects(false);
         assert_eq!(effects.len(), MAX_QUEUED_MESSAGES_PER_BANK + 2);
         assert!(matches!(effects.last(), Some(Effect::Send { recipient: None, .. })));
+    }
+
+    #[test]
+    fn releases_deferred_message_with_next_broadcast_or_after_delay() {
+        deterministic::Runner::default().start(|context| async move {
+            let (writer, _) = LogWriter::open(context.child("log")).await.unwrap();
+            let log = writer.get_log();
+            let message = PeerMessage::Nonce(Digest::default());
+            let queue_messages = async {
+                log.defer_broadcast(message.clone());
+                for recipient in [Some(BankId::ALL[1]), None] {
+                    context.sleep(MAX_BROADCAST_DELAY / 6).await;
+                    log.queue_effect(Effect::Send { recipient, message: message.clone() });
+                }
+                context.sleep(MAX_BROADCAST_DELAY).await;
+                log.defer_broadcast(message.clone());
+                context.sleep(2 * MAX_BROADCAST_DELAY).await;
+            };
+            let mut effect_counts = Vec::new();
+            tokio::select! {
+                Err(error) = writer.run(|effects| effect_counts.push(effects.len())) => panic!("{error:#}"),
+                () = queue_messages => effect_counts.retain(|&count| count > 0),
+            }
+            assert_eq!(effect_counts, [1, 2, 1]);
+        });
     }
 
     #[test]
