@@ -13,9 +13,13 @@ use septet_ledger::{
     merkle_log::Frontier,
 };
 use std::{
+    cell::RefCell,
     collections::{HashMap, VecDeque},
     sync::Arc,
 };
+
+/// Looking up fewer keys than this takes less time than waking another thread.
+const MIN_KEYS_PER_TASK: usize = 1_024;
 
 /// An executed block that [`Store::commit_blocks`](crate::Store::commit_blocks) can write.
 pub struct PreparedBlock {
@@ -50,7 +54,33 @@ struct PendingIndex {
     tables: Arc<Tables>,
     /// Keys of later entries in `tables` are ignored, because they may come from another chain.
     base_entry_count: u64,
-    pending_keys: HashMap<IndexKey, Sequence>,
+    pending_keys: RefCell<PendingKeys>,
+}
+
+/// The keys of the prepared blocks. Changes wait for the next lookup, during which this thread would otherwise idle.
+#[derive(Default)]
+struct PendingKeys {
+    sequences: HashMap<IndexKey, Sequence>,
+    changes: Vec<KeyChange>,
+}
+
+enum KeyChange {
+    Insert(Arc<PreparedBlock>),
+    Remove(Arc<PreparedBlock>),
+}
+
+impl PendingKeys {
+    fn find_sequences(&mut self, keys: &[IndexKey]) -> Vec<Option<Sequence>> {
+        for change in self.changes.drain(..) {
+            match change {
+                KeyChange::Insert(block) => self.sequences.extend(block.result.keys.iter().copied()),
+                KeyChange::Remove(block) => {
+                    block.result.keys.iter().for_each(|(key, _)| _ = self.sequences.remove(key))
+                }
+            }
+        }
+        keys.iter().map(|key| self.sequences.get(key).copied()).collect()
+    }
 }
 
 impl LedgerIndex for PendingIndex {
@@ -59,19 +89,24 @@ impl LedgerIndex for PendingIndex {
     fn find_keys(&self, keys: &[IndexKey]) -> Result<Vec<Option<KeyOrigin>>> {
         let is_in_base =
             |origin: &KeyOrigin| origin.to_sequence().is_none_or(|sequence| sequence.0 < self.base_entry_count);
-        let mut origins = self.tables.find_keys(keys)?;
-        for (origin, key) in origins.iter_mut().zip(keys) {
-            *origin = origin.filter(is_in_base).or_else(|| self.pending_keys.get(key).copied().map(KeyOrigin::Entry));
-        }
-        Ok(origins)
+        let tables = &self.tables;
+        let mut origins = Ok(Vec::new());
+        let sequences = rayon::in_place_scope(|scope| {
+            if keys.len() < MIN_KEYS_PER_TASK {
+                origins = tables.find_keys(keys);
+            } else {
+                scope.spawn(|_| origins = tables.find_keys(keys));
+            }
+            self.pending_keys.borrow_mut().find_sequences(keys)
+        });
+        let pairs = origins?.into_iter().zip(sequences);
+        Ok(pairs.map(|(origin, sequence)| origin.filter(is_in_base).or(sequence.map(KeyOrigin::Entry))).collect())
     }
 }
 
 impl PendingIndex {
-    fn remove_keys(&mut self, block: &PreparedBlock) {
-        for (key, _) in &block.result.keys {
-            self.pending_keys.remove(key);
-        }
+    fn queue_changes(&mut self, changes: impl IntoIterator<Item = KeyChange>) {
+        self.pending_keys.get_mut().changes.extend(changes);
     }
 }
 
@@ -84,7 +119,7 @@ impl Preparer {
             genesis,
             base,
             blocks: VecDeque::new(),
-            index: PendingIndex { tables, base_entry_count, pending_keys: HashMap::new() },
+            index: PendingIndex { tables, base_entry_count, pending_keys: RefCell::default() },
         }
     }
 
@@ -102,10 +137,10 @@ impl Preparer {
     ) -> Result<Arc<PreparedBlock>> {
         let frontier_before = self.executor.get_state().ledger.clone();
         let result = self.executor.execute_block(block, &self.index, verification)?;
-        self.index.pending_keys.extend(result.keys.iter().copied());
         let tile_nodes = if hashes_notes { self.executor.take_tile_nodes() } else { Vec::new() };
         let snapshot = self.executor.to_snapshot();
         let prepared = Arc::new(PreparedBlock { result, frontier_before, snapshot, tile_nodes });
+        self.index.queue_changes([KeyChange::Insert(prepared.clone())]);
         self.blocks.push_back(prepared.clone());
         Ok(prepared)
     }
@@ -114,7 +149,7 @@ impl Preparer {
     pub fn discard_blocks_above(&mut self, height: Height) {
         let kept_count = self.blocks.partition_point(|block| block.result.checkpoint.height <= height);
         if kept_count < self.blocks.len() {
-            self.blocks.drain(kept_count..).for_each(|block| self.index.remove_keys(&block));
+            self.index.queue_changes(self.blocks.drain(kept_count..).map(KeyChange::Remove));
             let snapshot = self.blocks.back().map_or(&self.base, |block| &block.snapshot);
             self.executor = Executor::from_snapshot(self.genesis.clone(), snapshot.clone());
         }
@@ -127,6 +162,6 @@ impl Preparer {
             self.base = last.snapshot.clone();
             self.index.base_entry_count = last.result.checkpoint.entry_count;
         }
-        self.blocks.drain(..released_count).for_each(|block| self.index.remove_keys(&block));
+        self.index.queue_changes(self.blocks.drain(..released_count).map(KeyChange::Remove));
     }
 }

@@ -7,7 +7,7 @@ use super::{
     note_tree::NoteTree,
     preparation::PreparedOperation,
 };
-use crate::{Anchor, Genesis, LedgerEntry, Operation, Rejection, RuleVersion, Sequence};
+use crate::{Anchor, Genesis, LedgerEntry, Operation, Rejection, RuleVersion, Sequence, merkle_log::Frontier};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use septet_crypto::{CompletedNodes, Digest, MAX_NOTE_COUNT, NoteFrontier, OrderId};
@@ -90,6 +90,10 @@ impl Executor {
             let prepared = prepared_operations.next().expect("every operation was prepared");
             let key_count = prepared.get_lookup_keys().len();
             let origins = origins.split_off(..key_count).expect("the index answers for every key");
+            if !matches!(operation, Operation::Payment(_)) {
+                // A change of the committee reads the Merkle log.
+                hash_entries(&mut self.state.ledger, &mut result);
+            }
             let (outcome, has_effect) = self.execute_operation(operation, prepared, origins, &mut result);
             if let Outcome::Accepted { .. } = outcome {
                 self.append_entry(prepared, OperationSource::Block(recorded_hashes.len()), &mut result);
@@ -202,7 +206,7 @@ impl Executor {
     fn append_entry(&mut self, prepared: &PreparedOperation, source: OperationSource, result: &mut BlockResult) {
         let sequence = self.state.get_next_sequence();
         let entry = LedgerEntry { sequence, time_ms: self.state.checkpoint.time_ms, operation_hash: prepared.hash };
-        self.state.ledger.append(entry.compute_hash(), |_, _, node| result.ledger_nodes.push(node));
+        self.state.checkpoint.entry_count += 1;
         result.entries.push(SequencedOperation { entry, source, first_note_position: self.notes.get_note_count() });
         for &(commitment, tag) in &prepared.outputs {
             self.notes.push(commitment);
@@ -211,6 +215,14 @@ impl Executor {
     }
 
     fn end_block(&mut self, recorded_hashes: &[Digest], result: &mut BlockResult) {
+        if result.entries.len() < MIN_PAYMENTS_PER_TASK {
+            hash_entries(&mut self.state.ledger, result);
+        } else {
+            rayon::in_place_scope(|scope| {
+                scope.spawn(|_| self.notes.hash_notes());
+                hash_entries(&mut self.state.ledger, result);
+            });
+        }
         self.update_anchor();
         let state = &mut self.state;
         state.update_freeze_interval(&self.genesis);
@@ -222,7 +234,6 @@ impl Executor {
         state.history.append(state.block_hash, |_, _, node| result.history_nodes.push(node));
         state.consensus_data.clone_from(&result.recorded_block.consensus_data);
         let checkpoint = &mut state.checkpoint;
-        checkpoint.entry_count = state.ledger.get_leaf_count();
         checkpoint.ledger_root = state.ledger.compute_root();
         checkpoint.history_root = state.history.compute_root();
         checkpoint.note_count = self.notes.get_note_count();
@@ -243,5 +254,13 @@ impl Executor {
             self.state.checkpoint.anchor = Anchor { time_ms, root, note_count };
             Arc::make_mut(&mut self.state.anchors).push(&self.state.checkpoint.anchor);
         }
+    }
+}
+
+/// Appends the entries of `result` that `ledger` lacks.
+fn hash_entries(ledger: &mut Frontier, result: &mut BlockResult) {
+    let hashed_count = result.entries.partition_point(|item| item.entry.sequence.0 < ledger.get_leaf_count());
+    for item in &result.entries[hashed_count..] {
+        ledger.append(item.entry.compute_hash(), |_, _, node| result.ledger_nodes.push(node));
     }
 }

@@ -199,7 +199,7 @@ impl LedgerState {
     }
 
     pub(super) fn get_next_sequence(&self) -> Sequence {
-        Sequence(self.ledger.get_leaf_count())
+        Sequence(self.checkpoint.entry_count)
     }
 }
 
