@@ -13,8 +13,10 @@ use septet_link::{TokioContext, run_process};
 
 use super::{Worker, WorkerConfig, create_router};
 
-/// Threads for HTTP and the links. Verification has its own.
-const MAX_RUNTIME_THREAD_COUNT: usize = 4;
+/// Threads for the links and the batches. Verification has its own.
+const MAX_LINK_THREAD_COUNT: usize = 4;
+/// The wallet API has its own threads, so that TLS handshakes and refusals delay no batch.
+const MAX_HTTP_THREAD_COUNT: usize = 4;
 const HTTP_LIMITS: HttpLimits = HttpLimits {
     max_connections: 16_384,
     // A gateway or a load generator keeps thousands of payments in flight on one connection.
@@ -63,15 +65,20 @@ pub fn run_with_services<Fut: Future<Output = Result<Infallible>>>(
     let settings = &directory.config.workers[worker_index];
     let tls = settings.tls.as_ref().map(|tls| TlsIdentity::load(&tls.certificate, &tls.private_key)).transpose()?;
     let data_directory = directory.get_data_directory(Role::Worker, worker_index);
-    run_process(&data_directory, config.thread_count.min(MAX_RUNTIME_THREAD_COUNT), |context| async move {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(config.thread_count.min(MAX_HTTP_THREAD_COUNT)).thread_name("http").enable_all();
+    let http_runtime = &builder.build().context("cannot start the threads of the wallet API")?;
+    let link_thread_count = config.thread_count.div_ceil(2).min(MAX_LINK_THREAD_COUNT);
+    run_process(&data_directory, link_thread_count, |context| async move {
         let worker = Worker::open(context.child("worker"), config).await?;
         settings.read_cache_mib.into_iter().for_each(|size_mib| worker.reads.resize_caches(size_mib));
         worker.proving_keys.directory.get_or_init(|| directory.clone());
-        let server = HttpServer::bind(settings.wallet_listen, tls, HTTP_LIMITS)?;
+        let address = settings.wallet_listen;
+        let server = http_runtime.spawn(async move { HttpServer::bind(address, tls, HTTP_LIMITS) }).await??;
         let (router, services) = create_services(context, worker.clone());
         tokio::select! {
             Err(error) = services => Err(error),
-            never = server.serve(router) => match never {},
+            Err(error) = http_runtime.spawn(server.serve(router)) => Err(error.into()),
             never = worker.fetch_proving_keys() => match never {},
             never = worker.report_readiness() => match never {},
         }
