@@ -1,10 +1,11 @@
 //! The worker: wallet API, proof verification, and the exchange and storage of batches.
 //!
-//! A submitted payment passes through `admission`, `payments` and `dissemination` at its entry worker, and
+//! A submitted payment passes through `admission`, `payments`, `validation` and `dissemination` at its entry worker, and
 //! through `reception` at one worker of each other bank. `results` follows the own validator and completes it.
 
 mod acknowledgements;
 mod admission;
+mod congestion;
 mod control;
 mod credit;
 mod dissemination;
@@ -28,6 +29,7 @@ mod reads;
 mod reception;
 mod results;
 mod submissions;
+mod validation;
 mod verifier;
 
 use std::{convert::Infallible, net::SocketAddr, sync::Arc};
@@ -96,6 +98,7 @@ pub struct Worker<E: Environment> {
     credits: parking_lot::Mutex<credit::CreditTable>,
     evidence: evidence::EvidenceStore<E>,
     peer_payments: parking_lot::Mutex<peer_payments::PeerPayments>,
+    congestion: parking_lot::Mutex<congestion::Congestion>,
     peer_health: health::PeerHealth,
     metrics: metrics::WorkerMetrics,
     slowness: readiness::SlownessRecord,
@@ -130,6 +133,7 @@ impl<E: Environment> Worker<E> {
             credits: Default::default(),
             evidence: evidence::EvidenceStore::new(context.child("evidence")),
             peer_payments: Default::default(),
+            congestion: Default::default(),
             peer_health: Default::default(),
             metrics: metrics::WorkerMetrics::register(),
             slowness: Default::default(),

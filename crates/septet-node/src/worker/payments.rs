@@ -1,27 +1,33 @@
-//! A payment at its entry worker: admission, ledger checks, proof verification, batching and the result.
+//! A payment at its entry worker: admission, grouping, batching and the result.
 
-use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    pin::pin,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
-use futures::future::{Either, select};
+use futures::{
+    FutureExt as _,
+    future::{Either, select},
+};
 use septet_api::ErrorCode;
 use septet_crypto::MAX_FAULTY_BANKS;
 use septet_ledger::{
     Operation, Payment, Rejection,
     batch::{BatchBuilder, BatchKind, MAX_BATCH_OPERATIONS},
     execution::Outcome,
-    view::{CheckPayments, PaymentCheck, PaymentProbe},
 };
 use septet_link::Environment;
-use septet_proof::ProofHints;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
     Worker,
     admission::Backlog,
     ledger_view::LedgerView,
-    queries::QUERY_TIMEOUT,
     results::BatchResult,
     submissions::{Group, PaymentResult, Submission},
+    validation::ValidPayments,
 };
 
 /// A request without a result is answered `pending` after this time. The payment continues.
@@ -44,12 +50,20 @@ impl<E: Environment> Worker<E> {
     }
 
     /// Like [`Self::submit_payment`], but starts `payment` only if no other bank's batch brings it within `hold`.
-    pub async fn submit_with_hold(&self, payment: Payment, hold: Duration) -> PaymentResult {
+    pub fn submit_with_hold(&self, payment: Payment, hold: Duration) -> impl Future<Output = PaymentResult> {
+        self.submit_boxed_payment(Box::new(payment), hold)
+    }
+
+    /// The HTTP server moves each request's future several times, so that future holds no payment by value.
+    pub(super) async fn submit_boxed_payment(&self, payment: Box<Payment>, hold: Duration) -> PaymentResult {
         if payment.body.ledger_id != self.config.get_genesis().get_ledger_id() {
             return Err(Rejection::WrongLedger.into());
         }
         let was_stalled = self.get_settling_view()?.is_stalled(self.get_time_ms());
         let body_hash = payment.body.compute_hash();
+        if !hold.is_zero() && !was_stalled && self.refuses_backup(&body_hash) {
+            return Err(ErrorCode::Overloaded.into());
+        }
         let timeout = if was_stalled && hold.is_zero() { STALLED_RESPONSE_TIMEOUT } else { RESPONSE_TIMEOUT };
         let mut timeout = pin!(self.context.sleep(timeout));
         let has_timed_out = tokio::select! {
@@ -66,11 +80,15 @@ impl<E: Environment> Worker<E> {
         if has_timed_out && (was_stalled || view.is_stalled(now_ms)) {
             return Err(ErrorCode::Pending.into());
         }
+        if !hold.is_zero() && !view.is_stalled(now_ms) && self.congestion.lock().is_severe(now_ms) {
+            return Err(ErrorCode::Overloaded.into());
+        }
         let backlog = Backlog {
             execution_delay_ms: view.execution_delay_ms,
             awaits_quorum: self.peer_health.prevents_quorum(now_ms),
         };
         let Some(result) = self.submissions.admit_payment(payment, body_hash, backlog, self.context.current()) else {
+            self.congestion.lock().record_refusal(now_ms);
             self.slowness.record_refusal(self.log.get_write_delay_ms(), view.execution_delay_ms, now_ms);
             return Err(if view.is_stalled(now_ms) { ErrorCode::Unavailable } else { ErrorCode::Overloaded }.into());
         };
@@ -90,13 +108,16 @@ impl<E: Environment> Worker<E> {
         if self.peer_health.count_refusals(now_ms) > max_refusal_count { Err(ErrorCode::Unavailable) } else { Ok(view) }
     }
 
+    pub(super) fn get_seal_interval_ms(&self) -> u64 {
+        (self.count_own_workers() as u64 * MIN_SEAL_INTERVAL_MS).min(MAX_SEAL_INTERVAL_MS)
+    }
+
     /// Returns the first time from `time_ms` on at which this worker closes a group.
     ///
     /// The workers of a bank take turns, so that the validator's load is even.
     pub(super) fn find_next_seal_ms(&self, time_ms: u64) -> u64 {
-        let worker_count = self.count_own_workers() as u64;
-        let interval_ms = (worker_count * MIN_SEAL_INTERVAL_MS).min(MAX_SEAL_INTERVAL_MS);
-        let lead_ms = interval_ms * self.config.worker_index as u64 / worker_count;
+        let interval_ms = self.get_seal_interval_ms();
+        let lead_ms = interval_ms * self.config.worker_index as u64 / self.count_own_workers() as u64;
         (time_ms + lead_ms).next_multiple_of(interval_ms) - lead_ms
     }
 
@@ -126,29 +147,35 @@ impl<E: Environment> Worker<E> {
         let arrival_time = group.get_mean_arrival();
         let Group { id, submissions, .. } = group;
         let seal_time = self.context.current();
-        let admissible = self.check_payments(submissions, ErrorCode::Unavailable).await;
-        let check_time = self.context.current();
-        let (verified, hints) = self.verify_proofs(admissible).await;
+        let ValidPayments { submissions: verified, hints, check_time } = self.validate_payments(submissions).await;
         drop(permit);
         if verified.is_empty() {
             return false;
         }
         let verification_time = self.context.current();
+        self.record_entry_delay(verification_time.duration_since(arrival_time).unwrap_or_default());
         let mut builder = BatchBuilder::new(BatchKind::Payments);
         for Submission { payment, .. } in &verified {
             builder.add_operation(&Operation::Payment(payment.body.clone()), Some(payment.proof));
         }
-        let mut acknowledgement_time = None;
+        let acknowledgement_time = OnceLock::new();
         let on_acknowledged = || {
-            acknowledgement_time = Some(self.context.current());
+            acknowledgement_time.get_or_init(|| self.context.current());
             self.submissions.acknowledge_group(id, verified.len(), self.get_time_ms());
         };
-        let (is_executed, unresolved) = match self.commit_batch(builder, hints, on_acknowledged).await {
+        // The other banks drop a stale batch from their backlog, so it may never be acknowledged.
+        let staleness = self.wait_until_stale(verified[0].payment.body.freeze_root);
+        let result = tokio::select! {
+            biased;
+            result = self.commit_batch(builder, hints, on_acknowledged) => result,
+            None = staleness.map(|()| acknowledgement_time.get()) => None,
+        };
+        let (is_executed, unresolved) = match result {
             Some(result) => (true, self.apply_result(verified, &result)),
             None => (false, verified),
         };
         let end_time = self.context.current();
-        let acknowledgement_time = acknowledgement_time.unwrap_or(end_time);
+        let acknowledgement_time = acknowledgement_time.into_inner().unwrap_or(end_time);
         self.metrics.record_stages([
             arrival_time,
             seal_time,
@@ -157,64 +184,10 @@ impl<E: Environment> Worker<E> {
             acknowledgement_time,
             end_time,
         ]);
-        let uncommitted = self.check_payments(unresolved, ErrorCode::Pending).await;
+        let ledger_results = self.query_ledger(&unresolved, ErrorCode::Pending).await;
+        let uncommitted = self.submissions.complete_resolved(unresolved, ledger_results);
         self.submissions.fail_payments(uncommitted, ErrorCode::Pending);
         is_executed
-    }
-
-    /// Completes the payments that the ledger has committed or would reject, and returns the others.
-    ///
-    /// If the validator does not answer, all are completed with `failure_code`.
-    async fn check_payments(&self, submissions: Vec<Submission>, failure_code: ErrorCode) -> Vec<Submission> {
-        if submissions.is_empty() {
-            return submissions;
-        }
-        // Read before the query, so that the validator knows everything that this view does.
-        let view = self.ledger.get_last_view().expect("a payment is admitted only after the first view");
-        let probes = submissions.iter().map(|item| PaymentProbe::new(&item.payment.body, item.body_hash)).collect();
-        let Ok(checks) = self.get_own_validator().run_query(CheckPayments(probes), QUERY_TIMEOUT).await else {
-            self.submissions.fail_payments(submissions, failure_code);
-            return Vec::new();
-        };
-        let mut admissible = Vec::with_capacity(submissions.len());
-        for (submission, check) in submissions.into_iter().zip(checks) {
-            match check {
-                PaymentCheck::Admissible => admissible.push(submission),
-                PaymentCheck::Committed(certificate) => self.submissions.complete_payment(submission, Ok(*certificate)),
-                PaymentCheck::Unknown => self.submissions.fail_payments([submission], failure_code),
-                PaymentCheck::Rejected(rejection)
-                    if view.may_lag_behind(&submission.payment.body, rejection, self.get_time_ms()) =>
-                {
-                    self.submissions.fail_payments([submission], ErrorCode::Unavailable)
-                }
-                PaymentCheck::Rejected(rejection) => {
-                    self.submissions.complete_payment(submission, Err(rejection.into()))
-                }
-            }
-        }
-        admissible
-    }
-
-    /// Completes the payments with an invalid proof, and returns the others with their hints.
-    async fn verify_proofs(&self, submissions: Vec<Submission>) -> (Vec<Submission>, Vec<ProofHints>) {
-        let keys = self.ledger.get_last_view().expect("a payment is admitted only after the first view").keys.clone();
-        let (mut items, mut candidates) =
-            (Vec::with_capacity(submissions.len()), Vec::with_capacity(submissions.len()));
-        for submission in submissions {
-            match keys.create_item(&submission.payment.body, submission.body_hash, submission.payment.proof) {
-                Some(item) => {
-                    items.push(item);
-                    candidates.push(submission);
-                }
-                // The validator has certified a key that this worker has yet to receive.
-                None => self.submissions.fail_payments([submission], ErrorCode::Unavailable),
-            }
-        }
-        let results = self.verifier.verify_submissions(&self.context, keys, items).await;
-        let mut validity = results.iter().map(Option::is_some);
-        let invalid = candidates.extract_if(.., |_| validity.next() != Some(true));
-        self.submissions.fail_payments(invalid, ErrorCode::InvalidProof);
-        (candidates, results.into_iter().flatten().collect())
     }
 
     /// Returns the payments whose nullifier was already spent, since an earlier copy of the same payment may have spent it.

@@ -102,6 +102,11 @@ impl<E: Environment> Worker<E> {
         if !hold.is_zero() {
             self.context.sleep(hold / 2).await;
         }
+        // The box keeps the futures of all other requests small.
+        Box::pin(self.find_certificate(body_hash, nullifier)).await
+    }
+
+    async fn find_certificate(&self, body_hash: &Digest, nullifier: Nullifier) -> Option<CommitCertificate> {
         let status = run_with_timeout(&self.context, LOOKUP_TIMEOUT, self.answer_query(FindPayment(nullifier))).await?;
         let NullifierStatus::Spent(spender) = status.ok()? else {
             return None;
@@ -109,11 +114,24 @@ impl<E: Environment> Worker<E> {
         Some(spender.certificate).filter(|certificate| certificate.entry.operation_hash == *body_hash)
     }
 
+    /// Returns whether a backup gets `overloaded` without being held.
+    pub(super) fn refuses_backup(&self, body_hash: &Digest) -> bool {
+        self.congestion.lock().refuses_backups(self.get_time_ms())
+            && self.peer_payments.lock().find_first_batch(body_hash).is_none()
+    }
+
+    /// Records the time from the mean arrival of a group to its seal as a batch.
+    pub(super) fn record_entry_delay(&self, delay: Duration) {
+        let delay_ms = (delay.as_millis() as u64).saturating_sub(self.get_seal_interval_ms());
+        self.congestion.lock().record_delay(delay_ms, self.get_time_ms());
+    }
+
     /// Returns how long to hold a backup for which the wallet asked `hold`.
     fn compute_hold(&self, hold: Duration) -> Duration {
         let now_ms = self.get_time_ms();
         let latency_ms = self.submissions.estimate_acknowledgement_latency_ms(now_ms);
-        let scale_ms = latency_ms.max(NOMINAL_ACKNOWLEDGEMENT_LATENCY_MS);
+        let scale_ms =
+            latency_ms.max(NOMINAL_ACKNOWLEDGEMENT_LATENCY_MS) + self.congestion.lock().estimate_delay_ms(now_ms);
         let mut hold_ms = hold.as_millis() as u64 * scale_ms / NOMINAL_ACKNOWLEDGEMENT_LATENCY_MS;
         if !self.receives_all_copies() {
             // The ledger check then finds the payment committed, still before any verification.
@@ -134,7 +152,8 @@ impl<E: Environment> Worker<E> {
         let mut min_interval_ms = 0;
         loop {
             let now_ms = self.get_time_ms();
-            let end_ms = batch.arrival_ms + self.submissions.estimate_latency_ms(now_ms) * 3 / 2;
+            let end_ms = batch.arrival_ms + self.congestion.lock().estimate_delay_ms(now_ms);
+            let end_ms = end_ms + self.submissions.estimate_latency_ms(now_ms) * 3 / 2;
             if now_ms >= end_ms {
                 return;
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand_core::CryptoRng;
-use septet_crypto::{Digest, EscrowPoint};
+use septet_crypto::{Digest, EscrowPoint, FreezeRoot};
 use septet_ledger::{Operation, PaymentBody, view::PublicParameters};
 use septet_proof::{Proof, ProofHints, PublicInputs, VerifyingKey};
 
@@ -18,6 +18,10 @@ pub struct ProofItem {
 impl ProofItem {
     pub fn get_body_hash(&self) -> Digest {
         self.statement.0.binding
+    }
+
+    pub fn get_freeze_root(&self) -> FreezeRoot {
+        self.statement.0.freeze_root
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use metrics::counter;
 use septet_crypto::{BankId, Digest, Signature};
 use septet_ledger::batch::{Batch, BatchError, BatchHeader, BatchKind, MAX_BATCH_CLOCK_SKEW_MS};
@@ -82,7 +83,10 @@ impl<E: Environment> Worker<E> {
         };
         if result == Some(Ok(())) {
             self.queue_acknowledgement(digest, batch.clone());
-            return acknowledgement.await.ok().map(Ok);
+            let signature = acknowledgement.await.ok()?;
+            // The validators' copies are written first, because votes wait for them.
+            commonware_runtime::reschedule().await;
+            return Some(Ok(signature));
         }
         self.credits.lock().release_credit(&digest);
         let error = result?.err()?;
@@ -90,7 +94,7 @@ impl<E: Environment> Worker<E> {
         Some(Err(error))
     }
 
-    /// The write overlaps the verification. Returns `None` if this worker lacks a key, which is no fault of the origin.
+    /// The write overlaps the verification. Returns `None` if this worker lacks a key or the batch has become stale.
     async fn verify_and_store(
         &self,
         digest: Digest,
@@ -118,10 +122,19 @@ impl<E: Environment> Worker<E> {
         if items.is_empty() {
             self.log.start_write();
         }
-        if !self.verifier.verify_batch(digest, sender, keys.clone(), items).await.ok()? {
-            return Some(Err(BatchError::InvalidProof));
+        // An honest origin has checked all payments against one freeze root.
+        let staleness = OptionFuture::from(items.first().map(|item| self.wait_until_stale(item.get_freeze_root())));
+        let verify_and_sync = async {
+            if !self.verifier.verify_batch(digest, sender, keys.clone(), items).await.ok()? {
+                return Some(Err(BatchError::InvalidProof));
+            }
+            sync.await.ok().map(Ok)
+        };
+        tokio::select! {
+            biased;
+            result = verify_and_sync => result,
+            Some(()) = staleness => None,
         }
-        sync.await.ok().map(Ok)
     }
 
     async fn record_invalid_batch(&self, batch: &Batch, error: &BatchError) {

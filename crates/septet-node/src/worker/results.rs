@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use septet_crypto::Digest;
+use septet_crypto::{Digest, FreezeRoot};
 use septet_ledger::{
     CertifiedCheckpoint, CommitCertificate, Height, LedgerEntry, Sequence,
     execution::Outcome,
@@ -17,6 +17,9 @@ use tokio::sync::oneshot;
 use super::{Worker, ledger_view::LedgerView, proof_keys::ProofKeys, queries::QUERY_TIMEOUT};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A batch that has waited this long for its verification is part of a backlog. Younger ones complete despite a freeze,
+/// because a leader may have listed them.
+const MIN_ABANDONED_BATCH_AGE: Duration = Duration::from_millis(150);
 
 /// What execution did with a batch.
 pub struct BatchResult {
@@ -49,6 +52,8 @@ impl BatchResult {
 #[derive(Default)]
 pub struct LedgerFollower {
     view: Watched<Option<Arc<LedgerView>>>,
+    /// The view's `previous_freeze_root`. Its waiters do not wake at every checkpoint.
+    replaced_freeze_root: Watched<Option<FreezeRoot>>,
     /// Whether the validator is reachable and has caught up.
     is_current: Mutex<bool>,
     /// The expiry time and the recipient of the result of each own batch.
@@ -115,6 +120,17 @@ impl<E: Environment> Worker<E> {
         }
     }
 
+    /// Waits until a batch that starts now and has `freeze_root` is not worth verifying, since execution would reject it.
+    ///
+    /// A root that is replaced already never ends the wait, so an origin gets no credit back early by choosing one.
+    pub(super) async fn wait_until_stale(&self, freeze_root: FreezeRoot) {
+        let min_time = self.context.current() + MIN_ABANDONED_BATCH_AGE;
+        let replaced_root = &self.ledger.replaced_freeze_root;
+        replaced_root.wait_for_update().await;
+        replaced_root.wait_until(|root| (*root == Some(freeze_root)).then_some(())).await;
+        self.context.sleep_until(min_time).await;
+    }
+
     /// Applies the results that follow `height`, and advances it.
     async fn poll_results(&self, height: &mut Option<Height>) -> Result<(), ValidatorError> {
         let worker_index = Some(self.config.worker_index as u32);
@@ -168,6 +184,9 @@ impl<E: Environment> Worker<E> {
             execution_delay_ms,
         };
         self.ledger.view.update(|current| *current = Some(Arc::new(view)));
+        if *self.ledger.replaced_freeze_root.lock() != previous_freeze_root {
+            self.ledger.replaced_freeze_root.update(|root| *root = previous_freeze_root);
+        }
         Ok(())
     }
 }

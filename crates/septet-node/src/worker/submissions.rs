@@ -60,16 +60,13 @@ impl Submissions {
     /// Queues `payment`, or joins an identical one in flight. Returns `None` if the window is full.
     pub fn admit_payment(
         &self,
-        payment: Payment,
+        payment: Box<Payment>,
         body_hash: Digest,
         backlog: Backlog,
         now: SystemTime,
     ) -> Option<SharedResult> {
         let now_ms = now.epoch_millis();
         let key = hash_value("septet/submission/v1", &(body_hash, payment.proof));
-        let (result_sender, receiver) = oneshot::channel();
-        let submission = Submission { payment: Box::new(payment), body_hash, key, result_sender };
-        let result = receiver.shared();
         self.0.update(|state| {
             if let Some(earlier_result) = state.results.get(&key) {
                 return Some(earlier_result.clone());
@@ -77,6 +74,9 @@ impl Submissions {
             if !state.window.has_capacity(state.results.len(), backlog, now_ms) {
                 return None;
             }
+            let (result_sender, receiver) = oneshot::channel();
+            let submission = Submission { payment, body_hash, key, result_sender };
+            let result = receiver.shared();
             state.results.insert(key, result.clone());
             match state.queued_groups.back_mut() {
                 Some(group) if group.submissions.len() < MAX_BATCH_OPERATIONS => {
@@ -137,6 +137,22 @@ impl Submissions {
     pub fn complete_payment(&self, submission: Submission, result: PaymentResult) {
         self.0.lock_silently().results.remove(&submission.key);
         let _ = submission.result_sender.send(result);
+    }
+
+    /// Completes each of `submissions` that has one of `results`, and returns the others.
+    pub fn complete_resolved(
+        &self,
+        submissions: Vec<Submission>,
+        results: impl IntoIterator<Item = Option<PaymentResult>>,
+    ) -> Vec<Submission> {
+        let mut unresolved = Vec::with_capacity(submissions.len());
+        for (submission, result) in submissions.into_iter().zip(results) {
+            match result {
+                Some(result) => self.complete_payment(submission, result),
+                None => unresolved.push(submission),
+            }
+        }
+        unresolved
     }
 
     pub fn fail_payments(&self, submissions: impl IntoIterator<Item = Submission>, code: ErrorCode) {

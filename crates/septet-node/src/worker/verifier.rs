@@ -25,8 +25,9 @@ use super::{
 const MERGE_PROOF_COUNT: usize = 64;
 /// The longest wait for more batches to merge.
 const MERGE_DELAY: Duration = Duration::from_millis(2);
-/// A call takes no further batch once it has this many proofs.
-const TARGET_PROOF_COUNT: usize = 192;
+/// A call takes no further batch once it has its thread's share of the queued proofs, within these limits.
+const MIN_TARGET_PROOF_COUNT: usize = 192;
+const MAX_TARGET_PROOF_COUNT: usize = 512;
 /// A call is split among idle threads in parts of at least this many proofs, while half of the threads stay idle.
 const MIN_PART_SIZE: usize = 32;
 /// Each further part saves less time and costs another fixed 0.55 ms, on cores that other processes may need.
@@ -108,7 +109,8 @@ impl Verifier {
             wait_for_proofs(1).await;
             run_with_timeout(context, MERGE_DELAY, wait_for_proofs(MERGE_PROOF_COUNT)).await;
             let permit = self.acquire_thread().await;
-            let jobs = self.jobs.lock_silently().pop_items(TARGET_PROOF_COUNT);
+            let share = self.jobs.lock().get_total_cost() / self.thread_count;
+            let jobs = self.jobs.lock_silently().pop_items(share.clamp(MIN_TARGET_PROOF_COUNT, MAX_TARGET_PROOF_COUNT));
             on_call();
             Some(((jobs, permit), ()))
         };

@@ -12,6 +12,7 @@ mod restart;
 mod selective_senders;
 mod snapshots;
 mod speculation;
+mod stale_batches;
 mod timing;
 
 use std::{sync::Arc, time::Duration};
