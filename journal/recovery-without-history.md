@@ -89,6 +89,8 @@ earlier violations came from the console that waited for its gap, from the walle
 
 ## Not shown
 
+[storage-check.md](storage-check.md) and [archive-reads.md](archive-reads.md) continue from here.
+
 - Ready times for 1 and 10 million payments in equal conditions. The part of an install that depends on history took 0.5 and 1.5 s in the store's benchmark, against
   75 s or more for the full-size keys. But the only banks that recovered with 10 million took 104 and 108 s, beside another bank's backfill.
 - The index of the lookup benchmark was evicted from the page cache, not larger than the machine's memory.
