@@ -8,6 +8,8 @@
 const NOMINAL_DELAY_MS: u64 = 15;
 /// The assumed ratio of the busiest bank's queueing delay to this worker's.
 const DELAY_FACTOR: u64 = 16;
+/// A lower estimate may result from one pause, and is ignored.
+const MIN_DELAY_MS: u64 = 150;
 /// Admission control keeps every bank's queue below this.
 const MAX_DELAY_MS: u64 = 800;
 /// The estimate falls by one millisecond in this many.
@@ -26,9 +28,10 @@ impl Congestion {
     /// Records that a group became a batch `delay_ms` after the end of its seal interval.
     pub fn record_delay(&mut self, delay_ms: u64, now_ms: u64) {
         let estimate_ms = (delay_ms.saturating_sub(NOMINAL_DELAY_MS) * DELAY_FACTOR).min(MAX_DELAY_MS);
-        let previous_ms = self.estimate_delay_ms(now_ms);
-        // No queue grows faster than time passes, so one slow group adds little.
-        self.delay_ms = estimate_ms.clamp(previous_ms, previous_ms + delay_ms);
+        let previous_ms = self.get_decayed_delay_ms(now_ms);
+        // No queue grows faster than time passes, so the groups that one pause delays count once.
+        let max_growth_ms = delay_ms.min(now_ms.abs_diff(self.updated_at_ms));
+        self.delay_ms = estimate_ms.clamp(previous_ms, previous_ms + max_growth_ms);
         self.updated_at_ms = now_ms;
     }
 
@@ -48,6 +51,11 @@ impl Congestion {
     }
 
     pub fn estimate_delay_ms(&self, now_ms: u64) -> u64 {
+        let delay_ms = self.get_decayed_delay_ms(now_ms);
+        if delay_ms < MIN_DELAY_MS { 0 } else { delay_ms }
+    }
+
+    fn get_decayed_delay_ms(&self, now_ms: u64) -> u64 {
         self.delay_ms.saturating_sub(now_ms.abs_diff(self.updated_at_ms) / DECAY_DIVISOR)
     }
 }
@@ -70,10 +78,10 @@ mod tests {
         let mut congestion = Congestion::default();
         (0..100).for_each(|index| congestion.record_delay(NOMINAL_DELAY_MS, 10 * index));
         assert_eq!(congestion.estimate_delay_ms(990), 0);
-        congestion.record_delay(70, 1_000);
-        assert_eq!([1_000, 1_280].map(|now_ms| congestion.estimate_delay_ms(now_ms)), [70, 0]);
-        assert!(!congestion.is_severe(1_000));
-        (0..=20).for_each(|index| congestion.record_delay(70, 2_000 + 50 * index));
+        (0..8).for_each(|index| congestion.record_delay(120 - 10 * index, 1_110 + index));
+        assert_eq!(congestion.estimate_delay_ms(1_120), 0);
+        assert!(!congestion.is_severe(1_120));
+        (0..=30).for_each(|index| congestion.record_delay(70, 1_500 + 50 * index));
         assert_eq!([3_000, 6_200].map(|now_ms| congestion.estimate_delay_ms(now_ms)), [MAX_DELAY_MS, 0]);
         assert!(congestion.is_severe(3_000));
     }
