@@ -34,16 +34,39 @@ threads on an idle Zen 3 machine without IFMA, at 2,000/s with 30 ms round trips
 | 2 | 113, 112, 111 | 187, 187, 178 | 558, 538, 494 | 3,300 | 1,837, 1,845, 1,731 | 4,000 |
 | 1 | 112, 114, 112 | 160, 205, 164 | 450, 465, 408 | 2,300 | 1,701, 1,784, 1,593 | 2,700 |
 
-At 8,000/s, one thread would save about 17 us per payment in the validator and 22 in the worker. **The product keeps four**, because p50 rose by 1 to 4 ms
-in every run, and no saving may cost latency. Four always ran first, and both roles changed together, so we do not know whether one thread in the validator
-alone would cost any. That is the next measurement: it is `MAX_RUNTIME_THREAD_COUNT` in each role's `process.rs`, and the cluster tests pass with one thread
-in the validator. A worker also needs its threads for TLS handshakes, which these runs did not have.
+We then changed one setting at a time on such a machine, at 1,500/s for 8 s, in three rounds. CPU time is in us per payment and bank:
+
+| Cumulative change | p50, ms | Validator | Worker | Saving at 8,000/s, calculated |
+|---|--:|--:|--:|--:|
+| Four threads in each process | 106.6, 106.7, 106.1 | 322, 344, 331 | 994, 1,039, 1,008 | |
+| One in the validator | 108.4, 106.7, 108.0 | 256, 270, 259 | 985, 1,015, 980 | 13 |
+| Consensus certificates leave with the next vote | 108.7, 108.9, 107.1 | 247, 257, 241 | 1,004, 1,015, 965 | 2.5 |
+| One in the worker | 112.6, 111.7, 110.8 | 249, 251, 246 | 929, 942, 913 | 12.5 |
+| Instead, one for its links and three for HTTP | 111.0, 109.0, 108.8 | 254, 246, 243 | 973, 948, 933 | 8 |
+
+A broadcast is six socket writes, and a quorum four signature checks, which one thread makes in turn. We hoped to win that time back by verifying a group
+during its ledger check. With all of these changes and a freeze and a reveal, p50 was still 110.1, 109.5 and 111.2 ms against 107.0, 106.1 and 107.8, for 29% less
+CPU time in the validator and 9% less in the worker. **The product keeps four threads**, because no saving may cost latency.
+`experiments/one-runtime-thread` has the patch.
+
+It has the deferred certificates, and separate HTTP threads. In three more alternating pairs, on a host with other load, the validator took 4 to 9% less time and the worker
+between 4% less and 4% more. In the one undisturbed pair, p50 was 108.9 ms against 108.7. **That is about 4 us at 8,000/s, so the target is still missed.**
+
+## The generator
+
+On the machine with IFMA, its 300 to 470 us per payment at 8,000/s include the network emulator, with a third of the samples at 5,000/s, and the real wallets' proofs. Without
+the emulator it takes 150 us at 10,000/s, real wallets included. Simulated proofs and checkpoint signatures were already a small part. The rest is flat: three HTTP/2 requests, their timers and the kernel.
+
+We guessed that six threads contend for the connections' locks, and gave each connection and its wallets one thread. **That saved nothing** at 10,000/s on 12 cores:
+154, 152 and 146 us against 153, 153 and 149. Its lag at p99 was 21 to 28 ms against 31 to 54, but the banks changed too. Higher rates were not compared.
 
 ## Tried or calculated, and not kept
 
 | Change | Gain, us per payment at 8,000/s | |
 |---|--:|---|
-| Boxing the payment and the certificate's lookup in each request's future | None in the profile or the peak memory | Measured under overload |
+| Verifying a group during its ledger check | None, and 0.8 ms less latency at entry | A double spend then reaches the verifier, which a test forbids |
+| Merging the HTTP writes of one poll | About 3 | Calculated. The server's tests of its memory limits failed or hung with the added buffer |
+| The IFMA backend of `curve25519-dalek` | About 4 | Estimated from the profile. It needs a compiler flag in every build |
 | No purging of freed memory by the allocator | 0.4 of 62 in the replay | Measured once |
 | A table of multiples for each bank's Ed25519 keys | About 4 | Calculated. It needs our own signature check, on which all banks must agree |
 | One final exponentiation for both halves of a split call | About 4 | Calculated |

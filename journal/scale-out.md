@@ -60,8 +60,56 @@ The seven banks had 20 cores of an idle Zen 3 machine without IFMA, and the gene
 The mean is 115 and 118% of the highest step, but 86 and 88% of the best 4 s. Capacity lies between those two, so **95% is not shown**. The freeze
 accounts for a third of the gap to the best window: it makes every payment in flight prove again, and the banks had verified those proofs for nothing.
 
+## One validator with IFMA
+
+In `measure_replayed_input` at 300,000/s on eight Zen 5 cores, preparing a block of 3,000 payments took about its interval of 10 ms, while three cores idled.
+Its serial parts now run beside its parallel ones: entry hashing beside note hashing, and the updates of the pending keys beside the index lookups. The two were timed only together.
+These are alternating 5 s runs, with the machine's other cores busy:
+
+| | p50, ms | p99, ms | Preparation, median, ms | CPU per payment, us |
+|---|--:|--:|--:|--:|
+| Before | 26, 46, 24 | 61, 213, 94 | 8.7, 10.4, 10.1 | 15.3, 14.9, 14.6 |
+| After | 14, 16, 23 | 53, 47, 100 | 7.2, 7.2, 15.3 | 13.8, 14.9, 16.0 |
+
+Two earlier runs of the old code fell behind, at 272,000 and 275,000/s. In 20 s runs at a load average of about 130, both versions did: 153,000/s before and 168,000 after.
+At 15 us, eight cores allow 530,000/s, so this rate needs neither summaries nor hashing notes across blocks. The replay has no consensus, no queries and no base state.
+
+## Overload with IFMA
+
+Seven banks on eight cores, with `--bank-cores`, certify 8,500 to 9,500/s when saturated. We define capacity as the highest rate with a p99 under 1 s in a run with a freeze. It is lower: 10 s runs at
+7,000 and 8,000/s had a p99 of 1.9 to 3.4 s. The other cores were busy in all runs.
+
+**The largest waste was duplicates, and not the freeze.** Bank 1 has six times the traffic of bank 7, so its queue outlasted holds that bank 7 scaled by its own latency.
+Each backup that started was verified by all seven banks, which lengthened the queue. These are single runs of 16,000/s for 14 s with a freeze.
+Proofs are those verified at entry, including about 5% that were still in flight:
+
+| Cumulative change | Certified, of about 222,000 | Proofs per certified payment |
+|---|--:|--:|
+| None of these | 139,091 | 1.37 |
+| Holds grow with the worker's own queueing delay | 142,558 | 1.32 |
+| A worker that refuses payments refuses backups at once | 157,266 | 1.26 |
+| A congested worker starts no backup, since the wallet's retry would coincide with it. This run began with 2 s of light load | 171,045 | 1.14 |
+
+The changes also help below capacity. At 10,000/s with everything on 12 cores, three alternating pairs had 1.22 to 1.31 proofs per payment before and 1.03 to 1.05 after, and a p99 of
+916, 1,016 and 1,317 ms against 680, 546 and 436.
+
+The first estimate of congestion counted every group that one pause delayed, and a lightly loaded network then refused up to 32 backups in 8 s. It now grows no faster than time,
+and is ignored below 150 ms. The figures above precede that correction. After it, two runs at 10,000/s on shared cores had 1.06 proofs per payment.
+
+| Other change | Its own gain |
+|---|---|
+| Dropping the backlog of stale batches at a freeze | Unclear. With two verifier threads, the two seconds after the freeze certified 12,745 payments against 3,562. With four, nothing changed |
+| Verifier calls of up to 512 proofs under a backlog | Not timed alone. By calculation, 2 us per proof |
+| Boxing the payment in each request's future | None: copies stayed at 14 to 15% of the HTTP threads' samples |
+| Separate threads for HTTP | Not timed alone under overload |
+
+Goodput at 16,000/s is now 7,700 to 8,000/s. That exceeds the capacity, but is **about 85 to 90% of the saturated rate**. Wallets send over five requests per payment then, and HTTP takes 31 to 38%
+of the workers' time, in a flat profile. After a freeze, each waiting wallet also needs three rejections, which pass through admission.
+
+A payment costs each bank about 155 us at these rates, and the generator 150. So 32 cores allow about 26,000/s, somewhat more as fixed costs spread, and **45,000/s is missed**.
+
 ## Not measured
 
-100,000/s and 300,000/s with IFMA, the loss of machines at this scale, 45,000/s on one machine against the release, real against
+100,000/s and 300,000/s for whole banks with IFMA, the loss of machines at this scale, 45,000/s on one machine against the release, real against
 simulated proofs, and the gain from the workers of a bank sealing in turn. [CPU per payment](cpu-per-payment.md) has the budget for 45,000/s.
 Writing logs past the page cache was written, and dropped unmeasured.

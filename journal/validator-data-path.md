@@ -37,5 +37,5 @@ ledger's only permanent copy, so the bodies must reach it anyway, and speculatio
 decoding are under a tenth of the profile. Summaries pay once bodies are archived elsewhere, or where the validator's network is the limit.
 
 **Hashing notes outside preparation.** Preparation is the slowest stage, and the note tree is its largest part. A checkpoint needs the tree only at
-an anchor, so one block's notes could be hashed while the next executes. This is the next step. Hashing them at the commit instead would repeat
+an anchor, so one block's notes could be hashed while the next executes. It was [not needed for 300,000/s](scale-out.md#one-validator-with-ifma). Hashing them at the commit instead would repeat
 the work for every pending block at each anchor.
