@@ -6,9 +6,9 @@ nothing. This is not an audit. It found no fork, leak or loss of an acknowledged
 | # | Scenario | Outcome |
 |---|---|---|
 | 1 | After a change of the committee, `recovery restart` on an empty disk agreed in the founding committee, and the validator silently dropped that consent | The command enters the newest known committee. A consent that is still dropped is logged |
-| 2 | An unmounted archive directory passed the probe, so segments were written beneath the mount point and then deleted locally | See [the archive](archive-under-load.md) |
+| 2 | An unmounted archive directory passed the probe, so segments were written beneath the mount point and then deleted locally | Each upload first requires the earlier probe object |
 | 3 | commonware's runtime calls `syncfs` at each start, so a change of the committee waits for every process's dirty pages. That may explain [a gap of 26 s](member-replacement.md), which we did not check | Needs a change of the library. The guide asks for a dedicated file system |
-| 4 | `get_range` buffers a body of any size before it compares the length | See [the archive](archive-under-load.md) |
+| 4 | `get_range` buffers a body of any size before it compares the length | A read stops at the requested length |
 | 5 | Five keys of an ended epoch could certify a false snapshot for a recovering bank | Three banks must offer such a snapshot |
 | 6 | After a power loss just behind a change of the committee, banks could serve only a certificate that lagging banks refuse | The change's certificate is recorded at every start. No test reproduces the scenario |
 | 7 | A peer that guesses its vote's offset in the consensus log can embed a valid frame. If a power loss tears exactly the enclosing frame, the validator reports a corrupt log | Left. The operator deletes the log, which is safe while five other banks vote |

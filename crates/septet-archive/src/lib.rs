@@ -2,10 +2,10 @@
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use futures::{FutureExt as _, executor::block_on, future::BoxFuture};
+use futures::{FutureExt as _, TryStreamExt as _, executor::block_on, future::BoxFuture};
 use object_store::{
-    ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem,
-    path::Path as ObjectPath, prefix::PrefixStore,
+    ClientOptions, GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt, RetryConfig, aws::AmazonS3Builder,
+    local::LocalFileSystem, path::Path as ObjectPath, prefix::PrefixStore,
 };
 use septet_config::{ArchiveConfig, S3Config, S3Credentials};
 use septet_store::ObjectStorage;
@@ -45,12 +45,12 @@ impl ArchiveStorage {
     fn start_call<T: Send + 'static>(
         &self,
         byte_count: u64,
-        call: impl Future<Output = object_store::Result<T>> + Send + 'static,
+        call: impl Future<Output = io::Result<T>> + Send + 'static,
     ) -> BoxFuture<'static, io::Result<T>> {
         let timeout = BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND);
         let call_with_timeout = async move {
             let to_error = |_| io::Error::new(io::ErrorKind::TimedOut, format!("no response within {timeout:?}"));
-            Ok(tokio::time::timeout(timeout, call).await.map_err(to_error)??)
+            tokio::time::timeout(timeout, call).await.map_err(to_error)?
         };
         // A `JoinHandle` would use up the cooperative budget of a caller that blocks inside another runtime.
         let (task, result) = call_with_timeout.remote_handle();
@@ -84,17 +84,36 @@ fn open_bucket(config: &S3Config, credentials: &S3Credentials) -> Result<Arc<dyn
     Ok(Arc::new(builder.build().context("the [archive.s3] table is invalid")?))
 }
 
+/// Unlike `ObjectStoreExt::get_range`, it stops reading a response that exceeds `range`.
+async fn read_bounded_range(objects: &dyn ObjectStore, path: &ObjectPath, range: Range<u64>) -> io::Result<Bytes> {
+    let result = objects.get_opts(path, GetOptions::new().with_range(Some(range))).await?;
+    let GetResultPayload::Stream(mut chunks) = result.payload else { return Ok(result.bytes().await?) };
+    // `object_store` has checked that this is the requested range, up to the object's end.
+    let expected_size = (result.range.end - result.range.start) as usize;
+    let mut bytes = Vec::with_capacity(expected_size);
+    while bytes.len() <= expected_size
+        && let Some(chunk) = chunks.try_next().await?
+    {
+        bytes.extend_from_slice(&chunk);
+    }
+    if bytes.len() != expected_size {
+        return Err(io::Error::other(format!("received {} bytes, expected {expected_size}", bytes.len())));
+    }
+    Ok(bytes.into())
+}
+
 impl ObjectStorage for ArchiveStorage {
     fn write_object(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         let objects = self.objects.clone();
         let path = ObjectPath::from(name);
-        block_on(self.start_call(bytes.len() as u64, async move { objects.put(&path, bytes.into()).await })).map(drop)
+        block_on(self.start_call(bytes.len() as u64, async move { Ok(objects.put(&path, bytes.into()).await?) }))
+            .map(drop)
     }
 
     fn start_read(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Bytes>> {
         let objects = self.objects.clone();
         let path = ObjectPath::from(name);
-        self.start_call(range.end - range.start, async move { objects.get_range(&path, range).await })
+        self.start_call(range.end - range.start, async move { read_bounded_range(&*objects, &path, range).await })
     }
 }
 

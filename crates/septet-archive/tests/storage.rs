@@ -4,7 +4,12 @@ use bytes::Bytes;
 use septet_archive::ArchiveStorage;
 use septet_config::{ArchiveConfig, S3Config, files::write_private_file};
 use septet_store::ObjectStorage;
-use std::{fs, io, net::TcpListener, path::Path};
+use std::{
+    fs,
+    io::{self, Read as _, Write as _},
+    net::TcpListener,
+    path::Path,
+};
 
 const NAME: &str = "contract/0/1-2.segment";
 
@@ -56,12 +61,34 @@ fn stores_objects_in_an_s3_bucket_only_with_the_right_key() {
     assert!(message.contains("403") && !message.contains("wrong"), "{message}");
 }
 
-#[test]
-fn times_out_on_a_server_that_never_responds() {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+fn read_first_byte(listener: &TcpListener) -> io::Result<Bytes> {
     let directory = tempfile::tempdir().unwrap();
     write_credentials(directory.path());
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     let s3 = S3Config { endpoint, region: "test".into(), bucket: "test".into(), credentials: "key.toml".into() };
-    assert_eq!(open_bucket(s3, directory.path()).read_range(NAME, 0..1).unwrap_err().kind(), io::ErrorKind::TimedOut);
+    open_bucket(s3, directory.path()).read_range(NAME, 0..1)
+}
+
+#[test]
+fn times_out_on_a_server_that_never_responds() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    assert_eq!(read_first_byte(&listener).unwrap_err().kind(), io::ErrorKind::TimedOut);
+}
+
+#[test]
+fn stops_reading_an_endless_response() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let respond = || -> io::Result<u64> {
+        let mut stream = listener.accept()?.0;
+        stream.read_exact(&mut [0])?;
+        stream.write_all(b"HTTP/1.1 206 Partial Content\r\nContent-Range: bytes 0-0/1\r\nETag: \"1\"\r\n")?;
+        stream.write_all(b"Content-Length: 1000000000000\r\n\r\n")?;
+        io::copy(&mut io::repeat(0).take(1 << 28), &mut stream)
+    };
+    std::thread::scope(|scope| {
+        let server = scope.spawn(respond);
+        let message = read_first_byte(&listener).unwrap_err().to_string();
+        assert!(message.ends_with("bytes, expected 1"), "{message}");
+        assert!(server.join().unwrap().is_err());
+    });
 }

@@ -62,7 +62,25 @@ impl Archiver {
     /// Checks that the storage accepts an object and returns it.
     pub fn probe_storage(&self) -> Result<(), ArchiveError> {
         let ledger_id = self.reader.get_tables().archive.catalog.ledger_id;
-        self.store_object(format!("{ledger_id}/probe"), ledger_id.to_string().into())
+        self.store_object(self.format_probe_name(), ledger_id.to_string().into())
+    }
+
+    fn format_probe_name(&self) -> String {
+        format!("{}/probe", self.reader.get_tables().archive.catalog.ledger_id)
+    }
+
+    /// Fails unless the storage is the one that has the archived segments. A mount would hide objects written beneath it.
+    fn check_storage_identity(&self) -> io::Result<()> {
+        if self.reader.get_tables().archive.catalog.get_position().segment_count == 0 {
+            return Ok(());
+        }
+        let name = self.format_probe_name();
+        self.storage.read_range(&name, 0..1).map(drop).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => io::Error::other(format!(
+                "the archive lacks {name}: mount it, or create that object with any text to refill a lost archive"
+            )),
+            _ => error,
+        })
     }
 
     /// Archives the next segment if it is complete and older than the retention period. Returns whether it was.
@@ -82,6 +100,9 @@ impl Archiver {
         }
         let VerifiedSegment { object, summary } = read_segment(&tables, &position, &segment, &stable)?;
         let hashes = hash_pages(&object);
+        if position.segment_count == 0 {
+            self.probe_storage()?;
+        }
         self.store_object(segment.format_name(&catalog.ledger_id), object.into())?;
         catalog.append_segment(summary, &hashes).inspect_err(|error| tables.record_failure(error))?;
         self.discard_archived_bytes(&tables)?;
@@ -101,6 +122,7 @@ impl Archiver {
     /// Writes an object, and reads it back.
     pub(super) fn store_object(&self, name: String, object: Bytes) -> Result<(), ArchiveError> {
         let write_and_compare = || {
+            self.check_storage_identity()?;
             self.storage.write_object(&name, object.clone())?;
             if self.storage.read_range(&name, 0..object.len() as u64)? != object {
                 return Err(io::Error::other("it was read back with other bytes"));

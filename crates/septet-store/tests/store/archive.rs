@@ -225,6 +225,20 @@ fn overlaps_a_bounded_number_of_requests_on_the_calling_thread() {
 }
 
 #[test]
+fn writes_nothing_beneath_an_unmounted_archive() {
+    let (_, bank) = create_history();
+    let storage = Arc::new(MemoryStorage::default());
+    let mut archiver = create_archiver(&bank, &storage);
+    assert!(archiver.archive_segment().unwrap());
+    let objects = std::mem::take(&mut *storage.objects.lock());
+    for error in [archiver.probe_storage().unwrap_err(), archiver.archive_segment().unwrap_err()] {
+        assert!(error.to_string().contains("mount it"), "{error}");
+    }
+    assert!(std::mem::replace(&mut *storage.objects.lock(), objects).is_empty());
+    assert!(archiver.archive_segment().unwrap());
+}
+
+#[test]
 fn keeps_blocks_for_the_retention_period() {
     let (_, mut bank) = create_history();
     let storage = Arc::new(MemoryStorage::default());
