@@ -20,3 +20,14 @@ nothing. This is not an audit. It found no fork, leak or loss of an acknowledged
 - `LocalFileSystem` with `with_fsync` syncs before it renames. Septet uses no conditional put, multipart upload or listing.
 
 It did not read the ordering pool, the store's manifest and backfill, the execution of replacements, or S3's retries and TLS.
+
+## The fixes and the overload changes
+
+A second model read these fixes and the changes up to `2828435`, and found four more faults. Only the first fix has its own test.
+
+| Scenario | Outcome |
+|---|---|
+| Fix 1 erased a halt of an earlier committee | A halted log enters no committee |
+| A poll at the bank that had admitted the payment slept for its hold, up to 2 s in a stall | It joins the payment in flight at once |
+| A freeze could cancel the verification of a batch that a vote waited for | A batch that another bank relays is never abandoned |
+| Two banks that flood a worker's verifier can make it refuse backups, so a dropped payment waits for the retry after 750 ms | Left, and not measured. A verifier thread for wallets alone would prevent it |

@@ -182,4 +182,17 @@ mod tests {
             assert!(log.read_state(|state| matches!(state.status, LogStatus::Sealed(_))));
         });
     }
+
+    #[test]
+    fn keeps_a_halt_in_a_later_committee() {
+        deterministic::Runner::default().start(|context| async move {
+            let halt_log = |state: &mut VoteState| {
+                state.status = LogStatus::Halted { reason: "conflict".into() };
+                Ok(())
+            };
+            change_log(context.child("validator"), CommitteeEpoch(0), halt_log).await.unwrap();
+            let error = seal_log(context.child("operator"), CommitteeEpoch(1), RestartEpoch(1)).await.unwrap_err();
+            assert!(error.is::<HaltError>(), "{error}");
+        });
+    }
 }

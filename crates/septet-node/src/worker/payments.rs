@@ -18,7 +18,7 @@ use septet_ledger::{
     batch::{BatchBuilder, BatchKind, MAX_BATCH_OPERATIONS},
     execution::Outcome,
 };
-use septet_link::Environment;
+use septet_link::{Environment, run_with_timeout};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
@@ -61,6 +61,12 @@ impl<E: Environment> Worker<E> {
         }
         let was_stalled = self.get_settling_view()?.is_stalled(self.get_time_ms());
         let body_hash = payment.body.compute_hash();
+        if !hold.is_zero()
+            && let Some(result) = self.submissions.find_result(&payment, body_hash)
+        {
+            let result = run_with_timeout(&self.context, RESPONSE_TIMEOUT, result).await;
+            return result.and_then(Result::ok).unwrap_or_else(|| Err(ErrorCode::Pending.into()));
+        }
         if !hold.is_zero() && !was_stalled && self.refuses_backup(&body_hash) {
             return Err(ErrorCode::Overloaded.into());
         }

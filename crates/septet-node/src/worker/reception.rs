@@ -122,8 +122,9 @@ impl<E: Environment> Worker<E> {
         if items.is_empty() {
             self.log.start_write();
         }
-        // An honest origin has checked all payments against one freeze root.
-        let staleness = OptionFuture::from(items.first().map(|item| self.wait_until_stale(item.get_freeze_root())));
+        // An honest origin has checked all payments against one freeze root. A vote waits for a batch that a leader relays.
+        let first_item = items.first().filter(|_| sender == batch.header.origin);
+        let staleness = OptionFuture::from(first_item.map(|item| self.wait_until_stale(item.get_freeze_root())));
         let verify_and_sync = async {
             if !self.verifier.verify_batch(digest, sender, keys.clone(), items).await.ok()? {
                 return Some(Err(BatchError::InvalidProof));

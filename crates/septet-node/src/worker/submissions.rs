@@ -49,12 +49,22 @@ struct State {
     queued_groups: VecDeque<Group>,
 }
 
+fn compute_key(payment: &Payment, body_hash: Digest) -> Digest {
+    hash_value("septet/submission/v1", &(body_hash, payment.proof))
+}
+
 pub struct Submissions(Watched<State>);
 
 impl Submissions {
     pub fn new(worker_count: usize, min_worker_count: usize) -> Self {
         let window = AdmissionWindow::new(worker_count, min_worker_count);
         Self(Watched::new(State { window, results: HashMap::default(), queued_groups: VecDeque::new() }))
+    }
+
+    /// Returns the result of an identical payment in flight.
+    pub fn find_result(&self, payment: &Payment, body_hash: Digest) -> Option<SharedResult> {
+        let key = compute_key(payment, body_hash);
+        self.0.lock_silently().results.get(&key).cloned()
     }
 
     /// Queues `payment`, or joins an identical one in flight. Returns `None` if the window is full.
@@ -66,7 +76,7 @@ impl Submissions {
         now: SystemTime,
     ) -> Option<SharedResult> {
         let now_ms = now.epoch_millis();
-        let key = hash_value("septet/submission/v1", &(body_hash, payment.proof));
+        let key = compute_key(&payment, body_hash);
         self.0.update(|state| {
             if let Some(earlier_result) = state.results.get(&key) {
                 return Some(earlier_result.clone());

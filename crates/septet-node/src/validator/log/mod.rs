@@ -157,13 +157,14 @@ impl ConsensusLog {
         });
     }
 
-    /// Starts an empty state for the committee of `epoch` if that is new. Returns false if the log is of a later one.
+    /// Starts an empty state for the committee of `epoch` if that is new, unless the log is halted.
+    /// Returns whether the log is now of that committee.
     ///
     /// Only a complete log shows that the validator has not voted in `epoch` yet.
     #[must_use]
     pub fn enter_committee(&self, epoch: CommitteeEpoch) -> bool {
         self.0.update(|queue| {
-            if queue.committee_epoch < epoch {
+            if queue.committee_epoch < epoch && !matches!(queue.state.status, LogStatus::Halted { .. }) {
                 if matches!(queue.state.status, LogStatus::Sealed(_)) {
                     tracing::warn!(%epoch, "the committee has changed; run `septet recovery restart` again");
                 }
