@@ -77,7 +77,7 @@ At 15 us, eight cores allow 530,000/s, so this rate needs neither summaries nor 
 ## Overload with IFMA
 
 Seven banks on eight cores, with `--bank-cores`, certify 8,500 to 9,500/s when saturated. We define capacity as the highest rate with a p99 under 1 s in a run with a freeze. It is lower: 10 s runs at
-7,000 and 8,000/s had a p99 of 1.9 to 3.4 s. The other cores were busy in all runs.
+7,000 and 8,000/s had a p99 of 1.9 to 3.4 s. Other work used a varying share of the remaining cores.
 
 **The largest waste was duplicates, and not the freeze.** Bank 1 has six times the traffic of bank 7, so its queue outlasted holds that bank 7 scaled by its own latency.
 Each backup that started was verified by all seven banks, which lengthened the queue. These are single runs of 16,000/s for 14 s with a freeze.
@@ -88,7 +88,7 @@ Proofs are those verified at entry, including about 5% that were still in flight
 | None of these | 139,091 | 1.37 |
 | Holds grow with the worker's own queueing delay | 142,558 | 1.32 |
 | A worker that refuses payments refuses backups at once | 157,266 | 1.26 |
-| A congested worker starts no backup, since the wallet's retry would coincide with it. This run began with 2 s of light load | 171,045 | 1.14 |
+| A congested worker starts no backup, since the wallet's retry would coincide with it. This run began with 2 s of light load, and the machine was less busy | 171,045 | 1.14 |
 
 The changes also help below capacity. At 10,000/s with everything on 12 cores, three alternating pairs had 1.22 to 1.31 proofs per payment before and 1.03 to 1.05 after, and a p99 of
 916, 1,016 and 1,317 ms against 680, 546 and 436.
