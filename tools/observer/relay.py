@@ -3,9 +3,10 @@
 import socket
 import socketserver
 import threading
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import h2.config
 import h2.connection
@@ -51,37 +52,41 @@ def parse_http2(data: bytes) -> Iterator[Request]:
             yield requests[event.stream_id]
 
 
-def copy_stream(source: socket.socket, destination: socket.socket, record: bytearray) -> None:
+@dataclass
+class Connection:
+    """One connection in a bank's log: what the wallet sent, and the Unix time of the bank's last response."""
+
+    data: bytearray = field(default_factory=bytearray)
+    end_time_s: float = field(default_factory=time.time)
+
+    def record_response(self, _: bytes) -> None:
+        self.end_time_s = time.time()
+
+    def parse_requests(self) -> Iterator[Request]:
+        return (parse_http2 if self.data.startswith(b"PRI ") else parse_http1)(bytes(self.data))
+
+
+def copy_stream(source: socket.socket, destination: socket.socket, record_chunk: Callable[[bytes], None]) -> None:
     with suppress(OSError):
-        while chunk := source.recv(1 << 16):
-            record += chunk
+        destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        while chunk := source.recv(1 << 20):
+            record_chunk(chunk)
             destination.sendall(chunk)
     with suppress(OSError):
         destination.shutdown(socket.SHUT_RDWR)
 
 
-class Relay:
-    """Forwards a free loopback port to `bank_port`."""
+def start_relay(bank_port: int, log: list[Connection]) -> int:
+    """Forward a free loopback port, which is the result, to `bank_port`, and append each connection to `log`."""
 
-    def __init__(self, bank_port: int) -> None:
-        records: list[bytearray] = []
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            log.append(connection := Connection())
+            with socket.create_connection(("127.0.0.1", bank_port)) as bank:
+                arguments = (bank, self.request, connection.record_response)
+                threading.Thread(target=copy_stream, args=arguments, daemon=True).start()
+                copy_stream(self.request, bank, connection.data.extend)
 
-        class Handler(socketserver.BaseRequestHandler):
-            def handle(self) -> None:
-                records.append(record := bytearray())
-                with socket.create_connection(("127.0.0.1", bank_port)) as bank:
-                    threading.Thread(target=copy_stream, args=(bank, self.request, bytearray()), daemon=True).start()
-                    copy_stream(self.request, bank, record)
-
-        server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler)
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        self.port = server.server_address[1]
-        self.records = records
-
-    def take_requests(self) -> list[Request]:
-        """Return the complete requests since the last call. No connection may be open."""
-        requests: list[Request] = []
-        while self.records:
-            data = bytes(self.records.pop(0))
-            requests += parse_http2(data) if data.startswith(b"PRI ") else parse_http1(data)
-        return requests
+    server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    return server.server_address[1]
