@@ -4,7 +4,8 @@ A model that wrote none of the wallet put a logging relay before each of seven l
 payments, syncs and a restore. It then read the wallet's code. This is a model's review and not an audit. Each figure is from one run.
 
 **The aim is not met.** It was that no two banks can narrow a payment to fewer than 10,000 of 25 million accounts, or link a
-wallet's payments, at 3,000 payments/s. The shares hide the row, but the names of the tables link requests.
+wallet's payments, at 3,000 payments/s. The shares hide the row, but the names of the tables link requests. [The last section](#an-observer-of-candidate-sets)
+has the newest check.
 
 ## What the logs showed
 
@@ -78,3 +79,60 @@ survived. The cause was not isolated, and the limit of 16,384 connections was no
 `tools/observer` ran on an overloaded machine. Against `0cf39a3` it linked 6 of 18 first payments to their registration, where chance gives 2.2. An earlier
 version, which guessed the nearest position, was at chance there. Against `634bfe1` it gave no result: the restores had not finished after 19 minutes, where the
 release's took 30 s. [The cause](wallet-halts.md) was a loop in the lookup, and [Repeated tags](repeated-tags.md#the-observer) has the later result.
+
+## An observer of candidate sets
+
+The observer of positions examined only the bounds of ranges, and compared 24 wallets with each other, so it could not express a set of 10,000. A model that wrote
+none of the wallet replaced it. Each rule now selects candidates among all payments of a ledger that runs at 3,000 payments/s.
+[Its README](../tools/observer/README.md) has the rules, and the results for `0cf39a3` and `4762025`.
+
+**It finds 12 leaks in the release and 3 in `4762025`, so the aim is still not met.** These are the rows that separate the later builds, as set sizes and hits:
+
+| Question | `44ee3c9` | With bound tags | `4762025` |
+|---|--:|--:|--:|
+| Load average on 32 cores | 274 | 261 | 122 |
+| The payee's sync, by a copied tag | **30** (15 of 16) | No copy read in 19 syncs | None in 15 |
+| The issuer's sync, by paying its request three times | **30** (15 of 16) | **52** (17 of 17) | **28** (16 of 17) |
+| A batch's next payment | **3,136** (22 of 23) | **1,725** (12 of 23) | **627** (11 of 23) |
+| A shop's sale | 10,280 (7 of 7) | 5,955 (3 of 3) | **1,534** (12 of 13) |
+| `sync`, then `pay` | 7,333 (9 of 22) | 22,500 (12 of 18) | 16,765 (17 of 19) |
+| Second payments that read the first one's window, of 24 | 5 | 5 | 0 |
+
+The last two builds had the development profile. In the first two runs, 15 and 18 scenarios ended before or in the shop's step, by the shop's timeout or the run's.
+
+Two banks see only two of seven key downloads, which is too few for a test. A separate run of the README's steps therefore recorded all seven banks.
+At `44ee3c9`, all 24 anchors lay from 59 ms before to 327 ms after the download's end, and the best set size was **690**. The random delay had elapsed during the
+scan and the download. At `4762025` they lay from 0.15 to 4.3 s after it, with a best set size of 8,625 at p = 0.2.
+
+### From a sync to an account
+
+These figures are calculated for 25 million accounts.
+
+| Sync | Accounts that could have sent it |
+|---|---|
+| Routine | Its cohort: 24,400, and 1,500 in the release |
+| The first, or `register` | About one, because a cohort has seven registrations a day |
+| Within a second of a deposit | That account, or the sender of about one other sync |
+| With a pattern of three windows | One, apart from shops that read nearly all windows. The measured 28 comes from a test in which all syncs share about 100 windows. |
+
+Banks can thus name the sender of some syncs, and of any sync whose request they hold. The set sizes are then all that hides that account's payments.
+The margins are small: 10,240 for a window and 13,500 for the delay. Banks whose own payments or deposits take 2.4% of the positions push a window below 10,000.
+
+### Each part of the aim
+
+| Part | Result at `4762025` |
+|---|---|
+| `pay` sends nothing that points to an account | Met for the payment's connections. The README's `pay` starts with a first sync, which only the delay separates from the payment. |
+| No request narrows a payment below 10,000 | No leak in the README's steps, `sync`, `receive` or `restore`. Not met for `serve`. By calculation, not met for syncs under 3 s apart, or against banks that fill windows. |
+| No request links a wallet's payments | Not met for a batch. Merges have the same rounds, and were not run. A restore shows the windows of all payments together. |
+| The observer succeeds against the release | Met |
+| It fails against the current code | Not met: the three bold cells of the last column above |
+
+### Wrong guesses
+
+- The release's first payment was expected to name its account by a leaf tile, as on a quiet ledger. None of 24 did. At this rate a tile fills in 43 ms, and the
+  sync after the deposit completes the path. The second payment's tile names the first payment instead.
+- The pattern rule first counted matches among 24 syncs without scaling, and reported a leak for a tile that covers the whole ledger. The tile rule first took
+  the lowest level of each connection, but the release sent each tile on its own. Both were corrected after the release's run, whose log was scored again, and before the other runs reported here.
+- Load hides leaks. At a load average of 203, `sync` and then `pay` on `44ee3c9` gave 5,308 at p = 0.007, which the test does not accept. No run had an idle machine.
+- A second `pay` was expected to read no window. Under load, some synced first or looked up the previous payment's change, and no delay followed that lookup. It has one now.

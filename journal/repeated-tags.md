@@ -103,6 +103,6 @@ which the observer detects. That leaves 10,240 candidates for each payment, whic
 long ranges, whose bounds are all that the observer examines.
 
 This run did not separate the release from chance, as [an earlier one](privacy-check.md#an-observer-of-positions) with 6 of 18 against 2.2 did. Its steps took 18 s, and the observer accepts a position
-within 11 s. It needs more wallets, and has no test of timing or of repeated tags.
+within 11 s. [Its replacement](privacy-check.md#an-observer-of-candidate-sets) also tests timing and repeated tags.
 
 The observer's HTTP/2 parser failed on a restore's requests above 64 KiB. It now has a larger window, and its rule is unchanged.
