@@ -24,18 +24,22 @@ These are of the [runs on one machine](../docs/performance.md#seven-banks-on-one
 five is needed for each quorum. The validators' mean sync rose from 1.9 to 7.6 ms, voting from 22 to 35 ms and the acknowledgement from 40 to 55 ms. Before
 the restart, with the same two banks down, p99 was 109 to 138 ms. The worst two seconds, 540 and 573 ms, came 15 s into the install; we did not trace them.
 
+The main job's last phase has the same cause. At `ce71ff9` its p99 was 206, 445 and 768 ms, with 9, 81 and 672 core-seconds of steal time, and the other phases had 148 to 357 ms.
+
 **Commit gap.** Two consecutive faulty leaders cost [two view timeouts and a commit](stable-leaders.md#under-faults). Gaps of 200 to 300 ms also occur in the first second of a run.
 
-**A lost quorum.** Ten seconds leave 80,000 payments, so being normal after 3 s takes 35,000 payments/s from the first moment. The five seconds after the
+**A lost quorum.** Ten seconds leave 80,000 payments, so being normal after 3 s takes 35,000 payments/s from the first moment. At `ce71ff9`, the five seconds after the
 return certified 3,600, 10,300, 37,800, 51,100 and 17,000. Each of the three paused banks must first verify the whole backlog, at least 5 core-seconds.
 Payments finished in the order of their arrival, except over 1% of those from the seconds around the pause, which were 5 s late. Only the first backup polled,
-and health reports did not yet show that its bank was paused. Now whichever bank answers `pending` is polled.
+and health reports did not yet show that its bank was paused. Now whichever bank answers `pending` is polled, and the poll joins the payment at once.
+With that and fewer duplicate backups, which were not timed apart, one run certified 3,200, 42,700 and 55,400, and was normal after 3 s. Over 1% of the pause's first second
+is still 5 s late, and of two other seconds 1 to 2 s. We did not trace those.
 
 **The reveal.** Consoles and custodians use about 22 core-seconds for it, and payments and the generator leave 13 virtual cores, so 2 s would take nearly all of them.
 Twice the threads gave [2.3 s, and p99 of up to 350 ms](reveal-priority.md#pacing). We kept the payments' latency: the reveal's seconds have a p99 of 157 to 171 ms.
 
 **A freeze** took 263 to 418 ms at 3,000/s, although a payment took 93. Only the submitting console learned of the commit at once, and the others polled
-every 200 ms. A console now waits at its validator for the next order.
+every 200 ms. A console now waits at its validator for the next order, and the same freezes take 223 to 231 ms.
 
 ## Reviews
 
