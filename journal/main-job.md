@@ -25,6 +25,7 @@ five is needed for each quorum. The validators' mean sync rose from 1.9 to 7.6 m
 the restart, with the same two banks down, p99 was 109 to 138 ms. The worst two seconds, 540 and 573 ms, came 15 s into the install; we did not trace them.
 
 The main job's last phase has the same cause. At `ce71ff9` its p99 was 206, 445 and 768 ms, with 9, 81 and 672 core-seconds of steal time, and the other phases had 148 to 357 ms.
+On tmpfs, the same install under the same rate left p99 at [114 to 119 ms](../docs/performance.md#storage-and-recovery), which points to the disk rather than the cores.
 
 **Commit gap.** Two consecutive faulty leaders cost [two view timeouts and a commit](stable-leaders.md#under-faults). Gaps of 200 to 300 ms also occur in the first second of a run.
 
