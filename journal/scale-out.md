@@ -108,6 +108,8 @@ of the workers' time, in a flat profile. After a freeze, each waiting wallet als
 
 A payment costs each bank about 155 us at these rates, and the generator 150. So 32 cores allow about 26,000/s, somewhat more as fixed costs spread, and **45,000/s is missed**.
 
+On a quiet machine, the same code then [carried 30,000/s](../docs/performance.md#overload) at 123 us per bank and 77 in the generator, which allows 34,000/s.
+
 ## Not measured
 
 100,000/s and 300,000/s for whole banks with IFMA, the loss of machines at this scale, 45,000/s on one machine against the release, real against
