@@ -100,7 +100,7 @@ and is ignored below 150 ms. The figures above precede that correction. After it
 |---|---|
 | Dropping the backlog of stale batches at a freeze | Unclear. With two verifier threads, the two seconds after the freeze certified 12,745 payments against 3,562. With four, nothing changed |
 | Verifier calls of up to 512 proofs under a backlog | Not timed alone. By calculation, 2 us per proof |
-| Boxing the payment in each request's future | None: copies stayed at 14 to 15% of the HTTP threads' samples |
+| Boxing the payment in each request's future | None: copies stayed at 14 to 15% of the HTTP threads' samples. It was removed again |
 | Separate threads for HTTP | Not timed alone under overload |
 
 Goodput at 16,000/s is now 7,700 to 8,000/s. That exceeds the capacity, but is **about 85 to 90% of the saturated rate**. Wallets send over five requests per payment then, and HTTP takes 31 to 38%

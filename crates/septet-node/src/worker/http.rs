@@ -165,7 +165,7 @@ impl<E: Environment> Call<E> {
         let payment = read_payment(body).await?;
         drop(reservation);
         let _permit = self.api.submission_permits.try_acquire().map_err(|_| ErrorCode::Overloaded)?;
-        let certificate = self.api.worker.submit_boxed_payment(payment, hold).await?;
+        let certificate = self.api.worker.submit_with_hold(payment, hold).await?;
         Ok(create_response(BINARY_MEDIA_TYPE, UNCACHEABLE, encode_response(&certificate)))
     }
 
@@ -219,9 +219,9 @@ impl<E: Environment> Call<E> {
     }
 }
 
-async fn read_payment(body: Body) -> Result<Box<Payment>, ApiError> {
+async fn read_payment(body: Body) -> Result<Payment, ApiError> {
     let bytes = read_body(body, Payment::WIRE_SIZE, ErrorCode::MalformedPayment).await?;
-    Payment::from_bytes(&bytes).map(Box::new).map_err(|error| ApiError::new(ErrorCode::MalformedPayment, error))
+    Payment::from_bytes(&bytes).map_err(|error| ApiError::new(ErrorCode::MalformedPayment, error))
 }
 
 /// Copies each frame, because a retained frame of one byte would keep a whole read buffer in memory.

@@ -18,7 +18,7 @@ use septet_ledger::{
     batch::{BatchBuilder, BatchKind, MAX_BATCH_OPERATIONS},
     execution::Outcome,
 };
-use septet_link::{Environment, run_with_timeout};
+use septet_link::Environment;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
@@ -26,7 +26,7 @@ use super::{
     admission::Backlog,
     ledger_view::LedgerView,
     results::BatchResult,
-    submissions::{Group, PaymentResult, Submission},
+    submissions::{Group, PaymentResult, SharedResult, Submission},
     validation::ValidPayments,
 };
 
@@ -43,6 +43,14 @@ const MAX_SEAL_INTERVAL_MS: u64 = 40;
 /// A group stays open one interval longer for each multiple of this many groups in flight, so a stall leaves few batches.
 const GROUPS_PER_ADDED_INTERVAL: usize = 16;
 
+/// Returns `pending` unless `result` arrives before `timeout`.
+async fn wait_for_result(result: SharedResult, timeout: impl Future<Output = ()>) -> PaymentResult {
+    match select(result, pin!(timeout)).await {
+        Either::Left((Ok(result), _)) => result,
+        _ => Err(ErrorCode::Pending.into()),
+    }
+}
+
 impl<E: Environment> Worker<E> {
     /// Returns the certificate of `payment`, or the reason why it has none yet.
     pub async fn submit_payment(&self, payment: Payment) -> PaymentResult {
@@ -50,12 +58,7 @@ impl<E: Environment> Worker<E> {
     }
 
     /// Like [`Self::submit_payment`], but starts `payment` only if no other bank's batch brings it within `hold`.
-    pub fn submit_with_hold(&self, payment: Payment, hold: Duration) -> impl Future<Output = PaymentResult> {
-        self.submit_boxed_payment(Box::new(payment), hold)
-    }
-
-    /// The HTTP server moves each request's future several times, so that future holds no payment by value.
-    pub(super) async fn submit_boxed_payment(&self, payment: Box<Payment>, hold: Duration) -> PaymentResult {
+    pub async fn submit_with_hold(&self, payment: Payment, hold: Duration) -> PaymentResult {
         if payment.body.ledger_id != self.config.get_genesis().get_ledger_id() {
             return Err(Rejection::WrongLedger.into());
         }
@@ -64,8 +67,7 @@ impl<E: Environment> Worker<E> {
         if !hold.is_zero()
             && let Some(result) = self.submissions.find_result(&payment, body_hash)
         {
-            let result = run_with_timeout(&self.context, RESPONSE_TIMEOUT, result).await;
-            return result.and_then(Result::ok).unwrap_or_else(|| Err(ErrorCode::Pending.into()));
+            return wait_for_result(result, self.context.sleep(RESPONSE_TIMEOUT)).await;
         }
         if !hold.is_zero() && !was_stalled && self.refuses_backup(&body_hash) {
             return Err(ErrorCode::Overloaded.into());
@@ -98,10 +100,7 @@ impl<E: Environment> Worker<E> {
             self.slowness.record_refusal(self.log.get_write_delay_ms(), view.execution_delay_ms, now_ms);
             return Err(if view.is_stalled(now_ms) { ErrorCode::Unavailable } else { ErrorCode::Overloaded }.into());
         };
-        if !has_timed_out && let Either::Left((Ok(result), _)) = select(result, timeout).await {
-            return result;
-        }
-        Err(ErrorCode::Pending.into())
+        if has_timed_out { Err(ErrorCode::Pending.into()) } else { wait_for_result(result, timeout).await }
     }
 
     /// Returns the view of the ledger, or `unavailable` if another bank would settle a payment much sooner.

@@ -17,11 +17,11 @@ use tokio::sync::oneshot;
 use super::admission::{AdmissionWindow, Backlog, GroupId};
 
 pub type PaymentResult = Result<CommitCertificate, ApiError>;
-type SharedResult = Shared<oneshot::Receiver<PaymentResult>>;
+pub type SharedResult = Shared<oneshot::Receiver<PaymentResult>>;
 
 /// An admitted payment. It occupies the window until it is passed to [`Submissions::complete_payment`].
 pub struct Submission {
-    pub payment: Box<Payment>,
+    pub payment: Payment,
     pub body_hash: Digest,
     /// Covers the proof too. Otherwise a copy with an invalid proof could decide the result of the valid payment.
     key: Digest,
@@ -70,7 +70,7 @@ impl Submissions {
     /// Queues `payment`, or joins an identical one in flight. Returns `None` if the window is full.
     pub fn admit_payment(
         &self,
-        payment: Box<Payment>,
+        payment: Payment,
         body_hash: Digest,
         backlog: Backlog,
         now: SystemTime,
