@@ -106,3 +106,8 @@ This run did not separate the release from chance, as [an earlier one](privacy-c
 within 11 s. [Its replacement](privacy-check.md#an-observer-of-candidate-sets) also tests timing and repeated tags.
 
 The observer's HTTP/2 parser failed on a restore's requests above 64 KiB. It now has a larger window, and its rule is unchanged.
+
+## An unexplained failure
+
+`reads_no_output_with_a_copied_tag` once counted two reads instead of one, in the sync after the withdrawal. Eleven further runs passed. The test counts
+distinct shares, and a repeated read draws new ones, so a retry would explain it. We have not excluded the read of a copy.

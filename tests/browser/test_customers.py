@@ -191,7 +191,8 @@ def test_registration_deposit_and_payout(consoles: Consoles, network: Network) -
     check_two_person_transfers(consoles, network, wallet["account_id"])
 
     # Equivalent to restoring a backup from during the payout.
-    execute_script(network, "DELETE FROM payouts; INSERT INTO payout_search (payout_search) VALUES ('delete-all')")
+    execute_script(network, f"DELETE FROM payouts WHERE reference = '{withdrawal['reference']}'")
+    execute_script(network, "INSERT INTO payout_search (payout_search) VALUES ('delete-all')")
     fill_form(page, {"Claim": withdrawal["withdrawal_claim"]})
     click_button(page, "Check claim")
     check_page(page, "payout-uncertain", "The ledger shows a payout")

@@ -123,7 +123,9 @@ impl User {
     ) -> bool {
         let interruption = Arc::new(Notify::new());
         let notifier = interruption.clone();
+        let (connection_sender, connections) = std::sync::mpsc::channel();
         self.gateways.set_policy(move |exchange| {
+            connection_sender.send((exchange.bank, exchange.peer)).ok();
             if !is_last(exchange) {
                 return Behavior::Forward;
             }
@@ -134,7 +136,12 @@ impl User {
             () = interruption.notified() => true,
             _ = self.run_command(arguments) => false,
         };
-        self.gateways.set_policy(|_| Behavior::Forward);
+        // A payment goes to three banks at once, so the killed command's other requests may still be in flight.
+        let connections = Vec::from_iter(connections.try_iter());
+        self.gateways.set_policy(move |exchange| {
+            let is_late = is_interrupted && connections.contains(&(exchange.bank, exchange.peer));
+            if is_late { Behavior::DropRequest } else { Behavior::Forward }
+        });
         is_interrupted
     }
 
