@@ -90,4 +90,17 @@ pub enum Rejection {
     WrongCircuitVersion,
     #[error("no ceremony is open for this circuit_version and the circuit of its verifying key")]
     NoSuchCeremony,
+    #[error("the evidence has too many shares, or the accused bank's current custodian key has not signed it")]
+    InadmissibleEvidence,
+    #[error("another bank's new key has no share yet; submit the resolution again when the resharing is complete")]
+    ResharingOpen,
+    #[error("the result key or court key is not the canonical encoding of an X25519 point of prime order")]
+    NonCanonicalKey,
+}
+
+impl Rejection {
+    /// Returns whether the block records the rejected operation as evidence against its signer.
+    pub fn is_recorded(self) -> bool {
+        matches!(self, Self::InvalidDealing | Self::InvalidEvidence)
+    }
 }

@@ -15,8 +15,10 @@ impl RuleVersion {
     pub const V1: Self = Self(1);
     /// The rules that `docs/protocol/execution.md` marks with "from version 2".
     pub const V2: Self = Self(2);
+    /// The rules that `docs/protocol/execution.md` marks with "from version 3".
+    pub const V3: Self = Self(3);
     /// The highest version that this software executes.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
 
     /// Returns whether this software executes the version.
     pub fn is_supported(self) -> bool {

@@ -189,11 +189,8 @@ impl Executor {
             let absent_keys = prepared.get_own_keys().iter().zip(origins).filter(|(_, origin)| origin.is_none());
             absent_keys.for_each(|(&key, _)| self.add_key(key, result));
         }
-        let has_effect = matches!(
-            outcome,
-            Ok(Outcome::Accepted { .. } | Outcome::Queued)
-                | Err(Rejection::InvalidDealing | Rejection::InvalidEvidence)
-        );
+        let has_effect = matches!(outcome, Ok(Outcome::Accepted { .. } | Outcome::Queued))
+            || outcome.is_err_and(Rejection::is_recorded);
         (outcome.unwrap_or_else(Outcome::Rejected), has_effect)
     }
 

@@ -3,11 +3,12 @@
 use super::{CircuitHistory, freeze_run::FreezeRun, members::Membership};
 use crate::{CourtKeys, RuleSchedule, RuleVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::sync::Arc;
+use septet_crypto::BANK_COUNT;
+use std::{io, sync::Arc};
 
 /// The first field of [`LedgerState`](super::LedgerState), so that prefixing the first release's encoding of a state
 /// with that of `StateExtension::new(RuleVersion::V1)` migrates it.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct StateExtension {
     /// The rule version and its next change.
     pub rules: RuleSchedule,
@@ -17,6 +18,8 @@ pub struct StateExtension {
     pub circuits: Arc<CircuitHistory>,
     pub(super) freeze_run: Option<FreezeRun>,
     pub(super) membership: Arc<Membership>,
+    /// For each bank, the deadline of the last resolution that set its issuance limit. It is 0 before rule version 3.
+    pub(super) issuance_limit_deadlines_ms: [u64; BANK_COUNT],
 }
 
 impl StateExtension {
@@ -28,6 +31,33 @@ impl StateExtension {
             circuits: Arc::default(),
             freeze_run: None,
             membership: Arc::default(),
+            issuance_limit_deadlines_ms: [0; BANK_COUNT],
         }
+    }
+}
+
+/// The rule version is also the version of this encoding, so the stored and certified states of versions 1 and 2 keep
+/// their bytes.
+impl BorshSerialize for StateExtension {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { rules, court_keys, circuits, freeze_run, membership, issuance_limit_deadlines_ms } = self;
+        (rules, court_keys, circuits, freeze_run, membership).serialize(writer)?;
+        if rules.current >= RuleVersion::V3 {
+            issuance_limit_deadlines_ms.serialize(writer)?;
+        }
+        Ok(())
+    }
+}
+
+impl BorshDeserialize for StateExtension {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (rules, court_keys, circuits, freeze_run, membership): (RuleSchedule, _, _, _, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let issuance_limit_deadlines_ms = if rules.current >= RuleVersion::V3 {
+            BorshDeserialize::deserialize_reader(reader)?
+        } else {
+            [0; BANK_COUNT]
+        };
+        Ok(Self { rules, court_keys, circuits, freeze_run, membership, issuance_limit_deadlines_ms })
     }
 }

@@ -3,6 +3,7 @@
 //! Invariant: every account that an active freeze covers is frozen under every accepted root. A freeze that adds an
 //! account keeps it by discarding all accepted roots. An unfreeze keeps it without discarding any.
 
+use super::state::require;
 use crate::{ApprovedOrder, Order, OrderAction, OrderKind, Rejection, RuleVersion, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{AccountId, FREEZE_TREE_CAPACITY, FreezeChange, FreezeRoot, FreezeTree, OrderId};
@@ -90,7 +91,8 @@ impl FreezeState {
     /// Checks `action`, and returns whether it must be queued.
     ///
     /// A freeze that adds an account is queued during the interval after another did. An unfreeze is queued behind
-    /// its own freeze. A queued freeze reserves capacity for all its accounts, so it cannot fail later.
+    /// its own freeze and, from version 3, behind any freeze that names one of its accounts. A queued freeze reserves
+    /// capacity for all its accounts, so it cannot fail later.
     pub(super) fn check_action(
         &self,
         action: &OrderAction,
@@ -104,10 +106,17 @@ impl FreezeState {
                 let must_queue = new_count > 0 && self.is_within_interval(time_ms);
                 let added_count = if must_queue { accounts.len() } else { new_count } + self.inverted_accounts.len();
                 let account_count = self.tree.account_count() + orders.queued_account_count + added_count as u64;
-                let has_capacity = new_count == 0 || account_count <= FREEZE_TREE_CAPACITY as u64;
+                let capacity = FREEZE_TREE_CAPACITY as u64;
+                // `account_count` includes each account that this block has removed twice: in the tree and as inverted.
+                let has_capacity = new_count == 0
+                    || account_count <= capacity
+                    || (rule_version >= RuleVersion::V3 && account_count - 2 * self.count_removals() <= capacity);
                 has_capacity.then_some(must_queue).ok_or(Rejection::FreezeListFull)
             }
-            OrderAction::Unfreeze { freeze_order_id: id } if orders.active.contains_key(id) => Ok(false),
+            OrderAction::Unfreeze { freeze_order_id: id } if orders.active.contains_key(id) => {
+                require(!orders.lifted_in_queue.contains(id), Rejection::UnknownFreeze)?;
+                Ok(rule_version >= RuleVersion::V3 && self.has_queued_freeze_of(&orders.active[id].1))
+            }
             OrderAction::Unfreeze { freeze_order_id: id } => {
                 // Version 1 also queues an unfreeze that names a queued unfreeze. It lifts nothing.
                 let is_liftable =
@@ -179,6 +188,18 @@ impl FreezeState {
         let removals = removed.into_iter().map(FreezeChange::Unfreeze);
         self.tree.apply(&Vec::from_iter(removals.chain(added.into_iter().map(FreezeChange::Freeze))));
         self.orders.accepted_roots.insert(self.tree.root());
+    }
+
+    /// Returns the number of accounts that the current block has removed from the list.
+    fn count_removals(&self) -> u64 {
+        self.inverted_accounts.iter().filter(|account| self.tree.get_slot(account).is_some()).count() as u64
+    }
+
+    /// Returns whether a queued freeze names any of `accounts`.
+    fn has_queued_freeze_of(&self, accounts: &BTreeSet<AccountId>) -> bool {
+        self.orders.queue.values().any(|(_, order)| {
+            matches!(&order.content.action, OrderAction::Freeze { accounts: queued } if !queued.is_disjoint(accounts))
+        })
     }
 
     fn is_frozen(&self, account: &AccountId) -> bool {

@@ -73,6 +73,14 @@ impl KeyState {
         self.completed.iter().map(|completed| &completed.key_set).find(|key_set| key_set.epoch == epoch)
     }
 
+    /// Returns whether the open resharing deals to a new encryption key of any bank except `excluded_bank`. Such a bank
+    /// may have no share until that resharing completes.
+    pub(super) fn has_new_receiver(&self, excluded_bank: BankId) -> bool {
+        let (Some(open), Some(current)) = (&self.open, self.get_current()) else { return false };
+        let (new_keys, old_keys) = (&open.generation.get_context().encryption_keys, &current.context.encryption_keys);
+        (0..BANK_COUNT).any(|index| index != excluded_bank.to_index() && new_keys[index] != old_keys[index])
+    }
+
     /// Each bank has one attempt per epoch. [`Rejection::InvalidDealing`] is the only rejection that changes state.
     pub(super) fn add_dealing(
         &mut self,

@@ -8,7 +8,9 @@ use crate::{
     merkle_log::{count_nodes, get_post_order_index},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{BankId, Digest};
+use curve25519_dalek::MontgomeryPoint;
+use septet_crypto::{BankId, Digest, encode};
+use septet_escrow::ResultPublicKey;
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 
 /// A [`CommitteeChange`] without its checkpoint's signatures, which differ between banks.
@@ -83,6 +85,16 @@ impl LedgerState {
         self.list_bank_keys(genesis).into_iter().chain(self.extension.court_keys.list_key_ids()).collect()
     }
 
+    /// From rule version 3, checks that `key` has the encoding that key generation gives. X25519 ignores bit 255,
+    /// reduces the coordinate and clears the cofactor, so a key that was in use has other encodings with other ids.
+    pub(super) fn check_result_key(&self, key: &ResultPublicKey) -> Result<(), Rejection> {
+        let bytes = encode(key).try_into().expect("an X25519 key has 32 bytes");
+        let is_canonical = MontgomeryPoint(bytes)
+            .to_edwards(0)
+            .is_some_and(|point| point.is_torsion_free() && point.to_montgomery().to_bytes() == bytes);
+        require(is_canonical || self.get_rule_version() < RuleVersion::V3, Rejection::NonCanonicalKey)
+    }
+
     /// Runs `replace_key`, which gives `bank` the key `new_key` within the epoch. From rule version 2, that key must
     /// never have been in use, and the one that it replaces never returns.
     pub(super) fn replace_single_key(
@@ -122,6 +134,11 @@ impl LedgerState {
             || (keys.encryption_key.is_some() && deadline_ms < self.min_encryption_key_deadlines_ms[index]);
         require(!is_superseded, Rejection::StaleMember)?;
         require(!self.is_epoch_ended(), Rejection::EpochEnded)?;
+        keys.result_key.iter().try_for_each(|key| self.check_result_key(key))?;
+        if self.get_rule_version() >= RuleVersion::V3 && keys.encryption_key.is_some() {
+            // A successor has no share to deal. Three of them in one key epoch would leave four dealers.
+            require(!self.keys.has_new_receiver(*bank), Rejection::ResharingOpen)?;
+        }
         let successor = committee.replace_member(replacement).ok_or(Rejection::InvalidResolution)?;
 
         // The holder of the old keys may have withheld an approved resolution that replaces one key. It has chosen that

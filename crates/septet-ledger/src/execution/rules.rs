@@ -12,7 +12,7 @@ use crate::{
     PaymentBody, Rejection, Resolution, ResolutionAction, RuleActivation, RuleVersion, SignedAction,
 };
 use septet_crypto::{BankId, Digest, LedgerId, OrderId, PublicKey};
-use septet_escrow::BadShareEvidence;
+use septet_escrow::{BadShareEvidence, CHUNK_SIZE};
 use std::sync::Arc;
 
 /// Evidence is slow to verify, so a bank can make execution verify invalid evidence only once in this period.
@@ -129,7 +129,14 @@ impl LedgerState {
         // A replaced key must not name its successor. Its evidence may come from an honest bank that collected it before
         // the change, and this check is cheap, so it suspends no bank.
         let is_founder = accused.first_epoch == CommitteeEpoch(0);
-        require(is_founder || evidence.signed_chunk.is_signed_by(signer), Rejection::InvalidEvidence)?;
+        let is_attributable = || is_founder || evidence.signed_chunk.is_signed_by(signer);
+        if self.get_rule_version() >= RuleVersion::V3 {
+            // This rejection is not recorded, so all recorded evidence has a bounded size and rate.
+            let is_bounded = evidence.signed_chunk.chunk.shares.len() <= CHUNK_SIZE;
+            require(is_bounded && is_attributable(), Rejection::InadmissibleEvidence)?;
+        } else {
+            require(is_attributable(), Rejection::InvalidEvidence)?;
+        }
         let is_valid = self.orders.iter().any(|order| order.order_id == order_id)
             && self
                 .keys
@@ -173,9 +180,14 @@ impl LedgerState {
         let require_newest = |min_deadline_ms| require(deadline_ms >= min_deadline_ms, Rejection::InvalidResolution);
         match &resolution.action {
             ResolutionAction::SetIssuanceLimit { bank, limit } => {
-                // A reduction is exempt, so that committing a withheld increase just before it cannot void it.
+                // A reduction is exempt from this bound, so that committing a withheld increase just before it cannot
+                // void it. Only a resolution with a later deadline does.
                 if *limit > self.issuance[bank.to_index()].limit {
                     require_newest(self.min_issuance_limit_deadlines_ms[bank.to_index()])?;
+                }
+                if self.get_rule_version() >= RuleVersion::V3 {
+                    require_newest(self.extension.issuance_limit_deadlines_ms[bank.to_index()])?;
+                    self.extension.issuance_limit_deadlines_ms[bank.to_index()] = deadline_ms;
                 }
                 self.issuance[bank.to_index()].limit = *limit;
                 // The proposer chooses `deadline_ms`, so only block time bounds the deadlines of earlier approvals.
@@ -203,6 +215,7 @@ impl LedgerState {
             }
             &ResolutionAction::RetireCircuit { circuit_version } => self.retire_circuit(circuit_version)?,
             ResolutionAction::RegisterCourtKey { court, court_key } => {
+                self.check_result_key(court_key)?;
                 let bank_keys = self.list_bank_keys(genesis);
                 Arc::make_mut(&mut self.extension.court_keys).register_key(&bank_keys, court, *court_key)?;
             }

@@ -137,7 +137,13 @@ fn rejects_withheld_issuance_limit_after_a_later_one_of_the_same_bank() {
     bank.assert_accepted(&create_limit(BANK_2, Amount(500), deadline_ms));
     assert_eq!([0, 1].map(|index| bank.store.get_state().issuance[index].limit.0), [0, 500]);
     bank.assert_accepted(&create_limit(BANK_1, Amount(500), deadline_ms + 60_000));
-    bank.assert_accepted(&create_limit(BANK_1, Amount(499), deadline_ms));
+    bank = bank.restart_copy();
+    bank.assert_rejected(&create_limit(BANK_1, Amount(499), deadline_ms), Rejection::InvalidResolution);
+
+    // A withheld increase that commits just before a later reduction does not void it.
+    bank.commit_block(100_000, Vec::new());
+    bank.assert_accepted(&create_limit(BANK_1, Amount(600), deadline_ms + 70_000));
+    bank.assert_accepted(&create_limit(BANK_1, Amount(499), deadline_ms + 70_001));
 }
 
 #[test]

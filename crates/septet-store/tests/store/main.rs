@@ -17,6 +17,7 @@ mod payments;
 mod preparer;
 mod queries;
 mod recovery;
+mod rule_version_3;
 mod rule_versions;
 mod serial;
 mod snapshots;

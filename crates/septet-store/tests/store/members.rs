@@ -180,7 +180,7 @@ fn refuses_evidence_by_a_replaced_key_without_suspending_the_accuser() {
     bank.assert_accepted(&Operation::Order(add_approvals(order)));
     bank.assert_accepted(&bank.create_replacement(BANK_7, list_successor_keys(BANK_7)));
 
-    bank.assert_rejected(&by_old_key, Rejection::InvalidEvidence);
+    bank.assert_rejected(&by_old_key, Rejection::InadmissibleEvidence);
     bank.assert_accepted(&by_new_key);
 }
 

@@ -9,13 +9,17 @@ use septet_ledger::{
 use septet_store::{MemoryDisk, StoreError};
 
 pub fn create_first_version_bank() -> TestBank {
-    let content = GenesisContent { format_version: RuleVersion::V1, ..(*create_genesis(None)).clone() };
+    create_bank(RuleVersion::V1)
+}
+
+pub fn create_bank(format_version: RuleVersion) -> TestBank {
+    let content = GenesisContent { format_version, ..(*create_genesis(None)).clone() };
     let mut bank = TestBank::open(MemoryDisk::default(), &content.try_into().unwrap()).unwrap();
     bank.generate_escrow_key();
     bank
 }
 
-fn create_activation(bank: &TestBank, rule_version: u8, height: u64) -> Operation {
+pub fn create_activation(bank: &TestBank, rule_version: u8, height: u64) -> Operation {
     let rule_version = RuleVersion(rule_version);
     bank.create_resolution(ResolutionAction::ActivateRules { rule_version, height: Height(height) })
 }

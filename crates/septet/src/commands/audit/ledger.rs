@@ -9,7 +9,7 @@ use septet_evidence::LedgerSource;
 use septet_evidence::{format_time, update_committees};
 use septet_ledger::execution::Outcome;
 use septet_ledger::view::{GetOrder, GetSnapshotPart, GetStatus};
-use septet_ledger::{CertifiedCheckpoint, CommitteeChain, Genesis, Height, Rejection, Role};
+use septet_ledger::{CertifiedCheckpoint, CommitteeChain, Genesis, Height, Role};
 use septet_process::BankConnection;
 use septet_store::{Install, LocalDisk, Store};
 use std::fmt::Write;
@@ -80,9 +80,7 @@ async fn replay_blocks(
         chunk.blocks.retain(|block| block.height <= target_height);
         ensure!(!chunk.blocks.is_empty(), "the bank withholds the blocks up to height {target_height}");
         for block in store.execute_blocks(chunk.blocks)? {
-            // An invalid dealing is the only rejected operation that a block records, as evidence.
-            let is_violation =
-                |outcome: &&Outcome| matches!(outcome, Outcome::Rejected(cause) if *cause != Rejection::InvalidDealing);
+            let is_violation = |outcome: &&Outcome| matches!(outcome, Outcome::Rejected(cause) if !cause.is_recorded());
             if let Some(Outcome::Rejected(cause)) = block.outcomes.iter().find(is_violation) {
                 bail!("certified block {} contains an invalid operation: {cause}", block.checkpoint.height);
             }
