@@ -9,20 +9,10 @@ use crate::{model::IdentityRecord, service::orders::parse_account};
 
 /// Shorter text, such as a year or the name Ada, would match unrelated accounts.
 const MIN_ACCOUNT_PREFIX_LENGTH: usize = 6;
-/// `04/03/1985` has two readings, and matches both.
-const DATE_FORMATS: [&str; 11] = [
-    "%Y-%m-%d",
-    "%Y/%m/%d",
-    "%Y.%m.%d",
-    "%d.%m.%Y",
-    "%d-%m-%Y",
-    "%d/%m/%Y",
-    "%m/%d/%Y",
-    "%d %B %Y",
-    "%d %b %Y",
-    "%B %d, %Y",
-    "%b %d, %Y",
-];
+const DATE_FORMATS: [&str; 6] = ["%Y %m %d", "%d %m %Y", "%d %B %Y", "%d %b %Y", "%B %d %Y", "%b %d %Y"];
+const MONTH_FIRST_FORMAT: &str = "%m %d %Y";
+/// The number of words in `4th of March 1985`.
+const MAX_DATE_WORDS: usize = 4;
 const CURRENCY_SIGNS: [char; 12] = ['€', '$', '£', '¥', '₹', '₩', '₺', '₪', '₽', '₴', '₦', '฿'];
 
 /// The readings of one search word, any of which may match.
@@ -36,14 +26,44 @@ pub(crate) struct SearchPattern {
     words: Vec<Prefixes>,
     whole_text: Prefixes,
     amounts: Vec<Amount>,
-    is_empty: bool,
+    /// The words as they were typed, in lower case.
+    literal_words: Vec<String>,
+}
+
+/// Returns each date that `text` can mean, as `19850304`. `04/03/1985` has two readings, and `04.03.1985` has one.
+fn list_dates(text: &str) -> Prefixes {
+    let parts = text.split(|character: char| !character.is_alphanumeric()).filter(|part| !matches!(*part, "" | "of"));
+    let parts = parts.map(|part| match part.trim_end_matches(char::is_alphabetic) {
+        "" => part,
+        number => number,
+    });
+    let spaced_text = deunicode::deunicode(&parts.collect::<Vec<_>>().join(" "));
+    let parse_date = |format| Date::strptime(format, &spaced_text).ok().filter(|date| date.year() >= 1000);
+    let mut dates: Vec<_> = DATE_FORMATS.into_iter().filter_map(parse_date).collect();
+    if dates.is_empty() || !text.trim_end_matches('.').contains('.') {
+        dates.extend(parse_date(MONTH_FIRST_FORMAT));
+    }
+    dates.iter().map(|date| date.strftime("%Y%m%d").to_string()).collect()
+}
+
+/// Returns the readings of each word. A date that spans several words is a reading of each of them.
+fn list_word_prefixes(words: &[String]) -> Vec<Prefixes> {
+    let mut readings: Vec<_> = words.iter().map(|word| list_prefixes(word)).collect();
+    for word_count in 2..=MAX_DATE_WORDS {
+        for (index, window) in words.windows(word_count).enumerate() {
+            let dates = list_dates(&window.join(" "));
+            for prefixes in readings[index..][..word_count].iter_mut().filter(|prefixes| !prefixes.is_empty()) {
+                prefixes.extend_from_slice(&dates);
+            }
+        }
+    }
+    readings.retain(|prefixes| !prefixes.is_empty());
+    readings
 }
 
 fn list_prefixes(text: &str) -> Prefixes {
-    let dates = DATE_FORMATS.iter().filter_map(|format| Date::strptime(format, text).ok());
-    let dates = dates.filter(|date| date.year() >= 1000).map(|date| date.strftime("%Y%m%d").to_string());
     let mut prefixes: Prefixes =
-        list_spellings(text).into_iter().map(|spelling| spelling.letters).chain(dates).collect();
+        list_spellings(text).into_iter().map(|spelling| spelling.letters).chain(list_dates(text)).collect();
     prefixes.retain(|prefix| !prefix.is_empty());
     prefixes.iter_mut().for_each(|prefix| prefix.truncate(MAX_TERM_LENGTH));
     prefixes.dedup();
@@ -81,18 +101,31 @@ fn starts_word(spellings: &[Spelling], prefix: &str) -> bool {
 impl SearchPattern {
     /// Parses `search`. A wallet address stands for its account id.
     pub fn new(search: &str, currency: &Currency) -> Self {
-        let text = parse_account(search).map_or_else(|_| search.trim().to_owned(), |account_id| account_id.to_string());
+        Self { amounts: list_amounts(search.trim(), currency), ..Self::from_text(search) }
+    }
+
+    /// Like [`Self::new`], for records without amounts.
+    pub fn from_text(search: &str) -> Self {
+        let replace_address =
+            |text: &str| parse_account(text).map_or_else(|_| text.to_lowercase(), |account_id| account_id.to_string());
+        let literal_words: Vec<_> = replace_address(search).split_whitespace().map(replace_address).collect();
         Self {
-            words: text.split_whitespace().map(list_prefixes).filter(|prefixes| !prefixes.is_empty()).collect(),
-            whole_text: list_prefixes(&text),
-            amounts: list_amounts(&text, currency),
-            is_empty: text.is_empty(),
+            words: list_word_prefixes(&literal_words),
+            whole_text: list_prefixes(&literal_words.join(" ")),
+            amounts: Vec::new(),
+            literal_words,
         }
+    }
+
+    /// Returns whether `text` contains each word as it was typed, in any letter case.
+    pub fn is_contained_in(&self, text: &str) -> bool {
+        let text = text.to_lowercase();
+        self.literal_words.iter().all(|word| text.contains(word))
     }
 
     /// Returns whether nothing was typed, in which case a list shows every item.
     pub fn is_empty(&self) -> bool {
-        self.is_empty
+        self.literal_words.is_empty()
     }
 
     /// Returns the amounts, in minor units, that the whole text can mean.
@@ -182,7 +215,9 @@ mod tests {
             (&["1985-03-04", "1985 03 04", "04.03.1985", "4 March 1985", "Mar 4, 1985", "1985-03"], &[0]),
             (&["Müller", "Mu\u{308}ller", "Mueller", "t22"], &[0, 2]),
             (&["Lukasz", "OBrien", "o'brien", "O Brien", "brien", "hrb5", &create_account(1).to_string()[..8]], &[1]),
-            (&["1985", "04/03/1985"], &[0, 1]),
+            (&["1985", "04/03/1985", "04-03-1985"], &[0, 1]),
+            (&["Anna 4 March 1985", "4. March 1985", "04.03.1985, Anna", "4th of March, 1985 Weiss"], &[0]),
+            (&["Jose 31. 12. 1990", "12.31.1990", "(Dec 31st, 1990) Jose"], &[2]),
             (&["José", "T22 000130", "12/31/1990", &create_account(2).to_string()], &[2]),
             (&["ирина", "Irina", "小明", "王小明"], &[3]),
             (&["shop", "anna brien", "ada", "03", "\"", "*", "anna OR jose", "terms : NEAR("], &[]),

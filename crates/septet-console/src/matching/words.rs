@@ -30,7 +30,7 @@ fn expand_letter(character: char) -> Option<&'static str> {
 
 impl Spelling {
     fn new(text: &str) -> Self {
-        let mut spelling = Self::default();
+        let mut spelling = Self { letters: String::with_capacity(text.len()), ..Self::default() };
         let mut previous = ' ';
         for character in text.nfkd().filter(|&character| !is_combining_mark(character)) {
             let transliteration = character.is_alphanumeric().then(|| deunicode::deunicode_char(character)).flatten();

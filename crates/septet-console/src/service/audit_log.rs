@@ -101,6 +101,23 @@ impl Console {
         self.get_audit_writer().append_entry(connection, [username, action, &subject.to_string(), &detail.to_string()])
     }
 
+    /// Logs an action in the transaction that makes it. It fails if the token was revoked after the request began.
+    pub(super) fn log_officer_action(
+        &self,
+        connection: &Connection,
+        officer: &Officer,
+        action: &str,
+        subject: impl Display,
+        detail: impl Display,
+    ) -> Result<()> {
+        require!(
+            connection.prepare_cached("SELECT 1 FROM tokens WHERE token_hash = ?")?.exists([officer.token_hash])?,
+            Unauthenticated,
+            "the session or API token was revoked during the request"
+        );
+        self.log_action(connection, &officer.username, action, subject, detail)
+    }
+
     /// Logs an export. Call it before the data leaves the service.
     pub fn log_export(
         &self,
@@ -109,7 +126,7 @@ impl Console {
         subject: impl Display,
         detail: impl Display,
     ) -> Result<()> {
-        self.storage.records.write(|connection| self.log_action(connection, &officer.username, action, subject, detail))
+        self.storage.records.write(|connection| self.log_officer_action(connection, officer, action, subject, detail))
     }
 
     /// Logs a view, unless the officer made the identical one in the current minute.

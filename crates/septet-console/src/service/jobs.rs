@@ -73,7 +73,7 @@ impl Default for JobTable {
 impl Console {
     pub(super) fn start_job(self: &Arc<Self>, job: Job) {
         self.jobs.started_jobs.lock().entry(job).and_modify(|must_repeat| *must_repeat = true).or_insert_with(|| {
-            tokio::spawn(self.clone().run_job(job));
+            self.spawn_task(self.clone().run_job(job));
             false
         });
     }

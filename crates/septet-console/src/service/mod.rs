@@ -2,6 +2,7 @@
 
 mod anchors;
 mod audit_log;
+mod current_ledger;
 mod customers;
 mod deposits;
 mod failures;
@@ -27,7 +28,7 @@ mod transfers;
 
 use std::{collections::BTreeMap, fmt::Display, sync::Arc, time::Duration};
 
-use commonware_runtime::Supervisor as _;
+use commonware_runtime::{Spawner as _, Supervisor as _};
 use parking_lot::Mutex;
 pub(crate) use permissions::{Officer, Permission};
 use septet_config::BankDirectory;
@@ -121,14 +122,19 @@ impl Console {
 
     /// Starts following the ledger and the other consoles, and resumes the jobs that a restart interrupted.
     pub fn start_background_tasks(self: &Arc<Self>) -> Result<()> {
-        tokio::spawn(self.clone().follow_ledger());
-        tokio::spawn(self.clone().sample_checkpoints());
-        tokio::spawn(self.clone().export_order_metrics());
+        self.spawn_task(self.clone().follow_ledger());
+        self.spawn_task(self.clone().sample_checkpoints());
+        self.spawn_task(self.clone().export_order_metrics());
         failures::register_metrics();
         self.follow_feeds();
-        tokio::spawn(self.clone().run_anchor_loop());
+        self.spawn_task(self.clone().run_anchor_loop());
         self.reset_missing_results()?;
         self.resume_jobs()
+    }
+
+    /// Runs `task` until the process stops. The runtime ends it before the timers, which would panic in a later poll.
+    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.context.child("task").spawn(|_| task);
     }
 
     pub fn get_bank_name(&self, bank: BankId) -> &str {

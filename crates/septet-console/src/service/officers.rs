@@ -118,7 +118,7 @@ impl Console {
                 Conflict,
                 "the username {username:?} is taken"
             );
-            self.log_action(connection, &officer.username, "invite_officer", &username, new_officer.role)?;
+            self.log_officer_action(connection, officer, "invite_officer", &username, new_officer.role)?;
             issue_invitation(connection, officer, &username, token)
         })
     }
@@ -136,7 +136,7 @@ impl Console {
         let invitation = self.storage.records.write(|connection| {
             replace_credentials(connection, &username, OfficerStatus::Invited, None)?;
             check_confirmer(connection, officer, &username)?;
-            self.log_action(connection, &officer.username, "reset_officer", &username, "")?;
+            self.log_officer_action(connection, officer, "reset_officer", &username, "")?;
             issue_invitation(connection, officer, &username, token)
         })?;
         self.anchor_revocations().await;
@@ -163,7 +163,7 @@ impl Console {
                 InvalidInput,
                 "the enrollment code is mistyped, or someone else has since set up the account {username:?}"
             );
-            self.log_action(connection, &officer.username, "confirm_officer", &username, "")
+            self.log_officer_action(connection, officer, "confirm_officer", &username, "")
         })
     }
 
@@ -171,7 +171,7 @@ impl Console {
         let username = check_other_officer(officer, username)?;
         self.storage.records.write(|connection| {
             replace_credentials(connection, &username, OfficerStatus::Disabled, None)?;
-            self.log_action(connection, &officer.username, "disable_officer", &username, "")
+            self.log_officer_action(connection, officer, "disable_officer", &username, "")
         })?;
         self.anchor_revocations().await;
         Ok(())

@@ -197,7 +197,7 @@ impl Console {
             );
             connection.execute("DELETE FROM open_payouts WHERE sequence = ?", [reference.sequence.0])?;
             let amount = self.genesis.currency.format_amount(payout.amount);
-            self.log_action(connection, &officer.username, action, reference, amount)?;
+            self.log_officer_action(connection, officer, action, reference, amount)?;
             let [beneficiary, maker] =
                 [&payout.beneficiary, &payout.maker].map(|text| text.as_deref().unwrap_or(UNKNOWN_TEXT));
             let paid_ms = if finding == Some(PayoutFinding::Sent) { payout.created_ms } else { get_time_ms() };

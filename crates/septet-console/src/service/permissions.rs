@@ -7,6 +7,8 @@ use crate::{Result, error::require, model::OfficerRole};
 pub(crate) struct Officer {
     pub username: String,
     pub role: OfficerRole,
+    /// The hash of the token with which the officer authenticated.
+    pub(super) token_hash: [u8; 32],
 }
 
 #[derive(Clone, Copy, Debug)]

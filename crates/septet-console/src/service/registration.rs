@@ -96,7 +96,7 @@ impl Console {
                 CustomerAccount { account_id, identity, identity_status, created_ms: get_time_ms(), sequence: None };
             store_account(connection, &account, operation_id)?;
             let detail = if frozen_count > 0 { "the owner has a frozen account" } else { "" };
-            self.log_action(connection, &officer.username, "register_customer", account_id, detail)?;
+            self.log_officer_action(connection, officer, "register_customer", account_id, detail)?;
             Ok(operation_id)
         })?;
         self.commit_operation(operation_id).await?;
@@ -129,7 +129,7 @@ impl Console {
         );
         let account = CustomerAccount { identity, identity_status: IdentityStatus::Reentered, ..account };
         store_account(connection, &account, operation_id)?;
-        self.log_action(connection, &officer.username, "reenter_identity", account.account_id, "")
+        self.log_officer_action(connection, officer, "reenter_identity", account.account_id, "")
     }
 
     /// Stores a registration that only the ledger had. It supersedes a pending one of the same account.

@@ -59,7 +59,11 @@ pub(super) fn find_token(connection: &Connection, kind: TokenKind, token: &Secre
         "SELECT * FROM tokens JOIN officers USING (username) WHERE token_hash = ? AND kind = ? AND expires_ms > ?";
     let now_ms = get_time_ms();
     let record = connection.prepare_cached(sql)?.query_one((hash_token(token), kind.to_string(), now_ms), |row| {
-        let officer = Officer { username: row.get("username")?, role: row.parse_column("role")? };
+        let officer = Officer {
+            username: row.get("username")?,
+            role: row.parse_column("role")?,
+            token_hash: row.get("token_hash")?,
+        };
         Ok((officer, now_ms.saturating_sub(row.get("last_used_ms")?)))
     });
     let record =
@@ -104,8 +108,8 @@ impl Console {
     /// Ends the session or revokes the API token with which `officer` authenticated.
     pub fn revoke_token(&self, officer: &Officer, token: &Secret) -> Result<()> {
         self.storage.records.write(|connection| {
-            connection.execute("DELETE FROM tokens WHERE token_hash = ?", [hash_token(token)])?;
-            self.log_action(connection, &officer.username, "sign_out", "", "")
+            self.log_officer_action(connection, officer, "sign_out", "", "")?;
+            Ok(connection.execute("DELETE FROM tokens WHERE token_hash = ?", [hash_token(token)]).map(drop)?)
         })
     }
 }

@@ -174,7 +174,7 @@ impl Console {
             TransferKind::Deposit => (payee, format!("{amount}, reference {reference:?}")),
             TransferKind::Payout => (reference, amount),
         };
-        self.log_action(connection, &officer.username, &format!("{verb}_{kind}"), subject, detail)
+        self.log_officer_action(connection, officer, &format!("{verb}_{kind}"), subject, detail)
     }
 
     pub fn list_transfer_requests(&self, officer: &Officer, query: &PageQuery) -> Result<Page<TransferRequest>> {

@@ -6,13 +6,19 @@ use rusqlite::{
 };
 
 use crate::{
-    matching::{derive_identity_key, derive_reference_key, format_identity_terms, format_text_terms},
+    matching::{SearchPattern, derive_identity_key, derive_reference_key, format_identity_terms, format_text_terms},
     time::get_time_ms,
 };
 
 fn format_stored_identity(context: &mut Context<'_>) -> rusqlite::Result<String> {
     let identity = septet_crypto::decode(context.get_raw(0).as_blob()?);
     Ok(format_identity_terms(&identity.map_err(|error| rusqlite::Error::UserFunctionError(error.into()))?))
+}
+
+fn match_search(context: &mut Context<'_>) -> rusqlite::Result<bool> {
+    let pattern = context.get_or_create_aux(1, |search| search.as_str().map(SearchPattern::from_text))?;
+    let text = context.get_raw(0).as_str()?;
+    Ok(pattern.is_contained_in(text) || pattern.matches_text(text))
 }
 
 pub(super) fn register_functions(connection: &Connection) -> rusqlite::Result<()> {
@@ -27,5 +33,6 @@ pub(super) fn register_functions(connection: &Connection) -> rusqlite::Result<()
         connection
             .create_scalar_function(name, 1, flags, move |context| Ok(convert_text(context.get_raw(0).as_str()?)))?;
     }
+    connection.create_scalar_function("matches_search", 2, flags, match_search)?;
     connection.create_scalar_function("format_identity_terms", 1, flags, format_stored_identity)
 }

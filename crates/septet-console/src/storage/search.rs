@@ -40,17 +40,14 @@ impl Search {
         self
     }
 
-    /// Requires the lower-case column `search_text` to contain every word of `text`.
+    /// Requires the column `search_text` to match `text` as a [`crate::matching::SearchPattern`], or to contain its words.
     pub fn add_words(&mut self, text: &str) -> Result<&mut Self> {
         require!(
             text.split_whitespace().count() <= MAX_SEARCH_WORDS,
             InvalidInput,
             "search has more than {MAX_SEARCH_WORDS} words"
         );
-        for word in text.split_whitespace() {
-            self.add_filter("instr(search_text, ?)", Some(word.to_lowercase()));
-        }
-        Ok(self)
+        Ok(self.add_filter("matches_search(search_text, ?)", Some(text.trim()).filter(|text| !text.is_empty())))
     }
 
     /// Omits an empty `WHERE`, with which SQLite would count row by row.

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use rusqlite::Connection;
 use septet_crypto::OrderId;
-use septet_ledger::view::{CommittedOrder, GetOrder, GetStatus, ListBlames, ListOrders, MAX_QUERY_ITEMS};
+use septet_ledger::view::{CommittedOrder, GetOrder, ListBlames, ListOrders, MAX_QUERY_ITEMS};
 use septet_messages::console::{Statement, StatementKind};
 
 use super::{
@@ -25,7 +25,6 @@ const LEDGER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Commits share a transaction, so that thousands of orders in one block do not each wait for a disk sync.
 const COMMITS_PER_TRANSACTION: usize = 64;
 const CONCURRENT_QUERY_COUNT: usize = 16;
-const MAX_CATCH_UP_WAIT_MS: u64 = 30_000;
 /// The timeout of a ledger query for which an officer waits.
 pub(super) const INTERACTIVE_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// An idle ledger makes a block every second, so a copy of its orders that is older than this is stale.
@@ -75,31 +74,6 @@ impl Console {
         Ok(jobs)
     }
 
-    /// Updates the approval keys, and returns the block time of the newest certified checkpoint.
-    pub(super) async fn refresh_ledger_status(&self) -> Result<u64> {
-        let status = self.query_ledger(GetStatus).await?;
-        let own_key = status.parameters.approval_keys[self.bank.to_index()];
-        if self.get_approval_key(self.bank) != Some(own_key) {
-            self.directory.secrets.install_approval_key(&own_key)?;
-        }
-        *self.approval_keys.lock() = Some(status.parameters.approval_keys);
-        Ok(status.certified_checkpoint.checkpoint.time_ms)
-    }
-
-    /// Waits until this bank's ledger has a block that was proposed after this call began.
-    pub(in crate::service) async fn wait_for_current_ledger(&self) -> Result<()> {
-        let start_ms = get_system_time_ms();
-        while self.refresh_ledger_status().await? < start_ms {
-            require!(
-                get_system_time_ms() < start_ms + MAX_CATCH_UP_WAIT_MS,
-                Unavailable,
-                "this bank's ledger is not advancing"
-            );
-            tokio::time::sleep(LEDGER_POLL_INTERVAL).await;
-        }
-        Ok(())
-    }
-
     /// Waits until the console has recorded every order that was committed before this call began.
     pub(super) async fn wait_for_synchronization(&self) -> Result<()> {
         let start_ms = get_system_time_ms();
@@ -132,7 +106,7 @@ impl Console {
     }
 
     async fn read_ledger(self: &Arc<Self>, cursor: &mut LedgerCursor) -> Result<()> {
-        let block_time_ms = self.refresh_ledger_status().await?;
+        let block_time_ms = self.refresh_ledger_status().await?.time_ms;
         let summaries = self.query_ledger(ListOrders { first_index: cursor.order_count }).await?;
         for chunk in summaries.chunks(COMMITS_PER_TRANSACTION) {
             let mut new_ids = Vec::new();
