@@ -94,9 +94,8 @@ fn create_exclusion_error(row: Row<'_>, column_index: u32, exclusion: Exclusion)
 /// Refuses a row with an excluded cell in one of `column_indexes`. A strikethrough in any column can cancel the row.
 fn check_exclusions(row: Row<'_>, column_indexes: &[Option<u32>]) -> Result<(), TableError> {
     let mut cells = row.iter_excluded_cells();
-    match cells
-        .find(|&(index, _, exclusion)| exclusion == Exclusion::Strikethrough || column_indexes.contains(&Some(index)))
-    {
+    let is_struck = |exclusion| matches!(exclusion, Exclusion::Strikethrough | Exclusion::ConditionalStrikethrough);
+    match cells.find(|&(index, _, exclusion)| is_struck(exclusion) || column_indexes.contains(&Some(index))) {
         Some((column_index, _, exclusion)) => Err(create_exclusion_error(row, column_index, exclusion)),
         None => Ok(()),
     }
@@ -106,15 +105,25 @@ fn find_first_exclusion(row: Row<'_>) -> Option<Exclusion> {
     row.iter_excluded_cells().map(|(_, _, exclusion)| exclusion).min()
 }
 
+/// Returns whether `text` is empty, or could be a currency's symbol or code.
+fn could_be_unit(text: &str) -> bool {
+    text.chars().all(|character| character == '$' || !character.is_ascii())
+        || text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_alphabetic())
+}
+
 /// Returns whether a comma between `left` and `right` could be a decimal or thousands separator.
 fn could_be_one_number(left: &str, right: &str) -> bool {
     let count_digits = |text: &str| text.bytes().take_while(u8::is_ascii_digit).count();
+    let left = left.trim_start_matches(|character: char| !character.is_ascii_digit());
     let has_decimals = left.rsplit_once('.').is_some_and(|(_, digits)| digits.len() != 3);
-    left.bytes().all(|byte| byte.is_ascii_digit() || b". '".contains(&byte))
+    let first_word = right.split(char::is_whitespace).next().unwrap_or_default();
+    left.chars().all(|character| character.is_ascii_digit() || character.is_whitespace() || ".'’".contains(character))
         && count_digits(left) > 0
         && !has_decimals
         && (1..=3).contains(&count_digits(right))
-        && right.bytes().take_while(|&byte| byte != b' ').all(|byte| byte.is_ascii_digit() || byte == b'.')
+        && could_be_unit(
+            first_word.trim_start_matches(|character: char| character.is_ascii_digit() || character == '.'),
+        )
 }
 
 /// Refuses an unquoted `1,234.50` whose second part fills an empty or omitted column. A row as wide as the header is
@@ -188,7 +197,13 @@ impl Table {
             required_columns()
                 .all(|column| column.find_headings(row).next().is_some() || column.find_excluded_heading(row).is_some())
         };
-        let mut headers = self.iter_rows().filter(is_header);
+        // A rule for whole columns excludes the header too, and the error must then name that rule.
+        let is_displayed = |row: &Row<'_>| {
+            let exclusion = find_first_exclusion(*row);
+            matches!(exclusion, Some(Exclusion::ConditionalStrikethrough | Exclusion::ConditionalNumberFormat))
+                || row.iter_cells().next().is_some()
+        };
+        let mut headers = self.iter_all_rows().filter(is_displayed).filter(is_header);
         let Some(header) = headers.next() else {
             return Err(TableError::MissingHeader { expected: required_columns().map(|column| column.name).collect() });
         };

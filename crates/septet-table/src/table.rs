@@ -41,10 +41,14 @@ pub enum Exclusion {
     HiddenColumn,
     /// A merged range covers the cell, or its format displays nothing.
     HiddenCell,
-    /// The cell's font is struck through.
+    /// The cell's text, or a part of it, is struck through.
     Strikethrough,
     /// The cell has a formula whose result the file does not contain.
     Uncalculated,
+    /// A conditional format may strike the cell through.
+    ConditionalStrikethrough,
+    /// A conditional format may display the cell in another number format.
+    ConditionalNumberFormat,
 }
 
 impl fmt::Display for Exclusion {
@@ -55,6 +59,12 @@ impl fmt::Display for Exclusion {
             Self::HiddenColumn => "the column is hidden",
             Self::HiddenCell => "the cell is hidden by its format or by merged cells",
             Self::Strikethrough => "the cell is struck through",
+            Self::ConditionalStrikethrough => {
+                "a conditional format can show the cell struck through; delete the struck rows and remove that rule"
+            }
+            Self::ConditionalNumberFormat => {
+                "a conditional format can change the cell's number format; remove that rule"
+            }
             Self::Uncalculated => "the formula has no stored result; recalculate and save the file in a spreadsheet",
         })
     }
@@ -278,6 +288,11 @@ impl<'a> Row<'a> {
         let cells = self.iter_stored_cells().filter(|(_, cell, _)| cell.exclusion.is_some() == is_excluded);
         let characters = cells.flat_map(|(_, _, text)| " | ".chars().chain(text.chars())).skip(3);
         ReportedRow { location: self.get_location(), text: truncate_text(characters), cause: cause.to_string() }
+    }
+
+    /// Reports only the cell with `text`.
+    pub fn create_cell_report(self, text: &str, cause: impl ToString) -> ReportedRow {
+        ReportedRow { location: self.get_location(), text: truncate_text(text.chars()), cause: cause.to_string() }
     }
 
     pub fn has_same_cells(self, other: Self) -> bool {

@@ -1,6 +1,7 @@
 //! A file means what a spreadsheet displays.
 
-use rust_xlsxwriter::{FilterCondition, Format, Formula, Workbook};
+use proptest::prelude::*;
+use rust_xlsxwriter::{ConditionalFormatFormula, FilterCondition, Format, Formula, Workbook};
 use septet_table::{Column, List, ListFormat, ReportedRow, Table};
 
 /// Items are 32 hexadecimal digits.
@@ -8,6 +9,7 @@ const FORMAT: ListFormat<u128> = ListFormat {
     item_name: "ids",
     parse_item: |text| u128::from_str_radix(text, 16).ok().filter(|_| text.len() == 32).ok_or("not an id".into()),
     resembles_item: |word| word.len() >= 24,
+    contains_item: |text| text.split(|character: char| !character.is_ascii_hexdigit()).any(|run| run.len() >= 29),
 };
 
 fn format_id(id: u128) -> String {
@@ -85,6 +87,7 @@ fn tells_first_and_last_rows_from_titles() {
         ("Annex 2027-114\n8.1.2027\nAccount\n0a1b2c\n$I\n\n12345", &[4, 7]),
         ("Accounts to freeze\nAccount\nunknown\n$I", &[3]),
         ("Account\n$I\nunknown\nto be confirmed\nEnd of list", &[3, 4]),
+        ("not known\n$I", &[1]),
         ("Unknown\n$I\n?\n\nThe judge", &[1, 3]),
         ("Annex\nName,Account\nFirst,\nSecond,$I\nLast,", &[3, 5]),
         ("Name,Account\nFirst,no account\nSecond,$I\nLast,n/a", &[2, 4]),
@@ -99,5 +102,64 @@ fn tells_first_and_last_rows_from_titles() {
         let list = extract_list(text.replace("$G", grouped_id).replace("$I", &format_id(1)));
         assert_eq!(list.items.len(), 1, "{text:?}");
         assert_eq!(list_row_numbers(&list.invalid_rows), expected_invalid_rows, "{text:?}");
+    }
+}
+
+#[test]
+fn reports_items_that_a_run_or_a_rule_strikes_through() {
+    let (plain, struck) = (Format::new(), Format::new().set_font_strikethrough());
+    let create_rule = |format: &Format| ConditionalFormatFormula::new().set_rule("=$B1=1").set_format(format);
+    let mut workbook = Workbook::new();
+    let sheet = workbook.add_worksheet().write_column(0, 0, (1..=7).map(format_id)).unwrap();
+    sheet.write_rich_string(1, 0, &[(&plain, &format_id(2)), (&struck, &format!(" {}", format_id(20)))]).unwrap();
+    sheet.write_rich_string(2, 0, &[(&Format::new().set_bold(), &format_id(3)), (&struck, " ")]).unwrap();
+    sheet.add_conditional_format(3, 0, 4, 1, &create_rule(&struck)).unwrap();
+    sheet.add_conditional_format(5, 0, 5, 0, &create_rule(&Format::new().set_num_format(";;;"))).unwrap();
+    sheet.add_conditional_format(0, 0, 6, 0, &create_rule(&Format::new().set_font_color("FF0000"))).unwrap();
+    let list = extract_list(workbook.save_to_buffer().unwrap());
+    assert_eq!(list.items.iter().map(|&(_, id)| id).collect::<Vec<_>>(), [1, 3, 7]);
+    assert_eq!(list_row_numbers(&list.invalid_rows), [2, 4, 5, 6]);
+}
+
+proptest! {
+    /// Each row has two cells, and each cell has the index of a spelling and that of a style.
+    #[test]
+    fn takes_or_reports_each_id_and_never_both(
+        rows in prop::collection::vec(([(0..9usize, 0..8), (0..9usize, 0..8)], prop::bool::weighted(0.1)), 1..6),
+        has_header: bool,
+    ) {
+        const SPELLINGS: [&str; 9] = ["$", "$", "a) $.", "$ (joint)", "also holds $", "from\n$", "$0", "remark", ""];
+        let struck = Format::new().set_font_strikethrough();
+        let mut workbook = Workbook::new();
+        let sheet = workbook.add_worksheet();
+        if has_header {
+            sheet.write_row(0, 0, ["Account", "Further account"]).unwrap();
+        }
+        let mut expectations = Vec::new();
+        for (row, (cells, is_hidden)) in (1..).zip(rows) {
+            for (column, (spelling_index, style_index)) in (0..).zip(cells) {
+                let id = u128::MAX / 17 * u128::from(2 * row + u32::from(column)) + 0x33;
+                let text = SPELLINGS[spelling_index].replace('$', &format_id(id));
+                sheet.write(row, column, &text).unwrap();
+                let rule = ConditionalFormatFormula::new().set_rule("=TRUE").set_format(&struck);
+                match style_index {
+                    0 => drop(sheet.write_with_format(row, column, &text, &struck)),
+                    1 => drop(sheet.write_rich_string(row, column, &[(&Format::new(), " "), (&struck, &text)])),
+                    2 => drop(sheet.add_conditional_format(row, column, row, column, &rule)),
+                    _ => {}
+                }
+                let is_item = spelling_index < 3 && style_index > 2 && !is_hidden;
+                expectations.extend(SPELLINGS[spelling_index].contains('$').then_some((id, is_item)));
+            }
+            if is_hidden {
+                sheet.set_row_hidden(row).unwrap();
+            }
+        }
+        let list = Table::read(&workbook.save_to_buffer().unwrap()).unwrap().extract_list(&FORMAT, Some("all")).unwrap();
+        for (id, is_item) in expectations {
+            let is_taken = list.items.iter().any(|&(_, item)| item == id);
+            let is_reported = list.invalid_rows.iter().any(|row| row.text.contains(&format_id(id)));
+            prop_assert_eq!((is_taken, is_reported), (is_item, !is_item), "{}: {:?}", format_id(id), list);
+        }
     }
 }

@@ -13,6 +13,7 @@ const FORMAT: ListFormat<u32> = ListFormat {
     item_name: "numbers",
     parse_item: |text| text.strip_prefix('#').and_then(|digits| digits.parse().ok()).ok_or("not a number".into()),
     resembles_item: |word| word.starts_with('#'),
+    contains_item: |text| text.split('#').skip(1).any(|part| part.starts_with(char::is_numeric)),
 };
 
 fn extract_list(bytes: impl AsRef<[u8]>, column: Option<&str>) -> Result<List<u32>, TableError> {
@@ -74,7 +75,12 @@ fn refuses_number_split_by_unquoted_comma() {
         let result = read_records(format!("payee,amount,{rows}"));
         assert!(matches!(result, Err(TableError::AmbiguousNumber { .. })), "{rows:?}: {result:?}");
     }
+    for amount in ["€1,234.50", "EUR 1,234.50", "$12,50", "12,50€", "12,50eur", "1\u{a0}234,50\u{a0}€"] {
+        let result = read_records(format!("payee,amount,memo\nA,{amount}"));
+        assert!(matches!(result, Err(TableError::AmbiguousNumber { .. })), "{amount:?}: {result:?}");
+    }
     for (text, expected) in [
+        ("payee,amount,memo\nA,€1200,13th salary", "€1200"),
         ("payee,amount,memo\nA,12.00,50", "12.00"),
         ("payee,amount,memo\nA,\"12,50\",7", "12,50"),
         ("payee,amount,memo\nA,12,01/2027", "12"),
@@ -95,7 +101,9 @@ fn finds_list_with_or_without_header() {
         "1. #1\n(2) #2\n\u{2022} #3",
         "\u{202a}#1\u{202c}\n#2\n#3",
         "#1,#a\n#2,#b\n#3,#c",
-        "Item,Note\n#1,refund of #9\n#2\n#3",
+        "● #1\n· #2\n▪ #3",
+        "a) #1\n(iv) #2\n1.1 #3",
+        "#\u{ad}1\n#\u{200b}2\n◦ #3",
         "Annex\n\nNo;Item\n1;#1\nNo;Item\n2; #2\n\n3;#3\nEnd of list",
     ] {
         let list = extract_list(text, None).unwrap();
@@ -122,6 +130,10 @@ fn reports_invalid_cell_beside_valid_items() {
         ("#1x; #2; #3x", &[2], &["#1x", "#3x"]),
         ("Annex, part 1\n#1, #2x\n#3", &[1, 3], &["#2x"]),
         ("Item,Ticket\n#1,#support-7", &[1], &[]),
+        ("Item,Note\n#1,refund of #9\n#2\n#3", &[1, 2, 3], &["refund of #9"]),
+        ("Item,Other\n#1,#2 (joint)\n#3,#4x", &[1, 3], &["#2 (joint)", "#4x"]),
+        ("Item,Note\n#1,a\n#2,\"from\n#9\"", &[1, 2], &["from\n#9"]),
+        ("#1\n✗ #2\n? #3", &[1], &["✗ #2", "? #3"]),
         ("Annex\n#1, #2x\n#3", &[1, 3], &["#2x"]),
         ("#1, #2 and #3\n#4, #5 and #6", &[1, 4], &["#2 and #3", "#5 and #6"]),
     ] {
@@ -140,6 +152,28 @@ fn requires_selection_among_several_columns() {
         assert_eq!(get_items(&extract_list(text, Some(column)).unwrap()), expected);
     }
     assert!(matches!(extract_list(text, Some("C")), Err(TableError::UnknownColumn { .. })));
+}
+
+#[test]
+fn refuses_a_name_that_denotes_two_columns() {
+    for (text, name) in [("Sender,Recipient\nItem,Item\n#1,#2", "Item"), ("B,A\n#1,#2", "B")] {
+        assert!(matches!(extract_list(text, Some(name)), Err(TableError::AmbiguousColumn { .. })), "{text:?}");
+    }
+    assert_eq!(get_items(&extract_list("B,A\n#1,#2", Some("B (A)")).unwrap()), [2]);
+    assert_eq!(get_items(&extract_list("Item,Item,Item\n#1,#2,#3", Some("A, C")).unwrap()), [1, 3]);
+}
+
+#[test]
+fn reports_each_column_that_is_left_out() {
+    let list = extract_list("Item,Note,Other\n#1,refund of #9,#7\n#2,,#8", Some("Item")).unwrap();
+    assert_eq!((get_items(&list), list.invalid_rows), (vec![1, 2], vec![]));
+    assert_eq!(
+        list.skipped_rows[1..].iter().map(|row| &row.cause).collect::<Vec<_>>(),
+        [
+            "column B is left out; 1 of its cells resemble numbers",
+            "column C is left out; 2 of its cells resemble numbers"
+        ]
+    );
 }
 
 #[test]

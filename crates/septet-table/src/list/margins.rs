@@ -15,6 +15,8 @@ const CLOSING_WORDS: [&str; 12] =
     ["count", "date", "dated", "end", "ende", "fin", "note", "page", "signed", "source", "summe", "total"];
 /// The values that stand for a missing item, and are never a heading.
 const PLACEHOLDERS: [&str; 10] = ["-", "?", "inconnu", "missing", "n/a", "none", "tbc", "tbd", "unbekannt", "unknown"];
+/// The words with which a remark says that an item is missing, as in "not known".
+const NEGATIONS: [&str; 7] = ["inconnu", "keine", "missing", "nicht", "not", "unbekannt", "unknown"];
 /// The largest number of words in a heading, or in a remark that replaces an item.
 const MAX_LABEL_WORDS: usize = 4;
 /// The length from which a cell is a sentence, and not a name.
@@ -51,6 +53,12 @@ pub(super) fn is_grouped_identifier(text: &str) -> bool {
     text.len() >= MIN_GROUPED_DIGITS && count_identifier_digits(text).is_some_and(|count| count >= MIN_GROUPED_DIGITS)
 }
 
+fn is_placeholder(text: &str) -> bool {
+    let text = text.to_lowercase();
+    let is_negated = || split_alphanumeric(&text).any(|word| NEGATIONS.contains(&word)) && !is_known_heading(&text);
+    PLACEHOLDERS.contains(&&*text) || split_alphanumeric(&text).count() <= MAX_LABEL_WORDS && is_negated()
+}
+
 fn is_known_heading(text: &str) -> bool {
     let text = text.to_lowercase();
     let is_known_word = |word: &str| HEADING_WORDS.iter().any(|start| word.starts_with(start));
@@ -61,7 +69,7 @@ fn is_known_heading(text: &str) -> bool {
 pub(super) fn find_header<'a>(text_rows: &[Row<'a>], first_row: Row<'_>, column_index: u32) -> Option<Row<'a>> {
     let has_heading = |row: &Row<'_>| {
         let text = row.get_cell(column_index);
-        !text.is_empty() && count_identifier_digits(text).is_none() && !PLACEHOLDERS.contains(&&*text.to_lowercase())
+        !text.is_empty() && count_identifier_digits(text).is_none() && !is_placeholder(text)
     };
     let has_known_heading = |row: &Row<'_>| is_known_heading(row.get_cell(column_index));
     let candidates = || text_rows.iter().copied().filter(has_heading);

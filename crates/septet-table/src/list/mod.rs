@@ -1,10 +1,12 @@
 //! Finds a list of values by its content, with or without a header.
 
+mod format;
 mod margins;
 
 use std::collections::BTreeMap;
 
-use self::margins::Extent;
+pub use self::format::ListFormat;
+use self::{format::split_words, margins::Extent};
 use crate::{
     Exclusion, ReportedRow, RowLocation, Table, TableError,
     table::{Row, format_column_letters, truncate_text},
@@ -15,19 +17,6 @@ pub const ALL_COLUMNS: &str = "all";
 const MAX_LISTED_CANDIDATES: usize = 20;
 /// The number of rows without items among which a header is searched.
 const MAX_TITLE_ROWS: usize = 100;
-/// The largest difference in length between an item and a value that is taken for a mistyped item.
-const MAX_MISTYPED_BYTES: usize = 3;
-
-/// The syntax of a list's items.
-pub struct ListFormat<T> {
-    /// The items' name in the plural, for error messages.
-    pub item_name: &'static str,
-    /// Parses one item, or returns the cause of the failure.
-    pub parse_item: fn(&str) -> Result<T, String>,
-    /// Returns whether a word could be an item or a mistyped item. A row with such a word is never taken for a title.
-    pub resembles_item: fn(&str) -> bool,
-}
-
 /// The classification of every non-blank row of a file.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct List<T> {
@@ -36,7 +25,8 @@ pub struct List<T> {
     /// Rows that should contain an item but do not, the invalid cells of rows that also have valid items, and items
     /// that are hidden or struck through.
     pub invalid_rows: Vec<ReportedRow>,
-    /// Titles, headers and notes above and below the list, and hidden rows without an item.
+    /// Titles, headers and notes above and below the list, hidden rows without an item, and one report
+    /// for each other column whose cells resemble items.
     pub skipped_rows: Vec<ReportedRow>,
 }
 
@@ -50,73 +40,52 @@ struct Candidate<'a> {
 /// Keyed by sheet index and column index.
 type Candidates<'a> = BTreeMap<(u32, u32), Candidate<'a>>;
 
-fn split_words(text: &str) -> impl Iterator<Item = &str> {
-    text.split(|character: char| character.is_whitespace() || ",;|".contains(character)).filter(|word| !word.is_empty())
-}
-
-/// Removes the number or bullet before an item of a document's list, and the full stop after it.
-fn strip_list_punctuation(text: &str) -> &str {
-    let is_marker = |word: &str| {
-        let number = word.trim_start_matches('(').strip_suffix(['.', ')']);
-        number.is_some_and(|number| number.parse::<u32>().is_ok()) || ["-", "*", "\u{2013}", "\u{2022}"].contains(&word)
-    };
-    let marked_item = text.split_once(char::is_whitespace).filter(|(word, _)| is_marker(word));
-    let item = marked_item.map_or(text, |(_, item)| item.trim_start());
-    item.strip_suffix('.').unwrap_or(item)
-}
-
-impl<T> ListFormat<T> {
-    /// Parses a cell that holds one item, or several and nothing else.
-    fn parse_cell(&self, text: &str) -> Result<Vec<T>, String> {
-        let text = strip_list_punctuation(text);
-        (self.parse_item)(text).map(|item| vec![item]).or_else(|cause| {
-            let items = split_words(text).map(self.parse_item).collect::<Result<Vec<_>, _>>();
-            items.ok().filter(|items| !items.is_empty()).ok_or(cause)
-        })
-    }
-
-    /// Returns the syntax error of a cell outside the list's columns that was probably meant to hold items, such as a
-    /// mistyped item in a comma-separated line. Several values that resemble items are a column of other identifiers.
-    fn check_other_cell(
-        &self,
-        row: Row<'_>,
-        text: &str,
-        has_heading: bool,
-        column_cell_count: usize,
-    ) -> Option<String> {
-        let is_only_value = column_cell_count == 1 + usize::from(has_heading);
-        let has_items = if has_heading {
-            let is_similar_item = |(_, cell): (_, &str)| {
-                cell.len().abs_diff(text.len()) <= MAX_MISTYPED_BYTES && (self.parse_item)(cell).is_ok()
-            };
-            is_only_value && (self.resembles_item)(text) && row.iter_cells().any(is_similar_item)
-        } else {
-            split_words(text)
-                .any(|word| (self.resembles_item)(word) && (is_only_value || (self.parse_item)(word).is_ok()))
-        };
-        has_items.then(|| self.parse_cell(text).err()).flatten()
-    }
-
-    fn resembles_data(&self, row: Row<'_>) -> bool {
-        row.iter_cells()
-            .any(|(_, text)| split_words(text).any(self.resembles_item) || margins::is_grouped_identifier(text))
-    }
-}
-
 impl Candidate<'_> {
-    /// Returns the column's spreadsheet address, such as `B` or `Annex!B`, and its heading.
-    fn get_names(&self, column_index: u32) -> [String; 2] {
+    /// Returns the column's spreadsheet address, such as `B` or `Annex!B`, its heading, and both together.
+    fn get_names(&self, column_index: u32) -> [String; 3] {
         let sheet_prefix = self.first_row.get_location().sheet_name.map(|name| format!("{name}!")).unwrap_or_default();
-        let heading = self.header.map_or("", |header| header.get_cell(column_index));
-        [sheet_prefix + &format_column_letters(column_index), truncate_text(heading.chars())]
+        let address = sheet_prefix + &format_column_letters(column_index);
+        let heading = truncate_text(self.header.map_or("", |header| header.get_cell(column_index)).chars());
+        let description = if heading.is_empty() { address.clone() } else { format!("{address} ({heading})") };
+        [address, heading, description]
+    }
+
+    fn has_name(&self, column_index: u32, name: &str) -> bool {
+        self.get_names(column_index).iter().any(|own_name| own_name.to_lowercase() == name.trim().to_lowercase())
     }
 }
 
-fn describe_candidates(candidates: &Candidates<'_>) -> Vec<String> {
-    let names = candidates.iter().take(MAX_LISTED_CANDIDATES).map(|(key, candidate)| candidate.get_names(key.1));
-    names
-        .map(|[address, heading]| if heading.is_empty() { address } else { format!("{address} ({heading})") })
-        .collect()
+fn describe_candidates<'a>(candidates: impl Iterator<Item = (&'a (u32, u32), &'a Candidate<'a>)>) -> Vec<String> {
+    let names = candidates.take(MAX_LISTED_CANDIDATES).map(|(key, candidate)| candidate.get_names(key.1));
+    names.map(|[_, _, description]| description).collect()
+}
+
+/// Keeps the one column that `selection` names, or the one that each of its comma-separated parts names.
+fn retain_named_candidates(
+    candidates: &mut Candidates<'_>,
+    selection: &str,
+    item_name: &'static str,
+) -> Result<(), TableError> {
+    let find_matches = |name| candidates.iter().filter(move |(key, candidate)| candidate.has_name(key.1, name));
+    let part_count = if find_matches(selection).next().is_some() { 1 } else { MAX_LISTED_CANDIDATES };
+    let mut keys = Vec::new();
+    for name in selection.splitn(part_count, ',') {
+        match find_matches(name).take(2).collect::<Vec<_>>()[..] {
+            [(&key, _)] => keys.push(key),
+            [] => {
+                let candidates = describe_candidates(candidates.iter());
+                return Err(TableError::UnknownColumn { selection: name.into(), item_name, candidates });
+            }
+            _ => {
+                return Err(TableError::AmbiguousColumn {
+                    item_name,
+                    candidates: describe_candidates(find_matches(name)),
+                });
+            }
+        }
+    }
+    candidates.retain(|key, _| keys.contains(key));
+    Ok(())
 }
 
 /// Keeps the columns that `selection` names. Without a selection, the items must be in one column or in one row
@@ -127,24 +96,14 @@ fn select_candidates(
     selection: Option<&str>,
     item_name: &'static str,
 ) -> Result<(), TableError> {
-    let descriptions = describe_candidates(candidates);
     let mut rows = candidates.values().flat_map(|candidate| [candidate.first_row, candidate.last_row]);
     let is_one_line = rows.all(|row| Some(row.get_order()) == first_row.map(Row::get_order));
     match selection {
         None if candidates.len() > 1 && !is_one_line => {
-            Err(TableError::AmbiguousColumn { item_name, candidates: descriptions })
+            Err(TableError::AmbiguousColumn { item_name, candidates: describe_candidates(candidates.iter()) })
         }
         Some(selection) if !candidates.is_empty() && !selection.eq_ignore_ascii_case(ALL_COLUMNS) => {
-            let is_selected = |name: &String| name.to_lowercase() == selection.to_lowercase();
-            candidates.retain(|key, candidate| candidate.get_names(key.1).iter().any(is_selected));
-            if candidates.is_empty() {
-                return Err(TableError::UnknownColumn {
-                    selection: selection.into(),
-                    item_name,
-                    candidates: descriptions,
-                });
-            }
-            Ok(())
+            retain_named_candidates(candidates, selection, item_name)
         }
         _ => Ok(()),
     }
@@ -168,6 +127,8 @@ impl Table {
                 .for_each(|(index, _)| *cell_counts.entry((row.get_sheet_index(), index)).or_default() += 1);
         }
         let mut list = List { items: Vec::new(), invalid_rows: Vec::new(), skipped_rows: Vec::new() };
+        let has_named_column = column.is_some_and(|name| !name.eq_ignore_ascii_case(ALL_COLUMNS));
+        let mut unread_columns = BTreeMap::new();
         let mut follows_list_row = false;
         for row in self.iter_all_rows() {
             let extent = extents.get(&row.get_sheet_index());
@@ -180,14 +141,27 @@ impl Table {
             if follows_list_row {
                 let header = extent.and_then(|extent| extent.header);
                 let check_other_cell = |column_index, text: &str| {
+                    let key = (row.get_sheet_index(), column_index);
                     let has_heading = header.is_some_and(|header| !header.get_cell(column_index).is_empty());
-                    let cell_count = cell_counts[&(row.get_sheet_index(), column_index)];
-                    format.check_other_cell(row, text, has_heading, cell_count)
+                    // A user who names a column has decided against those with other headings.
+                    let is_deselected = has_named_column && has_heading;
+                    let cause = format.check_merged_rows(text).or_else(|| {
+                        format.check_other_cell(row, text, has_heading, cell_counts[&key]).filter(|_| !is_deselected)
+                    });
+                    if cause.is_none() && format.resembles_cell(text) {
+                        unread_columns.entry(key).or_insert_with(|| (row.create_cell_report(text, ""), 0)).1 += 1;
+                    }
+                    cause
                 };
                 list.push_row(row, &columns, format, check_other_cell);
             } else {
                 list.skipped_rows.push(row.create_report("title, header or note"));
             }
+        }
+        for ((_, column_index), (report, cell_count)) in unread_columns {
+            let (letters, item_name) = (format_column_letters(column_index), format.item_name);
+            let cause = format!("column {letters} is left out; {cell_count} of its cells resemble {item_name}");
+            list.skipped_rows.push(ReportedRow { cause, ..report });
         }
         Ok(list)
     }
@@ -222,24 +196,21 @@ impl<T> List<T> {
     fn report_excluded_cells(&mut self, row: Row<'_>, extent: Option<&Extent<'_>>, format: &ListFormat<T>) -> bool {
         let Some((_, _, first_exclusion)) = row.iter_excluded_cells().next() else { return false };
         let is_list_column = |index| extent.is_none_or(|extent| extent.column_indexes.contains(&index));
-        let mut cells = row.iter_excluded_cells().filter(|&(index, text, exclusion)| match exclusion {
+        let cells = row.iter_excluded_cells().filter(|&(index, text, exclusion)| match exclusion {
             Exclusion::Uncalculated => is_list_column(index),
             _ => {
-                format.parse_cell(text).is_ok() || is_list_column(index) && split_words(text).any(format.resembles_item)
+                (format.contains_item)(text)
+                    || format.parse_cell(text).is_ok()
+                    || is_list_column(index) && format.resembles_cell(text)
             }
         });
-        let report = cells.next().map(|(_, text, exclusion)| ReportedRow {
-            text: truncate_text(text.chars()),
-            ..row.create_report(exclusion)
-        });
+        let previous_report_count = self.invalid_rows.len();
+        self.invalid_rows.extend(cells.map(|(_, text, exclusion)| row.create_cell_report(text, exclusion)));
+        let has_report = self.invalid_rows.len() > previous_report_count;
         let is_blank = row.iter_cells().next().is_none();
         let has_list_cell = row.iter_cells().any(|(index, _)| is_list_column(index));
-        let is_complete = is_blank || report.is_some() && !has_list_cell && !format.resembles_data(row);
-        match report {
-            Some(report) => self.invalid_rows.push(report),
-            None => self.skipped_rows.extend(is_blank.then(|| row.create_report(first_exclusion))),
-        }
-        is_complete
+        self.skipped_rows.extend((is_blank && !has_report).then(|| row.create_report(first_exclusion)));
+        is_blank || has_report && !has_list_cell && !format.resembles_data(row)
     }
 
     fn push_row(
@@ -247,12 +218,12 @@ impl<T> List<T> {
         row: Row<'_>,
         columns: &Candidates<'_>,
         format: &ListFormat<T>,
-        check_other_cell: impl Fn(u32, &str) -> Option<String>,
+        mut check_other_cell: impl FnMut(u32, &str) -> Option<String>,
     ) {
         let is_selected =
             |&(column_index, _): &(u32, &str)| columns.contains_key(&(row.get_sheet_index(), column_index));
         let mut cells = row.iter_cells().filter(is_selected).peekable();
-        let mut cause = cells.peek().is_none().then(|| {
+        let cause = cells.peek().is_none().then(|| {
             let mut words = row.iter_cells().flat_map(|(_, text)| split_words(text));
             let syntax_error =
                 words.find(|word| (format.resembles_item)(word)).and_then(|word| (format.parse_item)(word).err());
@@ -265,23 +236,15 @@ impl<T> List<T> {
                 Err(syntax_error) => invalid_cells.push((text, syntax_error)),
             }
         }
-        let other_cells = || row.iter_cells().filter(|cell| !is_selected(cell));
-        invalid_cells.extend(other_cells().filter_map(|(index, text)| Some((text, check_other_cell(index, text)?))));
-        if self.items.len() > previous_item_count && !invalid_cells.is_empty() {
+        let other_cells = row.iter_cells().filter(|cell| !is_selected(cell));
+        invalid_cells.extend(other_cells.filter_map(|(index, text)| Some((text, check_other_cell(index, text)?))));
+        if self.items.len() > previous_item_count {
             // The row's valid items stay in the list, so each report shows only the cell that is left out.
-            return self.invalid_rows.extend(invalid_cells.into_iter().map(|(text, cause)| ReportedRow {
-                location: row.get_location(),
-                text: truncate_text(text.chars()),
-                cause,
-            }));
+            self.invalid_rows
+                .extend(invalid_cells.into_iter().map(|(text, cause)| row.create_cell_report(text, cause)));
+        } else {
+            let cause = cause.or(invalid_cells.into_iter().next().map(|(_, syntax_error)| syntax_error));
+            self.invalid_rows.extend(cause.map(|cause| row.create_report(cause)));
         }
-        cause = cause.or(invalid_cells.into_iter().next().map(|(_, syntax_error)| syntax_error));
-        // Two ditto marks in consecutive rows of a CSV file form one quoted cell, which contains the second row.
-        let merged_rows =
-            other_cells().map(|(_, text)| text).filter(|text| text.contains('\n') || text.ends_with([',', ';', '|']));
-        if merged_rows.flat_map(split_words).any(|word| (format.parse_item)(word).is_ok()) {
-            cause = Some(format!("a multi-line cell in another column contains {}", format.item_name));
-        }
-        self.invalid_rows.extend(cause.map(|cause| row.create_report(cause)));
     }
 }

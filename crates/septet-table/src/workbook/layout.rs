@@ -1,79 +1,21 @@
-//! The parts of a worksheet that `calamine` does not expose: hidden rows and columns, merged ranges, and formulas
-//! without a result.
+//! The parts of a worksheet that `calamine` does not expose: hidden rows and columns, merged ranges, struck parts of a
+//! text, conditional formats, and formulas without a result.
 
-use std::{
-    collections::{BTreeMap, HashMap, HashSet},
-    io::{BufReader, Cursor},
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use quick_xml::events::{BytesStart, Event};
+
+use super::{
+    conditional::{ConditionalRanges, RuleScanner, read_differential_formats},
+    rich_text::{RunScanner, find_struck_strings},
+    to_error,
+    xml::{Archive, COLUMN_COUNT, get_attribute, has_flag, parse_attribute, parse_reference, scan_elements, scan_part},
 };
-
-use quick_xml::{
-    Reader, XmlVersion,
-    events::{BytesStart, Event},
-};
-
-use super::to_error;
 use crate::{Exclusion, TableError};
-
-pub(super) type Archive<'a> = zip::ZipArchive<Cursor<&'a [u8]>>;
-
-/// The number of columns of a worksheet, from A to XFD.
-const COLUMN_COUNT: usize = 1 << 14;
-
-/// Passes each XML event of the archive's entry `path` to `visit_event`.
-fn scan_part(archive: &mut Archive<'_>, path: &str, mut visit_event: impl FnMut(&Event<'_>)) -> Result<(), TableError> {
-    // Part names are case-insensitive, and some writers separate them with backslashes.
-    let is_match = |name: &str| name.replace('\\', "/").eq_ignore_ascii_case(path);
-    let index = (0..archive.len())
-        .find(|&index| archive.name_for_index(index).is_some_and(|name| name.is_ok_and(|name| is_match(&name))));
-    let index = index.ok_or_else(|| to_error(format_args!("{path} is missing")))?;
-    let mut reader = Reader::from_reader(BufReader::new(archive.by_index(index).map_err(to_error)?));
-    reader.config_mut().expand_empty_elements = true;
-    let mut buffer = Vec::new();
-    loop {
-        match reader.read_event_into(&mut buffer).map_err(to_error)? {
-            Event::Eof => return Ok(()),
-            event => visit_event(&event),
-        }
-        buffer.clear();
-    }
-}
-
-fn scan_elements(
-    archive: &mut Archive<'_>,
-    path: &str,
-    mut visit_element: impl FnMut(&str, &BytesStart<'_>),
-) -> Result<(), TableError> {
-    scan_part(archive, path, |event| {
-        if let Event::Start(element) = event {
-            visit_element(element.local_name().as_ref(), element);
-        }
-    })
-}
-
-fn get_attribute(element: &BytesStart<'_>, name: &str) -> Option<String> {
-    let mut attributes = element.attributes();
-    let attribute = attributes.with_checks(false).flatten().find(|entry| entry.key.local_name().as_ref() == name)?;
-    Some(attribute.normalized_value(XmlVersion::Implicit1_0).ok()?.into_owned())
-}
-
-fn parse_attribute<T: std::str::FromStr>(element: &BytesStart<'_>, name: &str) -> Option<T> {
-    get_attribute(element, name)?.parse().ok()
-}
-
-fn has_flag(element: &BytesStart<'_>, name: &str) -> bool {
-    get_attribute(element, name).is_some_and(|value| value == "1" || value == "true")
-}
 
 /// Returns whether a row or column is marked as hidden, or has a size of zero.
 fn is_hidden(element: &BytesStart<'_>, size_name: &str) -> bool {
     has_flag(element, "hidden") || parse_attribute(element, size_name) == Some(0.0)
-}
-
-/// Parses a reference such as `B7` into its row and column index.
-fn parse_reference(reference: &str) -> Option<(u32, u32)> {
-    let (letters, digits) = reference.split_at(reference.bytes().take_while(u8::is_ascii_alphabetic).count());
-    let add_letter = |number: u32, letter: u8| number.checked_mul(26)?.checked_add((letter & 0x1f).into());
-    Some((digits.parse::<u32>().ok()?.checked_sub(1)?, letters.bytes().try_fold(0, add_letter)?.checked_sub(1)?))
 }
 
 /// The locations of a workbook's sheets in its archive.
@@ -81,6 +23,10 @@ pub(super) struct Package {
     sheet_paths: HashMap<String, String>,
     /// Whether the writer asks for a calculation on opening. Such writers store 0 as the result of every formula.
     needs_calculation: bool,
+    /// The indexes of the shared strings that have a struck part.
+    struck_strings: HashSet<usize>,
+    /// The effect of each format that a conditional rule can apply.
+    differential_formats: Vec<Option<Exclusion>>,
 }
 
 impl Package {
@@ -98,7 +44,12 @@ impl Package {
         })?;
         let resolve_target =
             |target: &String| target.strip_prefix('/').map_or_else(|| format!("{directory}{target}"), String::from);
-        let mut package = Self { sheet_paths: HashMap::new(), needs_calculation: false };
+        let mut package = Self {
+            sheet_paths: HashMap::new(),
+            needs_calculation: false,
+            struck_strings: find_struck_strings(archive, &format!("{directory}sharedStrings.xml"))?,
+            differential_formats: read_differential_formats(archive, &format!("{directory}styles.xml"))?,
+        };
         scan_elements(archive, &workbook_path, |name, element| match name {
             "sheet" => {
                 let path = get_attribute(element, "id").and_then(|id| targets.get(&id)).map(resolve_target);
@@ -118,40 +69,59 @@ impl Package {
         let mut cell_count = 0;
         let mut is_in_sheet_data = false;
         let mut cell = ScannedCell::default();
-        scan_part(archive, path, |event| match event {
-            Event::Start(element) => match (element.local_name().as_ref(), is_in_sheet_data) {
-                ("sheetData", _) => is_in_sheet_data = true,
-                ("col", false) if is_hidden(element, "width") => layout.hide_columns(element),
-                ("mergeCell", false) => layout.merged_ranges.extend(MergedRange::parse(element)),
-                ("row", true) => {
-                    row_index = parse_attribute(element, "r").map_or(row_index, |number: u32| number.wrapping_sub(1));
-                    layout.hidden_rows.extend(is_hidden(element, "ht").then_some(row_index));
+        let mut rules = RuleScanner::new(&self.differential_formats);
+        scan_part(archive, path, |event| {
+            if is_in_sheet_data {
+                cell.runs.visit_event(event);
+            } else {
+                rules.visit_event(event);
+            }
+            match event {
+                Event::Start(element) => match (element.local_name().as_ref(), is_in_sheet_data) {
+                    ("sheetData", _) => is_in_sheet_data = true,
+                    ("col", false) if is_hidden(element, "width") => layout.hide_columns(element),
+                    ("mergeCell", false) => layout.merged_ranges.extend(MergedRange::parse(element)),
+                    ("row", true) => {
+                        row_index =
+                            parse_attribute(element, "r").map_or(row_index, |number: u32| number.wrapping_sub(1));
+                        layout.hidden_rows.extend(is_hidden(element, "ht").then_some(row_index));
+                    }
+                    ("c", true) => {
+                        let kind = get_attribute(element, "t").unwrap_or_default();
+                        cell = ScannedCell {
+                            is_text: kind == "str",
+                            is_shared_string: kind == "s",
+                            ..ScannedCell::default()
+                        };
+                    }
+                    ("f", true) => cell.has_formula = true,
+                    ("v" | "is", true) => {
+                        cell.is_in_value = true;
+                        // An empty value is a result only for a formula that returns text.
+                        cell.has_result = cell.is_text;
+                    }
+                    _ => {}
+                },
+                Event::Text(text) if cell.is_in_value => {
+                    cell.has_result |= !(self.needs_calculation && &**text == "0");
+                    cell.runs.has_struck_text |= cell.is_shared_string
+                        && text.trim().parse().is_ok_and(|index| self.struck_strings.contains(&index));
                 }
-                ("c", true) => {
-                    let is_text = get_attribute(element, "t").is_some_and(|kind| kind == "str");
-                    cell = ScannedCell { is_text, ..ScannedCell::default() };
-                }
-                ("f", true) => cell.has_formula = true,
-                ("v" | "is", true) => {
-                    cell.is_in_value = true;
-                    // An empty value is a result only for a formula that returns text.
-                    cell.has_result = cell.is_text;
-                }
+                Event::End(element) if is_in_sheet_data => match element.local_name().as_ref() {
+                    "sheetData" => is_in_sheet_data = false,
+                    "row" => row_index = row_index.wrapping_add(1),
+                    "v" | "is" => cell.is_in_value = false,
+                    "c" => {
+                        layout.uncalculated_cells.extend((cell.has_formula && !cell.has_result).then_some(cell_count));
+                        layout.struck_cells.extend(cell.runs.has_struck_text.then_some(cell_count));
+                        cell_count += 1;
+                    }
+                    _ => {}
+                },
                 _ => {}
-            },
-            Event::Text(text) if cell.is_in_value => cell.has_result |= !(self.needs_calculation && &**text == "0"),
-            Event::End(element) if is_in_sheet_data => match element.local_name().as_ref() {
-                "sheetData" => is_in_sheet_data = false,
-                "row" => row_index = row_index.wrapping_add(1),
-                "v" | "is" => cell.is_in_value = false,
-                "c" => {
-                    layout.uncalculated_cells.extend((cell.has_formula && !cell.has_result).then_some(cell_count));
-                    cell_count += 1;
-                }
-                _ => {}
-            },
-            _ => {}
+            }
         })?;
+        layout.conditional_ranges = rules.into_ranges()?;
         layout.merged_ranges.sort_by_key(|range| std::cmp::Reverse(range.first));
         Ok(layout)
     }
@@ -161,6 +131,8 @@ impl Package {
 #[derive(Default)]
 struct ScannedCell {
     is_text: bool,
+    is_shared_string: bool,
+    runs: RunScanner,
     is_in_value: bool,
     has_formula: bool,
     has_result: bool,
@@ -193,6 +165,9 @@ pub(super) struct Layout {
     started_ranges: BTreeMap<u32, MergedRange>,
     /// The indexes, in file order, of the cells with a formula and no result.
     uncalculated_cells: HashSet<usize>,
+    /// The indexes of the cells whose text has a struck part.
+    struck_cells: HashSet<usize>,
+    conditional_ranges: ConditionalRanges,
 }
 
 impl Layout {
@@ -219,13 +194,17 @@ impl Layout {
     }
 
     /// Returns why the cell at `position`, a row and a column index, is not displayed. Rows must ascend between calls.
-    pub fn find_exclusion(&mut self, position: (u32, u32)) -> Option<Exclusion> {
+    pub fn find_exclusion(&mut self, cell_index: usize, position: (u32, u32)) -> Option<Exclusion> {
         if self.hidden_rows.contains(&position.0) {
             Some(Exclusion::HiddenRow)
         } else if self.hidden_columns.get(position.1 as usize) == Some(&true) {
             Some(Exclusion::HiddenColumn)
+        } else if self.is_covered(position) {
+            Some(Exclusion::HiddenCell)
+        } else if self.struck_cells.contains(&cell_index) {
+            Some(Exclusion::Strikethrough)
         } else {
-            self.is_covered(position).then_some(Exclusion::HiddenCell)
+            self.conditional_ranges.find_exclusion(position)
         }
     }
 }

@@ -1,16 +1,16 @@
 //! Reads XLSX workbooks as a spreadsheet displays them.
 
+mod conditional;
 mod layout;
+mod rich_text;
 mod style;
+mod xml;
 
 use std::io::{self, Cursor, Read as _};
 
 use calamine::{Reader as _, SheetType, SheetVisible, Xlsx};
 
-use self::{
-    layout::{Archive, Package},
-    style::CellStyles,
-};
+use self::{layout::Package, style::CellStyles, xml::Archive};
 use crate::{Exclusion, Field, Table, TableError, table::check_limit};
 
 /// The text of a cell that is [`Exclusion::Uncalculated`].
@@ -46,7 +46,10 @@ pub(crate) fn read_workbook(bytes: &[u8]) -> Result<Table, TableError> {
                 styles.format_cell(cell.get_value(), style_index, cells.styles())
             };
             let position @ (row_index, column_index) = cell.get_position();
-            let exclusion = sheet_exclusion.or_else(|| layout.find_exclusion(position)).or(style_exclusion);
+            let exclusion = [sheet_exclusion, layout.find_exclusion(cell_index, position), style_exclusion]
+                .into_iter()
+                .flatten()
+                .min();
             table.push_cell(row_index.saturating_add(1), column_index, Field { text: &text, number }, exclusion)?;
         }
     }

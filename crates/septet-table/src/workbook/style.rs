@@ -3,7 +3,7 @@
 use std::{borrow::Cow, collections::HashMap};
 
 use calamine::{Data, DataRef, Style};
-use ssfmt::{DateSystem, FormatOptions, NumberFormat};
+use ssfmt::{DateSystem, FormatOptions, NumberFormat, ast::FormatPart};
 
 use crate::Exclusion;
 
@@ -25,6 +25,8 @@ impl Format {
             // These dates follow the reader's locale.
             Some(14 | 27..=36 | 50..=58) => "yyyy-mm-dd",
             Some(22) => "yyyy-mm-dd hh:mm",
+            // These are currencies and other formats of a locale, which the library takes for `General`.
+            Some(5..=8 | 42 | 44 | 59..=81) if format.format_code == "General" => return Self::Unknown,
             _ => &format.format_code,
         };
         if code.is_empty() || code == "@" || code.eq_ignore_ascii_case("general") {
@@ -32,12 +34,31 @@ impl Format {
         }
         // The library drops, or panics on, the text around `General`.
         let mut code = code.to_owned();
+        if let Some((index, _)) =
+            code.match_indices(';').nth(2).filter(|&(index, _)| code[index..].eq_ignore_ascii_case(";general"))
+        {
+            code.replace_range(index.., ";@");
+        }
         while let Some(index) = code.to_ascii_lowercase().find("general").filter(|_| code.len() <= MAX_FORMAT_BYTES) {
             code.replace_range(index..index + "general".len(), "0.##########");
         }
         let format = (code.len() <= MAX_FORMAT_BYTES).then(|| NumberFormat::parse(&code).ok());
         format.flatten().map_or(Self::Unknown, Self::Parsed)
     }
+}
+
+/// Returns what `format` displays for `text`, if it has a section for text. The library uses only a fourth section.
+fn apply_text_section(format: &NumberFormat, text: &str) -> Option<String> {
+    let sections = format.sections();
+    let last_section = sections.last().filter(|section| section.parts.contains(&FormatPart::TextPlaceholder));
+    let parts = sections.get(3).or(last_section)?.parts.iter().map(|part| match part {
+        FormatPart::TextPlaceholder => text,
+        FormatPart::Literal(literal) | FormatPart::EscapedLiteral(literal) => literal,
+        FormatPart::Locale(locale) => locale.currency.as_deref().unwrap_or_default(),
+        FormatPart::Skip(_) | FormatPart::Fill(_) => "",
+        _ => " in an unsupported format ",
+    });
+    Some(parts.collect())
 }
 
 /// The number formats of a workbook, by style index.
@@ -79,7 +100,12 @@ impl CellStyles {
         let mut is_hidden = false;
         match (format, number) {
             (Format::General, _) | (Format::Unknown, None) => {}
-            (Format::Parsed(format), None) => is_hidden = format.format_text("text", &self.options).trim().is_empty(),
+            (Format::Parsed(_), None) if text.is_empty() => {}
+            (Format::Parsed(format), None) => match apply_text_section(format, &text) {
+                Some(displayed_text) if displayed_text.trim().is_empty() => is_hidden = true,
+                Some(displayed_text) => text = displayed_text.into(),
+                None => {}
+            },
             (Format::Parsed(format), Some(number)) if number.abs() < MAX_FORMATTED_NUMBER => {
                 let displayed_text = format.format(number, &self.options);
                 // For an empty section, as in `;;;`, the library displays the number and a spreadsheet displays nothing.

@@ -18,13 +18,18 @@ const REFERENCE_FORMAT: ListFormat<TargetLabel> = ListFormat {
     item_name: "payment references",
     parse_item: |text| text.parse().map(TargetLabel::Payment).map_err(|error| error.to_string()),
     resembles_item: resembles_target,
+    contains_item: contains_reference,
 };
 
 const ACCOUNT_FORMAT: ListFormat<TargetLabel> = ListFormat {
     item_name: "accounts",
     parse_item: |text| parse_account(text).map(TargetLabel::Account),
     resembles_item: resembles_target,
+    contains_item: contains_account,
 };
+
+/// The length from which a code is taken for an account id of 64 digits. An IBAN has at most 34 characters.
+const MIN_ACCOUNT_DIGITS: usize = 48;
 
 /// Returns whether `word` is like a target of any kind, so that a target of the wrong kind is never taken for a title.
 fn resembles_target(word: &str) -> bool {
@@ -39,6 +44,28 @@ fn resembles_reference(word: &str) -> bool {
     let has_checksum =
         word.rsplit_once('-').is_some_and(|(_, checksum)| checksum.len() == 8 && hex::decode(checksum).is_ok());
     matches!(word.as_bytes(), [b'P' | b'p', b'0'..=b'9', ..]) || has_checksum
+}
+
+/// Returns whether `text` has an address or an account id in it, even a mistyped one or one in groups of digits.
+fn contains_account(text: &str) -> bool {
+    let has_long_run = |text: &str, is_digit: fn(&char) -> bool| {
+        let mut runs = text.split(|character| !is_digit(&character));
+        runs.any(|run| run.len() >= MIN_ACCOUNT_DIGITS && run.contains(char::is_numeric))
+    };
+    has_long_run(text, char::is_ascii_alphanumeric)
+        || has_long_run(&text.replace(|character: char| !character.is_alphanumeric(), ""), char::is_ascii_hexdigit)
+        || text.to_ascii_lowercase().contains("septet1")
+}
+
+/// Returns whether `text` has a payment reference in it, even one with a wrong, missing or extra character.
+fn contains_reference(text: &str) -> bool {
+    let is_separator = |character: char| !character.is_ascii_alphanumeric();
+    let parts = text.split(|character| matches!(character, '-' | '\u{2010}'..='\u{2015}'));
+    parts.clone().zip(parts.skip(1)).any(|(left, right)| {
+        let sequence = left.trim_end().rsplit(is_separator).next().unwrap_or_default();
+        let checksum = right.trim_start().split(is_separator).next().unwrap_or_default();
+        matches!(sequence.as_bytes(), [b'P' | b'p', b'0'..=b'9', ..]) && (7..=9).contains(&checksum.len())
+    })
 }
 
 /// Parses an account id or a wallet's address, in either letter case and with any spaces.
@@ -198,6 +225,28 @@ mod tests {
         assert_eq!(list_rows(targets.skipped_rows), ["row 1"]);
         assert_eq!(list_rows(targets.invalid_rows), ["row 2", "row 6"]);
         assert_eq!(list_rows(targets.duplicate_rows), ["row 5"]);
+    }
+
+    #[test]
+    fn reports_every_target_in_a_second_column() {
+        let account_id = AccountId(7.into());
+        let address = Address { account_id, encryption_key: [9; 32] };
+        let (id, address) = (account_id.to_string(), address.to_string());
+        for (kind, target, other_cell, expected_count) in [
+            (OrderKind::Freeze, &*id, format!("{address}q"), 2),
+            (OrderKind::Freeze, &id, id[..63].into(), 2),
+            (OrderKind::Freeze, &id, format!("{id} / {id}"), 2),
+            (OrderKind::Freeze, &id, format!("also holds ({id})"), 2),
+            (OrderKind::Freeze, &id, "FR7630006000011234567890189".into(), 0),
+            (OrderKind::Reveal, "P3-01020304", "see P4-0102030".into(), 2),
+            (OrderKind::Reveal, "P3-01020304", id.clone(), 0),
+        ] {
+            let row = format!("{target},{other_cell}");
+            let targets =
+                TargetList::read(&OrderRequest::new_sample(kind, "1", ["Target,Further", &row, &row])).unwrap();
+            assert_eq!((targets.labels.len(), targets.invalid_rows.len()), (1, expected_count), "{other_cell}");
+            assert_eq!(targets.skipped_rows.len(), 1 + usize::from(expected_count == 0), "{other_cell}");
+        }
     }
 
     #[test]

@@ -23,7 +23,9 @@ pub(super) fn get_symbol(currency: &Currency) -> &str {
 
 /// Refuses a heading such as `Amount ($)` or `Amount %` that gives its column another unit than `currency`.
 pub(super) fn check_heading(heading: &str, currency: &Currency) -> Result<()> {
-    let is_unit = |character: char| matches!(character, '$' | '%' | '¢'..='¥' | '‰' | '\u{20a0}'..='\u{20cf}');
+    let is_unit = |character: char| {
+        !(character.is_alphanumeric() || character.is_whitespace() || "()[]{}<>（）_-–—/:.,*'\"".contains(character))
+    };
     ensure!(
         !heading.replace(get_symbol(currency), "").contains(is_unit),
         "the heading {heading:?} has another unit than {}",
@@ -38,6 +40,17 @@ fn round_to_minor_units(number: f64, currency: &Currency) -> Option<Amount> {
     let minor_units = scaled_number.round();
     let is_whole = (scaled_number - minor_units).abs() <= MAX_ROUNDING_ERROR.max(minor_units * f64::EPSILON);
     (is_whole && minor_units < MAX_MINOR_UNITS).then_some(Amount(minor_units as u64))
+}
+
+/// Parses a formatted number, whose decimal separator is a point. Any other separator must be followed by a whole group.
+fn parse_displayed_number(text: &str, currency: &Currency) -> Option<f64> {
+    let text = text.strip_prefix(&currency.code).or_else(|| text.strip_suffix(&currency.code)).unwrap_or(text).trim();
+    let (integer, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let groups: Vec<_> =
+        integer.split(|character: char| character.is_whitespace() || ",'’".contains(character)).collect();
+    let is_grouped = groups[1..].last().is_none_or(|group| group.len() == 3);
+    let is_decimal = groups.iter().chain([&fraction]).all(|digits| digits.bytes().all(|byte| byte.is_ascii_digit()));
+    format!("{}.{fraction}", groups.concat()).parse().ok().filter(|_| is_grouped && is_decimal)
 }
 
 /// Returns the minor units of `field`. A number must be displayed as it is stored, and in no other unit.
@@ -55,9 +68,7 @@ pub(super) fn parse_amount(field: Field<'_>, currency: &Currency) -> Result<Amou
         };
     };
 
-    let digits = text.replace(&currency.code, "").replace(|c: char| c.is_whitespace() || ",'’".contains(c), "");
-    let is_decimal = digits.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
-    let Some(displayed_number) = digits.parse::<f64>().ok().filter(|_| is_decimal && number >= 0.0) else {
+    let Some(displayed_number) = parse_displayed_number(text, currency).filter(|_| number >= 0.0) else {
         bail!("the cell displays {:?}, which is not a positive amount in {}", field.text, currency.code);
     };
     let minor_units = round_to_minor_units(number, currency).with_context(|| {

@@ -177,10 +177,10 @@ impl Payroll {
     pub fn read(table: &Table, currency: &Currency, batch_name: &str) -> Result<Self> {
         let Records { titles, records, mut skipped_rows, .. } =
             select_records(table, currency).context("nothing was paid")?;
+        let row_count = records.iter().filter(|record| record.iter_texts().any(resembles_payee)).count();
         ensure!(
-            records.len() <= MAX_ROW_COUNT,
-            "the file has {} rows, expected at most {MAX_ROW_COUNT}",
-            records.len()
+            row_count <= MAX_ROW_COUNT,
+            "the file has {row_count} rows with a payee, expected at most {MAX_ROW_COUNT}"
         );
         skipped_rows.extend(titles.iter().map(|title| title.create_report("the row is above the header")));
         let mut reader = RowReader {

@@ -1,5 +1,5 @@
 use anyhow::Result;
-use rust_xlsxwriter::{Format, Formula, Workbook, Worksheet};
+use rust_xlsxwriter::{ConditionalFormatFormula, Format, Formula, Workbook, Worksheet};
 use septet_crypto::{AccountId, Address};
 use septet_ledger::Currency;
 use septet_table::Table;
@@ -77,7 +77,9 @@ fn reports_each_invalid_row() {
     ] {
         assert_refusal(read_text(text, ""), cause);
     }
-    assert_refusal(read_text("payee,Amount ($)\n$A,1", ""), "another unit than EUR");
+    for unit in ["$", "฿", "￥", "＄", "﷼", "％"] {
+        assert_refusal(read_text(&format!("payee,Amount ({unit})\n$A,1"), ""), "another unit than EUR");
+    }
 }
 
 #[test]
@@ -139,6 +141,8 @@ fn pays_a_number_only_as_it_is_displayed() {
         (123.375, "0.00", "123.375 has more than 2 decimals"),
         (1234.56, "0", "displays \"1235\", but its value is 1234.56"),
         (12000.0, "#,##0,", "displays \"12\""),
+        (1250.0, "0\\,00", "displays \"12,50\""),
+        (1250.0, "0\"EUR\"00", "displays \"12EUR50\""),
         (0.5, "0%", "displays \"50%\""),
         (20.0, "[$$-409]#,##0.00", "displays \"$20.00\""),
         (20.0, "#,##0.00\\ [$CHF]", "displays \"20.00 CHF\""),
@@ -149,4 +153,41 @@ fn pays_a_number_only_as_it_is_displayed() {
     ] {
         assert_refusal(read_number(number, code), expected);
     }
+}
+
+#[test]
+fn pays_a_text_only_as_it_is_displayed() {
+    let read_formatted_text = |code: &str| {
+        read_sheet(|sheet| drop(sheet.write_with_format(2, 1, "300.00", &Format::new().set_num_format(code))))
+    };
+    for code in ["@", "0.00", "\"€\"@", "0;0;0;_-@_-", "0;0;0;General"] {
+        assert_eq!(list_amounts(&read_formatted_text(code).unwrap())[1], 30_000, "{code}");
+    }
+    for (code, expected) in [("\"$\"@", "$300.00"), ("@\" USD\"", "300.00 USD"), ("0;0;0;[$$-409]@", "$300.00")] {
+        assert_refusal(read_formatted_text(code), expected);
+    }
+    let local_format = Format::new().set_num_format_index(63);
+    assert_refusal(read_sheet(|sheet| drop(sheet.write_with_format(2, 1, 20, &local_format))), "unsupported format");
+}
+
+#[test]
+fn refuses_a_row_that_a_run_or_a_rule_strikes_through() {
+    let (plain, struck) = (Format::new(), Format::new().set_font_strikethrough());
+    let runs = [(&plain, "Employee "), (&struck, "2")];
+    assert_refusal(
+        read_sheet(|sheet| drop(sheet.write_rich_string(2, 3, &runs))),
+        "row 3, column D: the cell is struck",
+    );
+    let rule = ConditionalFormatFormula::new().set_rule("=$D1=1").set_format(&struck);
+    for first_row in [0, 2] {
+        let add_rule = |sheet: &mut Worksheet| drop(sheet.add_conditional_format(first_row, 0, 99, 3, &rule));
+        assert_refusal(read_sheet(add_rule), "a conditional format can show the cell struck through");
+    }
+}
+
+#[test]
+fn counts_only_payments_toward_the_row_limit() {
+    let text = format!("payee,amount\n{}", "$A,1\n".repeat(10_000));
+    assert_eq!(read_text(&format!("{text}Total,10000\nApproved,"), "").unwrap().instructions.len(), 10_000);
+    assert_refusal(read_text(&format!("{text}$B,1"), ""), "10001 rows");
 }
