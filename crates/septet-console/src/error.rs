@@ -111,11 +111,16 @@ convert_internal_errors!(std::io::Error, anyhow::Error);
 /// The first failure of a database's disk or file. It stops the console, whose stored state is then unknown.
 pub(crate) static STORAGE_FAILURE: tokio::sync::SetOnce<String> = tokio::sync::SetOnce::const_new();
 
+tokio::task_local! {
+    /// The file of the database on which the current thread works.
+    pub(crate) static DATABASE_PATH: std::path::PathBuf;
+}
+
 impl From<rusqlite::Error> for ConsoleError {
     fn from(error: rusqlite::Error) -> Self {
-        use rusqlite::ErrorCode::{DatabaseCorrupt, DiskFull, NotADatabase, SystemIoFailure};
-        if let Some(DatabaseCorrupt | DiskFull | NotADatabase | SystemIoFailure) = error.sqlite_error_code() {
-            let _ = STORAGE_FAILURE.set(error.to_string());
+        if septet_database::is_storage_failure(&error) {
+            let path = DATABASE_PATH.try_get().unwrap_or_else(|_| "a database".into());
+            let _ = STORAGE_FAILURE.set(format!("{} has failed: {error}", path.display()));
         }
         anyhow::Error::from(error).into()
     }

@@ -75,9 +75,6 @@ async fn serve_console(context: TokioContext, directory: &BankDirectory) -> anyh
     tokio::select! {
         Err(error) = start_work => Err(error),
         never = server.serve(router) => match never {},
-        cause = STORAGE_FAILURE.wait() => {
-            let path = directory.get_data_directory(Role::Console, 0);
-            anyhow::bail!("a database in {} has failed: {cause}", path.display())
-        }
+        cause = STORAGE_FAILURE.wait() => anyhow::bail!("{cause}"),
     }
 }

@@ -1,10 +1,10 @@
 //! An encrypted SQLite database on its own thread. Concurrent operations share one transaction, and so one disk sync.
 
-use std::path::Path;
+use std::{path::Path, sync::Arc};
 
-use anyhow::{Context as _, ensure};
+use anyhow::{Context as _, anyhow, ensure};
 use rusqlite::{Connection, Transaction};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{SetOnce, mpsc, oneshot};
 
 use crate::error::{ApiError, ErrorCode, Result};
 
@@ -15,16 +15,25 @@ const MAX_QUEUED_OPERATIONS: usize = 1024;
 type Reply = Box<dyn FnOnce(Result<()>)>;
 type Operation = Box<dyn FnOnce(&mut Transaction<'_>) -> Reply + Send>;
 
-pub(crate) struct Database(mpsc::Sender<Operation>);
+pub(crate) struct Database {
+    sender: mpsc::Sender<Operation>,
+    /// The failure of the disk or the file that has ended the database's thread.
+    failure: Arc<SetOnce<String>>,
+}
 
 fn open_connection(path: &Path, key: &[u8; 32]) -> anyhow::Result<Connection> {
-    if !path.try_exists()? {
-        // SQLite gives its journal files the permissions of the database file.
-        septet_config::files::write_private_file(path, &[])?;
-    }
-    let mut connection = septet_database::open_encrypted(path, key)?;
-    let version: u32 = (connection.pragma_query_value(None, "user_version", |row| row.get(0)))
-        .context("the file is damaged or belongs to another wallet")?;
+    let open_with_version = || {
+        septet_database::create_database(path, key)?;
+        septet_database::prepare_database(path, key)?;
+        let connection = septet_database::open_encrypted(path, key)?;
+        anyhow::Ok((connection.pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0))?, connection))
+    };
+    let (version, mut connection) = open_with_version().map_err(|error| {
+        if septet_database::is_key_mismatch(&error) {
+            return anyhow!("the file is damaged or belongs to another wallet");
+        }
+        error
+    })?;
     ensure!(version <= SCHEMA_VERSION, "the schema version is {version}, expected at most {SCHEMA_VERSION}");
     connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA temp_store = MEMORY")?;
     if version == 0 {
@@ -35,21 +44,29 @@ fn open_connection(path: &Path, key: &[u8; 32]) -> anyhow::Result<Connection> {
     Ok(connection)
 }
 
-fn run_operations(mut connection: Connection, mut receiver: mpsc::Receiver<Operation>) {
+/// Passes the first storage failure to `report_failure`, and then ends without a reply to any operation.
+fn run_operations(
+    mut connection: Connection,
+    mut receiver: mpsc::Receiver<Operation>,
+    report_failure: impl FnOnce(rusqlite::Error),
+) {
     let mut operations = Vec::new();
     while receiver.blocking_recv_many(&mut operations, MAX_QUEUED_OPERATIONS) > 0 {
         let mut replies = Vec::new();
-        let result = connection.transaction().and_then(|mut transaction| {
+        let result = septet_database::run_transaction(&mut connection, |transaction| {
             // After some errors, such as a full disk, SQLite rolls the whole transaction back.
             for operation in operations.drain(..) {
                 if !transaction.is_autocommit() {
-                    replies.push(operation(&mut transaction));
+                    replies.push(operation(transaction));
                 }
             }
-            transaction.commit()
+            Ok(())
         });
         operations.clear();
-        let result = result.map_err(ApiError::from);
+        let result = match result {
+            Err(error) if septet_database::is_storage_failure(&error) => return report_failure(error),
+            result => result.map_err(ApiError::from),
+        };
         replies.into_iter().for_each(|reply| reply(result.clone()));
     }
 }
@@ -58,8 +75,17 @@ impl Database {
     pub fn open(path: &Path, key: &[u8; 32]) -> anyhow::Result<Self> {
         let connection = open_connection(path, key).with_context(|| format!("cannot open {}", path.display()))?;
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_OPERATIONS);
-        std::thread::Builder::new().name("shop-database".into()).spawn(|| run_operations(connection, receiver))?;
-        Ok(Self(sender))
+        let database = Self { sender, failure: Arc::default() };
+        let (failure, path) = (database.failure.clone(), path.to_owned());
+        let report_failure = move |error| drop(failure.set(format!("cannot write {}: {error}", path.display())));
+        let thread = std::thread::Builder::new().name("shop-database".into());
+        thread.spawn(|| run_operations(connection, receiver, report_failure))?;
+        Ok(database)
+    }
+
+    /// Returns when a commit has failed. The next start may find it durable, so the server must stop without answering.
+    pub async fn wait_for_failure(&self) -> anyhow::Error {
+        anyhow!("{}", self.failure.wait().await)
     }
 
     /// Runs `work` atomically, and returns when all that it wrote or read is durable. An error undoes its writes.
@@ -75,8 +101,14 @@ impl Database {
             });
             Box::new(|commit_result| drop(sender.send(commit_result.and(result))))
         });
-        let create_error = || ErrorCode::StorageFailure.with_message("the shop's database has failed");
-        self.0.send(operation).await.map_err(|_| create_error())?;
-        receiver.await.map_err(|_| create_error())?
+        if self.sender.send(operation).await.is_ok()
+            && let Ok(result) = receiver.await
+        {
+            return result;
+        }
+        if self.failure.initialized() {
+            return std::future::pending().await;
+        }
+        Err(ErrorCode::StorageFailure.with_message("the shop's database has failed"))
     }
 }

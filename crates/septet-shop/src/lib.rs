@@ -74,7 +74,10 @@ impl ShopServer {
         let router = api::create_router(shop.clone(), token);
         let monitored_shop = shop.clone();
         let synced_time_ms = wallet.get_synced_time_ms().unwrap_or_default();
-        let spender = Spender::create(shop, wallet).await?;
+        let spender = tokio::select! {
+            spender = Spender::create(shop.clone(), wallet) => spender?,
+            error = shop.database.wait_for_failure() => return Err(error),
+        };
         let mut tasks = JoinSet::new();
         // In the global pool, the monitor's work would wait for a whole round of the spender's proofs.
         let monitor_threads = ThreadPoolBuilder::new().num_threads(MONITOR_THREAD_COUNT).build()?;
@@ -85,6 +88,7 @@ impl ShopServer {
         tasks.spawn_blocking(create_blocking_task(stop_receiver, async || spender.run().await));
         let result = tokio::select! {
             () = stop_signal => Ok(()),
+            error = shop.database.wait_for_failure() => Err(error),
             Some(result) = tasks.join_next() => result?,
             never = server.serve(router) => match never {},
         };

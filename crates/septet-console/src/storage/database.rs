@@ -8,17 +8,17 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context as _, anyhow, ensure};
+use anyhow::{Context as _, anyhow};
 use borsh::BorshDeserialize;
 use parking_lot::{FairMutex, Mutex};
-use rusqlite::{Connection, ErrorCode, Params, Row, TransactionBehavior, types::FromSqlError};
+use rusqlite::{Connection, Params, Row, types::FromSqlError};
 use septet_crypto::BankId;
 use septet_link::add_disk_context;
 use tokio::task::block_in_place;
 use zeroize::Zeroizing;
 
 use super::{functions::register_functions, migration::migrate_database};
-use crate::Result;
+use crate::{Result, error::DATABASE_PATH};
 
 const MAX_CACHED_STATEMENTS: usize = 64;
 const MAX_IDLE_READERS: usize = 8;
@@ -45,36 +45,70 @@ pub(super) fn open_connection(path: &Path, key: &DatabaseKey) -> rusqlite::Resul
     Ok(connection)
 }
 
-/// Like [`open_connection`], but creates no file and names a wrong key.
+pub(super) fn describe_key_mismatch(error: anyhow::Error) -> anyhow::Error {
+    if septet_database::is_key_mismatch(&error) {
+        return anyhow!("the file is corrupt or was encrypted under another result key");
+    }
+    error
+}
+
+/// Like [`open_connection`], but creates no file, checks the write-ahead log and names a wrong key.
 pub(super) fn open_existing(path: &Path, key: &DatabaseKey) -> anyhow::Result<Connection> {
-    ensure!(path.exists(), "the file does not exist");
-    open_connection(path, key).map_err(|error| match error.sqlite_error_code() {
-        Some(ErrorCode::NotADatabase) => anyhow!("the file is corrupt or was encrypted under another result key"),
-        _ => error.into(),
-    })
+    let connection = septet_database::check_database(path, key).and_then(|()| Ok(open_connection(path, key)?));
+    connection.map_err(describe_key_mismatch)
 }
 
 fn open_writer(path: &Path, key: &DatabaseKey, steps: &[&str]) -> anyhow::Result<Connection> {
-    if !path.exists() {
-        // SQLite gives its journal files the permissions of the database file.
-        septet_config::files::write_private_file(path, &[])?;
-    }
-    let mut connection = open_existing(path, key)?;
+    septet_database::create_database(path, key)?;
+    septet_database::prepare_database(path, key)?;
+    let mut connection = open_connection(path, key)?;
     migrate_database(&mut connection, steps)?;
     Ok(connection)
+}
+
+/// Creates those of `paths` that are missing, unless another of them has a schema. They are then lost, and not new.
+pub(super) fn create_together(paths: &[PathBuf], key: &DatabaseKey) -> anyhow::Result<()> {
+    for missing_path in paths.iter().filter(|path| !path.exists()) {
+        for path in paths.iter().filter(|path| path.exists()) {
+            let connection = open_existing(path, key).with_context(|| format!("cannot open {}", path.display()))?;
+            let has_schema = connection.prepare("SELECT 1 FROM sqlite_schema")?.exists(())?;
+            // Another process may have created all of them meanwhile.
+            anyhow::ensure!(
+                !has_schema || missing_path.exists(),
+                "{} is missing, although {} is in use; restore a backup",
+                missing_path.display(),
+                path.display()
+            );
+        }
+        septet_database::create_database(missing_path, key)
+            .with_context(|| format!("cannot create {}", missing_path.display()))?;
+    }
+    Ok(())
 }
 
 impl Database {
     pub fn open(path: PathBuf, key: &DatabaseKey, steps: &[&str]) -> anyhow::Result<Self> {
         let writer = open_writer(&path, key, steps)
+            .map_err(describe_key_mismatch)
             .with_context(|| format!("cannot open {}", path.display()))
             .map_err(|error| add_disk_context(error, path.parent().unwrap_or(&path)))?;
         Ok(Self { path, key: key.clone(), writer: FairMutex::new(writer), idle_readers: Mutex::default() })
     }
 
+    /// Closes the database, and fails unless its file is then complete without the write-ahead log.
+    pub fn close(self) -> anyhow::Result<()> {
+        drop(self.idle_readers);
+        septet_database::close_database(self.writer.into_inner())
+            .with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    fn run_blocking<T>(&self, work: impl FnOnce() -> T) -> T {
+        block_in_place(|| DATABASE_PATH.sync_scope(self.path.clone(), work))
+    }
+
     /// Runs `work` on one snapshot of the database.
     pub fn read<T>(&self, work: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
-        block_in_place(|| {
+        self.run_blocking(|| {
             let idle_reader = self.idle_readers.lock().pop();
             let mut reader = idle_reader.map_or_else(|| open_connection(&self.path, &self.key), Ok)?;
             let result = work(&*reader.transaction()?);
@@ -88,13 +122,7 @@ impl Database {
 
     /// Runs `work` in a transaction, which is synced to disk if `work` succeeds and rolled back otherwise.
     pub fn write<T>(&self, work: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
-        block_in_place(|| {
-            let mut writer = self.writer.lock();
-            let transaction = writer.transaction_with_behavior(TransactionBehavior::Immediate)?;
-            let output = work(&transaction)?;
-            transaction.commit()?;
-            Ok(output)
-        })
+        self.run_blocking(|| septet_database::run_transaction(&mut self.writer.lock(), |transaction| work(transaction)))
     }
 }
 
@@ -176,6 +204,24 @@ mod tests {
         bytes[unused_byte_index] ^= 1;
         std::fs::write(&path, bytes).unwrap();
         let error = read_amounts().unwrap_err();
-        assert!(STORAGE_FAILURE.initialized(), "{error}");
+        assert!(STORAGE_FAILURE.get().is_some_and(|cause| cause.contains("test.sqlite")), "{error}");
+    }
+
+    #[test]
+    fn refuses_an_emptied_or_missing_database() {
+        let directory = tempfile::tempdir().unwrap();
+        let paths = ["first.sqlite", "second.sqlite"].map(|name| directory.path().join(name));
+        let key = DatabaseKey::new([1; 32]);
+        let open_databases = || {
+            create_together(&paths, &key)?;
+            paths.iter().try_for_each(|path| Database::open(path.clone(), &key, &["CREATE TABLE t (value)"])?.close())
+        };
+        // A crash has interrupted the first start.
+        septet_database::create_database(&paths[0], &key).unwrap();
+        open_databases().unwrap();
+        std::fs::write(&paths[0], []).unwrap();
+        assert!(format!("{:#}", open_databases().unwrap_err()).contains("first.sqlite: the file is empty"));
+        std::fs::remove_file(&paths[0]).unwrap();
+        assert!(format!("{:#}", open_databases().unwrap_err()).contains("first.sqlite is missing"));
     }
 }

@@ -2,22 +2,20 @@
 //!
 //! The key file changes last and every step can be repeated, so the next start completes an interrupted rotation.
 
-use std::{fs, io::ErrorKind, path::Path};
+use std::{fs, path::Path};
 
 use anyhow::{Context as _, Result, ensure};
-use septet_config::{BankDirectory, SecretName, files};
+use septet_config::{BankDirectory, SecretName};
 use septet_escrow::ResultSecretKey;
 use septet_ledger::Role;
 
 use super::{
     DATABASES, RECORDS_FILE_NAME, RESULTS_DIRECTORY_NAME, StorageKey,
-    backup::{copy_database, sync_path},
+    backup::{copy_database, create_staging_directory, remove_directory, sync_path},
     check_no_restore,
     database::{Database, DatabaseKey, open_existing},
     read_file_identity,
 };
-
-const STAGING_DIRECTORY_NAME: &str = "rotating";
 
 /// Installs the committee's result key if it is staged. Call it before the storage is opened.
 pub(crate) fn install_result_key(directory: &BankDirectory) -> Result<()> {
@@ -37,22 +35,13 @@ pub(crate) fn install_result_key(directory: &BankDirectory) -> Result<()> {
     secrets.install_seed(SecretName::Result, &seed)
 }
 
-fn remove_directory(path: &Path) -> Result<()> {
-    match fs::remove_dir_all(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        result => result.with_context(|| format!("cannot remove {}", path.display())),
-    }
-}
-
 /// The results are removed, because the console collects missing ones again.
 fn rotate_files(directory: &Path, old_key: &DatabaseKey, new_key: &DatabaseKey) -> Result<()> {
     check_no_restore(directory)?;
-    let staging_directory = directory.join(STAGING_DIRECTORY_NAME);
     remove_directory(&directory.join(RESULTS_DIRECTORY_NAME))?;
-    remove_directory(&staging_directory)?;
-    files::create_private_directory(&staging_directory)?;
+    let staging_directory = create_staging_directory(directory)?;
     for (name, steps) in DATABASES {
-        let (path, copy_path) = (directory.join(name), staging_directory.join(name));
+        let (path, copy_path) = (directory.join(name), staging_directory.path().join(name));
         if !path.exists() {
             continue;
         }
@@ -70,14 +59,14 @@ fn rotate_files(directory: &Path, old_key: &DatabaseKey, new_key: &DatabaseKey) 
             // the identity secret that recovers its lost registrations. Any other database gets a new one at the start.
             let identities = (read_file_identity(&copy_path)?, read_file_identity(&path)?);
             let sql = "UPDATE console_state SET file_identity = ?, identity_secret = NULL WHERE file_identity = ?";
-            Database::open(copy_path.clone(), new_key, steps)?
-                .write(|connection| Ok(connection.execute(sql, identities)?))?;
-            sync_path(&copy_path)?;
+            let copy = Database::open(copy_path.clone(), new_key, steps)?;
+            copy.write(|connection| Ok(connection.execute(sql, identities)?))?;
+            copy.close()?;
         }
         ensure!(is_closed(), "another process has {} open", path.display());
         fs::rename(&copy_path, &path)?;
     }
-    remove_directory(&staging_directory)?;
+    staging_directory.close()?;
     sync_path(directory)
 }
 

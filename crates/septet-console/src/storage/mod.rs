@@ -74,6 +74,7 @@ impl Storage {
         files::create_private_directory(&results_directory)?;
         check_no_restore(&path)?;
         let key = StorageKey::read(&directory.secrets)?;
+        database::create_together(&DATABASES.map(|(name, _)| path.join(name)), &key.database_key)?;
         let [records, content] =
             DATABASES.map(|(name, steps)| Database::open(path.join(name), &key.database_key, steps));
         Ok(Self { records: records?, content: content?, key, results_directory })
