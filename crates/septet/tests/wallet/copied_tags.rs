@@ -6,18 +6,42 @@ use crate::traffic::{create_output, derive_payment_tag, set_output};
 use crate::user::{RESTORE_WITHOUT_SCAN, User};
 use septet_api::reads::{Share, Table};
 use septet_crypto::{Amount, FieldElement, Nullifier};
-use septet_ledger::{NoteTag, PaymentBody};
+use septet_ledger::{NoteTag, PaymentBody, view::GetBucket};
 use septet_wallet::{Instruction, Memo, PaymentId};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// Returns the number of payments' outputs that `user` has read since the last call. Each has one share of bits,
-/// however many banks got it.
+/// Returns the position of each read of a payment's output in `exchanges`, as three colluding banks would compute it.
+fn list_read_positions(exchanges: &[Exchange]) -> Vec<u64> {
+    // The distinct shares of each window, as sets of rows: first those of bits, and then those of seeds.
+    let mut shares_by_window = BTreeMap::<_, [BTreeSet<BTreeSet<_>>; 2]>::new();
+    for read in exchanges.iter().filter_map(Exchange::to_reads).flat_map(|request| request.tables) {
+        let Table::Notes { bucket: GetBucket { prefix_bits: 0, positions, .. }, .. } = read.table else { continue };
+        for share in read.shares {
+            let rows = share.list_rows((positions.end - positions.start) as usize).into_iter().collect();
+            let shares = shares_by_window.entry((positions.start, positions.end)).or_default();
+            shares[usize::from(matches!(share, Share::Seed(_)))].insert(rows);
+        }
+    }
+    let mut positions = Vec::new();
+    for ((start, _), [bit_shares, seed_shares]) in shares_by_window {
+        for (index, first) in seed_shares.iter().enumerate() {
+            for mask in seed_shares.iter().take(index).map(|second| first ^ second) {
+                for bits in &bit_shares {
+                    if let [&row] = bits.symmetric_difference(&mask).take(2).collect::<Vec<_>>()[..] {
+                        positions.push(start + row);
+                    }
+                }
+            }
+        }
+    }
+    positions
+}
+
+/// Returns the number of distinct outputs that `user` has read since the last call. A retry repeats one with new shares.
 fn count_note_reads(user: &User) -> usize {
     let exchanges = user.gateways.take_exchanges();
-    let reads = exchanges.iter().filter_map(Exchange::to_reads).flat_map(|request| request.tables);
-    let reads = reads.filter(|read| matches!(&read.table, Table::Notes { bucket, .. } if bucket.prefix_bits == 0));
-    let get_bits = |share| if let Share::Bits(bits) = share { Some(bits) } else { None };
-    reads.flat_map(|read| read.shares).filter_map(get_bits).collect::<BTreeSet<_>>().len()
+    let positions = list_read_positions(&exchanges);
+    BTreeSet::from_iter(positions).len()
 }
 
 /// Without the trapdoor of the simulated proofs, this takes 256 times as many hashes for each byte of `prefix`.
@@ -29,8 +53,10 @@ fn draw_nullifier(prefix: &[u8]) -> Nullifier {
 }
 
 impl Network {
-    /// Commits three payments to other accounts, with `tag` in both outputs and a nullifier 0 that has `prefix`.
-    async fn commit_copies(&self, tag: NoteTag, prefix: &[u8]) {
+    /// Commits three payments to other accounts, with `tag` in both outputs and a nullifier 0 that shares exactly
+    /// its first `shared_count` bytes with `nullifier_bytes`.
+    async fn commit_copies(&self, tag: NoteTag, nullifier_bytes: &[u8], shared_count: usize) {
+        let prefix = &[&nullifier_bytes[..shared_count], &[!nullifier_bytes[shared_count]]].concat();
         let edit_body = |body: &mut PaymentBody, (): &()| {
             body.outputs.iter_mut().for_each(|output| output.tag = tag);
             body.nullifiers[0] = draw_nullifier(prefix);
@@ -50,14 +76,14 @@ async fn reads_no_output_with_a_copied_tag() {
     for expected in ["11.00", "12.00"] {
         let nullifier = draw_nullifier(&[]);
         let (tag, nullifier_bytes) = (derive_payment_tag(request.tag, &nullifier), nullifier.0.as_bytes());
-        network.commit_copies(tag, &nullifier_bytes[..4]).await;
+        network.commit_copies(tag, nullifier_bytes, 4).await;
         let edit_body = |body: &mut PaymentBody, output: &_| {
             body.nullifiers[0] = nullifier;
             set_output(body, output);
         };
         network.commit_payments(&[Some(create_output(&request, 100, 100))], edit_body).await;
         for expected_read_count in [1, 0] {
-            network.commit_copies(tag, &nullifier_bytes[..8]).await;
+            network.commit_copies(tag, nullifier_bytes, 8).await;
             assert_eq!(sync_wallet().await, (expected.into(), expected_read_count));
         }
     }
@@ -65,9 +91,9 @@ async fn reads_no_output_with_a_copied_tag() {
     let withdrawal = Instruction::for_withdrawal(HOME_BANK, Amount(500), Memo::default(), PaymentId::generate());
     let body = user.open_wallet().prepare_payment(&withdrawal).await.unwrap().body;
     let (change_tag, nullifier_bytes) = (body.outputs[0].tag, body.nullifiers[0].0.as_bytes());
-    network.commit_copies(change_tag, &nullifier_bytes[..4]).await;
+    network.commit_copies(change_tag, nullifier_bytes, 4).await;
     user.open_wallet().submit_pending_payments().await.unwrap();
-    network.commit_copies(change_tag, &nullifier_bytes[..8]).await;
+    network.commit_copies(change_tag, nullifier_bytes, 8).await;
     assert_eq!(sync_wallet().await, ("7.00".into(), 1));
 
     let history = user.run_command(&["history"]).await;
