@@ -1,6 +1,13 @@
 //! The HTTP client of one worker.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{
+    fmt,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use http_body_util::BodyExt as _;
@@ -12,7 +19,7 @@ use hyper::{
 use parking_lot::Mutex;
 use septet_crypto::Digest;
 use septet_ledger::{CommitCertificate, NoteTag, Payment, view::CommittedOperation};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use crate::{
     ClientError, HealthyBanks, WalletQuery,
@@ -23,7 +30,10 @@ use crate::{
     transport::{Connection, Dialer, Route, convert_transport_error, create_dialer},
 };
 
-const PROVING_KEY_TIMEOUT: Duration = Duration::from_secs(600);
+/// A response that gains this many bytes within a timeout gets another timeout.
+pub const MIN_PROGRESS_BYTES: usize = 32 << 10;
+/// The time limit of a response that keeps making progress.
+pub const MAX_TRANSFER_TIME: Duration = Duration::from_mins(30);
 
 /// How a client reaches banks. Proxy settings in the environment are ignored.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,7 +44,7 @@ pub struct ClientOptions {
     pub allow_direct_connection: bool,
     /// PEM root certificates to trust instead of the system's.
     pub root_certificates: Option<Vec<u8>>,
-    /// The time limit of a request, and of each pause in the download of a proving key.
+    /// The time limit of a request, which restarts after each [`MIN_PROGRESS_BYTES`] of the response.
     pub timeout: Duration,
 }
 
@@ -55,6 +65,27 @@ struct ClientState {
     connection: Connection,
     timeout: Duration,
     healthy_banks: Mutex<Option<HealthyBanks>>,
+    /// The total size of all [`PartialBody`] values.
+    partial_size: AtomicUsize,
+}
+
+/// The received part of a response.
+struct PartialBody<'a> {
+    size: usize,
+    total_size: &'a AtomicUsize,
+}
+
+impl PartialBody<'_> {
+    fn add_chunk(&mut self, chunk_size: usize) {
+        self.size += chunk_size;
+        self.total_size.fetch_add(chunk_size, Ordering::Relaxed);
+    }
+}
+
+impl Drop for PartialBody<'_> {
+    fn drop(&mut self) {
+        self.total_size.fetch_sub(self.size, Ordering::Relaxed);
+    }
 }
 
 impl fmt::Debug for ApiClient {
@@ -75,7 +106,12 @@ impl ApiClient {
     }
 
     fn from_route(route: Arc<Route>, timeout: Duration) -> Self {
-        Self(Arc::new(ClientState { connection: Connection::new(route), timeout, healthy_banks: Mutex::default() }))
+        Self(Arc::new(ClientState {
+            connection: Connection::new(route),
+            timeout,
+            healthy_banks: Mutex::default(),
+            partial_size: AtomicUsize::new(0),
+        }))
     }
 
     /// Returns another client of the same worker, which the bank cannot link to this one.
@@ -88,9 +124,14 @@ impl ApiClient {
         self.0.connection.route.get_url()
     }
 
+    /// Returns the number of bytes that have arrived of the responses which are still incomplete.
+    pub fn count_partial_bytes(&self) -> usize {
+        self.0.partial_size.load(Ordering::Relaxed)
+    }
+
     /// Connects ahead of the first request, and sends none.
     pub async fn open_connection(&self) -> Result<(), ClientError> {
-        self.run_with_timeout(self.0.timeout, self.0.connection.open()).await
+        self.run_with_timeout(Instant::now() + self.0.timeout, self.0.connection.open()).await
     }
 
     /// Submits `payment` and returns its unverified certificate. Submitting again, to any bank, is always safe.
@@ -132,8 +173,7 @@ impl ApiClient {
         report_progress: impl FnMut(u64, Option<u64>),
     ) -> Result<Vec<u8>, ClientError> {
         let path = format!("{}{hash}", endpoint::PROVING_KEY.get_prefix());
-        let download = self.fetch_body(&endpoint::PROVING_KEY, &path, None, report_progress);
-        self.run_with_timeout(PROVING_KEY_TIMEOUT, download).await
+        self.fetch_body(&endpoint::PROVING_KEY, &path, None, report_progress).await
     }
 
     /// Sends a POST with `body`, or a GET without one, and decodes the response.
@@ -143,8 +183,7 @@ impl ApiClient {
         path: &str,
         body: Option<Vec<u8>>,
     ) -> Result<T, ClientError> {
-        let download = self.fetch_body(endpoint, path, body, |_, _| {});
-        decode_response(200, &self.run_with_timeout(self.0.timeout, download).await?)
+        decode_response(200, &self.fetch_body(endpoint, path, body, |_, _| {}).await?)
     }
 
     /// Returns the body of a response with status 200. A redirect is an error, so that no bank chooses a host to contact.
@@ -161,19 +200,26 @@ impl ApiClient {
         }
         let request = request.body(Bytes::from(body.unwrap_or_default()).into());
         let request = request.map_err(|error| ClientError::Configuration(error.to_string()))?;
-        let response = self.run_with_timeout(self.0.timeout, self.0.connection.send_request(request)).await?;
+        let start = Instant::now();
+        let mut deadline = start + self.0.timeout;
+        let response = self.run_with_timeout(deadline, self.0.connection.send_request(request)).await?;
         let (head, mut frames) = response.into_parts();
         if let Some(banks) = HealthyBanks::from_headers(&head.headers) {
             *self.0.healthy_banks.lock() = Some(banks);
         }
         let (size_limit, total_size, mut bytes) = (endpoint.max_response_bytes, frames.size_hint().exact(), Vec::new());
+        let mut partial_body = PartialBody { size: 0, total_size: &self.0.partial_size };
         while let next_frame = async { frames.frame().await.transpose().map_err(convert_transport_error) }
-            && let Some(frame) = self.run_with_timeout(self.0.timeout, next_frame).await?
+            && let Some(frame) = self.run_with_timeout(deadline, next_frame).await?
         {
             let chunk = frame.into_data().unwrap_or_default();
             if bytes.len() + chunk.len() > size_limit {
                 return Err(ClientError::InvalidResponse(format!("the body exceeds {size_limit} bytes")));
             }
+            if bytes.len() % MIN_PROGRESS_BYTES + chunk.len() >= MIN_PROGRESS_BYTES {
+                deadline = Instant::now().min(start + MAX_TRANSFER_TIME) + self.0.timeout;
+            }
+            partial_body.add_chunk(chunk.len());
             bytes.extend_from_slice(&chunk);
             report_progress(bytes.len() as u64, total_size);
         }
@@ -183,10 +229,10 @@ impl ApiClient {
     /// A timeout also discards the connection, which may have broken silently.
     async fn run_with_timeout<T>(
         &self,
-        time_limit: Duration,
+        deadline: Instant,
         future: impl Future<Output = Result<T, ClientError>>,
     ) -> Result<T, ClientError> {
-        timeout(time_limit, future).await.unwrap_or_else(|_| {
+        timeout_at(deadline, future).await.unwrap_or_else(|_| {
             self.0.connection.discard();
             Err(ClientError::Transport("operation timed out".to_owned()))
         })

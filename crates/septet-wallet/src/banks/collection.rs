@@ -5,7 +5,7 @@ use super::failures::Failures;
 use super::schedule::{RequestKind, Schedule};
 use crate::{Result, WalletError};
 use futures::{StreamExt, stream::FuturesUnordered};
-use septet_api::{ApiClient, ClientError};
+use septet_api::{ApiClient, ClientError, MAX_TRANSFER_TIME, MIN_PROGRESS_BYTES};
 use septet_crypto::{BANK_COUNT, BankId};
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
@@ -17,6 +17,8 @@ pub(super) const DELAY_REPORT_TIME: Duration = Duration::from_secs(2);
 
 impl Banks {
     /// Sends `request` to the banks, and passes their answers to `decide` until it has a result.
+    ///
+    /// The timeout restarts while a response is arriving, so its size does not limit the speed of the connection.
     pub(super) async fn collect_answers<T, R, F>(
         &self,
         kind: RequestKind,
@@ -27,13 +29,18 @@ impl Banks {
         F: Future<Output = Result<T, ClientError>>,
     {
         let start = Instant::now();
-        let (deadline, mut report_time) = (start + self.get_timeout(), Some(start + DELAY_REPORT_TIME));
+        let (mut deadline, mut report_time) = (start + self.get_timeout(), Some(start + DELAY_REPORT_TIME));
         let banks = self.preference.lock().clone();
         let (mut schedule, mut failures) = (Schedule::new(kind, banks, start), Failures::default());
-        let mut calls = FuturesUnordered::new();
-        while let now = Instant::now()
-            && now < deadline
-        {
+        let (mut calls, mut partial_sizes) = (FuturesUnordered::new(), [0; BANK_COUNT]);
+        loop {
+            let now = Instant::now();
+            if now >= deadline {
+                if !self.detect_progress(&mut partial_sizes) || now >= start + MAX_TRANSFER_TIME {
+                    return Err(self.create_timeout_error(&failures));
+                }
+                deadline = now + self.get_timeout();
+            }
             if report_time.take_if(|time| *time <= now).is_some() {
                 self.report_delay(&failures);
             }
@@ -61,7 +68,14 @@ impl Banks {
                 self.require_reachable_banks(kind.get_initial_count(), &failures)?;
             }
         }
-        Err(self.create_timeout_error(&failures))
+    }
+
+    /// Updates the `partial_sizes` of each bank's incomplete responses, and returns whether one has grown enough.
+    fn detect_progress(&self, partial_sizes: &mut [usize; BANK_COUNT]) -> bool {
+        let sizes =
+            std::array::from_fn(|index| self.workers[index].lock().iter().map(ApiClient::count_partial_bytes).sum());
+        let previous_sizes = std::mem::replace(partial_sizes, sizes);
+        sizes.into_iter().zip(previous_sizes).any(|(size, previous_size)| size >= previous_size + MIN_PROGRESS_BYTES)
     }
 
     pub(super) fn report_delay(&self, failures: &Failures) {

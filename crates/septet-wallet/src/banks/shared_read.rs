@@ -101,7 +101,7 @@ impl Banks {
         split_request: impl Fn() -> [ReadRequest; SHARE_COUNT],
         combine: impl Fn([ReadResponse; SHARE_COUNT]) -> Result<T, ClientError>,
     ) -> Result<T> {
-        let (deadline, mut last_failure) = (Instant::now() + self.get_timeout(), "too few banks answer".to_owned());
+        let (mut deadline, mut last_failure) = (Instant::now() + self.get_timeout(), "too few banks answer".to_owned());
         for failure_count in 1.. {
             let start = Instant::now();
             if let Some(mut responses) = self.collect_responses(allowance, split_request()).await? {
@@ -116,6 +116,10 @@ impl Banks {
                     Err(error) => last_failure = format!("banks {}, {} and {}: {error}", group[0], group[1], group[2]),
                 }
                 self.avoid_group(group);
+                // One large response can take longer than the timeout, and a false one must not end the read.
+                if !allowance.is_zero() && failure_count < IMMEDIATE_RETRY_COUNT {
+                    deadline += start.elapsed();
+                }
                 // Parallel retries take four times the work, so they are only for reads that cost the banks little.
                 if failure_count == 1 && allowance.is_zero() {
                     let time_limit = (PARALLEL_RETRY_ALLOWANCE + 4 * start.elapsed()).min(RESTART_DELAY);
