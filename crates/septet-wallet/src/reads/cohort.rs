@@ -1,22 +1,30 @@
 //! The accounts whose tags share a prefix with the wallet's, and whose registrations and deposits it reads alike.
 
 use super::round_start;
+use crate::banks::reject_response;
 use crate::{Banks, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_ledger::NoteTag;
-use septet_ledger::view::{BucketKey, GetBucket};
-use std::{collections::BTreeSet, ops::Range};
+use futures::{StreamExt as _, TryStreamExt as _, stream};
+use rand::seq::SliceRandom as _;
+use septet_api::ApiClient;
+use septet_crypto::{BANK_COUNT, BankId, MAX_FAULTY_BANKS};
+use septet_ledger::view::{BucketKey, GetBucket, GetWalletOperation};
+use septet_ledger::{BankAction, NoteTag, Operation, SignedAction};
+use std::{collections::BTreeMap, ops::Range};
 
-/// The number of accounts is estimated from those whose tags start with this many zeros: one in 1,856.
+/// The number of accounts is estimated from those whose tags share this many bits: at most one in 1,856.
 const SAMPLE_BITS: u8 = 11;
 /// Each cohort has at least this many times as many accounts as the sample, so about 11,000.
 const MIN_SAMPLE_MULTIPLE: usize = 6;
-/// This leaves 27,000 of 25 million accounts, however many a faulty bank registers.
+/// Most accounts of a sample whose home banks the wallet looks up.
+const MAX_CHECKED_COUNT: usize = 128;
+const MAX_CONCURRENT_CHECKS: usize = 16;
+/// A sample has at most 8,192 distinct keys, which cannot support more bits.
 const MAX_PREFIX_BITS: u8 = 10;
 /// A ledger with fewer notes has too few accounts for two cohorts.
 const MIN_SAMPLED_NOTE_COUNT: u64 = 1 << 14;
 
-/// The length of the cohorts' prefixes, which every wallet computes alike.
+/// The length of the prefix that the wallet shows. It does not depend on the account.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Cohort {
     prefix_bits: u8,
@@ -36,17 +44,70 @@ impl Cohort {
         let granularity = (1 << note_count.max(4).ilog2()) / 4;
         let sample_end = note_count / granularity * granularity;
         if self.prefix_bits < MAX_PREFIX_BITS && sample_end > self.sample_end && sample_end >= MIN_SAMPLED_NOTE_COUNT {
-            let bucket = GetBucket::for_key(BucketKey(0), BucketKey::PUBLIC_PREFIX_BITS + SAMPLE_BITS, 0..sample_end);
-            let sample = banks.fetch_public_keys(bucket).await?;
-            *self = Self { prefix_bits: select_prefix_bits(sample.into_iter().map(|(key, _)| key)), sample_end };
+            *self = Self { prefix_bits: banks.estimate_prefix_bits(sample_end).await?, sample_end };
         }
         Ok(())
     }
 }
 
-/// Counts each key of `sample` once, so that no number of deposits shrinks the cohorts.
-fn select_prefix_bits(sample: impl Iterator<Item = BucketKey>) -> u8 {
-    let cohort_count = sample.collect::<BTreeSet<_>>().len() / MIN_SAMPLE_MULTIPLE;
+impl Banks {
+    /// Returns the longest prefix that leaves a full cohort among the first `note_count` notes, without the accounts
+    /// of any two banks.
+    async fn estimate_prefix_bits(&self, note_count: u64) -> Result<u8> {
+        // Banks can add accounts to this fixed sample, so it can only show that there are too few.
+        if self.fetch_sample(BucketKey(0), note_count).await?.len() < 2 * MIN_SAMPLE_MULTIPLE {
+            return Ok(0);
+        }
+        let mut positions = self.fetch_sample(BucketKey::for_account(&NoteTag(rand::random())), note_count).await?;
+        let sample_size = positions.len();
+        positions.shuffle(&mut rand::rng());
+        positions.truncate(MAX_CHECKED_COUNT);
+        Ok(select_prefix_bits(sample_size, self.count_registrations(positions).await?))
+    }
+
+    /// Returns the first position of each account in the sample that has `key`. Deposits therefore do not count.
+    async fn fetch_sample(&self, key: BucketKey, note_count: u64) -> Result<Vec<u64>> {
+        let bucket = GetBucket::for_key(key, BucketKey::PUBLIC_PREFIX_BITS + SAMPLE_BITS, 0..note_count);
+        let mut first_positions = BTreeMap::new();
+        for (key, position) in self.fetch_public_keys(bucket).await? {
+            first_positions.entry(key).or_insert(position);
+        }
+        Ok(first_positions.into_values().collect())
+    }
+
+    /// Returns how many of the notes at `positions` are registrations by each bank. Banks see the positions.
+    pub async fn count_registrations(&self, positions: Vec<u64>) -> Result<[usize; BANK_COUNT]> {
+        let lookups = stream::iter(positions).map(|position| self.fetch_home_bank(position));
+        let home_banks: Vec<_> = lookups.buffer_unordered(MAX_CONCURRENT_CHECKS).try_collect().await?;
+        Ok(BankId::ALL.map(|bank| home_banks.iter().filter(|&&home_bank| home_bank == Some(bank)).count()))
+    }
+
+    /// Returns `None` unless the note at `position` is a registration.
+    async fn fetch_home_bank(&self, position: u64) -> Result<Option<BankId>> {
+        let Some(entry) = self.fetch_outputs(position..position + 1).await?.pop() else { return Ok(None) };
+        let reference = entry.reference;
+        let request = |client: ApiClient| async move {
+            let committed = client.send_query(&GetWalletOperation(reference.sequence)).await?;
+            let committed = committed.filter(|committed| committed.certificate.entry.to_reference() == reference);
+            let committed = committed.ok_or_else(|| reject_response(format!("the entry is not {reference}")))?;
+            self.learn_committees(&client, &committed.certificate.certified_checkpoint).await?;
+            committed.verify(&self.get_current_committee()).map_err(reject_response)?;
+            Ok(match committed.operation {
+                Operation::Bank(SignedAction { bank, action: BankAction::Register(_), .. }) => Some(bank),
+                _ => None,
+            })
+        };
+        self.request_verified(request).await
+    }
+}
+
+/// `registration_counts` are those of each bank among [`MAX_CHECKED_COUNT`] random accounts of a sample, or all of it.
+fn select_prefix_bits(sample_size: usize, mut registration_counts: [usize; BANK_COUNT]) -> u8 {
+    registration_counts.sort_unstable();
+    let honest_count: usize = registration_counts[..BANK_COUNT - MAX_FAULTY_BANKS].iter().sum();
+    // Two standard deviations keep chance from splitting a cohort too early.
+    let min_count = honest_count.saturating_sub((4 * honest_count).isqrt());
+    let cohort_count = min_count * sample_size.max(MAX_CHECKED_COUNT) / MAX_CHECKED_COUNT / MIN_SAMPLE_MULTIPLE;
     MAX_PREFIX_BITS.min(cohort_count.checked_ilog2().unwrap_or(0) as u8)
 }
 
@@ -55,13 +116,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn splits_cohorts_by_accounts_and_not_by_deposits() {
-        let select_bits = |(key_count, note_count): (u32, u32)| {
-            select_prefix_bits((0..note_count).map(|index| BucketKey(index % key_count)))
-        };
-        assert_eq!(
-            [(1, 0), (11, 100_000), (12, 12), (6_143, 6_143), (8_192, 100_000)].map(select_bits),
-            [0, 0, 1, 9, 10]
-        );
+    fn splits_no_cohort_for_the_accounts_of_two_banks() {
+        let cases = [
+            (0, [0; 7], 0),
+            (14, [2; 7], 0),
+            (35, [5; 7], 1),
+            (100, [0, 0, 0, 0, 0, 50, 50], 0),
+            (8_192, [1, 1, 1, 1, 0, 62, 62], 0),
+            // 25 million accounts, of which the two largest banks have half.
+            (6_610, [38, 26, 19, 19, 13, 7, 6], 8),
+        ];
+        for (sample_size, registration_counts, expected) in cases {
+            assert_eq!(select_prefix_bits(sample_size, registration_counts), expected, "{registration_counts:?}");
+        }
     }
 }
