@@ -1,6 +1,6 @@
 //! Finds the positions of the notes with given keys. Banks see a range of positions, and no bit of a payment's key.
 
-use super::{KeyMatch, LookupKey, Rows, Selection};
+use super::{KeyMatch, KeySet, LookupKey, Rows, Selection};
 use crate::banks::reject_response;
 use crate::{Banks, Result};
 use septet_api::reads::{
@@ -39,7 +39,7 @@ struct Lookup {
 enum Content {
     /// All registrations and deposits with this bucket's prefix.
     Bucket(GetBucket),
-    /// The rows with these indexes.
+    /// The rows with these indexes, one for each key.
     Rows(Vec<usize>),
 }
 
@@ -52,13 +52,12 @@ impl Lookup {
         let row_count = pad_key_count(starts.clone().count());
         let layouts = [download, DirectoryLayout::for_lookup(kind, directory.clone())];
         let layout = layouts.into_iter().min_by_key(|layout| layout.estimate_bytes(row_count))?;
-        let mut row_indexes: Vec<_> = starts.map(|(key, _)| key.get_slot_index(layout.slot_bits)).collect();
-        row_indexes.resize(row_count, 0);
+        let row_indexes = starts.map(|(key, _)| key.get_slot_index(layout.slot_bits)).collect();
         Some(Self { layout, content: Content::Rows(row_indexes) })
     }
 
     fn select_rows(&self) -> Vec<Selection> {
-        let DirectoryLayout { positions, slot_bits, .. } = self.layout.clone();
+        let DirectoryLayout { kind, positions, slot_bits } = self.layout.clone();
         let (table, key_count) = (Table::Directory(self.layout.clone()), (positions.end - positions.start) as u32);
         match &self.content {
             Content::Bucket(bucket) => {
@@ -68,7 +67,14 @@ impl Lookup {
                 vec![Selection::for_single_row(table, KEY_TRANSFER_ALLOWANCE * key_count.min(MAX_BUCKET_KEYS as u32))]
             }
             Content::Rows(indexes) => {
-                Selection::for_rows(table, 1 << slot_bits, indexes, KEY_LOAD_ALLOWANCE * key_count)
+                let mut padded_indexes = indexes.clone();
+                padded_indexes.resize(pad_key_count(indexes.len()), 0);
+                let mut parts =
+                    Selection::for_rows(table, 1 << slot_bits, &padded_indexes, KEY_LOAD_ALLOWANCE * key_count);
+                for (part_index, part) in parts.iter_mut().enumerate() {
+                    part.key_set = Some(KeySet { kind, key_count: indexes.len(), part_index });
+                }
+                parts
             }
         }
     }
@@ -158,6 +164,17 @@ mod tests {
     use crate::RequestTag;
     use proptest::prelude::*;
     use septet_ledger::view::NullifierPrefix;
+
+    #[test]
+    fn sends_the_same_shares_for_key_counts_with_the_same_padding() {
+        let count_shares = |key_count: u8| {
+            let keys = (1..=key_count).map(|byte| (LookupKey::Request(RequestTag::from_secret(&[byte; 12])), 0));
+            let lookups = plan_lookups(&Vec::from_iter(list_directories(0..2 << 24)), &keys.collect());
+            let [request, ..] = split_selections(&Vec::from_iter(lookups.iter().flat_map(Lookup::select_rows)));
+            Vec::from_iter(request.tables.iter().map(|read| read.shares.len()))
+        };
+        assert_eq!([count_shares(33), count_shares(41)], [count_shares(64), count_shares(64)]);
+    }
 
     proptest! {
         #[test]

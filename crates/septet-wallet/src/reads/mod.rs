@@ -23,7 +23,7 @@ use crate::{Banks, Result};
 use borsh::BorshDeserialize;
 use septet_api::ClientError;
 use septet_api::reads::{
-    ContextAnswer, DirectoryLayout, MAX_REQUEST_BYTES, MAX_SHARES, MAX_TABLES, ReadRequest, ReadResponse, SHARE_COUNT,
+    ContextAnswer, DirectoryKind, MAX_REQUEST_BYTES, MAX_SHARES, MAX_TABLES, ReadRequest, ReadResponse, SHARE_COUNT,
     Table, TableAnswer, TableRead, combine_results, split_selection, verify_row,
 };
 use septet_crypto::{FieldElement, FreezeExcerpt};
@@ -43,6 +43,16 @@ struct Selection {
     row_indexes: Vec<usize>,
     /// The time that a bank may need to load the table and to send the results.
     allowance: Duration,
+    /// Adjacent selections with equal values look up the same keys, in different directories.
+    key_set: Option<KeySet>,
+}
+
+/// The keys of a [`Selection`]. The keys of a directory include those of all earlier ones, so their count identifies them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct KeySet {
+    kind: DirectoryKind,
+    key_count: usize,
+    part_index: usize,
 }
 
 /// What three banks' answers to one [`Selection`] combine to. Only `rows` are verified.
@@ -58,27 +68,26 @@ fn decode_row<T: BorshDeserialize>(row: &[u8]) -> Result<T, ClientError> {
 
 impl Selection {
     fn for_single_row(table: Table, allowance: Duration) -> Self {
-        Self { table, row_count: 1, row_indexes: vec![0], allowance }
+        Self { table, row_count: 1, row_indexes: vec![0], allowance, key_set: None }
     }
 
     /// Returns as many selections as `row_indexes` need.
     fn for_rows(table: Table, row_count: usize, row_indexes: &[usize], allowance: Duration) -> Vec<Self> {
-        let create =
-            |indexes: &[usize]| Self { table: table.clone(), row_count, row_indexes: indexes.to_vec(), allowance };
+        let create = |indexes: &[usize]| Self {
+            table: table.clone(),
+            row_count,
+            row_indexes: indexes.to_vec(),
+            allowance,
+            key_set: None,
+        };
         row_indexes.chunks(MAX_SHARES.min(MAX_SELECTION_BITS / row_count)).map(create).collect()
     }
 
     /// Returns whether the shares of `previous` serve this selection too. Banks see that, so it must not depend on the
     /// rows: it holds for directories in which the wallet looks up the same keys.
     fn repeats_shares(&self, previous: Option<&Self>) -> bool {
-        let get_kind = |selection: &Self| match selection.table {
-            Table::Directory(DirectoryLayout { kind, slot_bits: 1.., .. }) => Some(kind),
-            _ => None,
-        };
-        previous.is_some_and(|previous| {
-            get_kind(self).is_some_and(|kind| get_kind(previous) == Some(kind))
-                && (self.row_count, &self.row_indexes) == (previous.row_count, &previous.row_indexes)
-        })
+        self.key_set.is_some()
+            && previous.is_some_and(|previous| (self.row_count, self.key_set) == (previous.row_count, previous.key_set))
     }
 
     fn bound_request_bytes(&self, previous: Option<&Self>) -> usize {
