@@ -195,10 +195,15 @@ impl SegmentedFile {
             size.min(deleted_size.saturating_sub(offset) as usize)
         };
         self.visit_parts(offset + count_archived_bytes() as u64..offset + size as u64, |segment, part| {
-            segment.read_at(
-                part.start % SEGMENT_SIZE,
-                &mut bytes[(part.start - offset) as usize..(part.end - offset) as usize],
-            )
+            segment
+                .read_at(
+                    part.start % SEGMENT_SIZE,
+                    &mut bytes[(part.start - offset) as usize..(part.end - offset) as usize],
+                )
+                .map_err(|error| match error {
+                    StoreError::Io { cause, .. } => self.report_damage(part, cause),
+                    error => error,
+                })
         })?;
         // This count includes the bytes that were deleted during the local read.
         let archived_part = &mut bytes[..count_archived_bytes()];

@@ -161,14 +161,18 @@ impl Tables {
     /// Applies `changes`, writes the manifest with them and with a new `snapshot`, and removes the replaced runs.
     pub fn commit_changes(&self, snapshot: Option<Snapshot>, changes: Vec<(&Index, RunChange)>) -> Result<()> {
         let mut manifest = self.manifest.lock();
+        // After a failed write, the indexes can have the runs of a later snapshot than that of `manifest`.
+        self.check_failure()?;
         let obsolete_files: Vec<_> =
             changes.into_iter().flat_map(|(index, change)| index.apply_change(change)).collect();
-        if let Some(snapshot) = snapshot {
-            manifest.snapshot = snapshot;
-        }
-        manifest.key_runs = self.keys.list_runs();
-        manifest.tag_runs = self.tags.list_runs();
-        manifest.write_file(&self.directory)?;
+        let next_manifest = Manifest {
+            snapshot: snapshot.unwrap_or_else(|| manifest.snapshot.clone()),
+            key_runs: self.keys.list_runs(),
+            tag_runs: self.tags.list_runs(),
+        };
+        // The archiver deletes the blocks below the snapshot, so it must see only a durable one.
+        next_manifest.write_file(&self.directory).inspect_err(|error| self.record_failure(error))?;
+        *manifest = next_manifest;
         metrics::gauge!("septet_store_snapshot_height").set(manifest.snapshot.get_checkpoint().height.0 as f64);
         metrics::gauge!("septet_store_index_runs").set((manifest.key_runs.len() + manifest.tag_runs.len()) as f64);
         obsolete_files.iter().try_for_each(|name| self.directory.remove_file(name))
@@ -286,5 +290,22 @@ impl Tables {
             value.checked_sub(first_value).map_or(KeyOrigin::BaseState, |sequence| KeyOrigin::Entry(Sequence(sequence)))
         };
         Ok(self.keys.find_values(&keys)?.into_iter().map(|value| value.map(to_origin)).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryDisk;
+
+    #[test]
+    fn keeps_the_durable_snapshot_after_a_failed_manifest_write() {
+        let disk = MemoryDisk::default();
+        let (directory, genesis) = (Directory::new(Arc::new(disk.clone())), septet_fixtures::create_genesis(None));
+        let tables = Tables::open(directory, genesis, &StoreOptions::deterministic(), None).unwrap();
+        disk.fail_writes_from(0, std::io::ErrorKind::StorageFull);
+        tables.commit_changes(Some(Snapshot { log_size: 100, ..tables.get_snapshot() }), Vec::new()).unwrap_err();
+        assert_eq!(tables.get_snapshot().log_size, 0);
+        assert!(tables.check_failure().is_err());
     }
 }

@@ -30,6 +30,7 @@ struct Content {
     synced: Vec<u8>,
     /// A sync writes nothing below this offset.
     first_unsynced_offset: usize,
+    unreadable_offset: Option<u64>,
 }
 
 struct MemoryFile {
@@ -51,6 +52,11 @@ impl MemoryDisk {
     /// Makes every file sync fail as on Linux: the unsynced bytes stay readable, but no later sync writes them.
     pub fn fail_writeback(&self) {
         self.0.lock().is_writeback_failing = true;
+    }
+
+    /// Makes reads of the byte at `offset` of the existing file `name` fail, until it is written again.
+    pub fn fail_reads_at(&self, name: &str, offset: u64) {
+        self.0.lock().files[name].lock().unreadable_offset = Some(offset);
     }
 
     /// Returns an independent disk as a killed process leaves it: every write is visible, and no more are durable.
@@ -101,7 +107,12 @@ impl MemoryDisk {
 
 impl Content {
     fn new_shared(bytes: Vec<u8>) -> SharedContent {
-        Arc::new(Mutex::new(Self { first_unsynced_offset: bytes.len(), synced: bytes.clone(), current: bytes }))
+        Arc::new(Mutex::new(Self {
+            first_unsynced_offset: bytes.len(),
+            unreadable_offset: None,
+            synced: bytes.clone(),
+            current: bytes,
+        }))
     }
 
     fn select_sectors(&self, rng: &mut ChaCha8Rng) -> Vec<u8> {
@@ -183,13 +194,18 @@ impl DiskFile for MemoryFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let range = offset as usize..offset as usize + buffer.len();
-        buffer.copy_from_slice(self.content.lock().current.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
+        let content = self.content.lock();
+        if content.unreadable_offset.is_some_and(|offset| range.contains(&(offset as usize))) {
+            return Err(io::Error::other("the sector is unreadable"));
+        }
+        buffer.copy_from_slice(content.current.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let range = offset as usize..offset as usize + bytes.len();
-        let current = &mut self.begin_write(range.start)?.current;
+        let Content { current, unreadable_offset, .. } = &mut *self.begin_write(range.start)?;
+        unreadable_offset.take_if(|offset| range.contains(&(*offset as usize)));
         current.resize(current.len().max(range.end), 0);
         current[range].copy_from_slice(bytes);
         Ok(())
@@ -202,7 +218,7 @@ impl DiskFile for MemoryFile {
 
     fn sync_data(&self) -> io::Result<()> {
         let is_writeback_failing = self.disk.0.lock().is_writeback_failing;
-        let Content { current, synced, first_unsynced_offset } = &mut *self.begin_write(usize::MAX)?;
+        let Content { current, synced, first_unsynced_offset, .. } = &mut *self.begin_write(usize::MAX)?;
         if is_writeback_failing {
             *first_unsynced_offset = current.len();
             return Err(io::Error::other("writeback failed"));

@@ -80,10 +80,12 @@ pub(super) struct Page<'a> {
 }
 
 impl<'a> Page<'a> {
-    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+    /// The checksum does not cover a page's position, so only `expected_first_key` detects a misdirected write.
+    pub fn parse(bytes: &'a [u8], expected_first_key: Option<&Key>) -> Option<Self> {
         let mut rows = bytes;
         let (_checksum, header) = <(u32, Header)>::deserialize(&mut rows).ok()?;
-        has_valid_checksum(bytes).then_some(Self { header, rows })
+        (has_valid_checksum(bytes) && expected_first_key.is_none_or(|&key| key == header.first_key))
+            .then_some(Self { header, rows })
     }
 
     /// Returns the entries whose key is at least `key`, in ascending order.

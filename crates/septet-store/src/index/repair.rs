@@ -26,7 +26,7 @@ pub(super) fn rewrite_metadata(file: &File, descriptor: &RunDescriptor, key_kind
     let mut filter = (key_kind == KeyKind::Unique).then(|| Filter::new(descriptor.partition, descriptor.entry_count));
     let offset = descriptor.first_keys_range.start;
     for page in 0..offset as usize / PAGE_SIZE {
-        let entries = read_page_entries(file, page..page + 1, &(0..=Key::MAX))
+        let entries = read_page_entries(file, &[], page..page + 1, &(0..=Key::MAX))
             .map_err(|_| file.report_corruption(format!("neither its metadata nor page {page} can be read")))?;
         first_keys.extend(entries.first().map(|entry| entry.key));
         filter.iter_mut().for_each(|filter| entries.iter().for_each(|entry| filter.insert(entry.key)));
@@ -173,7 +173,8 @@ impl Run {
     fn list_damaged_pages(&self, pages: Range<usize>) -> Vec<usize> {
         let is_intact = |pages: Range<usize>| {
             let bytes = self.file.read_bytes((pages.start * PAGE_SIZE) as u64, pages.len() * PAGE_SIZE);
-            bytes.is_ok_and(|bytes| bytes.chunks(PAGE_SIZE).all(|page| Page::parse(page).is_some()))
+            let is_valid = |(page, index)| Page::parse(page, self.first_keys.get(index)).is_some();
+            bytes.as_ref().is_ok_and(|bytes| bytes.chunks(PAGE_SIZE).zip(pages).all(is_valid))
         };
         let groups = pages.clone().step_by(STEP_PAGE_COUNT).map(|start| start..pages.end.min(start + STEP_PAGE_COUNT));
         groups.filter(|group| !is_intact(group.clone())).flatten().filter(|&page| !is_intact(page..page + 1)).collect()

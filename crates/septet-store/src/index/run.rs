@@ -63,7 +63,7 @@ impl Run {
             Ok((first_keys, read_frame(&file, descriptor.first_keys_range.end..file.get_size()?)?))
         };
         let (first_keys, filter) = match read_metadata() {
-            Err(StoreError::Corrupt { .. }) => {
+            Err(StoreError::Corrupt { .. } | StoreError::Io { .. }) => {
                 rewrite_metadata(&file, &descriptor, key_kind).and_then(|()| read_metadata())
             }
             result => result,
@@ -113,7 +113,7 @@ impl Run {
     }
 
     fn read_entries(&self, pages: Range<usize>, keys: &RangeInclusive<Key>) -> Result<Vec<IndexEntry>> {
-        read_page_entries(&self.file, pages, keys).inspect_err(|_| self.mark_damaged())
+        read_page_entries(&self.file, &self.first_keys, pages, keys).inspect_err(|_| self.mark_damaged())
     }
 }
 
@@ -122,16 +122,19 @@ fn format_mark_name(descriptor: &RunDescriptor) -> String {
     format!("damaged.{}", descriptor.file_name)
 }
 
+/// `first_keys` is empty only while they are derived again. A page that the disk cannot read is damaged too.
 pub(super) fn read_page_entries(
     file: &File,
+    first_keys: &[Key],
     pages: Range<usize>,
     keys: &RangeInclusive<Key>,
 ) -> Result<Vec<IndexEntry>> {
-    let bytes = file.read_bytes((pages.start * PAGE_SIZE) as u64, pages.len() * PAGE_SIZE)?;
+    let bytes = file.read_bytes((pages.start * PAGE_SIZE) as u64, pages.len() * PAGE_SIZE);
+    let to_error = |page| StoreError::DamagedIndex { file: file.get_path().to_owned(), page };
+    let bytes = bytes.inspect_err(|error| tracing::warn!(%error)).map_err(|_| to_error(pages.start))?;
     let mut entries = Vec::new();
     for (index, bytes) in pages.zip(bytes.chunks(PAGE_SIZE)) {
-        let to_error = || StoreError::DamagedIndex { file: file.get_path().to_owned(), page: index };
-        let page = Page::parse(bytes).ok_or_else(to_error)?;
+        let page = Page::parse(bytes, first_keys.get(index)).ok_or_else(|| to_error(index))?;
         entries.extend(page.iterate_from(*keys.start()).take_while(|entry| entry.key <= *keys.end()));
     }
     Ok(entries)

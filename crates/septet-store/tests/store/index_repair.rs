@@ -133,3 +133,35 @@ fn keeps_executing_after_a_query_meets_a_damaged_page() {
     assert!(bank.store.get_reader().has_damaged_index());
     bank.store.execute_blocks(Vec::new()).unwrap();
 }
+
+#[test]
+fn accepts_no_double_spend_after_a_misdirected_or_unreadable_page() {
+    let mut peer = TestBank::with_escrow_key();
+    peer.commit_block(1, peer.create_payments(0..400));
+    let is_large = |name: &String| name.starts_with("keys") && read_file(&peer.disk, name).len() > 2 * 4_096;
+    let name = list_runs(&peer.disk).into_iter().find(is_large).unwrap();
+    let expected = read_file(&peer.disk, &name);
+    for is_misdirected in [true, false] {
+        let mut bank = peer.restart_copy();
+        if is_misdirected {
+            bank.disk.open_file(&name).unwrap().write_at(4_096, &expected[..4_096]).unwrap();
+        } else {
+            bank.disk.fail_reads_at(&name, 4_096);
+        }
+        let error = bank.store.execute_blocks(vec![bank.create_block(1, bank.create_payments(0..400))]).err();
+        assert!(matches!(error, Some(StoreError::DamagedIndex { .. })), "{error:?}");
+        let bank = TestBank::open(bank.disk.copy_after_process_crash(), &peer.genesis).unwrap();
+        repair_indexes(&bank.store.get_reader(), &peer);
+        assert!(read_file(&bank.disk, &name) == expected);
+    }
+}
+
+#[test]
+fn repairs_an_unreadable_sector_that_a_query_meets() {
+    let (_, peer) = crate::recovery::create_history();
+    let bank = peer.restart_copy();
+    bank.disk.fail_reads_at("entries.000000", 300);
+    assert!(read_all_tables(&bank).contains(&Err(QueryError::HistoryUnavailable)));
+    assert!(crate::archive::repair_history(&bank, &peer) > 0);
+    assert!(read_all_tables(&bank) == read_all_tables(&peer));
+}
