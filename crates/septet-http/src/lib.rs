@@ -12,6 +12,7 @@ use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Context as _;
 use axum::Router;
+use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::{TcpListener, TcpSocket},
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -31,6 +32,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
 /// This many evictions drain all connections, so that slow requests cannot hold the limit for long.
 const EVICTIONS_PER_FULL_DRAIN: usize = 128;
+/// The file descriptors that connections leave to the process's files and links, unless they are over half of its limit.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 2048;
 
 /// The resource limits of one server.
 #[derive(Clone, Copy, Debug)]
@@ -73,7 +76,11 @@ pub struct HttpServer {
 
 impl HttpServer {
     /// Binds `address`, inside a tokio runtime. Without `tls`, HTTP/2 needs prior knowledge.
-    pub fn bind(address: SocketAddr, tls: Option<TlsIdentity>, limits: HttpLimits) -> anyhow::Result<Self> {
+    pub fn bind(address: SocketAddr, tls: Option<TlsIdentity>, mut limits: HttpLimits) -> anyhow::Result<Self> {
+        if let Some(file_limit) = getrlimit(Resource::Nofile).current {
+            let available_count = file_limit - RESERVED_DESCRIPTOR_COUNT.min(file_limit / 2);
+            limits.max_connections = limits.max_connections.min(available_count as usize);
+        }
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.set_nodelay(true)?;

@@ -16,7 +16,7 @@ use septet_api::{
     ApiError, ErrorCode, HEALTHY_BANKS_HEADER, WalletQuery, encode_response,
     endpoint::{self, BINARY_MEDIA_TYPE, JSON_MEDIA_TYPE},
     parse_hold,
-    reads::{MAX_REQUEST_BYTES, ReadRequest},
+    reads::{MAX_REQUEST_BYTES, ReadRequest, Share},
 };
 use septet_config::BankDirectory;
 use septet_crypto::Digest;
@@ -176,7 +176,9 @@ impl<E: Environment> Call<E> {
         let bytes = read_body(body, size_limit, ErrorCode::InvalidQuery).await?;
         let request = ReadRequest::from_bytes(&bytes).map_err(|error| ApiError::new(ErrorCode::InvalidQuery, error))?;
         drop(bytes);
-        let response = self.api.worker.answer_reads(request).await?;
+        // Decoding has copied the shares to each table that repeats them.
+        let _share_reservation = self.connection.reserve_bytes(count_share_bytes(&request).saturating_sub(size_limit));
+        let response = self.api.worker.answer_reads(request, |size| self.connection.reserve_bytes(size)).await?;
         Ok(create_response(BINARY_MEDIA_TYPE, UNCACHEABLE, encode_response(&response)))
     }
 
@@ -217,6 +219,11 @@ impl<E: Environment> Call<E> {
         keys.insert(hash, key.clone());
         Ok(create_response(BINARY_MEDIA_TYPE, IMMUTABLE, key))
     }
+}
+
+fn count_share_bytes(request: &ReadRequest) -> usize {
+    let count_bytes = |share: &Share| size_of::<Share>() + if let Share::Bits(bits) = share { bits.len() } else { 0 };
+    request.tables.iter().flat_map(|read| &read.shares).map(count_bytes).sum()
 }
 
 async fn read_payment(body: Body) -> Result<Payment, ApiError> {

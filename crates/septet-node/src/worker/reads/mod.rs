@@ -113,12 +113,22 @@ impl ReadService {
 }
 
 impl<E: Environment> Worker<E> {
-    /// Answers `request` from certified state.
-    pub async fn answer_reads(&self, request: ReadRequest) -> Result<ReadResponse, ApiError> {
+    /// Answers `request` from certified state. Each finished table holds a reservation while it waits for the others.
+    pub async fn answer_reads<R>(
+        &self,
+        request: ReadRequest,
+        reserve_bytes: impl Fn(usize) -> R,
+    ) -> Result<ReadResponse, ApiError> {
         let _permit = self.reads.request_permits.try_acquire().map_err(|_| ErrorCode::Overloaded)?;
         let context = OptionFuture::from(request.context.map(|read| self.answer_context(read))).await.transpose()?;
-        let tables = try_join_all(request.tables.into_iter().map(|read| self.answer_table(read))).await?;
-        Ok(ReadResponse { context, tables })
+        let (checkpoint, reserve_bytes) = (&self.wait_for_tables(&request.tables).await?, &reserve_bytes);
+        let answer_table = |read| async move {
+            let answer = self.answer_table(read, checkpoint).await?;
+            let reservation = reserve_bytes(answer.rows.iter().chain(&answer.paths).map(Vec::capacity).sum());
+            Ok::<_, ApiError>((answer, reservation))
+        };
+        let answers = try_join_all(request.tables.into_iter().map(answer_table)).await?;
+        Ok(ReadResponse { context, tables: answers.into_iter().map(|(answer, _)| answer).collect() })
     }
 
     /// Returns the first view whose checkpoint satisfies `condition`, or the newest after [`CHECKPOINT_TIMEOUT`].

@@ -43,12 +43,18 @@ fn is_certified(table: &Table, checkpoint: &Checkpoint) -> bool {
 }
 
 impl<E: Environment> Worker<E> {
-    pub(super) async fn answer_table(&self, TableRead { table, shares }: TableRead) -> Result<TableAnswer, ApiError> {
-        let checkpoint =
-            *self.wait_for_checkpoint(|checkpoint| is_certified(&table, checkpoint)).await?.get_checkpoint();
-        if !is_certified(&table, &checkpoint) {
-            return Err(ErrorCode::NotCertified.into());
-        }
+    /// Returns a checkpoint at which the ledger holds all tables of `reads`.
+    pub(super) async fn wait_for_tables(&self, reads: &[TableRead]) -> Result<Checkpoint, ApiError> {
+        let has_tables = |checkpoint: &Checkpoint| reads.iter().all(|read| is_certified(&read.table, checkpoint));
+        let checkpoint = *self.wait_for_checkpoint(has_tables).await?.get_checkpoint();
+        if has_tables(&checkpoint) { Ok(checkpoint) } else { Err(ErrorCode::NotCertified.into()) }
+    }
+
+    pub(super) async fn answer_table(
+        &self,
+        TableRead { table, shares }: TableRead,
+        checkpoint: &Checkpoint,
+    ) -> Result<TableAnswer, ApiError> {
         let ReadService { payment_permits, sync_permits, .. } = &self.reads;
         let (_permit, row) = match table {
             Table::Keys(bucket) => return self.answer_public_keys(bucket, shares).await,

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use parking_lot::Mutex;
 use septet_api::{ApiError, ErrorCode, reads::WINDOW_SIZE};
 use septet_ledger::{
@@ -14,7 +14,7 @@ use septet_ledger::{
     view::{BucketEntry, CommittedOperation, GetBucket, GetWalletOperation, MAX_BUCKET_ENTRIES},
 };
 use septet_link::{Environment, Watched, run_with_timeout};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, watch};
 
 use super::run_loads;
 use crate::worker::Worker;
@@ -35,7 +35,8 @@ struct RecentTags {
     sequences: HashMap<NoteTag, Vec<Sequence>>,
     /// The keys of `sequences`, oldest first.
     tags: VecDeque<NoteTag>,
-    waiters: HashMap<NoteTag, Vec<oneshot::Sender<()>>>,
+    /// The waiters of a tag share one channel, so that ending a wait takes constant time.
+    waiters: HashMap<NoteTag, watch::Sender<()>>,
 }
 
 impl RecentTags {
@@ -48,8 +49,9 @@ impl RecentTags {
         if self.tags.len() > MAX_RECENT_OUTPUTS {
             self.tags.pop_front().and_then(|oldest| self.sequences.remove(&oldest));
         }
-        // Dropping a sender wakes its waiter.
-        self.waiters.remove(&tag);
+        if let Some(sender) = self.waiters.get(&tag) {
+            sender.send_replace(());
+        }
     }
 }
 
@@ -69,22 +71,26 @@ impl Default for TagService {
     }
 }
 
-/// Removes its sender when the request ends or is cancelled.
+/// The last one of a tag removes the channel, when its request ends or is cancelled.
 struct Waiter<'a> {
     service: &'a TagService,
     tag: NoteTag,
-    receiver: oneshot::Receiver<()>,
+    /// `None` only while the waiter is dropped.
+    receiver: Option<watch::Receiver<()>>,
+}
+
+impl Waiter<'_> {
+    async fn wait_for_output(&mut self) {
+        OptionFuture::from(self.receiver.as_mut().map(watch::Receiver::changed)).await;
+    }
 }
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
-        self.receiver.close();
         let waiters = &mut self.service.recent.lock().waiters;
-        if let Some(senders) = waiters.get_mut(&self.tag) {
-            senders.retain(|sender| !sender.is_closed());
-            if senders.is_empty() {
-                waiters.remove(&self.tag);
-            }
+        self.receiver = None;
+        if waiters.get(&self.tag).is_some_and(watch::Sender::is_closed) {
+            waiters.remove(&self.tag);
         }
     }
 }
@@ -94,8 +100,7 @@ impl TagService {
     fn add_waiter(&self, tag: NoteTag) -> Option<Waiter<'_>> {
         let mut recent = self.recent.lock();
         (!recent.sequences.contains_key(&tag)).then(|| {
-            let (sender, receiver) = oneshot::channel();
-            recent.waiters.entry(tag).or_default().push(sender);
+            let receiver = Some(recent.waiters.entry(tag).or_default().subscribe());
             Waiter { service: self, tag, receiver }
         })
     }
@@ -110,7 +115,7 @@ impl<E: Environment> Worker<E> {
         self.ledger.get_current_view().ok_or(ErrorCode::Unavailable)?;
         service.last_request_time_ms.update(|time_ms| *time_ms = Some(self.get_time_ms()));
         if let Some(mut waiter) = service.add_waiter(tag) {
-            run_with_timeout(&self.context, WAIT_TIMEOUT, &mut waiter.receiver).await;
+            run_with_timeout(&self.context, WAIT_TIMEOUT, waiter.wait_for_output()).await;
         }
         let sequences = service.recent.lock().sequences.get(&tag).cloned().unwrap_or_default();
         let queries = sequences.into_iter().map(|sequence| self.answer_query(GetWalletOperation(sequence)));
@@ -149,7 +154,21 @@ impl<E: Environment> Worker<E> {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt as _;
+
     use super::*;
+
+    #[test]
+    fn keeps_one_channel_for_all_waiters_of_a_tag() {
+        let (service, tag) = (TagService::default(), NoteTag([1; 16]));
+        let mut waiters = Vec::from_iter((0..MAX_WAITERS).flat_map(|_| service.add_waiter(tag)));
+        assert_eq!(service.recent.lock().waiters[&tag].receiver_count(), MAX_WAITERS);
+        waiters.truncate(2);
+        assert!(waiters[0].wait_for_output().now_or_never().is_none());
+        service.recent.lock().insert_output(tag, Sequence(1));
+        assert!(waiters.into_iter().all(|mut waiter| waiter.wait_for_output().now_or_never().is_some()));
+        assert!(service.recent.lock().waiters.is_empty());
+    }
 
     #[test]
     fn bounds_the_recent_tags_and_forgets_cancelled_waiters() {
@@ -158,7 +177,7 @@ mod tests {
         drop(service.add_waiter(create_tag(1)));
         assert_eq!(service.recent.lock().waiters.len(), 1);
         (0..9).for_each(|sequence| service.recent.lock().insert_output(create_tag(0), Sequence(sequence)));
-        assert_eq!(waiter.receiver.try_recv(), Err(oneshot::error::TryRecvError::Closed));
+        assert!(waiter.wait_for_output().now_or_never().is_some());
         assert_eq!(service.recent.lock().sequences[&create_tag(0)].len(), MAX_PAYMENTS_PER_TAG);
         assert!(service.add_waiter(create_tag(0)).is_none());
 
