@@ -1,6 +1,7 @@
 //! The `septet` command.
 
 mod commands;
+mod export;
 mod output;
 mod passphrase;
 mod prompt;

@@ -103,6 +103,7 @@ pub async fn save_download(
     output: crate::output::Output,
     download: impl AsyncFnOnce(&mut NamedTempFile) -> septet_console::Result<u64>,
 ) -> Result<()> {
+    crate::export::check_export_path(path)?;
     let describe_failure = || format!("cannot write {}", path.display());
     let directory = std::path::absolute(path)?.with_file_name("");
     let mut file = NamedTempFile::new_in(directory).with_context(describe_failure)?;

@@ -1,8 +1,8 @@
 //! The balance and the history, as text, JSON and CSV.
 
 use super::Context;
+use crate::export::write_export;
 use anyhow::Result;
-use septet_config::files;
 use septet_crypto::{AccountId, Amount};
 use septet_evidence::format_time;
 use septet_ledger::{NoteTag, PaymentReference, WithdrawalClaim};
@@ -200,7 +200,7 @@ impl History {
         let account = context.read_account()?;
         let rows: Vec<_> = account.list_history().map(|entry| HistoryRow::new(&account, entry)).collect();
         if let Some(path) = self.csv {
-            files::write_private_file(&path, &write_csv(&HistoryRow::HEADER, rows.iter().map(HistoryRow::to_cells))?)?;
+            write_export(&path, &write_csv(&HistoryRow::HEADER, rows.iter().map(HistoryRow::to_cells))?)?;
             let text = format!("Wrote {} rows to {}.", rows.len(), path.display());
             return context.output.print(&json!({ "row_count": rows.len() }), text);
         }
