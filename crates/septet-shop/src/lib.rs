@@ -3,7 +3,7 @@
 //! Three parts run independently, so that none waits for another's proofs or network requests:
 //!
 //! - The API answers from the database and from a pool of reserved requests.
-//! - The monitor finds the payments of open requests.
+//! - The monitor finds the payments of requests.
 //! - The spender owns the wallet. It refills the pool, pays refunds and withdrawals, and merges notes. It also records
 //!   every payment in the wallet's history, so the monitor needs no state that survives a crash.
 
@@ -23,8 +23,12 @@ use std::{convert::Infallible, net::SocketAddr, path::Path, sync::Arc};
 use anyhow::{Result, ensure};
 use rayon::ThreadPoolBuilder;
 use septet_http::{HttpLimits, HttpServer};
-use septet_wallet::{Memo, RequestMonitor, Wallet};
-use tokio::{runtime::Handle, sync::watch, task::JoinSet};
+use septet_wallet::{Memo, Wallet};
+use tokio::{
+    runtime::Handle,
+    sync::{oneshot, watch},
+    task::JoinSet,
+};
 
 pub use self::token::TOKEN_FILE_NAME;
 use self::{database::Database, spender::Spender, state::Shop, token::Token};
@@ -39,7 +43,6 @@ pub struct ShopServer {
     shop: Arc<Shop>,
     server: HttpServer,
     token: Token,
-    monitor: RequestMonitor,
     wallet: Wallet,
 }
 
@@ -57,7 +60,6 @@ impl ShopServer {
             shop: Arc::new(Shop::new(database, &wallet, beneficiary)),
             server,
             token: Token::open(directory)?,
-            monitor: wallet.create_monitor()?,
             wallet,
         })
     }
@@ -69,20 +71,22 @@ impl ShopServer {
 
     /// Serves until `stop_signal` completes or a file cannot be written. Ending the process instead is as safe.
     pub async fn run(self, stop_signal: impl Future<Output = ()>) -> Result<()> {
-        let Self { shop, server, token, monitor, wallet } = self;
+        let Self { shop, server, token, wallet } = self;
         let (stop_sender, stop_receiver) = watch::channel(());
         let router = api::create_router(shop.clone(), token);
         let monitored_shop = shop.clone();
-        let synced_time_ms = wallet.get_synced_time_ms().unwrap_or_default();
+        let (monitor_sender, monitor_receiver) = oneshot::channel();
         let spender = tokio::select! {
-            spender = Spender::create(shop.clone(), wallet) => spender?,
+            spender = Spender::create(shop.clone(), wallet, monitor_sender) => spender?,
             error = shop.database.wait_for_failure() => return Err(error),
         };
         let mut tasks = JoinSet::new();
         // In the global pool, the monitor's work would wait for a whole round of the spender's proofs.
         let monitor_threads = ThreadPoolBuilder::new().num_threads(MONITOR_THREAD_COUNT).build()?;
         let run_monitor = create_blocking_task(stop_receiver.clone(), async move || {
-            monitor::run_monitor(monitored_shop, monitor, synced_time_ms).await
+            // A spender that ends before its first sync reports the cause.
+            let Ok(monitor) = monitor_receiver.await else { return std::future::pending().await };
+            monitor::run_monitor(monitored_shop, monitor).await
         });
         tasks.spawn_blocking(move || monitor_threads.install(run_monitor));
         tasks.spawn_blocking(create_blocking_task(stop_receiver, async || spender.run().await));

@@ -1,6 +1,7 @@
 //! The requests that the wallet has reserved and the API has not issued yet.
 //!
-//! The pool is not stored. A restart discards it, so no tag is issued twice, even with an old copy of the database.
+//! The pool is not stored. A restart discards it, so an old copy of the database issues no tag twice, unless the
+//! account is frozen.
 
 use std::{
     collections::VecDeque,
@@ -40,9 +41,13 @@ impl Pool {
     }
 
     pub fn add_requests(&mut self, requests: Vec<ReservedRequest>) {
-        self.unwatched_requests.extend_from_slice(&requests);
         self.requests.extend(requests);
         self.last_refill = Some((Instant::now(), self.requests.len()));
+    }
+
+    /// Empties the pool, and returns the indexes that it has not issued.
+    pub fn take_indexes(&mut self) -> Vec<u32> {
+        self.requests.drain(..).map(|reserved| reserved.index).collect()
     }
 
     fn discard_old_requests(&mut self, time_seconds: u64) {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use septet_wallet::{Account, Event, HistoryEntry, Memo};
+use septet_wallet::{Account, Event, FingerprintedEntry, Memo};
 use tokio::sync::{
     Notify,
     broadcast::{self, error::RecvError},
@@ -21,7 +21,7 @@ use crate::{
     error::Result,
     model::{Failure, Status},
     pool::Pool,
-    records::payments::insert_payments,
+    records::{payments::insert_payments, refunds::CommittedRefunds},
 };
 
 const MAX_QUEUED_CHANGES: usize = 256;
@@ -42,6 +42,7 @@ pub enum Topic {
 pub struct Shop {
     pub database: Database,
     pub pool: Mutex<Pool>,
+    pub committed_refunds: Mutex<CommittedRefunds>,
     pub beneficiary: Option<Memo>,
     /// Tells the spender that it has work.
     pub spender_signal: Notify,
@@ -49,8 +50,9 @@ pub struct Shop {
     wallet_status: Mutex<(Status, usize)>,
     /// The number of payments in the database. The monitor stores them before the wallet has their notes.
     pub stored_payment_count: AtomicUsize,
-    /// The latest ledger time in milliseconds that the monitor has reached, and when it did.
-    synced_time: Mutex<Option<(u64, Instant)>>,
+    /// The latest ledger time in milliseconds that the monitor has reached, and when it did. The first has no instant,
+    /// because it can be from a ledger that has stalled.
+    synced_time: Mutex<Option<(u64, Option<Instant>)>>,
     changes: broadcast::Sender<Arc<HashSet<Topic>>>,
 }
 
@@ -59,6 +61,7 @@ impl Shop {
         let shop = Self {
             database,
             pool: Mutex::default(),
+            committed_refunds: Mutex::default(),
             beneficiary,
             spender_signal: Notify::new(),
             wallet_status: Mutex::default(),
@@ -92,7 +95,8 @@ impl Shop {
         let unsynced_count = self.stored_payment_count.load(Ordering::Relaxed).saturating_sub(received_count);
         Status {
             unmerged_note_count: wallet_status.unmerged_note_count + unsynced_count,
-            is_ready: reserved_request_count > 0 && synced_time.is_some_and(|(_, time)| time.elapsed() < MAX_SYNC_AGE),
+            is_ready: reserved_request_count > 0
+                && synced_time.and_then(|(_, time)| time).is_some_and(|time| time.elapsed() < MAX_SYNC_AGE),
             reserved_request_count,
             synced_time_ms: synced_time.map(|(time_ms, _)| time_ms),
             ..wallet_status
@@ -104,9 +108,9 @@ impl Shop {
         let mut synced_time = self.synced_time.lock();
         let previous_time = *synced_time;
         if previous_time.is_none_or(|(previous_ms, _)| previous_ms < time_ms) {
-            *synced_time = Some((time_ms, Instant::now()));
+            *synced_time = Some((time_ms, previous_time.map(|_| Instant::now())));
         }
-        if previous_time.is_none() {
+        if previous_time.is_some_and(|(_, time)| time.is_none()) {
             self.announce_changes([Topic::Pool]);
         }
     }
@@ -118,7 +122,7 @@ impl Shop {
 
     /// Returns the present ledger time, without trusting the local time of day.
     pub fn estimate_ledger_time_ms(&self) -> Option<u64> {
-        self.synced_time.lock().map(|(time_ms, time)| time_ms + time.elapsed().as_millis() as u64)
+        self.synced_time.lock().and_then(|(time_ms, time)| Some(time_ms + time?.elapsed().as_millis() as u64))
     }
 
     pub fn announce_changes(&self, topics: impl IntoIterator<Item = Topic>) {
@@ -126,16 +130,15 @@ impl Shop {
     }
 
     /// Stores the new payments among `entries`, wakes the calls that wait for them, and returns their number.
-    pub async fn record_payments(&self, entries: &[HistoryEntry]) -> Result<usize> {
+    pub async fn record_payments(&self, mut entries: Vec<FingerprintedEntry>) -> Result<usize> {
+        entries.sort_by_key(|(entry, _)| entry.reference.sequence);
         let mut new_count = 0;
         for entries in entries.chunks(PAYMENTS_PER_OPERATION).map(<[_]>::to_vec) {
             let requests = self.database.run_operation(move |connection| insert_payments(connection, &entries)).await?;
             if !requests.is_empty() {
                 new_count += requests.len();
                 self.stored_payment_count.fetch_add(requests.len(), Ordering::Relaxed);
-                let complete_requests = requests.iter().flatten().filter(|request| request.is_complete);
-                self.pool.lock().monitor_expiries.extend(complete_requests.map(|request| (request.index, 0)));
-                let topics = requests.into_iter().flatten().map(|request| Topic::Request(request.id));
+                let topics = requests.into_iter().flatten().map(Topic::Request);
                 self.announce_changes(topics.chain([Topic::Payments]));
             }
         }

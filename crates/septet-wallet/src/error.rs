@@ -2,6 +2,7 @@
 
 use septet_api::ApiError;
 use septet_crypto::BankId;
+use septet_ledger::PaymentReference;
 use std::path::PathBuf;
 
 /// The failure of a wallet operation.
@@ -23,11 +24,22 @@ pub enum WalletError {
     NotRegistered(BankId),
     #[error("the account is frozen by a court order: it can receive, but cannot pay")]
     Frozen,
+    #[error(
+        "the account is frozen by a court order, and the payment stays pending: it may still commit if the freeze ends \
+         before the payment expires. `septet wallet sync` reports the result"
+    )]
+    FrozenWhilePending,
     #[error("the balance is {available}, but {required} is required; if money has arrived, sync first")]
     InsufficientFunds { available: String, required: String },
     /// `index` is that of the instruction within its batch.
     #[error("the payment id already belongs to a payment with another amount, recipient or memo")]
     IdConflict { index: usize },
+    /// `index` is that of the instruction within its batch.
+    #[error(
+        "{reference} paid this payee the same amount with the same memo, and version 0.1.0 did not record its id; omit \
+         the payment if it is the same one, and otherwise give --confirm-new"
+    )]
+    PossibleDuplicate { index: usize, reference: PaymentReference },
     /// `index` is that of the instruction within its batch.
     #[error("the payment request has expired; ask the payee for a new one")]
     ExpiredRequest { index: usize },
@@ -63,6 +75,19 @@ impl WalletError {
         Self::InvalidInput(cause.to_string())
     }
 
+    /// Returns whether the error says that a payment was not started because of the state of the account or the payee.
+    pub fn is_refusal(&self) -> bool {
+        matches!(
+            self,
+            Self::NotRegistered(_)
+                | Self::Frozen
+                | Self::InsufficientFunds { .. }
+                | Self::PossibleDuplicate { .. }
+                | Self::ExpiredRequest { .. }
+                | Self::RequestRequired { .. }
+        )
+    }
+
     /// Returns the stable code for programs.
     pub fn get_code(&self) -> &'static str {
         match self {
@@ -76,10 +101,11 @@ impl WalletError {
             Self::Frozen => "account_frozen",
             Self::InsufficientFunds { .. } => "insufficient_funds",
             Self::IdConflict { .. } => "id_conflict",
+            Self::PossibleDuplicate { .. } => "possible_duplicate",
             Self::ExpiredRequest { .. } => "expired_request",
             Self::RequestRequired { .. } => "request_required",
             Self::Unavailable(_) => "unavailable",
-            Self::Pending(_) => "pending",
+            Self::Pending(_) | Self::FrozenWhilePending => "pending",
             Self::Rejected(_) => "rejected",
             Self::Proof(_) => "proof_failure",
             Self::UnsupportedCircuit { .. } => "unsupported_circuit",

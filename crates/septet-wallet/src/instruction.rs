@@ -1,5 +1,6 @@
 //! What the user asks the wallet to pay.
 
+use crate::keys::Salt;
 use crate::{PaymentRequest, Result, WalletError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{AccountId, Address, Amount, BankId, DecodeError, hash_value};
@@ -81,6 +82,11 @@ impl PaymentId {
         [keys[0], keys[1]]
     }
 
+    /// Returns the part that [`Instruction::with_id`] keeps of this id.
+    pub fn get_caller_key(self) -> [u8; 8] {
+        self.to_keys()[1]
+    }
+
     fn from_keys(request_key: [u8; 8], caller_key: [u8; 8]) -> Self {
         Self([request_key, caller_key].as_flattened().as_chunks().0[0])
     }
@@ -88,6 +94,26 @@ impl PaymentId {
     /// Returns the ids that have the same request key.
     pub(crate) fn to_request_range(self) -> RangeInclusive<Self> {
         Self::from_keys(self.to_keys()[0], [0; 8])..=Self::from_keys(self.to_keys()[0], [u8::MAX; 8])
+    }
+}
+
+/// A label that related payments share, such as the refunds of one sale. A restore recovers it, and no bank sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct PaymentGroup([u8; 8]);
+
+impl PaymentGroup {
+    /// Derives a group from the caller's own name for it.
+    pub fn derive(key: &(impl BorshSerialize + ?Sized)) -> Self {
+        Self(hash_value("septet/payment-group/v1", key).0.as_chunks().0[0])
+    }
+
+    /// A change record has no free byte, so the first half of its salt holds the group.
+    pub(crate) fn from_salt(salt: &Salt) -> Self {
+        Self(salt.as_chunks().0[0])
+    }
+
+    pub(crate) fn generate_salt(self) -> Salt {
+        [self.0, rand::random()].as_flattened().as_chunks().0[0]
     }
 }
 
@@ -104,6 +130,7 @@ pub enum Destination {
     /// To a second flagged note of the payer, which allows one more payment at a time.
     Split,
     /// Nowhere: the amount is zero, and the change record tells a restore to trial-decrypt these pages of 256 outputs.
+    /// Without pages, it records that its id is an alias of a paid request.
     PageList { pages: Vec<u64> },
 }
 
@@ -138,6 +165,13 @@ pub struct Instruction {
     pub(crate) transfer: Transfer,
     pub(crate) encryption_key: Option<[u8; 32]>,
     pub(crate) request: Option<PaymentRequest>,
+    /// A pending payment keeps it in its salt.
+    #[borsh(skip)]
+    pub(crate) group: Option<PaymentGroup>,
+}
+
+fn derive_request_id(request: &PaymentRequest) -> PaymentId {
+    PaymentId::derive(&("request", request))
 }
 
 impl Instruction {
@@ -148,6 +182,7 @@ impl Instruction {
             transfer: Transfer { id, amount, destination },
             encryption_key: Some(address.encryption_key),
             request: None,
+            group: None,
         }
     }
 
@@ -161,7 +196,7 @@ impl Instruction {
                 requested.or(amount).ok_or("the payment request has no amount, so one must be given")
             }
         };
-        let (amount, id) = (amount.map_err(WalletError::from_invalid_input)?, PaymentId::derive(&("request", request)));
+        let (amount, id) = (amount.map_err(WalletError::from_invalid_input)?, derive_request_id(request));
         Ok(Self {
             request: Some(request.clone()),
             ..Self::for_address(&request.address, amount, request.memo.clone(), id)
@@ -179,13 +214,28 @@ impl Instruction {
     /// Withdraws `amount` through `paying_bank` to `beneficiary`, such as an IBAN.
     pub fn for_withdrawal(paying_bank: BankId, amount: Amount, beneficiary: Memo, id: PaymentId) -> Self {
         let destination = Destination::Withdrawal { paying_bank, beneficiary };
-        Self { transfer: Transfer { id, amount, destination }, encryption_key: None, request: None }
+        Self { transfer: Transfer { id, amount, destination }, encryption_key: None, request: None, group: None }
     }
 
     /// Pays the wallet itself. `destination` is not outgoing, and only a split has an `amount`.
     pub(crate) fn for_self(destination: Destination, amount: Amount) -> Self {
         let transfer = Transfer { id: PaymentId::generate(), amount, destination };
-        Self { transfer, encryption_key: None, request: None }
+        Self { transfer, encryption_key: None, request: None, group: None }
+    }
+
+    /// Puts the payment in `group`, which [`Account::get_payment_group`](crate::Account::get_payment_group) returns.
+    pub fn with_group(self, group: PaymentGroup) -> Self {
+        Self { group: Some(group), ..self }
+    }
+
+    /// Returns whether it pays a request.
+    pub fn has_request(&self) -> bool {
+        self.request.is_some()
+    }
+
+    /// Returns whether it pays a request, and has an id from [`Self::with_id`].
+    pub(crate) fn is_named_request(&self) -> bool {
+        self.request.as_ref().is_some_and(|request| self.transfer.id != derive_request_id(request))
     }
 
     /// Returns the id, amount and destination.

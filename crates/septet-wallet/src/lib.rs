@@ -29,14 +29,15 @@ pub use account::{Account, Balance, Prover};
 pub use banks::{Banks, ConnectionSettings, DelayHandler};
 pub use bip39::Mnemonic;
 pub use error::WalletError;
-pub use instruction::{Destination, Instruction, Memo, PaymentId, Transfer};
+pub use instruction::{Destination, Instruction, Memo, PaymentGroup, PaymentId, Transfer};
 pub use keys::{derive_home_bank, generate_mnemonic, generate_mnemonic_for_bank, parse_mnemonic};
 pub use receipt::Receipt;
-pub use request::{MAX_REQUEST_LIFETIME, Payee, PaymentRequest};
+pub use request::{MAX_REQUEST_LIFETIME, Payee, PaymentRequest, RequestFingerprint};
 pub use request_tag::RequestTag;
 pub use state::{Event, HistoryEntry};
 pub use wallet::{
-    Progress, ProgressHandler, RequestMonitor, ReservedRequest, SettledPayment, SyncOptions, SyncReport, Wallet,
+    FingerprintedEntry, Progress, ProgressHandler, RequestMonitor, ReservedRequest, SettledPayment, SyncOptions,
+    SyncReport, Wallet,
 };
 
 type Result<T, E = WalletError> = std::result::Result<T, E>;

@@ -1,30 +1,65 @@
-//! Converts the content of a wallet file of the previous format.
-//!
-//! That format kept two partial note trees and the state of a cohort. They are dropped, so the next sync or payment
-//! fetches every note's path again.
+//! Converts the content of a wallet file of an earlier format.
 
-use crate::state::{Identity, State};
+use crate::reads::Cohort;
+use crate::state::{Identity, Paths, State};
 use borsh::BorshDeserialize;
 use septet_crypto::{Note, PartialNoteTree, encode};
 use septet_ledger::Height;
+use septet_ledger::view::PublicParameters;
 use std::{collections::BTreeMap, io};
 use zeroize::Zeroizing;
 
-pub(crate) const PREVIOUS_FORMAT_VERSION: u8 = 2;
+pub(crate) const OUTDATED_VERSIONS: [u8; 2] = [2, 3];
 
 /// The identity, and the fields of `State` up to `notes`.
 type LeadingFields = (Identity, Height, u64, Option<u64>, bool, BTreeMap<u64, Note>);
 type PreviousCohort = ([u32; 14], u64, Option<u64>, BTreeMap<u64, u8>, Option<u64>, Option<u64>, PartialNoteTree);
+type Plaintext = Zeroizing<Vec<u8>>;
 
-/// Returns the plaintext of the current format.
-pub(crate) fn upgrade_content(plaintext: &[u8]) -> io::Result<Zeroizing<Vec<u8>>> {
+/// Converts `plaintext` from format `version` to the current one.
+pub(crate) fn upgrade_content(version: u8, plaintext: Plaintext) -> io::Result<Plaintext> {
+    match version {
+        2 => upgrade_version_2(&plaintext),
+        3 => upgrade_version_3(&plaintext),
+        _ => Ok(plaintext),
+    }
+}
+
+/// Encodes the defaults of the fields that version 4 appended to `State`.
+fn encode_added_fields() -> Vec<u8> {
+    let state = State::default();
+    let added_fields = (
+        state.last_converted_sequence,
+        state.issued_fingerprints,
+        state.received_fingerprints,
+        state.id_aliases,
+        state.unreported_entries,
+    );
+    encode(&added_fields)
+}
+
+/// Drops two partial note trees and the state of a cohort, so the next sync or payment fetches every note's path again.
+fn upgrade_version_2(plaintext: &[u8]) -> io::Result<Plaintext> {
     let mut remainder = plaintext;
-    let (_, _, _, synced_time_ms, ..) = LeadingFields::deserialize(&mut remainder)?;
+    LeadingFields::deserialize(&mut remainder)?;
     let leading_bytes = &plaintext[..plaintext.len() - remainder.len()];
     <(PartialNoteTree, PreviousCohort)>::deserialize(&mut remainder)?;
-    // Payments of that version did not all spend the oldest flagged note, so the next sync looks up every change tag.
-    let foreign_payment_deadline_ms = synced_time_ms.unwrap_or_default() + 1;
     let State { paths, cohort, parameters, payment_delay, request_payments, .. } = State::default();
-    let new_fields = encode(&(paths, cohort, parameters, foreign_payment_deadline_ms, payment_delay, request_payments));
-    Ok(Zeroizing::new([leading_bytes, &new_fields, remainder].concat()))
+    let new_fields = encode(&(paths, cohort, parameters, payment_delay, request_payments));
+    let upgraded = Zeroizing::new([leading_bytes, &new_fields, remainder, &encode_added_fields()].concat());
+
+    let mut state_bytes = upgraded.as_slice();
+    Identity::deserialize(&mut state_bytes)?;
+    let mut state = State::try_from_slice(state_bytes)?;
+    state.last_converted_sequence = state.history.keys().next_back().map(|&(sequence, _)| sequence);
+    Ok(Zeroizing::new([&upgraded[..upgraded.len() - state_bytes.len()], &Zeroizing::new(encode(&state))].concat()))
+}
+
+/// Drops the time until which syncs looked for the payments of other copies, which every sync now does.
+fn upgrade_version_3(plaintext: &[u8]) -> io::Result<Plaintext> {
+    let mut remainder = plaintext;
+    <(LeadingFields, Paths, Cohort, Option<PublicParameters>)>::deserialize(&mut remainder)?;
+    let leading_bytes = &plaintext[..plaintext.len() - remainder.len()];
+    u64::deserialize(&mut remainder)?;
+    Ok(Zeroizing::new([leading_bytes, remainder, &encode_added_fields()].concat()))
 }

@@ -1,7 +1,7 @@
 //! The two ciphertexts of a payment. Each key is bound to one commitment and used once, so the nonce is zero.
 
 use crate::keys::{Keys, Salt};
-use crate::{Memo, Transfer};
+use crate::{Memo, PaymentRequest, RequestFingerprint, Transfer};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
 use septet_crypto::{Amount, FieldElement, Note, NoteCommitment, encoding::encode_versioned, hash_value};
@@ -12,6 +12,9 @@ use zeroize::Zeroizing;
 const FORMAT_VERSION: u8 = 1;
 const AUTHENTICATOR_SIZE: usize = 16;
 const PUBLIC_KEY_SIZE: usize = 32;
+
+/// The content of output 1. Payments to a bare address, and those of versions up to 0.2.0, have no fingerprint.
+pub(crate) type NoteContent = (Note, Memo, Option<RequestFingerprint>);
 
 /// Fills `ciphertext` with the encryption of the versioned, zero-padded `content`.
 fn seal_content(key: &[u8; 32], content: &impl BorshSerialize, ciphertext: &mut [u8]) {
@@ -64,7 +67,12 @@ fn derive_note_key(
 }
 
 /// Encrypts output 1 to `encryption_key`. An output without a payee is encrypted to a key that nobody keeps.
-pub(crate) fn encrypt_note(encryption_key: Option<[u8; 32]>, note: &Note, memo: &Memo) -> NoteCiphertext {
+pub(crate) fn encrypt_note(
+    encryption_key: Option<[u8; 32]>,
+    note: &Note,
+    memo: &Memo,
+    fingerprint: Option<RequestFingerprint>,
+) -> NoteCiphertext {
     let generate_secret = || StaticSecret::from(rand::random::<[u8; 32]>());
     let encryption_key = encryption_key.map_or_else(|| PublicKey::from(&generate_secret()), PublicKey::from);
     let ephemeral_secret = generate_secret();
@@ -74,18 +82,28 @@ pub(crate) fn encrypt_note(encryption_key: Option<[u8; 32]>, note: &Note, memo: 
 
     let mut ciphertext = [0; NOTE_CIPHERTEXT_SIZE];
     ciphertext[..PUBLIC_KEY_SIZE].copy_from_slice(ephemeral_key.as_bytes());
-    seal_content(&key, &(note.amount, note.blinding, memo), &mut ciphertext[PUBLIC_KEY_SIZE..]);
+    seal_content(&key, &(note.amount, note.blinding, memo, fingerprint), &mut ciphertext[PUBLIC_KEY_SIZE..]);
     NoteCiphertext(ciphertext)
 }
 
-/// Returns the note and its memo if `output` pays the wallet, and the decrypted note is the committed one.
-pub(crate) fn decrypt_note(keys: &Keys, output: &OutputNote) -> Option<(Note, Memo)> {
+/// Like [`decrypt_note`], unless the payment names another request than `request`. The caller checks the tag.
+pub(crate) fn decrypt_request_payment(
+    keys: &Keys,
+    output: &OutputNote,
+    request: &PaymentRequest,
+) -> Option<(Note, Memo)> {
+    let (note, memo, fingerprint) = decrypt_note(keys, output)?;
+    fingerprint.is_none_or(|fingerprint| fingerprint == request.compute_fingerprint()).then_some((note, memo))
+}
+
+/// Returns the content of `output` if it pays the wallet, and the decrypted note is the committed one.
+pub(crate) fn decrypt_note(keys: &Keys, output: &OutputNote) -> Option<NoteContent> {
     let (ephemeral_key, ciphertext) = output.ciphertext.0.split_first_chunk::<PUBLIC_KEY_SIZE>()?;
     let shared_secret = keys.decryption_key.diffie_hellman(&PublicKey::from(*ephemeral_key));
     let key = derive_note_key(&shared_secret, [ephemeral_key, &keys.address.encryption_key], &output.commitment);
-    let (amount, blinding, memo): (Amount, FieldElement, Memo) = open_content(&key, ciphertext)?;
+    let (amount, blinding, memo, fingerprint): (Amount, FieldElement, _, _) = open_content(&key, ciphertext)?;
     let note = Note { owner: keys.address.account_id, amount, is_registered: false, blinding };
-    (note.commit() == output.commitment).then_some((note, memo))
+    (note.commit() == output.commitment).then_some((note, memo, fingerprint))
 }
 
 /// Returns the note if `output` is the wallet's registration or one of its deposits, whose amount is in the clear.
@@ -112,8 +130,9 @@ mod tests {
         let [keys, other_keys] = [1, 2].map(|byte| Keys::derive(&[byte; 64], BankId::ALL[0]));
         let memo: Memo = "m".repeat(Memo::MAX_BYTES).parse().unwrap();
         let note = Note { owner: keys.address.account_id, amount: Amount(5), is_registered: false, blinding: 6.into() };
-        let encrypt = |note: &Note| create_output(note, encrypt_note(Some(keys.address.encryption_key), note, &memo));
-        assert_eq!(decrypt_note(&keys, &encrypt(&note)), Some((note, memo.clone())));
+        let encrypt =
+            |note: &Note| create_output(note, encrypt_note(Some(keys.address.encryption_key), note, &memo, None));
+        assert_eq!(decrypt_note(&keys, &encrypt(&note)), Some((note, memo.clone(), None)));
         assert_eq!(decrypt_note(&other_keys, &encrypt(&note)), None);
         assert_eq!(decrypt_note(&keys, &encrypt(&Note { owner: other_keys.address.account_id, ..note })), None);
     }

@@ -1,18 +1,16 @@
-//! Chooses the payments of the next round, which run in parallel.
+//! Chooses the next round: one outgoing payment, or merges that run in parallel.
 //!
-//! A payment has two inputs, of which the first must have the registration flag, so the number of flagged notes limits
-//! parallelism. A plan depends only on the notes and the outstanding amounts, so resuming needs no saved plan.
+//! A payment has two inputs, of which the first must have the registration flag. A plan depends only on the notes and
+//! the outstanding amounts, so resuming needs no saved plan.
 //!
-//! Every round that pays spends the oldest flagged note. An older copy of the wallet therefore selects a spent note, and
-//! learns of the newer payments from the rejection before it can repeat one.
+//! An outgoing payment spends all flagged notes. The first payment of any other copy of the wallet that this copy does
+//! not know, whether committed or in flight, therefore shares a nullifier with it.
 
 use septet_crypto::Amount;
 use std::cmp::Reverse;
 
 /// Largest number of payments in one round.
 const MAX_PARALLEL_PAYMENTS: usize = 32;
-/// A split takes one round, so it saves time only for a note that funds at least this many payments.
-const MIN_PAYMENTS_PER_SPLIT: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct SpendableNote {
@@ -23,10 +21,10 @@ pub(crate) struct SpendableNote {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Action {
-    /// Pays the outstanding amount with this index.
-    Pay(usize),
-    /// Moves this amount to a second flagged note.
-    Split(Amount),
+    /// Pays the first outstanding amount.
+    Pay,
+    /// Merges, and creates an empty flagged note.
+    Split,
     Merge,
 }
 
@@ -37,108 +35,56 @@ pub(crate) struct Step {
     pub action: Action,
 }
 
-impl Step {
-    pub fn has_input(&self, position: u64) -> bool {
-        self.inputs.0 == position || self.inputs.1 == Some(position)
-    }
-}
-
 pub(crate) struct Round {
     pub steps: Vec<Step>,
     /// The number of payments from this round to the end, not counting later splits.
     pub remaining_count: usize,
 }
 
-/// Plans a round toward paying all `amounts`, or returns `None` if the notes do not suffice.
+/// Plans a round toward paying the nonempty `amounts` in order, or returns `None` if the notes do not cover all.
 pub(crate) fn plan_round(mut notes: Vec<SpendableNote>, amounts: &[Amount]) -> Option<Round> {
-    notes.sort_by_key(|note| Reverse(note.amount));
-    let oldest = *notes.iter().filter(|note| note.is_registered).min_by_key(|note| note.position)?;
-    let flagged_index = notes.iter().position(|note| note.is_registered)?;
-    notes[..=flagged_index].rotate_right(1);
-
+    notes.sort_by_key(|note| Reverse((note.is_registered, note.amount)));
+    let (flagged, unflagged) = notes.split_at(notes.partition_point(|note| note.is_registered));
+    if flagged.is_empty() {
+        return None;
+    }
     let mut shortfall: u128 = amounts.iter().copied().sum();
     let covers_shortfall = |note: &SpendableNote| {
         shortfall = shortfall.saturating_sub(note.amount.into());
         shortfall == 0
     };
-    let (required, spare) = notes.split_at(notes.iter().position(covers_shortfall)? + 1);
-
-    let steps = match amounts {
-        [amount] => plan_single_payment(oldest, &notes, *amount).into_iter().collect(),
-        _ if required.iter().all(|note| note.is_registered) => {
-            include_input(plan_distribution(&notes, amounts), oldest.position)
-        }
-        _ => Vec::new(),
+    let required_count = flagged.len().max(notes.iter().position(covers_shortfall)? + 1);
+    let steps = match select_inputs(flagged, unflagged, amounts[0]) {
+        Some(inputs) => vec![Step { inputs, action: Action::Pay }],
+        None => plan_merges(flagged, &unflagged[..required_count - flagged.len()]),
     };
-    let remaining_count = amounts.len() + required.len().saturating_sub(amounts.len() + 1);
-    Some(Round { steps: if steps.is_empty() { plan_merges(required, spare) } else { steps }, remaining_count })
+    Some(Round { steps, remaining_count: amounts.len() + required_count.saturating_sub(2) })
 }
 
-/// Adds the smallest sufficient note to `first`, even if none is needed, so that paying reduces fragmentation.
-fn plan_single_payment(first: SpendableNote, notes: &[SpendableNote], amount: Amount) -> Option<Step> {
-    let shortfall = amount.checked_sub(first.amount).unwrap_or_default();
-    let sufficient = notes.iter().filter(|note| note.position != first.position && note.amount >= shortfall);
-    let second = sufficient.min_by_key(|note| note.amount).map(|note| note.position);
-    (shortfall == Amount::ZERO || second.is_some())
-        .then_some(Step { inputs: (first.position, second), action: Action::Pay(0) })
-}
-
-/// Makes nonempty `steps` spend the flagged note at `position`.
-fn include_input(mut steps: Vec<Step>, position: u64) -> Vec<Step> {
-    if steps.is_empty() || steps.iter().any(|step| step.has_input(position)) {
-        return steps;
-    }
-    steps.truncate(MAX_PARALLEL_PAYMENTS - 1);
-    steps.push(Step { inputs: (position, None), action: Action::Merge });
-    steps
-}
-
-/// Assigns each amount to a flagged note that can fund it. Each note then pays one amount, or splits to share its load.
-fn plan_distribution(notes: &[SpendableNote], amounts: &[Amount]) -> Vec<Step> {
-    let flagged_notes = notes.iter().filter(|note| note.is_registered);
-    let mut assignments: Vec<_> = flagged_notes.map(|note| (*note, Vec::new())).collect();
-    let mut indexes: Vec<_> = (0..amounts.len()).collect();
-    indexes.sort_by_key(|&index| Reverse(amounts[index]));
-    for index in indexes {
-        let (note, assigned) = assignments.iter_mut().max_by_key(|(note, _)| note.amount).expect("a note is flagged");
-        if let Some(remainder) = note.amount.checked_sub(amounts[index]) {
-            note.amount = remainder;
-            assigned.push(index);
-        }
-    }
-
-    let split_count = MAX_PARALLEL_PAYMENTS.saturating_sub(assignments.len());
-    assignments.sort_by_key(|(_, assigned)| Reverse(assigned.len()));
-    let (active, idle) = assignments.split_at(assignments.partition_point(|(_, assigned)| !assigned.is_empty()));
-    let mut idle_positions = idle.iter().map(|(note, _)| note.position);
-    let mut steps = Vec::new();
-    for (surplus, assigned) in active.iter().take(MAX_PARALLEL_PAYMENTS) {
-        steps.push(if steps.len() < split_count && assigned.len() >= MIN_PAYMENTS_PER_SPLIT {
-            let half: u64 = assigned.iter().step_by(2).map(|&index| amounts[index].0).sum();
-            Step { inputs: (surplus.position, None), action: Action::Split(Amount(half + surplus.amount.0 / 2)) }
-        } else {
-            Step { inputs: (surplus.position, idle_positions.next()), action: Action::Pay(assigned[0]) }
-        });
-    }
-    steps
-}
-
-/// Merges each unflagged required note into a flagged note, and the remaining flagged required notes in pairs. While
-/// unflagged notes outnumber flagged ones, a merge also creates an empty flagged note, which doubles the next round.
-fn plan_merges(required: &[SpendableNote], spare: &[SpendableNote]) -> Vec<Step> {
-    let list_positions = |notes: &[SpendableNote], is_registered| -> Vec<u64> {
-        notes.iter().filter(|note| note.is_registered == is_registered).map(|note| note.position).collect()
+/// Selects inputs that include all `flagged` notes and cover `amount`. Beside a single flagged note it adds the
+/// smallest sufficient note, even if none is needed, so that paying reduces fragmentation.
+fn select_inputs(flagged: &[SpendableNote], unflagged: &[SpendableNote], amount: Amount) -> Option<(u64, Option<u64>)> {
+    let shortfall = amount.checked_sub(flagged[0].amount).unwrap_or_default();
+    let candidates = match flagged.len() {
+        1 => unflagged,
+        2 => &flagged[1..],
+        _ => return None,
     };
-    let (flagged, unflagged) = (list_positions(required, true), list_positions(required, false));
-    let first_inputs = [flagged.clone(), list_positions(spare, true)].concat();
-    let next_round_size = unflagged.len().saturating_sub(first_inputs.len()).min(MAX_PARALLEL_PAYMENTS);
-    let split_count = next_round_size.saturating_sub(first_inputs.len());
+    let second = candidates.iter().filter(|note| note.amount >= shortfall).min_by_key(|note| note.amount);
+    (shortfall == Amount::ZERO || second.is_some()).then_some((flagged[0].position, second.map(|note| note.position)))
+}
+
+/// Merges each `unflagged` note into a `flagged` note, and the remaining flagged notes in pairs. While unflagged notes
+/// outnumber flagged ones, a merge also creates an empty flagged note, which doubles the next round.
+fn plan_merges(flagged: &[SpendableNote], unflagged: &[SpendableNote]) -> Vec<Step> {
+    let next_round_size = unflagged.len().saturating_sub(flagged.len()).min(MAX_PARALLEL_PAYMENTS);
+    let split_count = next_round_size.saturating_sub(flagged.len());
 
     let (flagged_pairs, _) = flagged[unflagged.len().min(flagged.len())..].as_chunks();
-    let pairs = first_inputs.iter().zip(&unflagged).chain(flagged_pairs.iter().map(|[first, second]| (first, second)));
-    let create_step = |(index, (&first, &second))| Step {
-        inputs: (first, Some(second)),
-        action: if index < split_count { Action::Split(Amount::ZERO) } else { Action::Merge },
+    let pairs = flagged.iter().zip(unflagged).chain(flagged_pairs.iter().map(|[first, second]| (first, second)));
+    let create_step = |(index, (first, second)): (_, (&SpendableNote, &SpendableNote))| Step {
+        inputs: (first.position, Some(second.position)),
+        action: if index < split_count { Action::Split } else { Action::Merge },
     };
     pairs.take(MAX_PARALLEL_PAYMENTS).enumerate().map(create_step).collect()
 }
@@ -163,24 +109,21 @@ mod tests {
             let steps = plan_round(spendable.collect(), &Vec::from_iter(amounts.iter().copied().map(Amount)))?.steps;
             assert!((1..=MAX_PARALLEL_PAYMENTS).contains(&steps.len()) && round_count < 1000);
             (round_count, payment_count) = (round_count + 1, payment_count + steps.len());
-            let oldest = notes.iter().find(|(_, (_, is_registered))| *is_registered).map(|(&position, _)| position);
-            let spends_oldest = steps.iter().any(|step| Some(step.inputs.0) == oldest || step.inputs.1 == oldest);
-            assert!(spends_oldest || !steps.iter().any(|step| matches!(step.action, Action::Pay(_))));
+            assert!(steps.len() == 1 || steps.iter().all(|step| step.action != Action::Pay));
             for Step { inputs, action } in steps {
                 let (first_amount, is_registered) = notes.remove(&inputs.0).unwrap();
                 assert!(is_registered);
                 let total = first_amount + inputs.1.map_or(0, |position| notes.remove(&position).unwrap().0);
                 let outputs = match action {
-                    Action::Pay(index) => {
-                        assert_ne!(amounts[index], 0, "amount {index} is paid twice");
-                        vec![total.checked_sub(std::mem::take(&mut amounts[index])).unwrap()]
+                    Action::Pay => {
+                        assert!(notes.values().all(|(_, is_registered)| !is_registered), "a flagged note is unspent");
+                        vec![total.checked_sub(amounts.remove(0)).unwrap()]
                     }
-                    Action::Split(Amount(amount)) => vec![total.checked_sub(amount).unwrap(), amount],
+                    Action::Split => vec![total, 0],
                     Action::Merge => vec![total],
                 };
                 notes.extend(positions.by_ref().zip(outputs.into_iter().map(|amount| (amount, true))));
             }
-            amounts.retain(|&amount| amount != 0);
         }
         Some((round_count, payment_count))
     }
@@ -192,13 +135,12 @@ mod tests {
     }
 
     #[test]
-    fn merges_and_distributes_in_few_rounds() {
+    fn merges_in_few_rounds_and_pays_in_sequence() {
         let counts = simulate_rounds([vec![(0, true)], vec![(1, false); 1000]].concat(), vec![1000]).unwrap();
         assert!(counts.0 <= 42 && counts.1 <= 1031, "{counts:?}");
         let salaries: Vec<u64> = (0..1000).map(|index| 2000 + index * 7919 % 5000).collect();
         for balance in [salaries.iter().sum(), 1 << 40] {
-            let counts = simulate_rounds(vec![(balance, true)], salaries.clone()).unwrap();
-            assert!(counts.0 <= 48 && counts.1 <= 1070, "{counts:?}");
+            assert_eq!(simulate_rounds(vec![(balance, true)], salaries.clone()), Some((1000, 1000)));
         }
     }
 

@@ -29,6 +29,10 @@ pub struct PaymentRequest {
     pub memo: Memo,
 }
 
+/// What a payment tells its payee of the request that it pays. Two copies of a wallet can issue the same tag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RequestFingerprint([u8; 8]);
+
 pub(crate) fn get_ledger_prefix(ledger_id: &LedgerId) -> [u8; 4] {
     ledger_id.0.0.as_chunks().0[0]
 }
@@ -47,6 +51,12 @@ struct Parameters {
 }
 
 impl PaymentRequest {
+    /// Returns the fingerprint, which omits the amount and the memo, because they are the payer's choice.
+    pub fn compute_fingerprint(&self) -> RequestFingerprint {
+        let hash = hash_value("septet/request-fingerprint/v1", &(self.tag, self.expiry_seconds));
+        RequestFingerprint(hash.0.as_chunks().0[0])
+    }
+
     fn compute_checksum(&self) -> [u8; 4] {
         hash_value("septet/payment-request/v1", self).0.as_chunks().0[0]
     }

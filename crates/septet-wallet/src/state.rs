@@ -4,7 +4,7 @@ use crate::freeze::FreezeView;
 use crate::keys::Salt;
 use crate::payment_delay::PaymentDelay;
 use crate::reads::Cohort;
-use crate::{Instruction, Memo, PaymentId, Transfer};
+use crate::{Instruction, Memo, PaymentId, RequestFingerprint, Transfer};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Amount, BankId, LedgerId, Note, PartialNoteTree, TILE_WIDTH};
 use septet_ledger::view::{NullifierPrefix, PublicParameters};
@@ -124,8 +124,6 @@ pub(crate) struct State {
     pub cohort: Cohort,
     /// The parameters of the newest checkpoint seen.
     pub parameters: Option<PublicParameters>,
-    /// The ledger time until which a payment that another copy of the wallet had started can commit.
-    pub foreign_payment_deadline_ms: u64,
     pub payment_delay: PaymentDelay,
     /// The payments of watched requests that the wallet has read, by request index. Any other with the prefix is a copy.
     pub request_payments: BTreeSet<(u32, NullifierPrefix)>,
@@ -154,6 +152,16 @@ pub(crate) struct State {
     pub unrecorded_positions: BTreeSet<u64>,
     /// The note count at which the restore from the seed ended: 0 for a new seed, and `u64::MAX` until it ends.
     pub restored_note_count: u64,
+    /// The sequence of the last history entry when the file was converted from format version 2.
+    pub last_converted_sequence: Option<Sequence>,
+    /// The fingerprint of each request that this copy of the wallet has issued, by index.
+    pub issued_fingerprints: BTreeMap<u32, RequestFingerprint>,
+    /// The fingerprint in each received payment that has one.
+    pub received_fingerprints: BTreeMap<Sequence, RequestFingerprint>,
+    /// The ids that give a paid request another caller key, and whether a change record has each.
+    pub id_aliases: BTreeMap<PaymentId, bool>,
+    /// The keys of the history entries that the next sync reports as new.
+    pub unreported_entries: BTreeSet<(Sequence, bool)>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

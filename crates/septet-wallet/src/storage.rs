@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use zeroize::Zeroizing;
 
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 const WALLET_FILE_NAME: &str = "wallet.bin";
 const ENCRYPTION_DOMAIN: &str = "septet/wallet-file/v1";
 /// The length of the version, the salt and the nonce, which is random in every save.
@@ -51,13 +51,12 @@ fn read_header(path: &Path) -> Result<Option<Vec<u8>>> {
 fn decrypt_file<T: BorshDeserialize>(path: &Path, passphrase: &str) -> Result<(PassphraseKey, T)> {
     let describe_damage = || format!("{} is damaged; restore the wallet from its seed phrase", path.display());
     let bytes = files::read_file(path)?;
-    let is_outdated = bytes.first() == Some(&migration::PREVIOUS_FORMAT_VERSION);
-    let version = if is_outdated { migration::PREVIOUS_FORMAT_VERSION } else { FORMAT_VERSION };
+    let outdated_version = bytes.first().copied().filter(|version| migration::OUTDATED_VERSIONS.contains(version));
+    let version = outdated_version.unwrap_or(FORMAT_VERSION);
     let sealed: SealedBytes = encoding::decode_versioned(version, &bytes).with_context(describe_damage)?;
     let opened = sealed.open(ENCRYPTION_DOMAIN, passphrase);
     let (key, plaintext) = opened.ok_or_else(|| WalletError::WrongPassphrase(path.to_owned()))?;
-    let plaintext =
-        if is_outdated { migration::upgrade_content(&plaintext).with_context(describe_damage)? } else { plaintext };
+    let plaintext = migration::upgrade_content(version, plaintext).with_context(describe_damage)?;
     Ok((key, decode(&plaintext).with_context(describe_damage)?))
 }
 

@@ -37,11 +37,16 @@ impl Output {
 
     /// Prints `value` as one line of JSON under `--json`, and otherwise `text`.
     pub fn print(self, value: &impl Serialize, text: impl Display) -> Result<()> {
-        let line = if self.is_json { serde_json::to_string(value)? } else { remove_control_characters(text) };
-        match writeln!(io::stdout(), "{}", line.trim_end_matches('\n')) {
+        match self.print_checked(value, text) {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
             result => Ok(result?),
         }
+    }
+
+    /// Like [`Self::print`], but also fails if standard output has no reader.
+    pub fn print_checked(self, value: &impl Serialize, text: impl Display) -> io::Result<()> {
+        let line = if self.is_json { serde_json::to_string(value)? } else { remove_control_characters(text) };
+        writeln!(io::stdout(), "{}", line.trim_end_matches('\n'))
     }
 
     /// Prints `text` on standard error, except under `--json`.

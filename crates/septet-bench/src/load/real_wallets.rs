@@ -168,7 +168,7 @@ impl RealWallets {
 
 fn allow_frozen<T>(result: Result<T, WalletError>) -> Result<Option<T>> {
     match result {
-        Err(WalletError::Frozen) => Ok(None),
+        Err(WalletError::Frozen | WalletError::FrozenWhilePending) => Ok(None),
         result => Ok(Some(result?)),
     }
 }

@@ -39,14 +39,15 @@ pub async fn put_request(
         let input = (shop.clone(), id.clone(), terms.clone(), memo.clone());
         shop.database.run_operation(move |connection| {
             let (shop, id, terms, memo) = input;
-            requests::insert_request(connection, &id, &terms, shop.get_synced_time_ms(), || {
+            let request = requests::insert_request(connection, &id, &terms, shop.get_synced_time_ms(), || {
                 let time_ms = shop.estimate_ledger_time_ms()?;
                 let mut pool = shop.pool.lock();
                 if pool.count_missing_requests(time_ms / 1000) > 0 {
                     shop.spender_signal.notify_one();
                 }
                 pool.issue_request(&terms, memo, time_ms)
-            })
+            })?;
+            request.map(|request| shop.committed_refunds.lock().complete_sum(connection, request, None)).transpose()
         })
     };
     let request = shop.wait_for_value(Topic::Pool, POOL_TIMEOUT, insert_request, Option::is_some).await?;
@@ -63,9 +64,12 @@ pub async fn put_request(
 )]
 pub async fn get_request(State(shop): ShopState, Id { id }: Id, Query(wait): Query<Wait>) -> Result<Json<Request>> {
     let load_request = || {
-        let id = id.clone();
+        let (state, id) = (shop.clone(), id.clone());
         let time_ms = shop.get_synced_time_ms();
-        shop.database.run_operation(move |connection| requests::load_request(connection, &id, time_ms))
+        shop.database.run_operation(move |connection| {
+            let request = requests::load_request(connection, &id, time_ms)?;
+            state.committed_refunds.lock().complete_sum(connection, request, None)
+        })
     };
     let is_final = |request: &Request| matches!(request.status, RequestStatus::Paid | RequestStatus::Expired);
     shop.wait_for_value(Topic::Request(id.clone()), to_timeout(wait.wait_seconds)?, load_request, is_final)
@@ -93,8 +97,15 @@ pub struct PaymentQuery {
 pub async fn list_payments(State(shop): ShopState, Query(query): Query<PaymentQuery>) -> Result<Json<PaymentPage>> {
     let load_page = || {
         let after = query.after.clone().filter(|reference| !reference.is_empty());
-        shop.database
-            .run_operation(move |connection| payments::list_payments(connection, after.as_deref(), MAX_PAGE_SIZE))
+        let is_starting = shop.get_synced_time_ms() == 0;
+        shop.database.run_operation(move |connection| {
+            match payments::list_payments(connection, after.as_deref(), MAX_PAGE_SIZE) {
+                Err(error) if error.code == ErrorCode::NotFound && is_starting => {
+                    Err(ErrorCode::Unavailable.with_message("the shop has yet to look for the payment in `after`"))
+                }
+                result => result,
+            }
+        })
     };
     let timeout = to_timeout(query.wait_seconds)?;
     let payments = shop.wait_for_value(Topic::Payments, timeout, load_page, |payments| !payments.is_empty()).await?;

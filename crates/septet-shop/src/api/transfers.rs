@@ -1,5 +1,7 @@
 //! Refunds and withdrawals.
 
+use std::sync::Arc;
+
 use axum::{Json, extract::State};
 use septet_crypto::Amount;
 use septet_wallet::{Instruction, PaymentRequest};
@@ -11,7 +13,7 @@ use super::{
 use crate::{
     error::{ApiError, ErrorCode, Result},
     model::{NewRefund, NewWithdrawal, Transfer, TransferStatus},
-    records::transfers::{TransferKind, find_transfer, insert_transfer},
+    records::transfers::{TransferKind, find_repeated_transfer, find_transfer, insert_transfer},
     state::{Shop, Topic},
 };
 
@@ -30,9 +32,17 @@ async fn wait_for_transfer(shop: &Shop, kind: TransferKind, id: &str, wait: Wait
         .map(Json)
 }
 
-async fn start_transfer(shop: &Shop, transfer: Transfer) -> Result<Json<Transfer>> {
+async fn start_transfer(shop: &Arc<Shop>, transfer: Transfer) -> Result<Json<Transfer>> {
     check_amount(transfer.minor_units)?;
-    let transfer = shop.database.run_operation(|connection| insert_transfer(connection, transfer)).await?;
+    let state = shop.clone();
+    let operation = shop.database.run_operation(move |connection| {
+        if transfer.get_kind() == TransferKind::Withdrawal && state.beneficiary.is_none() {
+            let error = ErrorCode::WithdrawalsDisabled.with_message("start `septet wallet serve` with --beneficiary");
+            return find_repeated_transfer(connection, &transfer)?.ok_or(error);
+        }
+        insert_transfer(connection, transfer, &state.committed_refunds.lock())
+    });
+    let transfer = operation.await?;
     shop.spender_signal.notify_one();
     Ok(Json(transfer))
 }
@@ -67,8 +77,7 @@ pub async fn put_withdrawal(
     Id { id }: Id,
     Body(terms): Body<NewWithdrawal>,
 ) -> Result<Json<Transfer>> {
-    let create_error = || ErrorCode::WithdrawalsDisabled.with_message("start `septet wallet serve` with --beneficiary");
-    let beneficiary = shop.beneficiary.as_ref().ok_or_else(create_error)?;
+    let beneficiary = shop.beneficiary.clone().unwrap_or_default();
     start_transfer(&shop, Transfer::new(id, terms.minor_units, beneficiary.to_string(), None)).await
 }
 

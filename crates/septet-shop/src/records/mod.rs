@@ -1,6 +1,7 @@
 //! The rules and queries of the shop's tables.
 
 pub mod payments;
+pub mod refunds;
 pub mod requests;
 #[cfg(test)]
 mod tests;

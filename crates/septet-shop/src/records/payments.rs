@@ -1,48 +1,44 @@
 //! The payments that the shop has received.
 
 use rusqlite::{Connection, OptionalExtension as _};
-use septet_wallet::{Event, HistoryEntry};
+use septet_wallet::{Event, FingerprintedEntry, HistoryEntry, PaymentRequest};
 
 use crate::{
     error::{ErrorCode, Result},
     model::Payment,
 };
 
-/// The request of a new payment.
-pub struct PaidRequest {
-    pub id: String,
-    pub index: u32,
-    pub is_complete: bool,
-}
-
-/// Stores the incoming payments among `entries` that are new, and returns the request of each, if it has one.
-pub fn insert_payments(connection: &Connection, entries: &[HistoryEntry]) -> Result<Vec<Option<PaidRequest>>> {
+/// Stores the incoming payments among `entries` that are new, and returns the request id of each, if it has one.
+pub fn insert_payments(connection: &Connection, entries: &[FingerprintedEntry]) -> Result<Vec<Option<String>>> {
     let mut requests = Vec::new();
-    for HistoryEntry { reference, time_ms, event } in entries {
+    for (HistoryEntry { reference, time_ms, event }, fingerprint) in entries {
         let Event::Received { amount, memo, tag } = event else { continue };
         let reference = reference.to_string();
         if connection.prepare_cached("SELECT 1 FROM payments WHERE reference = ?")?.exists([&reference])? {
             continue;
         }
-        let sql = "SELECT id, request_index, minor_units, received_minor_units FROM requests WHERE tag = ?";
-        let row: Option<(String, u32, u64, u64)> =
+        let sql = "SELECT id, uri, minor_units, received_minor_units FROM requests WHERE tag = ?";
+        let row: Option<(String, String, u64, u64)> =
             connection.prepare_cached(sql)?.query_one([tag.0], |row| row.try_into()).optional()?;
+        // Another copy of the wallet may have issued a request with the same tag.
+        let row = row.filter(|(_, uri, ..)| {
+            fingerprint.is_none() || uri.parse().ok().as_ref().map(PaymentRequest::compute_fingerprint) == *fingerprint
+        });
         let mut completes_request = false;
-        let mut request = None;
-        if let Some((id, index, requested_amount, previous_total)) = row {
+        let mut request_id = None;
+        if let Some((id, _, requested_amount, previous_total)) = row {
             let total = previous_total.saturating_add(amount.0).min(i64::MAX as u64);
             connection
                 .prepare_cached("UPDATE requests SET received_minor_units = ? WHERE id = ?")?
                 .execute((total, &id))?;
             completes_request = previous_total < requested_amount && requested_amount <= total;
-            request = Some(PaidRequest { id, index, is_complete: requested_amount <= total });
+            request_id = Some(id);
         }
         let sql = "INSERT INTO payments (reference, time_ms, minor_units, memo, request_id, completes_request)
             VALUES (?, ?, ?, ?, ?, ?)";
-        let request_id = request.as_ref().map(|request| &request.id);
-        let values = (reference, time_ms, amount.0.cast_signed(), memo.as_str(), request_id, completes_request);
+        let values = (reference, time_ms, amount.0.cast_signed(), memo.as_str(), &request_id, completes_request);
         connection.prepare_cached(sql)?.execute(values)?;
-        requests.push(request);
+        requests.push(request_id);
     }
     Ok(requests)
 }
@@ -53,7 +49,9 @@ pub fn list_payments(connection: &Connection, after: Option<&str>, limit: u32) -
     if let Some(reference) = after {
         let mut statement = connection.prepare_cached("SELECT number FROM payments WHERE reference = ?")?;
         number = statement.query_one([reference], |row| row.get::<_, i64>(0)).optional()?.ok_or_else(|| {
-            ErrorCode::NotFound.with_message(format_args!("the shop has no payment with the reference {reference:?}"))
+            ErrorCode::NotFound.with_message(format_args!(
+                "the shop has no payment with the reference {reference:?}; read the payments from the first"
+            ))
         })?;
     }
     let mut statement = connection.prepare_cached("SELECT * FROM payments WHERE number > ? ORDER BY number LIMIT ?")?;

@@ -69,13 +69,6 @@ pub fn insert_request(
     find_request(connection, id, time_ms)
 }
 
-/// Returns the index and the expiry of each request that is not fully paid and expires after `time_seconds`.
-pub fn list_unpaid_requests(connection: &Connection, time_seconds: u64) -> Result<Vec<(u32, u64)>> {
-    let sql = "SELECT request_index, expiry_seconds FROM requests
-        WHERE received_minor_units < minor_units AND expiry_seconds > ?";
-    Ok(connection.prepare(sql)?.query_map([time_seconds], |row| row.try_into())?.collect::<Result<_, _>>()?)
-}
-
 /// Returns the index above those of all issued requests.
 pub fn count_used_indexes(connection: &Connection) -> Result<u32> {
     Ok(connection.query_one("SELECT coalesce(max(request_index) + 1, 0) FROM requests", [], |row| row.get(0))?)

@@ -1,9 +1,9 @@
 use rusqlite::Connection;
 use septet_crypto::{AccountId, Address, Amount};
 use septet_ledger::NoteTag;
-use septet_wallet::{Event, HistoryEntry, Memo, PaymentRequest, ReservedRequest};
+use septet_wallet::{Event, FingerprintedEntry, HistoryEntry, Memo, PaymentRequest, ReservedRequest};
 
-use super::{payments::*, requests::*, transfers::*};
+use super::{payments::*, refunds::*, requests::*, transfers::*};
 use crate::{
     database::Database,
     error::{ErrorCode, Result},
@@ -24,9 +24,9 @@ fn insert_sale(connection: &Connection, minor_units: u64) -> Result<Option<Reque
     insert_request(connection, "sale", &terms, 0, || Some(ReservedRequest { index: 7, start_position: 0, request }))
 }
 
-fn create_payment(sequence: u64, tag_byte: u8, amount: u64) -> HistoryEntry {
+fn create_payment(sequence: u64, tag_byte: u8, amount: u64) -> FingerprintedEntry {
     let event = Event::Received { amount: Amount(amount), memo: Memo::default(), tag: NoteTag([tag_byte; 16]) };
-    HistoryEntry { reference: format!("P{sequence}-00000000").parse().unwrap(), time_ms: 1, event }
+    (HistoryEntry { reference: format!("P{sequence}-00000000").parse().unwrap(), time_ms: 1, event }, None)
 }
 
 /// Returns a database whose request `sale` asks for 100 minor units.
@@ -45,7 +45,6 @@ fn completes_a_request_once() {
     assert_eq!(insert_sale(connection, 101).unwrap_err().code, ErrorCode::IdConflict);
     insert_payments(connection, &[create_payment(5, 1, 99), create_payment(5, 1, 99)]).unwrap();
     assert_eq!(get_status(0), RequestStatus::Underpaid);
-    assert_eq!(list_unpaid_requests(connection, 0).unwrap(), [(7, 10)]);
 
     insert_payments(connection, &[create_payment(3, 1, 1), create_payment(6, 1, u64::MAX), create_payment(7, 2, 5)])
         .unwrap();
@@ -62,7 +61,7 @@ fn limits_refunds_to_the_payments_of_their_sale() {
     let connection = &create_connection();
     let insert_refund = |id: &str, minor_units, payee: &str| {
         let refund = Transfer::new(id.into(), minor_units, payee.into(), Some("sale".into()));
-        insert_transfer(connection, refund).map_err(|error| error.code)
+        insert_transfer(connection, refund, &CommittedRefunds::default()).map_err(|error| error.code)
     };
     assert_eq!(insert_refund("a", 60, "first").unwrap_err(), ErrorCode::ExcessRefund);
     insert_payments(connection, &[create_payment(1, 1, 100)]).unwrap();

@@ -1,8 +1,9 @@
 //! Refunds and withdrawals. Each is stored before the wallet attempts it.
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
+use septet_wallet::PaymentId;
 
-use super::requests::load_request;
+use super::refunds::CommittedRefunds;
 use crate::{
     error::{ErrorCode, Result},
     model::{Failure, Transfer, TransferStatus},
@@ -19,6 +20,11 @@ pub enum TransferKind {
 }
 
 impl TransferKind {
+    /// Returns the wallet's id for the transfer `id`.
+    pub fn derive_payment_id(self, id: &str) -> PaymentId {
+        PaymentId::derive(&("shop", self.get_name(), id))
+    }
+
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Refund => "refund",
@@ -69,14 +75,8 @@ pub fn find_transfer(connection: &Connection, kind: TransferKind, id: &str) -> R
     Ok(statement.query_one((kind.get_name(), id), read_transfer).optional()?)
 }
 
-fn check_refund(connection: &Connection, refund: &Transfer, request_id: &str) -> Result<()> {
-    let request = load_request(connection, request_id, 0)?;
-    let remainder = request.received_minor_units - request.refunded_minor_units;
-    if refund.minor_units > remainder {
-        let message = format!("request {request_id:?} has {remainder} minor units that are paid and not refunded");
-        return Err(ErrorCode::ExcessRefund.with_message(message));
-    }
-    // The wallet pays a request once, so the second refund would be reported as paid without a payment.
+fn check_payee(connection: &Connection, refund: &Transfer) -> Result<()> {
+    // The wallet pays a request once.
     let mut statement = connection.prepare_cached("SELECT id FROM transfers WHERE payee = ? AND error_code IS NULL")?;
     match statement.query_row([&refund.payee], |row| row.get::<_, String>(0)).optional()? {
         Some(id) => Err(ErrorCode::IdConflict.with_message(format_args!("refund {id:?} has the same payee request"))),
@@ -84,20 +84,31 @@ fn check_refund(connection: &Connection, refund: &Transfer, request_id: &str) ->
     }
 }
 
+/// Returns the transfer with the id of `transfer` unless it has failed. It must have the same terms.
+pub fn find_repeated_transfer(connection: &Connection, transfer: &Transfer) -> Result<Option<Transfer>> {
+    let (id, kind) = (&transfer.id, transfer.get_kind());
+    let earlier = find_transfer(connection, kind, id)?.filter(|earlier| earlier.status != TransferStatus::Failed);
+    // The server, not the caller, chooses the payee of a withdrawal.
+    let has_same_terms = |earlier: &Transfer| {
+        (earlier.minor_units, &earlier.request_id) == (transfer.minor_units, &transfer.request_id)
+            && (kind == TransferKind::Withdrawal || earlier.payee == transfer.payee)
+    };
+    if !earlier.as_ref().is_none_or(has_same_terms) {
+        return Err(ErrorCode::IdConflict.with_message(format_args!("{} {id:?} has other terms", kind.get_name())));
+    }
+    Ok(earlier)
+}
+
 /// Stores the pending `transfer`, or returns the equal one with its id. It replaces one that has failed.
-pub fn insert_transfer(connection: &Connection, transfer: Transfer) -> Result<Transfer> {
+pub fn insert_transfer(connection: &Connection, transfer: Transfer, refunds: &CommittedRefunds) -> Result<Transfer> {
     let Transfer { id, minor_units, payee, request_id, .. } = &transfer;
     let kind = transfer.get_kind();
-    if let Some(earlier) =
-        find_transfer(connection, kind, id)?.filter(|earlier| earlier.status != TransferStatus::Failed)
-    {
-        if (&earlier.minor_units, &earlier.payee, &earlier.request_id) != (minor_units, payee, request_id) {
-            return Err(ErrorCode::IdConflict.with_message(format_args!("{} {id:?} has other terms", kind.get_name())));
-        }
+    if let Some(earlier) = find_repeated_transfer(connection, &transfer)? {
         return Ok(earlier);
     }
     if let Some(request_id) = request_id {
-        check_refund(connection, &transfer, request_id)?;
+        refunds.load_sale(connection, request_id, &transfer)?.check_remainder(&transfer)?;
+        check_payee(connection, &transfer)?;
     }
     let mut statement = connection.prepare_cached(&format!("SELECT count(*) FROM transfers WHERE {IS_PENDING}"))?;
     if statement.query_one([], |row| row.get::<_, usize>(0))? >= MAX_PENDING_TRANSFERS {
@@ -114,12 +125,19 @@ pub fn list_pending_transfers(connection: &Connection) -> Result<Vec<Transfer>> 
     Ok(connection.prepare_cached(&sql)?.query_map([], read_transfer)?.collect::<Result<_, _>>()?)
 }
 
-/// Stores the reference and the claim of `transfer`, or its error.
+pub fn list_failed_transfers(connection: &Connection) -> Result<Vec<Transfer>> {
+    let mut statement = connection.prepare("SELECT * FROM transfers WHERE error_code IS NOT NULL")?;
+    Ok(statement.query_map([], read_transfer)?.collect::<Result<_, _>>()?)
+}
+
+/// Stores what was paid for `transfer`, or its error. It changes no row that is paid.
 pub fn finish_transfer(connection: &Connection, transfer: &Transfer) -> Result<()> {
-    let Transfer { id, reference, claim, error, .. } = transfer;
+    let Transfer { id, minor_units, payee, reference, claim, error, .. } = transfer;
     let (code, message) = error.as_ref().map(|error| (&error.code, &error.message)).unzip();
     let sql =
-        "UPDATE transfers SET reference = ?, claim = ?, error_code = ?, error_message = ? WHERE kind = ? AND id = ?";
-    connection.prepare_cached(sql)?.execute((reference, claim, code, message, transfer.get_kind().get_name(), id))?;
+        "UPDATE transfers SET minor_units = ?, payee = ?, reference = ?, claim = ?, error_code = ?, error_message = ?
+        WHERE kind = ? AND id = ? AND reference IS NULL";
+    let values = (minor_units, payee, reference, claim, code, message, transfer.get_kind().get_name(), id);
+    connection.prepare_cached(sql)?.execute(values)?;
     Ok(())
 }

@@ -3,7 +3,7 @@
 mod transfers;
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     convert::Infallible,
     mem::take,
     sync::{Arc, atomic::Ordering},
@@ -11,8 +11,13 @@ use std::{
 };
 
 use septet_ledger::Sequence;
-use septet_wallet::{Event, HistoryEntry, ReservedRequest, SyncOptions, Wallet, WalletError};
-use tokio::time::{Instant, sleep_until, timeout};
+use septet_wallet::{
+    Event, FingerprintedEntry, HistoryEntry, RequestMonitor, ReservedRequest, SyncOptions, Wallet, WalletError,
+};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep_until, timeout},
+};
 
 use crate::{
     error::ApiError,
@@ -23,8 +28,6 @@ use crate::{
 
 /// Merging starts at this backlog, so that a merge does not follow each sale on a quiet ledger.
 const MERGE_THRESHOLD: usize = 16;
-/// A frozen account cannot record its reservations, so a restart must not discard the few that a restore finds anyway.
-const FROZEN_POOL_SIZE: usize = 8;
 const MIN_CYCLE_DURATION: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -39,13 +42,24 @@ impl From<ApiError> for WalletError {
 pub struct Spender {
     shop: Arc<Shop>,
     wallet: Wallet,
-    /// The history entries that the database has seen since the start.
-    recorded_entries: HashSet<(Sequence, bool)>,
-    /// Reserved requests whose payments a restore would not find yet.
+    /// Starts the monitor after the first sync.
+    monitor_sender: Option<oneshot::Sender<RequestMonitor>>,
+    /// The history entries that [`Self::index_history`] has seen.
+    indexed_entries: HashSet<(Sequence, bool)>,
+    /// Received payments, which are stored once a sync has found all that precede them.
+    unstored_entries: Vec<FingerprintedEntry>,
+    /// The wallet's committed payments by caller key.
+    sent_entries: HashMap<[u8; 8], HistoryEntry>,
+    /// Reserved requests that the ledger does not record yet.
     unreleased_requests: Vec<ReservedRequest>,
-    /// The index above those in the database at the start. An old copy of the wallet file can reserve lower ones.
+    /// The index above those in the database and the pool. An old copy of the wallet file can reserve lower ones.
     first_unused_index: u32,
-    is_caught_up: bool,
+    /// The wallet's restore count for which `unreleased_requests` and the next two fields hold.
+    restore_count: u64,
+    /// Whether the failed transfers have been compared with the payments of other copies of the wallet.
+    is_reconciled: bool,
+    /// Whether all those payments are known, and no other can commit.
+    is_fenced: bool,
     is_merging: bool,
 }
 
@@ -54,19 +68,30 @@ fn get_entry_key(entry: &HistoryEntry) -> (Sequence, bool) {
 }
 
 impl Spender {
-    /// Stores the payments that the wallet found before a crash, so that the API never reports their requests as expired.
-    pub async fn create(shop: Arc<Shop>, wallet: Wallet) -> Result<Self> {
+    pub async fn create(
+        shop: Arc<Shop>,
+        mut wallet: Wallet,
+        monitor_sender: oneshot::Sender<RequestMonitor>,
+    ) -> Result<Self> {
+        // Version 0.1.0 had no shop, so it has paid none of its ids.
+        wallet.confirm_new_payments();
         shop.stored_payment_count.store(shop.database.run_operation(count_payments).await?, Ordering::Relaxed);
         let mut spender = Self {
             first_unused_index: shop.database.run_operation(count_used_indexes).await?,
+            restore_count: wallet.get_restore_count(),
             shop,
             wallet,
-            recorded_entries: HashSet::new(),
+            monitor_sender: Some(monitor_sender),
+            indexed_entries: HashSet::new(),
+            unstored_entries: Vec::new(),
+            sent_entries: HashMap::new(),
             unreleased_requests: Vec::new(),
-            is_caught_up: false,
+            is_reconciled: false,
+            is_fenced: false,
             is_merging: false,
         };
-        spender.record_history().await.map(|()| spender)
+        spender.index_history();
+        Ok(spender)
     }
 
     /// Runs until a file cannot be written, or the account turns out to be unregistered.
@@ -74,7 +99,7 @@ impl Spender {
         loop {
             let next_cycle_time = Instant::now() + MIN_CYCLE_DURATION;
             let result = self.run_cycle().await;
-            self.record_history().await?;
+            self.record_committed_transfers().await?;
             self.release_requests();
             self.shop.update_status(&self.wallet, result.as_ref().err().map(Into::into));
             match result {
@@ -94,22 +119,29 @@ impl Spender {
 
     /// Returns whether work remains.
     async fn run_cycle(&mut self) -> Result<bool> {
-        if !self.is_caught_up {
-            // An old copy of the wallet file learns here which requests were reserved since.
-            // A frozen account cannot complete its interrupted payments, but can still receive.
-            match self.wallet.pay_batch(&[]).await {
-                Ok(_) | Err(WalletError::Frozen) => {}
-                Err(error) => return Err(error),
-            }
-            self.is_caught_up = true;
-        }
         self.wallet.sync(SyncOptions::default()).await?;
         self.shop.update_status(&self.wallet, self.shop.get_status().error);
         if !self.wallet.is_registered() {
             return Err(WalletError::NotRegistered(self.wallet.get_home_bank()));
         }
-        self.record_history().await?;
+        self.record_committed_transfers().await?;
+        self.shop.record_payments(take(&mut self.unstored_entries)).await?;
+        if let Some(sender) = self.monitor_sender.take() {
+            sender.send(self.wallet.create_monitor()?).ok();
+        }
+        if !self.wallet.is_frozen() {
+            // A payment that was interrupted holds its notes.
+            self.wallet.pay_batch(&[]).await?;
+        }
         self.reserve_requests()?;
+        if self.wallet.is_frozen() {
+            return Err(WalletError::Frozen);
+        }
+        if !self.is_fenced {
+            self.wallet.fence_other_copies().await?;
+            self.is_fenced = true;
+            self.release_requests();
+        }
         let transfer_result = self.pay_transfers().await;
         self.release_requests();
 
@@ -123,43 +155,82 @@ impl Spender {
         Ok(transfer_result? || self.is_merging)
     }
 
-    /// Stores the payments that the wallet has found in any operation, or before the last crash.
-    async fn record_history(&mut self) -> Result<()> {
-        let missing_count = self.wallet.list_history().len() - self.recorded_entries.len();
+    /// Takes in what the wallet has found in any operation, or before the last crash.
+    fn index_history(&mut self) {
+        if self.restore_count != self.wallet.get_restore_count() {
+            // Another copy may have recorded and issued the same indexes.
+            self.unreleased_requests.clear();
+            (self.restore_count, self.is_reconciled, self.is_fenced) = (self.wallet.get_restore_count(), false, false);
+        }
+        let missing_count = self.wallet.list_history().len() - self.indexed_entries.len();
         let entries =
-            self.wallet.list_history().rev().filter(|entry| self.recorded_entries.insert(get_entry_key(entry)));
-        let mut entries: Vec<_> = entries.take(missing_count).cloned().collect();
-        entries.reverse();
-        self.shop.record_payments(&entries).await?;
-        Ok(())
+            self.wallet.list_history().rev().filter(|entry| self.indexed_entries.insert(get_entry_key(entry)));
+        for entry in entries.take(missing_count) {
+            let Event::Sent(transfer) = &entry.event else {
+                self.unstored_entries.push(self.wallet.attach_fingerprint(entry));
+                continue;
+            };
+            self.sent_entries.insert(transfer.id.get_caller_key(), entry.clone());
+            let group = self.wallet.get_payment_group(&transfer.id).expect("the payment has committed");
+            self.shop.committed_refunds.lock().add_payment(group, transfer.id, transfer.amount.0);
+        }
     }
 
     fn reserve_requests(&mut self) -> Result<()> {
-        let mut pool = self.shop.pool.lock();
-        let expiries = take(&mut pool.wallet_expiries);
-        let mut missing_count =
-            pool.count_missing_requests(self.wallet.get_synced_time_ms().unwrap_or_default() / 1000);
+        self.index_history();
+        self.apply_expiries();
+        let time_seconds = self.wallet.get_synced_time_ms().unwrap_or_default() / 1000;
+        let missing_count = self.shop.pool.lock().count_missing_requests(time_seconds);
+        let restorable_count = self.wallet.count_restorable_requests();
         if self.wallet.is_frozen() {
-            missing_count = FROZEN_POOL_SIZE.saturating_sub(pool.count_requests());
-        }
-        drop(pool);
-        for (index, expiry_seconds) in expiries {
-            self.wallet.set_request_expiry(index, expiry_seconds);
-        }
-        if missing_count > 0 && self.unreleased_requests.is_empty() {
+            if self.first_unused_index < restorable_count {
+                let requests =
+                    self.wallet.reserve_unrecorded_requests(self.first_unused_index, RESERVATION_LIFETIME)?;
+                self.shop.pool.lock().unwatched_requests.extend_from_slice(&requests);
+                self.add_to_pool(requests);
+            }
+        } else if missing_count > 0 && self.unreleased_requests.is_empty() {
+            if !self.is_fenced {
+                // Another copy may have issued these without a record.
+                self.first_unused_index = self.first_unused_index.max(restorable_count);
+            }
             self.unreleased_requests = self.wallet.reserve_requests(missing_count, RESERVATION_LIFETIME)?;
-            self.unreleased_requests.retain(|reserved| reserved.index >= self.first_unused_index);
-            self.release_requests();
+            self.shop.pool.lock().unwatched_requests.extend_from_slice(&self.unreleased_requests);
         }
         Ok(())
     }
 
+    fn apply_expiries(&mut self) {
+        let expiries = take(&mut self.shop.pool.lock().wallet_expiries);
+        for (index, expiry_seconds) in expiries {
+            self.wallet.set_request_expiry(index, expiry_seconds);
+        }
+    }
+
     fn release_requests(&mut self) {
-        let end_index = self.wallet.count_restorable_requests();
-        let requests: Vec<_> = self.unreleased_requests.extract_if(.., |reserved| reserved.index < end_index).collect();
-        if !requests.is_empty() {
+        self.index_history();
+        let end_index = self.wallet.count_recorded_requests();
+        let requests = self.unreleased_requests.extract_if(.., |reserved| reserved.index < end_index).collect();
+        self.add_to_pool(requests);
+    }
+
+    fn add_to_pool(&mut self, mut requests: Vec<ReservedRequest>) {
+        requests.retain(|reserved| reserved.index >= self.first_unused_index);
+        if let Some(last) = requests.last() {
+            self.first_unused_index = last.index + 1;
             self.shop.pool.lock().add_requests(requests);
             self.shop.announce_changes([Topic::Pool]);
+        }
+    }
+}
+
+impl Drop for Spender {
+    /// Keeps the wallet from watching the unissued requests for two months. A failure costs only those lookups.
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            let indexes = self.shop.pool.lock().take_indexes();
+            self.apply_expiries();
+            self.wallet.cancel_requests(indexes).ok();
         }
     }
 }

@@ -1,18 +1,23 @@
 //! Pays the pending refunds and withdrawals. The wallet pays each id once, so any of them may be attempted again.
 
 use septet_crypto::Amount;
-use septet_wallet::{Instruction, PaymentId, WalletError};
+use septet_wallet::{Destination, Event, HistoryEntry, Instruction, PaymentRequest, WalletError};
 
 use super::{Result, Spender};
 use crate::{
-    model::{Failure, Transfer},
-    records::transfers::{TransferKind, finish_transfer, list_pending_transfers},
+    model::{Failure, Transfer, TransferStatus},
+    records::transfers::{finish_transfer, list_failed_transfers, list_pending_transfers},
     state::Topic,
 };
 
-const MAX_TRANSFERS_PER_CYCLE: usize = 32;
+const MAX_TRANSFERS_PER_CYCLE: usize = 8;
 /// A transfer that needs more merges waits for the background rounds, so that it does not hold up the other work.
 const MAX_REQUIRED_MERGES: usize = 8;
+const ID_CONFLICT_CODE: &str = "id_conflict";
+
+fn create_failure(code: &str, message: impl ToString) -> Failure {
+    Failure { code: code.to_owned(), message: message.to_string() }
+}
 
 /// Returns the error of `result` as a value if the payment was not started, and repeating it would not help.
 fn extract_refusal<T>(result: Result<T>) -> Result<Option<Failure>> {
@@ -29,65 +34,119 @@ fn extract_refusal<T>(result: Result<T>) -> Result<Option<Failure>> {
 }
 
 impl Spender {
-    fn create_instruction(&self, transfer: &Transfer) -> Result<Instruction> {
-        let Transfer { id, minor_units, payee, .. } = transfer;
-        let kind = transfer.get_kind();
-        let id = PaymentId::derive(&("shop", kind.get_name(), id));
+    /// Returns the instruction of `transfer`, or the reason for which it must not be paid.
+    async fn create_instruction(&self, transfer: &Transfer) -> Result<std::result::Result<Instruction, Failure>> {
+        let (id, amount) = (transfer.get_kind().derive_payment_id(&transfer.id), Amount(transfer.minor_units));
+        let Some(request_id) = transfer.request_id.clone() else {
+            return Ok(
+                match self.shop.beneficiary.clone().filter(|beneficiary| beneficiary.as_str() == transfer.payee) {
+                    Some(beneficiary) => {
+                        Ok(Instruction::for_withdrawal(self.wallet.get_home_bank(), amount, beneficiary, id))
+                    }
+                    None => Err(create_failure("beneficiary_changed", "the server no longer has this --beneficiary")),
+                },
+            );
+        };
+        let (shop, refund) = (self.shop.clone(), transfer.clone());
+        let load_sale = move |connection: &_| shop.committed_refunds.lock().load_sale(connection, &request_id, &refund);
+        let mut sale = self.shop.database.run_operation(load_sale).await?;
+        // The API may have accepted the refund before the wallet had found those of another copy.
+        sale.refunded_minor_units -= transfer.minor_units;
+        if let Err(error) = sale.check_remainder(transfer) {
+            return Ok(Err(create_failure("excess_refund", error.message)));
+        }
         let to_error = |error| WalletError::InvalidInput(format!("invalid payee: {error}"));
-        Ok(match kind {
-            TransferKind::Refund => {
-                Instruction::for_request(&payee.parse().map_err(to_error)?, Some(Amount(*minor_units)))?.with_id(id)
+        let instruction = Instruction::for_request(&transfer.payee.parse().map_err(to_error)?, Some(amount))?;
+        Ok(match self.wallet.find_payment(&instruction.transfer().id) {
+            Some(entry) => {
+                Err(create_failure(ID_CONFLICT_CODE, format!("{} has paid the payee request", entry.reference)))
             }
-            TransferKind::Withdrawal => Instruction::for_withdrawal(
-                self.wallet.get_home_bank(),
-                Amount(*minor_units),
-                payee.parse().map_err(to_error)?,
-                id,
-            ),
+            None => Ok(instruction.with_id(id).with_group(sale.derive_refund_group())),
         })
     }
 
     /// Pays the transfers that need few merges, and returns whether others remain.
     pub(super) async fn pay_transfers(&mut self) -> Result<bool> {
-        // A payment that was interrupted holds its notes, and its transfer must not fail for lack of them.
-        self.wallet.submit_pending_payments().await?;
+        self.record_committed_transfers().await?;
         let pending_transfers = self.shop.database.run_operation(list_pending_transfers).await?;
-        let pending_count = pending_transfers.len();
-        let mut batch = Vec::new();
-        let mut total = 0;
-        for transfer in pending_transfers.into_iter().take(MAX_TRANSFERS_PER_CYCLE) {
-            let new_total = total + u128::from(transfer.minor_units);
-            let is_ready = match self.wallet.count_required_merges(new_total) {
-                Some(merge_count) => merge_count <= MAX_REQUIRED_MERGES,
-                // The wallet refuses it, unless it is already paid.
-                None => batch.is_empty(),
-            };
-            if is_ready {
-                total = new_total;
-                batch.push((self.create_instruction(&transfer)?, transfer));
+        let (pending_count, mut finished_count) = (pending_transfers.len(), 0);
+        for transfer in pending_transfers {
+            if !self.is_fenced || finished_count == MAX_TRANSFERS_PER_CYCLE {
+                break;
+            }
+            // The wallet refuses a transfer that the balance does not cover.
+            let merge_count = self.wallet.count_required_merges(transfer.minor_units.into());
+            if merge_count.is_none_or(|merge_count| merge_count <= MAX_REQUIRED_MERGES)
+                && let Some(result) = self.pay_transfer(transfer).await?
+            {
+                self.store_result(result).await?;
+                finished_count += 1;
             }
         }
-        let has_remainder = batch.len() < pending_count;
-        let instructions: Vec<_> = batch.iter().map(|(instruction, _)| instruction.clone()).collect();
-        let is_batch_paid = batch.len() > 1 && extract_refusal(self.wallet.pay_batch(&instructions).await)?.is_none();
-        for (instruction, mut transfer) in batch {
-            // After a refusal of the batch, single payments show which transfer it concerns.
-            if !is_batch_paid {
-                transfer.error = extract_refusal(self.wallet.pay(&instruction).await)?;
-            }
-            self.record_result(instruction, transfer).await?;
-        }
-        Ok(has_remainder)
+        Ok(!self.is_fenced || finished_count < pending_count)
     }
 
-    /// Stores the error of `transfer`, or else the payment of `instruction`.
-    async fn record_result(&self, instruction: Instruction, mut transfer: Transfer) -> Result<()> {
-        if transfer.error.is_none() {
-            let id = self.wallet.resolve_ids(&[instruction])[0].transfer().id;
-            let entry = self.wallet.find_payment(&id).expect("the instruction is paid");
-            transfer.reference = Some(entry.reference.to_string());
-            transfer.claim = self.wallet.get_withdrawal_claim(entry).map(|claim| claim.to_string());
+    /// Returns the final state of `transfer`, unless the wallet found that another copy has paid its payee request.
+    async fn pay_transfer(&mut self, transfer: Transfer) -> Result<Option<Transfer>> {
+        let error = match self.create_instruction(&transfer).await? {
+            Ok(instruction) => extract_refusal(self.wallet.pay_batch(&[instruction]).await)?,
+            Err(failure) => Some(failure),
+        };
+        self.release_requests();
+        Ok(self.find_result(&transfer).or_else(|| error.is_some().then_some(Transfer { error, ..transfer })))
+    }
+
+    /// Returns the final state of `transfer` if the wallet has paid its id.
+    fn find_result(&self, transfer: &Transfer) -> Option<Transfer> {
+        let id = transfer.get_kind().derive_payment_id(&transfer.id);
+        let entry @ HistoryEntry { reference, event: Event::Sent(sent), .. } =
+            self.sent_entries.get(&id.get_caller_key())?
+        else {
+            return None;
+        };
+        let (payee, has_same_payee) = match &sent.destination {
+            Destination::Withdrawal { beneficiary, .. } => (beneficiary.to_string(), true),
+            Destination::Account { recipient, .. } => match transfer.payee.parse::<PaymentRequest>() {
+                Ok(request) if request.address.account_id == *recipient => (transfer.payee.clone(), true),
+                _ => (recipient.to_string(), false),
+            },
+            _ => return None,
+        };
+        // Another copy may have repeated a failed transfer with any terms.
+        if transfer.status == TransferStatus::Pending && !(has_same_payee && sent.amount.0 == transfer.minor_units) {
+            let failure = create_failure(ID_CONFLICT_CODE, format!("{reference} has paid this id with other terms"));
+            return Some(Transfer { error: Some(failure), ..transfer.clone() });
         }
+        Some(Transfer {
+            minor_units: sent.amount.0,
+            payee,
+            reference: Some(reference.to_string()),
+            claim: self.wallet.get_withdrawal_claim(entry).map(|claim| claim.to_string()),
+            error: None,
+            ..transfer.clone()
+        })
+    }
+
+    /// Stores the result of each transfer whose id the wallet has paid, in whichever operation it learned of that.
+    pub(super) async fn record_committed_transfers(&mut self) -> Result<()> {
+        self.index_history();
+        let mut transfers = self.shop.database.run_operation(list_pending_transfers).await?;
+        if !self.is_reconciled {
+            let failed_transfers = self.shop.database.run_operation(list_failed_transfers).await?.into_iter();
+            let is_conflict =
+                |transfer: &Transfer| transfer.error.as_ref().is_some_and(|error| error.code == ID_CONFLICT_CODE);
+            transfers.extend(failed_transfers.filter(|transfer| !is_conflict(transfer)));
+            self.is_reconciled = !self.wallet.is_restoring();
+        }
+        for transfer in transfers {
+            if let Some(result) = self.find_result(&transfer) {
+                self.store_result(result).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn store_result(&self, transfer: Transfer) -> Result<()> {
         let topic = Topic::Transfer(transfer.id.clone());
         self.shop.database.run_operation(move |connection| finish_transfer(connection, &transfer)).await?;
         self.shop.update_status(&self.wallet, None);

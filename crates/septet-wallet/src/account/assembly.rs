@@ -4,7 +4,7 @@ use super::Account;
 use crate::keys::Salt;
 use crate::note_encryption::{ChangeRecord, encrypt_note};
 use crate::state::PendingPayment;
-use crate::{Destination, Instruction, Memo, PaymentRequest, RequestTag, Result, Transfer, WalletError};
+use crate::{Destination, Instruction, Memo, PaymentGroup, PaymentRequest, RequestTag, Result, Transfer, WalletError};
 use septet_crypto::{Amount, EscrowPoint, FreezeRoot, GapWitness};
 use septet_ledger::{Anchor, NoteTag, OutputNote, Payment, PaymentBody, Withdrawal, WithdrawalClaim};
 use septet_proof::{Proof, ProveError, ProvingKey, PublicInputs, SpentNote, Witness};
@@ -53,7 +53,10 @@ impl Account {
         instruction: Instruction,
         inputs: (u64, Option<u64>),
     ) -> Result<UnprovedPayment> {
-        let (salt, transfer) = (rand::random(), &instruction.transfer);
+        let transfer = &instruction.transfer;
+        let previous_attempt = self.state.pending.iter().find(|pending| pending.instruction.transfer.id == transfer.id);
+        let group = previous_attempt.map(|pending| PaymentGroup::from_salt(&pending.salt)).or(instruction.group);
+        let salt = group.map_or_else(rand::random, PaymentGroup::generate_salt);
         let witness = self.build_witness(context, transfer, inputs, &salt)?;
         let effects = witness.compute_effects(&context.escrow_key);
         let [change_commitment, commitment] = effects.outputs.map(|note| note.commit());
@@ -72,10 +75,11 @@ impl Account {
         let memo = if let Destination::Account { memo, .. } = &transfer.destination { memo } else { &Memo::default() };
         let derive_tag =
             |request: &PaymentRequest| RequestTag(request.tag).derive_payment_tag((&effects.nullifiers[0]).into());
+        let fingerprint = instruction.request.as_ref().map(PaymentRequest::compute_fingerprint);
         let output = OutputNote {
             commitment,
             tag: instruction.request.as_ref().map_or_else(|| NoteTag(rand::random()), derive_tag),
-            ciphertext: encrypt_note(instruction.encryption_key, &effects.outputs[1], memo),
+            ciphertext: encrypt_note(instruction.encryption_key, &effects.outputs[1], memo, fingerprint),
         };
         let body = PaymentBody {
             ledger_id: self.identity.ledger_id,

@@ -2,11 +2,13 @@
 
 use super::Account;
 use crate::keys::Salt;
-use crate::note_encryption::{ChangeRecord, decrypt_note, read_public_note};
+use crate::note_encryption::{ChangeRecord, NoteContent, decrypt_note, read_public_note};
 use crate::reads::LookupKey;
 use crate::request::get_ledger_prefix;
 use crate::state::{PAGE_SIZE, PendingPayment, SCANNED_PREFIX_LENGTH, SentPayment, Watch};
-use crate::{Destination, Event, HistoryEntry, MAX_REQUEST_LIFETIME, Memo, PaymentRequest, RequestTag, Transfer};
+use crate::{
+    Destination, Event, HistoryEntry, MAX_REQUEST_LIFETIME, Memo, PaymentGroup, PaymentRequest, RequestTag, Transfer,
+};
 use rayon::prelude::*;
 use septet_crypto::{Amount, EscrowKeystream, EscrowPoint, Note, derive_account_tag};
 use septet_ledger::view::{BucketEntry, NullifierPrefix};
@@ -64,15 +66,27 @@ impl Account {
         self.state.requests.issued_count < self.state.requests.recorded_count + REQUEST_GAP_LIMIT
     }
 
+    /// Returns the last index that a restore covers and that this copy has not issued. Another copy is least likely to
+    /// have reached it.
+    pub(crate) fn find_skipped_request_index(&self) -> Option<u32> {
+        let recorded_count = self.state.requests.recorded_count;
+        (recorded_count..recorded_count + REQUEST_GAP_LIMIT)
+            .rfind(|index| !self.state.issued_fingerprints.contains_key(index))
+    }
+
     pub(crate) fn issue_request(
         &mut self,
+        index: u32,
         amount: Option<Amount>,
         memo: Memo,
         time_ms: u64,
         lifetime: Duration,
     ) -> PaymentRequest {
-        let index = self.state.requests.issued_count;
-        self.watch_requests(index + 1, self.state.paths.note_count, compute_watch_deadline(time_ms, lifetime));
+        // Another copy may have issued the index, and been paid since the last sync.
+        let (position, deadline_ms) = (self.state.synced_note_count, compute_watch_deadline(time_ms, lifetime));
+        self.watch_requests(index + 1, position, deadline_ms);
+        self.extend_request_watch(index, position, deadline_ms);
+        self.state.issued_fingerprints.remove(&index);
         PaymentRequest {
             address: self.keys.address,
             ledger_prefix: get_ledger_prefix(&self.identity.ledger_id),
@@ -85,18 +99,47 @@ impl Account {
 
     /// Treats all indexes below `count` as issued, and looks up the new ones from `position`.
     fn watch_requests(&mut self, count: u32, position: u64, deadline_ms: u64) {
-        let requests = &mut self.state.requests;
-        for index in requests.issued_count..count {
-            requests.deadlines_ms.insert(index, deadline_ms);
-            self.state.watches.insert(Watch::Request(index), position);
+        for index in self.state.requests.issued_count..count {
+            self.extend_request_watch(index, position, deadline_ms);
         }
-        requests.issued_count = requests.issued_count.max(count);
+        self.state.requests.issued_count = self.state.requests.issued_count.max(count);
+    }
+
+    /// Looks up the request with `index` at least from `position` and until `deadline_ms`.
+    fn extend_request_watch(&mut self, index: u32, position: u64, deadline_ms: u64) {
+        let start = self.state.watches.entry(Watch::Request(index)).or_insert(position);
+        *start = position.min(*start);
+        let current_deadline_ms = self.state.requests.deadlines_ms.entry(index).or_default();
+        *current_deadline_ms = deadline_ms.max(*current_deadline_ms);
+    }
+
+    /// Adds the indexes that another copy would issue next to the sync that ends at `note_count`. That copy can issue
+    /// later ones only after a payment of one of these, or a payment of its own, either of which starts a restore.
+    pub(crate) fn watch_next_requests(&mut self, note_count: u64) {
+        let (issued_count, start) = (self.state.requests.issued_count, self.state.get_sync_start(note_count));
+        for index in issued_count..issued_count + REQUEST_GAP_LIMIT {
+            self.state.watches.entry(Watch::Request(index)).or_insert(start);
+        }
     }
 
     /// Assumes that another copy of the wallet has issued as many requests as it could.
     pub(crate) fn watch_unknown_requests(&mut self) {
-        self.state.is_restoring = true;
-        self.watch_requests(self.state.requests.recorded_count + REQUEST_GAP_LIMIT, 0, u64::MAX);
+        let recorded_count = self.state.requests.recorded_count;
+        if !std::mem::replace(&mut self.state.is_restoring, true) {
+            self.restore_count += 1;
+            for index in recorded_count..self.state.requests.issued_count {
+                self.extend_request_watch(index, 0, u64::MAX);
+            }
+        }
+        self.watch_requests(recorded_count + REQUEST_GAP_LIMIT, 0, u64::MAX);
+    }
+
+    /// Starts a restore that also looks up every known request in the whole ledger.
+    pub(crate) fn watch_all_requests(&mut self) {
+        self.watch_unknown_requests();
+        for index in 0..self.state.requests.issued_count {
+            self.extend_request_watch(index, 0, 0);
+        }
     }
 
     /// Notes the ledger's evidence that `count` requests had been issued by `time_ms`.
@@ -105,8 +148,11 @@ impl Account {
         if count <= previous_count {
             return;
         }
+        if count > self.state.requests.issued_count {
+            self.watch_unknown_requests();
+        }
         self.state.requests.recorded_count = count;
-        if self.state.is_restoring || count > self.state.requests.issued_count {
+        if self.state.is_restoring {
             self.watch_unknown_requests();
         }
         for (_, deadline_ms) in self.state.requests.deadlines_ms.range_mut(previous_count..count) {
@@ -124,9 +170,9 @@ impl Account {
     /// Applies `entry`, whose payment has `nullifier_prefix`, if it pays the request with `index`.
     pub(crate) fn apply_request_entry(&mut self, index: u32, nullifier_prefix: NullifierPrefix, entry: &BucketEntry) {
         let Some(tag) = self.derive_request_tag(index).match_output(&entry.output.tag) else { return };
-        let Some((note, memo)) = decrypt_note(&self.keys, &entry.output) else { return };
+        let Some(content) = decrypt_note(&self.keys, &entry.output) else { return };
         self.record_request_count(index + 1, entry.time_ms);
-        self.credit_note(entry, note, Event::Received { amount: note.amount, memo, tag });
+        self.credit_content(entry, content, Some((index, tag)));
         self.state.unrecorded_positions.remove(&entry.position);
         self.state.request_payments.insert((index, nullifier_prefix));
     }
@@ -137,7 +183,10 @@ impl Account {
             && entry.output.tag == self.keys.derive_change_tag(&self.derive_nullifier(input_position))
             && let Some((record, change)) = ChangeRecord::decrypt(&self.keys, &entry.output)
         {
-            let is_own_attempt = |pending: &PendingPayment| pending.instruction.transfer.id == record.transfer.id;
+            let is_own_attempt = |pending: &PendingPayment| {
+                pending.instruction.transfer.id == record.transfer.id
+                    && PaymentGroup::from_salt(&pending.salt) == PaymentGroup::from_salt(&record.salt)
+            };
             if !self.state.pending.iter().any(is_own_attempt) {
                 self.watch_unknown_requests();
             }
@@ -167,22 +216,32 @@ impl Account {
         let unknown = entries.par_iter().filter(|entry| !self.state.notes.contains_key(&entry.position));
         let decrypted = unknown.filter_map(|entry| Some((entry, decrypt_note(&self.keys, &entry.output)?)));
         let mut positions = Vec::new();
-        for (entry, (note, memo)) in decrypted.collect::<Vec<_>>() {
-            self.credit_payment(entry, note, memo);
+        for (entry, content) in decrypted.collect::<Vec<_>>() {
+            self.credit_payment(entry, content);
             positions.extend(self.state.notes.contains_key(&entry.position).then_some(entry.position));
         }
         positions
     }
 
     /// Credits a payment to which no lookup of a request has led. It may still be the payment of one.
-    pub(crate) fn credit_payment(&mut self, entry: &BucketEntry, note: Note, memo: Memo) {
+    pub(crate) fn credit_payment(&mut self, entry: &BucketEntry, content: NoteContent) {
         let mut indexes = (0..self.state.requests.issued_count).rev();
-        let tag = indexes.find_map(|index| self.derive_request_tag(index).match_output(&entry.output.tag));
-        self.credit_note(
-            entry,
-            note,
-            Event::Received { amount: note.amount, memo, tag: tag.unwrap_or(entry.output.tag) },
-        );
+        let request =
+            indexes.find_map(|index| Some((index, self.derive_request_tag(index).match_output(&entry.output.tag)?)));
+        self.credit_content(entry, content, request);
+    }
+
+    /// `request` is the index and the tag that the output matches. Its payer may still hold another copy's request.
+    fn credit_content(&mut self, entry: &BucketEntry, content: NoteContent, request: Option<(u32, NoteTag)>) {
+        let (note, memo, fingerprint) = content;
+        let request = request.filter(|(index, _)| {
+            fingerprint
+                .zip(self.state.issued_fingerprints.get(index))
+                .is_none_or(|(received, issued)| received == *issued)
+        });
+        self.state.received_fingerprints.extend(fingerprint.map(|fingerprint| (entry.reference.sequence, fingerprint)));
+        let tag = request.map_or(entry.output.tag, |(_, tag)| tag);
+        self.credit_note(entry, note, Event::Received { amount: note.amount, memo, tag });
     }
 
     fn credit_note(&mut self, entry: &BucketEntry, note: Note, event: Event) {
@@ -232,6 +291,9 @@ impl Account {
             Destination::Account { recipient, .. } if recipient == change.owner => {
                 self.state.expected_positions.insert(entry.position + 1);
             }
+            Destination::PageList { ref pages } if pages.is_empty() => {
+                self.state.id_aliases.insert(record.transfer.id, true);
+            }
             Destination::PageList { ref pages } => {
                 self.state.unrecorded_positions.retain(|position| !pages.contains(&(position / PAGE_SIZE)));
                 if self.state.is_restoring {
@@ -264,9 +326,7 @@ impl Account {
     pub(crate) fn finish_sync(&mut self, note_count: u64, time_ms: u64) {
         let state = &mut self.state;
         let lifetime_ms = self.network.genesis.anchor_lifetime_ms;
-        if std::mem::take(&mut state.is_restoring) {
-            state.foreign_payment_deadline_ms = time_ms + lifetime_ms;
-        }
+        state.is_restoring = false;
         state.restored_note_count = state.restored_note_count.min(note_count);
         let deadlines_ms = &mut state.requests.deadlines_ms;
         for deadline_ms in deadlines_ms.values_mut().filter(|deadline_ms| **deadline_ms == u64::MAX) {

@@ -1,7 +1,7 @@
 //! Finds payments by id. The payment of a request can have two keys: see [`Instruction::with_id`].
 
 use super::Account;
-use crate::{HistoryEntry, Instruction, PaymentId};
+use crate::{Destination, Event, HistoryEntry, Instruction, PaymentGroup, PaymentId, Result, Transfer, WalletError};
 use std::collections::HashMap;
 
 impl Account {
@@ -11,11 +11,33 @@ impl Account {
         self.state.history.get(&(sent.sequence, false))
     }
 
+    /// Returns the group of the committed payment with exactly `id`. It is random unless the instruction had one.
+    pub fn get_payment_group(&self, id: &PaymentId) -> Option<PaymentGroup> {
+        Some(PaymentGroup::from_salt(&self.state.sent.get(id)?.salt))
+    }
+
+    /// Returns the committed and the pending transfers by [`PaymentId::get_caller_key`], including aliases.
+    pub fn index_transfers(&self) -> HashMap<[u8; 8], &Transfer> {
+        let [_, by_caller_key] = self.index_ids();
+        by_caller_key.into_iter().filter_map(|(key, id)| Some((key, self.find_transfer(&id)?))).collect()
+    }
+
+    /// Returns the ids of the committed and the pending payments, by request key and by caller key.
+    fn index_ids(&self) -> [HashMap<[u8; 8], PaymentId>; 2] {
+        let ids = || self.state.sent.keys().chain(self.list_pending().map(|transfer| &transfer.id));
+        let [by_request_key, mut by_caller_key] =
+            [0, 1].map(|index| ids().map(|id| (id.to_keys()[index], *id)).collect::<HashMap<_, _>>());
+        for [request_key, caller_key] in self.state.id_aliases.keys().map(|alias| alias.to_keys()) {
+            if let Some(&id) = by_request_key.get(&request_key) {
+                by_caller_key.entry(caller_key).or_insert(id);
+            }
+        }
+        [by_request_key, by_caller_key]
+    }
+
     /// Gives each instruction the id of the committed or pending payment that has either of its keys.
     pub fn resolve_ids(&self, instructions: &[Instruction]) -> Vec<Instruction> {
-        let ids = || self.state.sent.keys().chain(self.list_pending().map(|transfer| &transfer.id));
-        let [by_request_key, by_caller_key] =
-            [0, 1].map(|index| ids().map(|id| (id.to_keys()[index], *id)).collect::<HashMap<_, _>>());
+        let [by_request_key, by_caller_key] = self.index_ids();
         let resolve_id = |instruction: &Instruction| {
             let [request_key, caller_key] = instruction.transfer.id.to_keys();
             let mut resolved = instruction.clone();
@@ -25,5 +47,47 @@ impl Account {
             resolved
         };
         instructions.iter().map(resolve_id).collect()
+    }
+
+    /// Keeps the caller keys of the `instructions` whose requests were paid under other ids, so that they count as paid
+    /// with any request. Returns whether one is new.
+    pub(crate) fn add_id_aliases(&mut self, instructions: &[Instruction]) -> bool {
+        let previous_count = self.state.id_aliases.len();
+        for instruction in instructions {
+            let id = instruction.transfer.id;
+            if !self.state.sent.contains_key(&id) && self.find_payment(&id).is_some() && instruction.is_named_request()
+            {
+                self.state.id_aliases.entry(id).or_insert(false);
+            }
+        }
+        self.state.id_aliases.len() > previous_count
+    }
+
+    /// Version 0.1.0 identified the payment of a request by the request alone. Fails if an instruction at `indexes` may
+    /// repeat such a payment with another request, because that is the latest payment with its terms.
+    pub(crate) fn check_converted_payments(&self, instructions: &[Instruction], indexes: &[usize]) -> Result<()> {
+        let Some(last_converted_sequence) = self.state.last_converted_sequence.filter(|_| !self.are_payments_confirmed)
+        else {
+            return Ok(());
+        };
+        let get_terms = |transfer: &Transfer| match &transfer.destination {
+            Destination::Account { recipient, memo } => Some((*recipient, transfer.amount.0, memo.clone())),
+            _ => None,
+        };
+        let sent_terms = self.list_history().filter_map(|entry| match &entry.event {
+            Event::Sent(transfer) => Some((get_terms(transfer)?, entry.reference)),
+            _ => None,
+        });
+        let latest_references: HashMap<_, _> = sent_terms.collect();
+        for &index in indexes {
+            if let Some(terms) = get_terms(&instructions[index].transfer)
+                && let Some(&reference) = latest_references.get(&terms)
+                && reference.sequence <= last_converted_sequence
+                && instructions[index].is_named_request()
+            {
+                return Err(WalletError::PossibleDuplicate { index, reference });
+            }
+        }
+        Ok(())
     }
 }

@@ -12,7 +12,7 @@ use crate::banks::is_outdated;
 use crate::keys::Keys;
 use crate::planner::SpendableNote;
 use crate::state::{Identity, Paths, State};
-use crate::{Destination, Event, HistoryEntry, PaymentId, Result, Transfer, WalletError, storage};
+use crate::{Destination, Event, HistoryEntry, Instruction, PaymentId, Result, Transfer, WalletError, storage};
 use septet_crypto::{AccountKey, Address, BankId, FieldElement, Nullifier};
 use septet_ledger::{Genesis, NetworkFile, WithdrawalClaim};
 use std::{path::Path, sync::Arc};
@@ -34,6 +34,9 @@ pub struct Account {
     pub(crate) identity: Identity,
     pub(crate) keys: Keys,
     pub(crate) state: State,
+    restore_count: u64,
+    /// Whether the user has confirmed that the instructions repeat no payment of version 0.1.0.
+    pub(crate) are_payments_confirmed: bool,
 }
 
 impl Account {
@@ -44,7 +47,14 @@ impl Account {
                 "{NETWORK_FILE_NAME} is of ledger {actual}, expected {expected}"
             )));
         }
-        Ok(Self { network: Arc::new(network), keys: Keys::derive(&identity.seed, identity.home_bank), identity, state })
+        Ok(Self {
+            network: Arc::new(network),
+            keys: Keys::derive(&identity.seed, identity.home_bank),
+            identity,
+            state,
+            restore_count: 0,
+            are_payments_confirmed: false,
+        })
     }
 
     /// Reads the wallet in `directory`, even while another process uses it.
@@ -122,6 +132,11 @@ impl Account {
         self.state.is_restoring
     }
 
+    /// Returns how many restores have started since the wallet was opened. Each trace of another copy starts one.
+    pub fn get_restore_count(&self) -> u64 {
+        self.restore_count
+    }
+
     /// Returns the number of outputs that the restore did not scan. Unless it is zero, the balance can lack a payment
     /// to the bare address that no earlier copy of the wallet had recorded.
     pub fn count_unrestored_outputs(&self) -> u64 {
@@ -141,8 +156,13 @@ impl Account {
 
     /// Returns the outgoing payments that have no certificate yet.
     pub fn list_pending(&self) -> impl Iterator<Item = &Transfer> {
+        self.list_pending_instructions().map(Instruction::transfer)
+    }
+
+    /// Returns the instructions of [`Self::list_pending`].
+    pub fn list_pending_instructions(&self) -> impl Iterator<Item = &Instruction> {
         let uncommitted = self.state.pending.iter().filter(|pending| !pending.is_committed);
-        uncommitted.map(|pending| &pending.instruction.transfer).filter(|transfer| transfer.is_outgoing())
+        uncommitted.map(|pending| &pending.instruction).filter(|instruction| instruction.transfer.is_outgoing())
     }
 
     /// Returns the account's committed operations, oldest first, without merges and splits.

@@ -6,8 +6,8 @@ use septet_api::reads::{MAX_TABLES, WINDOW_SIZE, get_window};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-/// A sync that covers at most this many positions also looks for the change tags of unspent notes among them.
-const MAX_OPTIONAL_POSITIONS: u64 = 1 << 18;
+/// A first sync covers at least this many positions, which is 47 minutes at 3,000 payments/s.
+const MIN_FIRST_SYNC_POSITIONS: u64 = 1 << 24;
 
 /// The tags that one operation looks up. A restore looks up all of them.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -16,18 +16,14 @@ pub(super) enum Scope {
     PendingChange,
     /// Also the change tags of unspent notes, which show whether another copy of the wallet has spent them.
     AllChange,
-    /// The requests, the account, and the change tags if they cost little.
+    /// All tags.
     Sync,
-    /// The account tag alone.
-    Deposits,
 }
 
 /// The next step of a lookup of payments' tags.
 #[derive(Default)]
 pub(super) struct Lookup {
     pub watches: BTreeMap<LookupKey, Watch>,
-    /// The watches whose lookup omits earlier positions, so that they must not advance.
-    partial_watches: BTreeSet<Watch>,
     /// For each key, the first position at which a note is new.
     pub exact_starts: BTreeMap<LookupKey, u64>,
     /// For each key, an earlier position that banks may learn.
@@ -36,6 +32,16 @@ pub(super) struct Lookup {
 }
 
 impl State {
+    /// Returns the position from which the sync that ends at `note_count` looks for the traces of other copies.
+    pub(crate) fn get_sync_start(&self, note_count: u64) -> u64 {
+        if self.synced_time_ms.is_some() {
+            return self.synced_note_count;
+        }
+        // The oldest note is the registration, whose position would point to the account.
+        let age = self.notes.keys().next().map_or(0, |&position| note_count.saturating_sub(position));
+        note_count.saturating_sub(age.max(MIN_FIRST_SYNC_POSITIONS).next_power_of_two())
+    }
+
     /// Returns the next step for the tags of `scope`, unless all are looked up to `note_count`.
     ///
     /// The previous step ended at `previous_end`. Only a watch that starts before it makes this step start before it,
@@ -47,16 +53,12 @@ impl State {
         previous_end: Option<u64>,
         derive_key: impl Fn(Watch) -> Option<LookupKey>,
     ) -> Option<Lookup> {
-        let (mut lookup, sync_start) = (Lookup::default(), self.synced_note_count);
-        for (&watch, &watch_start) in &self.watches {
-            let is_optional = self.is_optional(scope, watch);
-            let start = if is_optional { previous_end.unwrap_or_default().max(sync_start) } else { watch_start };
-            let is_too_costly = is_optional && note_count.saturating_sub(sync_start) > MAX_OPTIONAL_POSITIONS;
-            if start >= note_count || !self.is_in_scope(scope, watch) || is_too_costly {
+        let mut lookup = Lookup::default();
+        for (&watch, &start) in &self.watches {
+            if start >= note_count || !self.is_in_scope(scope, watch) {
                 continue;
             }
             let Some(key) = derive_key(watch) else { continue };
-            lookup.partial_watches.extend((start > watch_start).then_some(watch));
             let rounded_start = self.round_watch_start(scope, start..note_count);
             let rounded_start = rounded_start.max(previous_end.filter(|&end| end <= start).unwrap_or_default());
             lookup.watches.insert(key, watch);
@@ -95,7 +97,7 @@ impl State {
 
     /// Records that the notes of `lookup` before position `end` are applied.
     pub(super) fn advance_watches(&mut self, lookup: &Lookup, end: u64) {
-        for watch in lookup.watches.values().filter(|watch| !lookup.partial_watches.contains(watch)) {
+        for watch in lookup.watches.values() {
             self.watches.entry(*watch).and_modify(|start| *start = end.max(*start));
         }
     }
@@ -107,7 +109,7 @@ impl State {
             round_start(start..end).start.max(start / WINDOW_SIZE * WINDOW_SIZE)
         } else if scope == Scope::Sync {
             // A watch that is newer than the previous sync starts at one of the wallet's payments, which must not show.
-            round_start(start.min(self.synced_note_count)..end).start
+            round_start(start.min(self.get_sync_start(end))..end).start
         } else {
             round_start(start..end).start
         }
@@ -116,15 +118,10 @@ impl State {
     pub(super) fn is_in_scope(&self, scope: Scope, watch: Watch) -> bool {
         match (scope, watch) {
             _ if self.is_restoring => true,
-            (Scope::Sync, _) | (Scope::Deposits, Watch::Account) | (Scope::AllChange, Watch::Change(_)) => true,
+            (Scope::Sync, _) | (Scope::AllChange, Watch::Change(_)) => true,
             (Scope::PendingChange, Watch::Change(position)) => self.is_pending_input(position),
             _ => false,
         }
-    }
-
-    fn is_optional(&self, scope: Scope, watch: Watch) -> bool {
-        let may_have_foreign_payment = self.synced_time_ms.unwrap_or_default() < self.foreign_payment_deadline_ms;
-        matches!((scope, watch), (Scope::Sync, Watch::Change(_))) && !self.is_restoring && !may_have_foreign_payment
     }
 
     fn is_pending_input(&self, position: u64) -> bool {
@@ -185,7 +182,7 @@ mod tests {
             let starts = fractions.iter().map(|fraction| (fraction * note_count as f64) as u64);
             let watches: BTreeMap<_, _> = (0..).map(Watch::Request).zip(starts).collect();
             let synced_note_count = *watches.values().min().unwrap();
-            let mut state = State { watches, synced_note_count, is_restoring, ..State::default() };
+            let mut state = State { watches, synced_note_count, synced_time_ms: Some(0), is_restoring, ..State::default() };
             let (mut previous_end, mut searched_starts) = (None, BTreeSet::new());
             while let Some(lookup) = state.plan_lookup(Scope::Sync, note_count, previous_end, derive_key) {
                 let start = *lookup.rounded_starts.values().min().unwrap();

@@ -12,7 +12,7 @@ mod submission;
 mod sync;
 
 pub use payment::SettledPayment;
-pub use shop::{RequestMonitor, ReservedRequest};
+pub use shop::{FingerprintedEntry, RequestMonitor, ReservedRequest};
 pub use sync::{SyncOptions, SyncReport};
 
 use crate::account::NETWORK_FILE_NAME;

@@ -1,6 +1,7 @@
 //! Pays instructions exactly once, in as many rounds as their notes require.
 
-use super::change::CHANGE_LOOKUP_TIMEOUT;
+use super::change::{CHANGE_LOOKUP_TIMEOUT, POLL_INTERVAL};
+use super::context::get_clock_time_ms;
 use super::proving::FundedInstruction;
 use super::{Progress, SyncOptions, Wallet};
 use crate::banks::reject_response;
@@ -13,7 +14,7 @@ use septet_crypto::Amount;
 use septet_ledger::view::{CommittedOperation, GetWalletOperation};
 use septet_ledger::{Checkpoint, CommitCertificate, Operation, Payment, PaymentBody, PaymentReference};
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The ledger time after its commit for which an equal instruction counts as a repetition of an unacknowledged payment.
 const REPETITION_PERIOD: Duration = Duration::from_hours(24);
@@ -42,38 +43,76 @@ impl Wallet {
         let instructions = std::slice::from_ref(instruction);
         self.settle_instructions(instructions).await?;
         let id = &self.resolve_ids(instructions)[0].transfer.id;
-        match self.recent_payments.get(id) {
-            Some(settled) => Ok(settled.clone()),
-            None => self.fetch_payment(self.find_payment(id).expect("the instruction is paid").reference).await,
+        if let Some(settled) = self.recent_payments.get(id) {
+            return Ok(settled.clone());
         }
+        let reference = self.find_payment(id).expect("the instruction is paid").reference;
+        self.fetch_payment(reference).await.map_err(|error| {
+            WalletError::Pending(format!("it has committed as {reference}, but its certificate is missing: {error}"))
+        })
     }
 
-    /// Pays, in parallel, the `instructions` whose ids are not paid yet. It starts none unless the balance covers all.
+    /// Pays, one at a time, the `instructions` whose ids are not paid yet. It starts none unless the balance covers all.
     /// [`Account::find_payment`](crate::Account::find_payment) returns each result, also after an error, under the
     /// id from [`Account::resolve_ids`](crate::Account::resolve_ids).
     ///
     /// Returns the number of instructions that had not been paid before.
     pub async fn pay_batch(&mut self, instructions: &[Instruction]) -> Result<usize> {
         self.settle_instructions(instructions).await?;
-        let is_new = |instruction: &&Instruction| self.recent_payments.contains_key(&instruction.transfer.id);
+        let is_new = |instruction: &&Instruction| self.is_newly_paid(&instruction.transfer.id);
         Ok(self.resolve_ids(instructions).iter().filter(is_new).count())
+    }
+
+    /// Returns whether the latest call of [`Self::pay`] or [`Self::pay_batch`] paid `id`, even if it then failed.
+    pub fn is_newly_paid(&self, id: &PaymentId) -> bool {
+        self.recent_payments.contains_key(id)
     }
 
     /// Proves `instruction` and saves it as pending, without submitting it. [`Self::pay`] submits the latest attempt.
     /// A second call returns another attempt with the same inputs, of which at most one can commit.
     pub async fn prepare_payment(&mut self, instruction: &Instruction) -> Result<Payment> {
         let instructions = std::slice::from_ref(instruction);
-        let previous =
-            self.state.pending.iter().find(|pending| !pending.is_committed && pending.instruction == *instruction);
+        let previous = self
+            .state
+            .pending
+            .iter()
+            .find(|pending| !pending.is_committed && pending.instruction.transfer == instruction.transfer);
         let funded = match previous {
             Some(pending) => vec![(instruction.clone(), pending.inputs)],
-            None => self.plan_payments(instructions, true).await?.0,
+            None => self.plan_payments(instructions).await?.0,
         };
         if funded.first().is_none_or(|(first, _)| first != instruction) {
             return Err(WalletError::from_invalid_input("the payment is already made, or needs more than two notes"));
         }
         self.prove_payments(funded).await?;
         Ok(self.state.pending.last().expect("the attempt is saved").payment.clone())
+    }
+
+    /// Returns whether the payee of the committed `instruction` may need the receipt to find the payment.
+    pub fn needs_receipt(&self, instruction: &Instruction) -> bool {
+        let estimated_position = self.state.paths.note_count + CONCURRENT_OUTPUT_ALLOWANCE;
+        let sent = self.state.sent.get(&instruction.transfer.id).filter(|_| self.pays_bare_address(instruction));
+        sent.is_some_and(|sent| sent.change_position.unwrap_or(estimated_position) + 1 >= SCANNED_PREFIX_LENGTH)
+    }
+
+    /// Declares that the following instructions repeat no payment of version 0.1.0. See [`WalletError::PossibleDuplicate`].
+    pub fn confirm_new_payments(&mut self) {
+        self.account.are_payments_confirmed = true;
+    }
+
+    /// Syncs if an unacknowledged payment is old by the local clock, so that [`Self::reuse_unacknowledged_id`] can judge
+    /// its age by the present ledger time.
+    pub async fn update_unacknowledged_payments(&mut self) -> Result<()> {
+        let get_time_ms = |transfer: &Transfer| {
+            let pending = self.state.pending.iter().find(|pending| pending.instruction.transfer.id == transfer.id);
+            let commit_time_ms = self.find_payment(&transfer.id).map(|entry| entry.time_ms);
+            commit_time_ms.or(pending.map(|pending| pending.payment.body.anchor_time_ms))
+        };
+        let oldest_time_ms = self.state.unacknowledged.iter().filter_map(get_time_ms).min();
+        if oldest_time_ms.is_some_and(|time_ms| time_ms + REPETITION_PERIOD.as_millis() as u64 <= get_clock_time_ms()) {
+            self.sync_unacknowledged(SyncOptions::default()).await?;
+        }
+        Ok(())
     }
 
     /// Gives `instruction` the id of an equal one that was never [acknowledged](Self::acknowledge_payment), so that
@@ -107,28 +146,67 @@ impl Wallet {
     async fn settle_instructions(&mut self, instructions: &[Instruction]) -> Result<()> {
         self.list_unpaid_indexes(instructions)?;
         self.recent_payments.clear();
-        let (mut completed, mut is_newest_copy) = (0, false);
+        let Err(error) = self.run_rounds(instructions).await else { return Ok(()) };
+        let ids: Vec<_> = self.resolve_ids(instructions).iter().map(|instruction| instruction.transfer.id).collect();
+        let is_pending = self.list_pending().any(|transfer| ids.contains(&transfer.id));
+        Err(match error {
+            WalletError::Frozen if is_pending => WalletError::FrozenWhilePending,
+            WalletError::Storage(cause) if ids.iter().any(|id| self.find_transfer(id).is_some()) => {
+                cause.context("a payment may have committed; repeat the command, which does not pay twice").into()
+            }
+            WalletError::Pending(_) | WalletError::Rejected(_) => error,
+            error if is_pending => WalletError::Pending(error.to_string()),
+            error => error,
+        })
+    }
+
+    async fn run_rounds(&mut self, instructions: &[Instruction]) -> Result<()> {
+        let mut completed = 0;
         loop {
             let settled = self.complete_pending_payments().await?;
             completed += settled.len() as u64;
             self.recent_payments.extend(settled.into_iter().filter(|(id, _)| self.account.find_payment(id).is_some()));
             if self.list_unpaid_indexes(instructions)?.is_empty() {
-                // Left to the next payment, this lookup would delay it.
-                tokio::time::timeout(CHANGE_LOOKUP_TIMEOUT, self.locate_change()).await.ok();
-                return Ok(());
+                break;
             }
-            let (funded, remaining_count) = self.plan_payments(instructions, is_newest_copy).await?;
-            is_newest_copy |= funded.iter().any(|(_, inputs)| self.spends_oldest_note(*inputs));
+            let (funded, remaining_count) = self.plan_payments(instructions).await?;
             let progress = Progress { activity: "Paying", completed, total: completed + remaining_count as u64 };
             (self.progress_handler)(progress);
             if !funded.is_empty() {
+                self.account.add_id_aliases(instructions);
                 self.prove_with_progress(funded, Some(progress)).await?;
             }
         }
+        // Left to the next payment, this lookup would delay it.
+        tokio::time::timeout(CHANGE_LOOKUP_TIMEOUT, self.locate_change()).await.ok();
+        if self.account.add_id_aliases(instructions) {
+            self.save_state()?;
+        }
+        if self.state.id_aliases.values().any(|is_recorded| !is_recorded) {
+            // All is paid, and a sync repeats this after a failure.
+            self.record_untagged_notes().await.ok();
+        }
+        Ok(())
     }
 
-    fn spends_oldest_note(&self, inputs: (u64, Option<u64>)) -> bool {
-        self.find_flagged_note().is_ok_and(|position| inputs.0 == position || inputs.1 == Some(position))
+    /// Takes the pending payments to their end, after which every note is spendable.
+    pub(super) async fn finish_pending_payments(&mut self) -> Result<()> {
+        self.complete_pending_payments().await?;
+        self.wait_for_change().await
+    }
+
+    /// Repeats [`Self::locate_change`] until an anchor covers the change of every committed payment.
+    async fn wait_for_change(&mut self) -> Result<()> {
+        self.locate_change().await?;
+        let start = Instant::now();
+        while self.state.pending.iter().any(|pending| pending.is_committed) {
+            if start.elapsed() > self.banks.get_timeout() {
+                return Err(WalletError::Unavailable("no anchor covers the previous payment's change".to_owned()));
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+            self.locate_change().await?;
+        }
+        Ok(())
     }
 
     /// Validates `instructions`, and returns the indexes of those that have not committed.
@@ -157,46 +235,59 @@ impl Wallet {
 
     /// Starts the next round, and returns its payments and the estimated number that remain.
     ///
-    /// It syncs only if the known notes do not suffice. Unless `is_newest_copy`, a round that pays is reduced to the
-    /// payment of the oldest flagged note, which another copy of the wallet would have spent.
-    async fn plan_payments(
-        &mut self,
-        instructions: &[Instruction],
-        is_newest_copy: bool,
-    ) -> Result<(Vec<FundedInstruction>, usize)> {
-        self.locate_change().await?;
-        if self.plan_with_known_notes(instructions).is_err() {
-            self.update_notes(SyncOptions::default()).await?;
+    /// It syncs only before a refusal: money may have arrived, or another copy of the wallet may have paid.
+    async fn plan_payments(&mut self, instructions: &[Instruction]) -> Result<(Vec<FundedInstruction>, usize)> {
+        self.wait_for_change().await?;
+        if !self.state.pending.is_empty() {
+            return Err(WalletError::Pending("an earlier payment must end first".to_owned()));
         }
+        match self.plan_next_round(instructions).await {
+            Err(error) if error.is_refusal() => self.update_notes(SyncOptions::default()).await?,
+            result => return result,
+        }
+        self.plan_next_round(instructions).await
+    }
+
+    async fn plan_next_round(&mut self, instructions: &[Instruction]) -> Result<(Vec<FundedInstruction>, usize)> {
         if self.plan_with_known_notes(instructions)?.is_none() {
             return Ok((Vec::new(), 0));
         }
         // Starting a round can include a sync, which can change the notes.
         let checkpoint = self.start_round().await?.certified_checkpoint.checkpoint;
-        let Some(Round { mut steps, remaining_count }) = self.plan_with_known_notes(instructions)? else {
+        let Some((Round { steps, remaining_count }, indexes)) = self.plan_with_known_notes(instructions)? else {
             return Ok((Vec::new(), 0));
         };
-        if !is_newest_copy && steps.iter().any(|step| matches!(step.action, Action::Pay(_))) {
-            steps.retain(|step| self.spends_oldest_note(step.inputs));
-        }
-        let indexes = self.list_unpaid_indexes(instructions)?;
         self.check_payees(instructions, &indexes, &checkpoint)?;
+        self.check_converted_payments(instructions, &indexes)?;
+        if self.is_frozen() {
+            return Err(WalletError::Frozen);
+        }
         let to_instruction = |Step { inputs, action }| match action {
-            Action::Pay(index) => (instructions[indexes[index]].clone(), inputs),
-            Action::Split(amount) => (Instruction::for_self(Destination::Split, amount), inputs),
+            Action::Pay => (instructions[indexes[0]].clone(), inputs),
+            Action::Split => (Instruction::for_self(Destination::Split, Amount::ZERO), inputs),
             Action::Merge => (Instruction::for_self(Destination::Merge, Amount::ZERO), inputs),
         };
         Ok((steps.into_iter().map(to_instruction).collect(), remaining_count))
     }
 
-    /// Returns `None` if all `instructions` are paid.
-    fn plan_with_known_notes(&self, instructions: &[Instruction]) -> Result<Option<Round>> {
-        let indexes = self.list_unpaid_indexes(instructions)?;
-        let amounts: Vec<_> = indexes.iter().map(|&index| instructions[index].transfer.amount).collect();
-        if amounts.is_empty() {
+    /// Returns the next round, and the unpaid indexes in the order of payment. Returns `None` if there are none.
+    fn plan_with_known_notes(&self, instructions: &[Instruction]) -> Result<Option<(Round, Vec<usize>)>> {
+        let mut indexes = self.list_unpaid_indexes(instructions)?;
+        if indexes.is_empty() {
             return Ok(None);
         }
-        plan_round(self.list_spendable_notes(), &amounts).map(Some).ok_or_else(|| self.explain_shortfall(&amounts))
+        indexes.sort_by_key(|&index| {
+            instructions[index].request.as_ref().map_or(u64::MAX, |request| request.expiry_seconds)
+        });
+        let amounts: Vec<_> = indexes.iter().map(|&index| instructions[index].transfer.amount).collect();
+        let round =
+            plan_round(self.list_spendable_notes(), &amounts).ok_or_else(|| self.explain_shortfall(&amounts))?;
+        Ok(Some((round, indexes)))
+    }
+
+    fn pays_bare_address(&self, instruction: &Instruction) -> bool {
+        let Instruction { request, encryption_key, .. } = instruction;
+        request.is_none() && encryption_key.is_some_and(|key| key != self.keys.address.encryption_key)
     }
 
     /// Fails unless the payees of the instructions at `indexes` would find payments that follow `checkpoint`.
@@ -210,11 +301,8 @@ impl Wallet {
         if let Some(index) = indexes.iter().copied().find(is_expired) {
             return Err(WalletError::ExpiredRequest { index });
         }
-        let needs_scan = |&index: &usize| {
-            let Instruction { request, encryption_key, .. } = &instructions[index];
-            request.is_none() && encryption_key.is_some_and(|key| key != self.keys.address.encryption_key)
-        };
-        // Each instruction can take a split and a payment, with two outputs each.
+        let needs_scan = |&index: &usize| self.pays_bare_address(&instructions[index]);
+        // Each instruction can take a merge and a payment, with two outputs each.
         let end_position = checkpoint.note_count + 4 * indexes.len() as u64 + CONCURRENT_OUTPUT_ALLOWANCE;
         if end_position > SCANNED_PREFIX_LENGTH
             && !self.delivers_receipts

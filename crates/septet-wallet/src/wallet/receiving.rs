@@ -4,7 +4,7 @@ use super::change::POLL_INTERVAL;
 use super::context::get_clock_time_ms;
 use super::{SyncOptions, Wallet};
 use crate::keys::Keys;
-use crate::note_encryption::decrypt_note;
+use crate::note_encryption::{decrypt_note, decrypt_request_payment};
 use crate::{
     Destination, Event, HistoryEntry, Instruction, MAX_REQUEST_LIFETIME, Memo, PaymentRequest, Receipt, RequestTag,
     Result, Transfer, WalletError,
@@ -15,6 +15,9 @@ use std::time::{Duration, Instant};
 
 /// The part of a request's grace period that a local clock may use up by being ahead.
 const MAX_CLOCK_LEAD: Duration = Duration::from_hours(24);
+
+/// A merge is repeated if it expired, or if a payment of another copy of the wallet superseded it.
+const MAX_MERGE_ATTEMPTS: usize = 3;
 
 /// Returns `clock_time_ms`, unless it precedes `ledger_time_ms`, the last known ledger time, or could make the request
 /// payable after a restored wallet has stopped looking for it.
@@ -47,6 +50,8 @@ impl Wallet {
     /// It needs no bank, except after 64 requests of which the ledger shows nothing. The wallet then syncs and, if that
     /// does not help, records its count in a payment to itself, so that a restore finds payments after any gap. It also
     /// asks for the ledger time if the local clock is far from that of the last sync.
+    ///
+    /// Sync first if the directory may be an old copy, which can otherwise repeat the tag of a paid request.
     pub async fn create_request(
         &mut self,
         amount: Option<Amount>,
@@ -61,12 +66,7 @@ impl Wallet {
                 "the lifetime of a request must be above zero and at most 90 days",
             ));
         }
-        while !self.can_issue_request() || self.state.is_restoring {
-            self.sync(SyncOptions::default()).await?;
-            if !self.can_issue_request() {
-                self.merge_note(None).await?;
-            }
-        }
+        let index = self.select_request_index().await?;
         let clock_time_ms = get_clock_time_ms();
         let time_ms = match check_issue_time(clock_time_ms, self.get_ledger_time_ms(), lifetime) {
             Some(time_ms) => time_ms,
@@ -74,9 +74,27 @@ impl Wallet {
                 self.sync_banks.fetch_status(self.state.height, false).await?.certified_checkpoint.checkpoint.time_ms
             }
         };
-        let request = self.account.issue_request(amount, memo, time_ms, lifetime);
+        let request = self.account.issue_request(index, amount, memo, time_ms, lifetime);
+        self.account.state.issued_fingerprints.insert(index, request.compute_fingerprint());
         self.save_state()?;
         Ok(request)
+    }
+
+    /// Returns an index whose payments a restore would find.
+    async fn select_request_index(&mut self) -> Result<u32> {
+        while !self.can_issue_request() || self.state.is_restoring {
+            self.sync_unacknowledged(SyncOptions::default()).await?;
+            if self.can_issue_request() {
+                break;
+            }
+            if (self.is_frozen() || !self.is_registered())
+                && let Some(index) = self.find_skipped_request_index()
+            {
+                return Ok(index);
+            }
+            self.merge_note(None).await?;
+        }
+        Ok(self.state.requests.issued_count)
     }
 
     /// Waits for a payment of `request`, which the wallet has just created, and returns it once five banks have certified it.
@@ -86,8 +104,11 @@ impl Wallet {
         let (banks, tag) = (self.banks.isolate_connections(), request.tag);
         let (keys, min_amount) =
             (Keys::derive(&self.identity.seed, self.identity.home_bank), request.amount.unwrap_or(Amount(1)));
+        let request = request.clone();
         Ok(async move {
-            let open_output = |output: &_| decrypt_note(&keys, output).filter(|(note, _)| note.amount >= min_amount);
+            let open_output = |output: &_| {
+                decrypt_request_payment(&keys, output, &request).filter(|(note, _)| note.amount >= min_amount)
+            };
             let (payment, (note, memo)) = banks.wait_for_tag(RequestTag(tag), open_output).await;
             let entry = payment.certificate.entry;
             HistoryEntry {
@@ -155,7 +176,7 @@ impl Wallet {
         // The receipt opens the note even if the payer's ciphertext does not.
         match decrypt_note(&self.keys, &entry.output) {
             Some(_) => self.account.apply_scanned_entries(&[*entry]),
-            None => self.account.credit_payment(entry, note, Memo::default()),
+            None => self.account.credit_payment(entry, (note, Memo::default(), None)),
         }
         self.save_state()?;
         Ok(self.state.history[&(reference.sequence, true)].clone())
@@ -164,16 +185,20 @@ impl Wallet {
     /// Pays the wallet itself, and merges the note at `position` into the change. The change records that note and the
     /// number of issued requests, both of which the seed alone then restores. A spent note needs no merge.
     pub async fn merge_note(&mut self, position: Option<u64>) -> Result<()> {
-        self.complete_pending_payments().await?;
-        self.locate_change().await?;
-        let notes = self.list_spendable_notes();
-        if position.is_some_and(|position| !notes.iter().any(|note| note.position == position && !note.is_registered)) {
-            return self.save_state();
+        for attempt_count in 0.. {
+            self.finish_pending_payments().await?;
+            let is_merged = |position| self.state.notes.get(&position).is_none_or(|note| note.is_registered);
+            if position.map_or(attempt_count > 0, is_merged) {
+                break;
+            }
+            if attempt_count == MAX_MERGE_ATTEMPTS {
+                return Err(WalletError::Unavailable(format!("{attempt_count} merges expired or were superseded")));
+            }
+            let funded =
+                (Instruction::for_self(Destination::Merge, Amount::ZERO), (self.find_flagged_note()?, position));
+            self.prove_payments(vec![funded]).await?;
         }
-        let funded = (Instruction::for_self(Destination::Merge, Amount::ZERO), (self.find_flagged_note()?, position));
-        self.prove_payments(vec![funded]).await?;
-        self.complete_pending_payments().await?;
-        self.locate_change().await
+        self.save_state()
     }
 }
 

@@ -1,4 +1,4 @@
-//! Records the notes that have no tag, so that a restore finds them.
+//! Records the notes that have no tag, and the aliases of ids, so that a restore finds them.
 
 use super::Wallet;
 use crate::state::PAGE_SIZE;
@@ -9,20 +9,26 @@ use std::collections::BTreeSet;
 impl Wallet {
     /// Makes the seed alone restore the payments to the bare address that the wallet has found.
     ///
-    /// The wallet pays itself, and lists the pages of those notes in the encrypted change record. It does nothing if
-    /// [`Account::get_unrecorded_amount`](crate::Account::get_unrecorded_amount) is zero.
+    /// The wallet pays itself, and lists the pages of those notes in the encrypted change record. It likewise records
+    /// each id that was given to a request after its payment. It does nothing if all of these are recorded.
     pub async fn record_untagged_notes(&mut self) -> Result<()> {
-        while !self.state.unrecorded_positions.is_empty() {
-            self.complete_pending_payments().await?;
-            self.locate_change().await?;
-            let pages: BTreeSet<_> =
-                self.state.unrecorded_positions.iter().map(|position| position / PAGE_SIZE).collect();
-            if !pages.is_empty() {
-                let pages = pages.into_iter().take(Destination::MAX_PAGE_COUNT).collect();
-                let instruction = Instruction::for_self(Destination::PageList { pages }, Amount::ZERO);
+        while self.create_record_instruction().is_some() {
+            self.finish_pending_payments().await?;
+            if let Some(instruction) = self.create_record_instruction() {
                 self.prove_payments(vec![(instruction, (self.find_flagged_note()?, None))]).await?;
             }
         }
         Ok(())
+    }
+
+    fn create_record_instruction(&self) -> Option<Instruction> {
+        let pages: BTreeSet<_> = self.state.unrecorded_positions.iter().map(|position| position / PAGE_SIZE).collect();
+        let pages = pages.into_iter().take(Destination::MAX_PAGE_COUNT).collect();
+        let instruction = Instruction::for_self(Destination::PageList { pages }, Amount::ZERO);
+        if !self.state.unrecorded_positions.is_empty() {
+            return Some(instruction);
+        }
+        let (&alias, _) = self.state.id_aliases.iter().find(|(_, is_recorded)| !**is_recorded)?;
+        Some(instruction.with_id(alias))
     }
 }

@@ -1,14 +1,16 @@
 //! What a wallet needs to receive many payments: requests in bulk, merges in parallel, and a monitor for new payments.
 
 use super::{SyncOptions, Wallet};
-use crate::account::REQUEST_GAP_LIMIT;
+use crate::account::{REQUEST_GAP_LIMIT, compute_watch_deadline};
 use crate::planner::SpendableNote;
-use crate::state::{Identity, State, Watch};
+use crate::state::{Identity, Requests, State, Watch};
 use crate::storage::Storage;
-use crate::{Account, Destination, HistoryEntry, Instruction, Memo, PaymentRequest, Result, WalletError};
+use crate::{
+    Account, Destination, HistoryEntry, Instruction, Memo, PaymentRequest, RequestFingerprint, Result, WalletError,
+};
 use septet_crypto::Amount;
 use std::cmp::Reverse;
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 use zeroize::Zeroizing;
 
 const MAX_PARALLEL_MERGES: usize = 32;
@@ -23,6 +25,9 @@ pub struct ReservedRequest {
     /// The request, without an amount or a memo.
     pub request: PaymentRequest,
 }
+
+/// A history entry, with the fingerprint of the request that it pays if the payer gave one.
+pub type FingerprintedEntry = (HistoryEntry, Option<RequestFingerprint>);
 
 /// One payment to the wallet itself. A split leaves two flagged notes, so that the next round can have more merges.
 #[derive(Debug, PartialEq, Eq)]
@@ -82,7 +87,18 @@ impl Account {
         self.keys.derive_file_key(purpose)
     }
 
-    fn advance_request_deadline(&mut self, index: u32, deadline_ms: u64) {
+    /// Attaches the fingerprint to `entry`, if it is a received payment that has one.
+    pub fn attach_fingerprint(&self, entry: &HistoryEntry) -> FingerprintedEntry {
+        (entry.clone(), self.state.received_fingerprints.get(&entry.reference.sequence).copied())
+    }
+
+    /// Returns the number of request indexes that the ledger shows as issued, and that no other copy will issue.
+    pub fn count_recorded_requests(&self) -> u32 {
+        self.state.requests.recorded_count
+    }
+
+    fn advance_request_deadline(&mut self, index: u32, expiry_seconds: u64) {
+        let deadline_ms = compute_watch_deadline(expiry_seconds * 1000, Duration::ZERO);
         self.state.requests.deadlines_ms.entry(index).and_modify(|old_ms| *old_ms = deadline_ms.min(*old_ms));
     }
 }
@@ -90,63 +106,99 @@ impl Account {
 impl Wallet {
     /// Reserves `count` requests that can be paid for `lifetime` after the last sync.
     ///
-    /// Give one to a payer only when its index is below [`Account::count_restorable_requests`]. Any later payment, such
-    /// as one of [`Self::merge_notes`], raises that count above all of them.
+    /// Give one to a payer only when its index is below [`Account::count_recorded_requests`], and no restore has
+    /// started since. Any later payment, such as one of [`Self::merge_notes`], raises that count above all of them.
     pub fn reserve_requests(&mut self, count: usize, lifetime: Duration) -> Result<Vec<ReservedRequest>> {
+        let issued_count = self.state.requests.issued_count;
+        self.reserve_indexes(issued_count..issued_count + count as u32, lifetime)
+    }
+
+    /// Reserves the indexes from `min_index` that a restore finds without a record, which a frozen account cannot make.
+    /// Another copy may have issued them, so compare the fingerprints of their payments.
+    pub fn reserve_unrecorded_requests(&mut self, min_index: u32, lifetime: Duration) -> Result<Vec<ReservedRequest>> {
+        self.reserve_indexes(min_index.max(self.count_recorded_requests())..self.count_restorable_requests(), lifetime)
+    }
+
+    fn reserve_indexes(&mut self, indexes: Range<u32>, lifetime: Duration) -> Result<Vec<ReservedRequest>> {
         if self.state.is_restoring || lifetime > crate::MAX_REQUEST_LIFETIME {
             return Err(WalletError::from_invalid_input("the restore is incomplete, or the lifetime exceeds 90 days"));
         }
         let time_ms = self.get_ledger_time_ms();
-        let reserve_request = |_| ReservedRequest {
-            index: self.account.state.requests.issued_count,
+        let reserve_request = |index| ReservedRequest {
+            index,
             start_position: self.account.state.synced_note_count,
-            request: self.account.issue_request(None, Memo::default(), time_ms, lifetime),
+            request: self.account.issue_request(index, None, Memo::default(), time_ms, lifetime),
         };
-        let requests = (0..count).map(reserve_request).collect();
+        let requests = indexes.map(reserve_request).collect();
         self.save_state().map(|()| requests)
     }
 
     /// Notes that the reserved request `index` was issued with `expiry_seconds`, so that it is watched no longer than
     /// any other request with that expiry.
     pub fn set_request_expiry(&mut self, index: u32, expiry_seconds: u64) {
-        let deadline_ms = crate::account::compute_watch_deadline(expiry_seconds * 1000, Duration::ZERO);
-        self.account.advance_request_deadline(index, deadline_ms);
+        // Another copy may have issued an unrecorded index with a later expiry.
+        if index < self.count_recorded_requests() {
+            self.account.advance_request_deadline(index, expiry_seconds);
+        }
+    }
+
+    /// Stops watching the reserved `indexes`, which no payer has received, after the next sync.
+    pub fn cancel_requests(&mut self, indexes: impl IntoIterator<Item = u32>) -> Result<()> {
+        indexes.into_iter().for_each(|index| self.set_request_expiry(index, 0));
+        self.save_state()
+    }
+
+    /// Spends every flagged note in payments to the wallet itself. Unless [`Account::get_restore_count`] changes
+    /// meanwhile, the wallet then knows all payments of other copies, and none that is in flight can commit.
+    pub async fn fence_other_copies(&mut self) -> Result<()> {
+        let mut positions = Vec::new();
+        self.run_merges(|notes| {
+            positions.extend(notes.iter().filter(|note| note.is_registered).map(|note| note.position));
+            positions.chunks(2).map(|pair| Merge { inputs: (pair[0], pair.get(1).copied()), is_split: false }).collect()
+        })
+        .await?;
+        if positions.iter().any(|position| self.state.notes.contains_key(position)) {
+            return Err(WalletError::Unavailable("a merge expired or was superseded".to_owned()));
+        }
+        Ok(())
     }
 
     /// Makes one round of parallel payments to the wallet itself, which has at least one payment. Repeated rounds
     /// leave one note. The round has no delay after a sync, because a shop syncs continuously.
     pub async fn merge_notes(&mut self) -> Result<()> {
-        self.account.state.payment_delay.is_ledger_busy = false;
-        self.complete_pending_payments().await?;
-        self.locate_change().await?;
         let max_count = (2 * rayon::current_num_threads()).min(MAX_PARALLEL_MERGES);
+        self.run_merges(|notes| plan_merges(notes, max_count)).await
+    }
+
+    async fn run_merges(&mut self, plan_round: impl FnOnce(Vec<SpendableNote>) -> Vec<Merge>) -> Result<()> {
+        self.account.state.payment_delay.is_ledger_busy = false;
+        self.finish_pending_payments().await?;
         let to_instruction = |Merge { inputs, is_split }| {
             (
                 Instruction::for_self(if is_split { Destination::Split } else { Destination::Merge }, Amount::ZERO),
                 inputs,
             )
         };
-        let merges = plan_merges(self.list_spendable_notes(), max_count);
+        let merges = plan_round(self.list_spendable_notes());
         if merges.is_empty() {
             return Err(WalletError::NotRegistered(self.get_home_bank()));
         }
         self.prove_payments(merges.into_iter().map(to_instruction).collect()).await?;
-        self.complete_pending_payments().await?;
-        self.locate_change().await
+        self.finish_pending_payments().await
     }
 
-    /// Creates a monitor that has its own connections, and watches no request yet.
+    /// Creates a monitor that has its own connections, and continues the last sync's lookups of requests.
     pub fn create_monitor(&self) -> Result<RequestMonitor> {
         let Identity { seed, ledger_id, home_bank, .. } = self.identity;
         let identity = Identity { seed_phrase: String::new(), seed, ledger_id, home_bank };
-        let state = State { height: self.state.height, ..State::default() };
+        let State { height, synced_note_count, synced_time_ms, ref requests, .. } = self.state;
+        let watches = requests.deadlines_ms.keys().map(|&index| (Watch::Request(index), synced_note_count)).collect();
+        let requests = Requests { deadlines_ms: requests.deadlines_ms.clone(), ..*requests };
+        let state = State { height, synced_note_count, synced_time_ms, requests, watches, ..State::default() };
         let account = Account::new((*self.network).clone(), (identity, state))?;
         let directory = &self.storage.directory;
         let wallet = Self::from_parts(account, Storage::create_volatile(directory), self.banks.isolate_connections());
-        Ok(RequestMonitor {
-            wallet: Self { needs_paths: false, ..wallet },
-            start_position: self.state.synced_note_count,
-        })
+        Ok(RequestMonitor { wallet: Self { needs_paths: false, ..wallet } })
     }
 }
 
@@ -154,22 +206,20 @@ impl Wallet {
 /// does not depend on the wallet's history. The wallet finds the same payments in its own next sync.
 pub struct RequestMonitor {
     wallet: Wallet,
-    /// The position up to which the wallet had synced when it created the monitor.
-    start_position: u64,
 }
 
 impl RequestMonitor {
-    /// Watches the request `index` until ledger time `expiry_seconds`, from `start_position` or the wallet's last sync.
-    pub fn watch_request(&mut self, index: u32, start_position: Option<u64>, expiry_seconds: u64) {
+    /// Watches the request `index`, which expires at `expiry_seconds`, from `start_position`.
+    pub fn watch_request(&mut self, index: u32, start_position: u64, expiry_seconds: u64) {
         let state = &mut self.wallet.account.state;
         state.requests.issued_count = state.requests.issued_count.max(index + 1);
-        state.requests.deadlines_ms.insert(index, expiry_seconds * 1000);
-        state.watches.insert(Watch::Request(index), start_position.unwrap_or(self.start_position));
+        state.requests.deadlines_ms.insert(index, compute_watch_deadline(expiry_seconds * 1000, Duration::ZERO));
+        state.watches.insert(Watch::Request(index), start_position);
     }
 
-    /// Stops watching the request `index` at ledger time `expiry_seconds`.
+    /// Like [`Wallet::set_request_expiry`].
     pub fn set_request_expiry(&mut self, index: u32, expiry_seconds: u64) {
-        self.wallet.account.advance_request_deadline(index, expiry_seconds * 1000);
+        self.wallet.account.advance_request_deadline(index, expiry_seconds);
     }
 
     /// Waits up to `timeout` for the ledger to have notes that [`Self::fetch_payments`] has not covered.
@@ -177,13 +227,16 @@ impl RequestMonitor {
         self.wallet.wait_for_notes(timeout).await.map(drop)
     }
 
-    /// Returns the payments since the last call, and the ledger time up to which they are complete.
-    pub async fn fetch_payments(&mut self) -> Result<(Vec<HistoryEntry>, u64)> {
-        self.wallet.sync(SyncOptions { max_scan_count: Some(0) }).await?;
+    /// Returns the payments since the last call in ledger order, and the ledger time up to which they are complete.
+    pub async fn fetch_payments(&mut self) -> Result<(Vec<FingerprintedEntry>, u64)> {
+        self.wallet.update_notes(SyncOptions { max_scan_count: Some(0) }).await?;
         let time_ms = self.wallet.get_ledger_time_ms();
+        let entries = self.wallet.list_history().map(|entry| self.wallet.attach_fingerprint(entry)).collect();
         let state = &mut self.wallet.account.state;
         state.notes.clear();
-        Ok((std::mem::take(&mut state.history).into_values().collect(), time_ms))
+        state.history.clear();
+        state.received_fingerprints.clear();
+        Ok((entries, time_ms))
     }
 }
 

@@ -44,27 +44,50 @@ impl Wallet {
     ///
     /// It submits nothing. Follow it with [`Self::submit_pending_payments`] and [`Self::record_untagged_notes`].
     pub async fn sync(&mut self, options: SyncOptions) -> Result<SyncReport> {
-        let known_entries = self.state.history.keys().copied().collect();
-        self.update_notes(options).await?;
-        let mut expired_payments = std::mem::take(&mut self.account.state.expired_payments);
-        if !expired_payments.is_empty() {
+        let report = self.sync_unacknowledged(options).await?;
+        self.acknowledge_report(&report).map(|()| report)
+    }
+
+    /// Like [`Self::sync`], but later syncs report the same entries and expiries until [`Self::acknowledge_report`].
+    pub async fn sync_unacknowledged(&mut self, options: SyncOptions) -> Result<SyncReport> {
+        let known_keys = self.state.history.keys().filter(|key| !self.state.unreported_entries.contains(key));
+        let known_entries: BTreeSet<_> = known_keys.copied().collect();
+        let result = self.update_notes(options).await;
+        let state = &mut self.account.state;
+        if state.history.len() > known_entries.len() + state.unreported_entries.len() {
+            state.unreported_entries =
+                state.history.keys().filter(|key| !known_entries.contains(key)).copied().collect();
             self.save_state()?;
         }
+        result?;
+        let mut expired_payments = std::mem::take(&mut self.account.state.expired_payments);
         // A repeated command may have paid the same id since.
         expired_payments.retain(|transfer| self.find_transfer(&transfer.id) != Some(transfer));
+        self.account.state.expired_payments.clone_from(&expired_payments);
         Ok(SyncReport { expired_payments, ..self.create_report(&known_entries) })
     }
 
-    /// Finds the registration and the deposits only.
+    /// Records that the user has seen `report`, the latest result of [`Self::sync_unacknowledged`].
+    pub fn acknowledge_report(&mut self, report: &SyncReport) -> Result<()> {
+        let state = &mut self.account.state;
+        if state.unreported_entries.is_empty() && report.expired_payments.is_empty() {
+            return Ok(());
+        }
+        state.unreported_entries.clear();
+        state.expired_payments.retain(|transfer| !report.expired_payments.contains(transfer));
+        self.save_state()
+    }
+
+    /// Finds the registration, the deposits and all else that has a tag. It does not scan, or report expiries.
     pub async fn sync_deposits(&mut self) -> Result<SyncReport> {
         let known_entries = self.state.history.keys().copied().collect();
-        self.run_lookups(Scope::Deposits).await?;
+        self.update_notes(SyncOptions { max_scan_count: Some(0) }).await?;
         Ok(self.create_report(&known_entries))
     }
 
-    /// Makes the next sync look up every tag, as a restore does. An old copy of the wallet's file needs this.
+    /// Makes the next sync look up every tag in the whole ledger, as a restore does.
     pub fn request_full_sync(&mut self) {
-        self.account.watch_unknown_requests();
+        self.account.watch_all_requests();
     }
 
     fn create_report(&self, known_entries: &BTreeSet<(Sequence, bool)>) -> SyncReport {
@@ -114,6 +137,9 @@ impl Wallet {
             if self.state.is_in_scope(scope, Watch::Account) {
                 self.find_public_notes(&horizon.anchor, &mut last_save).await?;
             }
+            if scope == Scope::Sync && self.needs_paths && !self.state.is_restoring {
+                self.account.watch_next_requests(horizon.anchor.note_count);
+            }
             let (note_count, derive_key) = (horizon.anchor.note_count, |watch| self.derive_lookup_key(watch));
             let Some(lookup) = self.state.plan_lookup(scope, note_count, previous_end, derive_key) else { break };
             previous_end = Some(self.apply_lookup(&lookup, &horizon.anchor, &escrow_key, &mut last_save).await?);
@@ -135,10 +161,7 @@ impl Wallet {
             self.delay_next_payment();
         }
         let state = &mut self.account.state;
-        if scope == Scope::Sync
-            || state.is_restoring
-            || (scope == Scope::Deposits && state.requests.deadlines_ms.is_empty())
-        {
+        if scope == Scope::Sync || state.is_restoring {
             state.synced_time_ms = Some(horizon.time_ms);
             state.synced_note_count = horizon.anchor.note_count;
         }

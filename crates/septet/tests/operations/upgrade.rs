@@ -110,6 +110,9 @@ impl ReleaseData {
         let [payer, payee] = ["payer.json", "payee.json"].map(|name| self.read_json(name));
         let pay_rent = format!("wallet pay {} --amount 10 --id rent --wallet payer", get_text(&payee, "address"));
         assert_eq!(self.run(&pay_rent)["was_already_paid"], true);
+        let new_request = self.run("wallet request --amount 20 --wallet payee");
+        let pay_salary = format!("wallet pay {} --id salary --wallet payer", get_text(&new_request, "request"));
+        self.assert_fails(&pay_salary, "--confirm-new");
         let request = self.run("wallet request --amount 125 --wallet payer");
         self.run(&format!("wallet pay {} --wallet payee", get_text(&request, "request")));
         assert_eq!([self.sync_balance("payer"), self.sync_balance("payee")], ["190.00", "5.00"]);
@@ -124,6 +127,7 @@ impl ReleaseData {
             let read_history = |prefix| self.run(&format!("wallet history --wallet {prefix}{name}"));
             assert_eq!(read_history("restored-"), read_history(""));
         }
+        assert_eq!(self.run(&format!("{pay_salary} --confirm-new"))["was_already_paid"], false);
     }
 
     /// Repeats the deposits around the crash. Each must be credited once, whether or not it had committed.

@@ -362,7 +362,8 @@ async fn proves_again_after_a_freeze_unless_frozen() {
     let instruction = create_instruction();
     wallet.prepare_payment(&instruction).await.unwrap();
     network.freeze_accounts([wallet.get_address().account_id]).await;
-    assert_eq!(wallet.pay(&instruction).await.unwrap_err().get_code(), "account_frozen");
+    assert_eq!(wallet.pay(&instruction).await.unwrap_err().get_code(), "pending");
+    assert_eq!(wallet.pay(&create_instruction()).await.unwrap_err().get_code(), "account_frozen");
     drop(wallet);
     payee.run_command(&["pay", &payer.create_request("3", "").await]).await;
     network.wait_for_all_banks().await;

@@ -240,7 +240,10 @@ async fn restores_public_notes_from_several_pages() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn isolates_requests_through_socks5_proxy() {
     let network = Network::start().await;
-    let user = User::create(&network, 1_000).await;
+    let user = User::create(&network, 0).await;
+    // The batch must sync to find this deposit, so it makes lookups beside its payments.
+    network.make_deposit(user.get_address().account_id, 1_000).await;
+    network.wait_for_anchor().await;
     let (listener, usernames) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Usernames::default());
     let (proxy_address, address) = (Some(listener.local_addr().unwrap().to_string()), user.get_address().to_string());
     let accepts_credentials = Cell::new(true);

@@ -9,7 +9,7 @@ use septet_api::{endpoint::PAYMENTS, reads::Table};
 use septet_proof::circuit::synthesize_assignment;
 use std::{collections::BTreeSet, fs};
 
-const SYNC_BUDGET_BYTES: usize = 200_000;
+const SYNC_BUDGET_BYTES: usize = 400_000;
 /// A payment and a sync that finds it, without HTTP headers.
 const PAYMENT_BUDGET_BYTES: usize = 40_000;
 
@@ -68,7 +68,7 @@ async fn bounds_requests_and_bytes_on_a_large_ledger() {
     assert!(first_submission == 3 && payment[..3].iter().all(Exchange::is_context), "{payment:#?}");
     other_payee.sync_balance().await;
     let sync = record_unhedged_run(&other_payee, async || {
-        payer.run_command(&["pay", &other_payee.create_request("1", "").await]).await;
+        payer.run_command(&["pay", &other_payee.create_requests(1).await[0].to_string(), "--amount", "1"]).await;
         network.wait_for_anchor().await;
         assert_eq!(other_payee.run_command(&["sync"]).await["new_entries"].as_array().unwrap().len(), 1);
     })

@@ -57,10 +57,11 @@ async fn measure_common_commands(network: &Network, [user, other]: [&User; 2], l
     let receipt = other.get_path(&format!("{}.receipt", get_text(&payment["reference"])));
     let expected = measure_command(user, label, &["receive", receipt.to_str().unwrap()]).await;
     user.delete_wallet().await;
-    assert_eq!(
-        measure_command(user, label, &["restore", "--seed-file", "seed.txt"]).await["balance"]["available"],
-        expected["balance"]["available"]
-    );
+    let restored = measure_command(user, label, &["restore", "--seed-file", "seed.txt"]).await;
+    // The other fields describe the extent of the last sync.
+    for key in ["available", "pending", "pending_count", "note_count", "unrecorded", "is_registered", "is_frozen"] {
+        assert_eq!(restored["balance"][key], expected["balance"][key], "{key}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

@@ -30,6 +30,9 @@ pub struct Pay {
     /// Write each payment's receipt into this directory. The owner of a bare address may need it to find the payment
     #[arg(long, value_name = "DIRECTORY")]
     receipts: Option<PathBuf>,
+    /// Pay a request under --id although version 0.1.0 paid that payee the same amount with the same memo
+    #[arg(long, requires = "id")]
+    confirm_new: bool,
 }
 
 /// Builds the instruction for `payee`. Only an address uses `id`, since a request determines its own.
@@ -61,8 +64,8 @@ fn choose_payment_id(name: Option<&str>) -> PaymentId {
 impl Pay {
     pub(super) async fn run(self, context: &Context) -> Result<()> {
         if let Some(path) = &self.batch {
-            return batch::pay_file(context, path, self.id.as_deref().unwrap_or_default(), self.receipts.as_deref())
-                .await;
+            let batch_name = self.id.as_deref().unwrap_or_default();
+            return batch::pay_file(context, path, batch_name, self.receipts.as_deref(), self.confirm_new).await;
         }
         let payee = self.payee.unwrap_or_default().parse()?;
         let mut wallet = context.open_wallet()?;
@@ -73,7 +76,11 @@ impl Pay {
         if self.id.is_some() {
             instruction = instruction.with_id(id);
         } else if matches!(payee, Payee::Address(_)) {
+            wallet.update_unacknowledged_payments().await?;
             wallet.reuse_unacknowledged_id(&mut instruction);
+        }
+        if self.confirm_new {
+            wallet.confirm_new_payments();
         }
         wallet.set_receipt_delivery(self.receipts.is_some());
         pay_instruction(context, wallet, &instruction, self.receipts.as_deref()).await
@@ -104,6 +111,7 @@ impl Withdraw {
         let (bank, id) = (self.bank.unwrap_or(wallet.get_home_bank()), choose_payment_id(self.id.as_deref()));
         let mut instruction = Instruction::for_withdrawal(bank, amount, self.beneficiary, id);
         if self.id.is_none() {
+            wallet.update_unacknowledged_payments().await?;
             wallet.reuse_unacknowledged_id(&mut instruction);
         }
         pay_instruction(context, wallet, &instruction, None).await
@@ -117,13 +125,14 @@ async fn pay_instruction(
     receipt_directory: Option<&Path>,
 ) -> Result<()> {
     let progress = context.show_progress(&mut wallet, "Paying");
+    let mut instructions: Vec<_> = wallet.list_pending_instructions().cloned().collect();
     let payment = wallet.pay(instruction).await?;
     drop(progress);
-    let id = &wallet.resolve_ids(std::slice::from_ref(instruction))[0].transfer().id.clone();
+    instructions.extend(wallet.resolve_ids(std::slice::from_ref(instruction)));
+    let id = &instructions[instructions.len() - 1].transfer().id;
     let was_already_paid = payment.was_already_paid;
-    if let Some(directory) = receipt_directory {
-        receipt::write_receipts(context, &mut wallet, directory, &[payment.reference]).await?;
-    }
+    let receipts = receipt::write_receipts(context, &mut wallet, receipt_directory, &instructions).await;
+    let receipts = receipts.map_err(|error| receipt::create_receipt_error("everything is paid", &error))?;
 
     let entry = wallet.find_payment(id).expect("the instruction is paid");
     let (row, balance) = (HistoryRow::new(&wallet, entry), BalanceReport::new(&wallet));
@@ -133,7 +142,7 @@ async fn pay_instruction(
     } else {
         "Paid. Five banks have certified it."
     };
-    let mut text = format!("{heading}\n{row}{balance}");
+    let mut text = format!("{heading}\n{row}{balance}{receipts}");
     if let (Some(claim), Some(withdrawal)) = (wallet.get_withdrawal_claim(entry), payment.body.withdrawal) {
         write!(text, "Give this claim to bank {}:\n{claim}", withdrawal.paying_bank)?;
     }
@@ -143,6 +152,8 @@ async fn pay_instruction(
     let certificate = wallet.get_committees().attach_changes(&payment.certificate, payment.certificate.get_epoch());
     value["certificate"] = hex::encode(certificate.to_bytes()).into();
     value["balance"] = json!(balance);
-    context.output.print(&value, text)?;
+    value["required_receipts"] = json!(receipts);
+    let describe_failure = || format!("{} is paid, but its result cannot be printed", payment.reference);
+    context.output.print_checked(&value, text).with_context(describe_failure)?;
     Ok(wallet.acknowledge_payment(id)?)
 }

@@ -2,6 +2,7 @@
 
 use super::Context;
 use super::report::{BalanceReport, HistoryRow};
+use crate::output::CodedError;
 use anyhow::{Context as _, Result};
 use clap::Args;
 use septet_config::files;
@@ -9,9 +10,11 @@ use septet_crypto::EscrowPlaintext;
 use septet_evidence::format_time;
 use septet_ledger::{CommitteeChain, NetworkFile, PaymentReference};
 use septet_table::read_bounded_file;
-use septet_wallet::{Receipt, Wallet};
+use septet_wallet::{Destination, Instruction, Receipt, Wallet};
+use serde::Serialize;
 use serde_json::json;
 use std::path::{Path, PathBuf};
+use std::{collections::BTreeMap, fmt};
 
 const MAX_RECEIPT_BYTES: usize = (16 << 10) + CommitteeChain::MAX_BYTES;
 
@@ -28,18 +31,46 @@ async fn write_receipt(wallet: &mut Wallet, reference: PaymentReference, path: &
     files::write_private_file(path, &wallet.create_receipt(reference).await?.to_bytes())
 }
 
+/// The paths of the receipts without which payees do not find their payments.
+#[derive(Default, Serialize)]
+pub(super) struct RequiredReceipts(Vec<String>);
+
+impl fmt::Display for RequiredReceipts {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|path| writeln!(formatter, "Send {path} to the payee, who needs this receipt."))
+    }
+}
+
+/// Writes the receipts of the committed `instructions`, whose ids are resolved, into `directory`. Without one it writes
+/// only those that payees need, into the wallet's directory: the ledger can grow while a payment is pending.
 pub(super) async fn write_receipts(
     context: &Context,
     wallet: &mut Wallet,
-    directory: &Path,
-    references: &[PaymentReference],
-) -> Result<()> {
-    let progress = context.output.start_progress("Writing receipts", Some(references.len() as u64));
-    for &reference in progress.wrap_iter(references.iter()) {
-        let result = write_receipt(wallet, reference, &directory.join(get_file_name(reference))).await;
-        result.with_context(|| format!("everything is paid, but the receipt of {reference} is missing"))?;
+    directory: Option<&Path>,
+    instructions: &[Instruction],
+) -> Result<RequiredReceipts> {
+    let select_payment = |instruction: &Instruction| {
+        let (transfer, is_required) = (instruction.transfer(), wallet.needs_receipt(instruction));
+        let is_requested = directory.is_some() && matches!(transfer.destination, Destination::Account { .. });
+        (is_required || is_requested).then_some((wallet.find_payment(&transfer.id)?.reference, is_required))
+    };
+    let payments: BTreeMap<_, _> = instructions.iter().filter_map(select_payment).collect();
+    let directory = directory.map_or_else(|| context.directory.join("receipts"), Path::to_owned);
+    let progress = context.output.start_progress("Writing receipts", Some(payments.len() as u64));
+    let mut required_paths = Vec::new();
+    for (reference, is_required) in progress.wrap_iter(payments.into_iter()) {
+        let path = directory.join(get_file_name(reference));
+        write_receipt(wallet, reference, &path)
+            .await
+            .with_context(|| format!("the receipt of {reference} is missing"))?;
+        required_paths.extend(is_required.then(|| path.display().to_string()));
     }
-    Ok(())
+    Ok(RequiredReceipts(required_paths))
+}
+
+/// Replaces the code of an `error` of [`write_receipts`], which could suggest that nothing was paid.
+pub(super) fn create_receipt_error(result: &str, error: &anyhow::Error) -> CodedError {
+    CodedError { code: "receipt_missing".to_owned(), message: format!("{result}, but {error:#}") }
 }
 
 #[derive(Args)]

@@ -8,7 +8,7 @@ use jiff::{Span, SpanRelativeTo};
 use qrcode::render::{svg, unicode::Dense1x2};
 use qrcode::{EcLevel, QrCode};
 use septet_config::files;
-use septet_wallet::Memo;
+use septet_wallet::{Memo, SyncOptions, WalletError};
 use serde_json::json;
 use std::{path::PathBuf, time::Duration};
 
@@ -43,6 +43,11 @@ impl Request {
         let mut wallet = context.open_wallet()?;
         let amount = self.amount.map(|text| wallet.get_genesis().currency.parse_amount(&text)).transpose()?;
         let progress = context.show_progress(&mut wallet, "Creating the request");
+        // An old copy of the wallet learns here which tags are in use. Offline, the fingerprint tells requests apart.
+        match wallet.sync_unacknowledged(SyncOptions { max_scan_count: Some(0) }).await {
+            Ok(_) | Err(WalletError::Unavailable(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
         let request = wallet.create_request(amount, self.memo.unwrap_or_default(), self.expires_in).await?;
         drop(progress);
         let mut text = request.to_string();

@@ -1,9 +1,10 @@
 //! `septet wallet sync`.
 
 use super::Context;
+use super::receipt::{RequiredReceipts, create_receipt_error, write_receipts};
 use super::report::{BalanceReport, HistoryRow};
 use anyhow::Result;
-use septet_wallet::{SyncOptions, SyncReport, Wallet, WalletError};
+use septet_wallet::{Instruction, SyncOptions, SyncReport, Wallet, WalletError};
 use serde_json::json;
 use std::fmt::Write;
 
@@ -21,7 +22,7 @@ pub(super) struct ScanOptions {
 pub struct SyncCommand {
     #[command(flatten)]
     scan: ScanOptions,
-    /// Look up everything, as a restore does, because this directory is an old or second copy of the wallet
+    /// Look up everything, in the whole ledger, as a restore does
     #[arg(long)]
     full: bool,
 }
@@ -32,29 +33,39 @@ impl SyncCommand {
         if self.full {
             wallet.request_full_sync();
         }
+        let pending_instructions: Vec<_> = wallet.list_pending_instructions().cloned().collect();
         let report = sync_wallet(context, &mut wallet, self.scan).await?;
-        finish_sync(context, &mut wallet, report).await
+        finish_sync(context, &mut wallet, report, &pending_instructions).await
     }
 }
 
 pub(super) async fn sync_wallet(context: &Context, wallet: &mut Wallet, options: ScanOptions) -> Result<SyncReport> {
     let _progress = context.show_progress(wallet, "Syncing");
     let max_scan_count = if options.scan { Some(u64::MAX) } else { options.max_scan_count };
-    Ok(wallet.sync(SyncOptions { max_scan_count }).await?)
+    Ok(wallet.sync_unacknowledged(SyncOptions { max_scan_count }).await?)
 }
 
-/// Submits the pending payments, and prints `report` even if one fails.
-pub(super) async fn finish_sync(context: &Context, wallet: &mut Wallet, mut report: SyncReport) -> Result<()> {
+/// Submits the pending payments, and prints `report` even if one fails. `pending_instructions` are those from before the sync.
+pub(super) async fn finish_sync(
+    context: &Context,
+    wallet: &mut Wallet,
+    mut report: SyncReport,
+    pending_instructions: &[Instruction],
+) -> Result<()> {
     let progress = context.show_progress(wallet, "Syncing");
-    let pending_ids: Vec<_> = wallet.list_pending().map(|transfer| transfer.id).collect();
+    let instructions: Vec<_> = wallet.list_pending_instructions().cloned().collect();
     let submission = match wallet.submit_pending_payments().await {
         Ok(_) => wallet.record_untagged_notes().await,
         Err(error) => Err(error),
     };
     drop(progress);
 
-    report.new_entries.extend(pending_ids.iter().filter_map(|id| wallet.find_payment(id)).cloned());
-    print_report(context, wallet, &report)?;
+    let entries = instructions.iter().filter_map(|instruction| wallet.find_payment(&instruction.transfer().id));
+    report.new_entries.extend(entries.cloned());
+    let receipts = write_receipts(context, wallet, None, pending_instructions).await;
+    print_report(context, wallet, &report, receipts.as_ref().unwrap_or(&RequiredReceipts::default()))?;
+    wallet.acknowledge_report(&report)?;
+    receipts.map_err(|error| create_receipt_error("a pending payment has committed", &error))?;
     match submission {
         // The balance has reported why the account cannot pay.
         Ok(()) | Err(WalletError::Frozen | WalletError::NotRegistered(_)) => Ok(()),
@@ -62,7 +73,7 @@ pub(super) async fn finish_sync(context: &Context, wallet: &mut Wallet, mut repo
     }
 }
 
-fn print_report(context: &Context, wallet: &Wallet, report: &SyncReport) -> Result<()> {
+fn print_report(context: &Context, wallet: &Wallet, report: &SyncReport, receipts: &RequiredReceipts) -> Result<()> {
     let rows: Vec<_> = report.new_entries.iter().map(|entry| HistoryRow::new(wallet, entry)).collect();
     let mut text: String = rows.iter().map(HistoryRow::to_string).collect();
     for transfer in &report.expired_payments {
@@ -75,11 +86,12 @@ fn print_report(context: &Context, wallet: &Wallet, report: &SyncReport) -> Resu
         "expired_payments": report.expired_payments,
         "unscanned_count": report.unscanned_count,
         "balance": balance,
+        "required_receipts": receipts,
     });
-    write!(text, "{balance}")?;
+    write!(text, "{receipts}{balance}")?;
     if !wallet.is_current() {
         text +=
             "Sync again. If that does not help, the banks are stalled or cut off, or this computer's clock is wrong.";
     }
-    context.output.print(&value, text)
+    Ok(context.output.print_checked(&value, text)?)
 }

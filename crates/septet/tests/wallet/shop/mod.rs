@@ -1,6 +1,8 @@
 //! `septet wallet serve`.
 
 mod load;
+mod model;
+mod old_copies;
 
 use crate::common::wait_until;
 use crate::gateway::Behavior;
@@ -26,7 +28,11 @@ struct Shop {
 
 impl Shop {
     async fn start(user: &User) -> Self {
-        let arguments = ["serve", "--listen", "127.0.0.1:0", "--beneficiary", "IBAN 1", "--json"];
+        Self::start_with_beneficiary(user, "IBAN 1").await
+    }
+
+    async fn start_with_beneficiary(user: &User, beneficiary: &str) -> Self {
+        let arguments = ["serve", "--listen", "127.0.0.1:0", "--beneficiary", beneficiary, "--json"];
         let mut process = user.create_command(&arguments).stdout(Stdio::piped()).spawn().unwrap();
         let line = BufReader::new(process.stdout.take().unwrap()).lines().next_line().await.unwrap().unwrap();
         let started: Value = serde_json::from_str(&line).unwrap();

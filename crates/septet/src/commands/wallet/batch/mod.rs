@@ -2,15 +2,53 @@
 
 mod amount;
 mod payroll;
+mod row_ids;
 #[cfg(test)]
 mod tests;
 
 use self::payroll::Payroll;
 use super::report::{BalanceReport, HistoryRow};
 use super::{Context, create_input_error, receipt};
+use crate::output::CodedError;
 use anyhow::Result;
-use septet_table::Table;
-use septet_wallet::WalletError;
+use septet_table::{RowLocation, Table};
+use septet_wallet::{Instruction, Wallet, WalletError};
+
+/// Pays `rows`, and returns them with their resolved ids beside the number of new payments.
+async fn pay_rows(
+    wallet: &mut Wallet,
+    rows: &[Instruction],
+    batch_name: &str,
+) -> (Vec<Instruction>, Result<usize, WalletError>) {
+    loop {
+        let (mut instructions, restore_state) = (rows.to_vec(), (wallet.get_restore_count(), wallet.is_restoring()));
+        row_ids::match_paid_rows(wallet, &mut instructions, batch_name);
+        let result = wallet.pay_batch(&instructions).await;
+        // An old copy of the wallet may just have learned of paid rows.
+        let has_restored = restore_state != (wallet.get_restore_count(), wallet.is_restoring());
+        if !(has_restored && matches!(result, Err(WalletError::IdConflict { .. }))) {
+            return (wallet.resolve_ids(&instructions), result);
+        }
+    }
+}
+
+/// Adds the row and `summary` to `error`. Once the command `has_paid` a row, no code may mean that nothing was started.
+fn describe_error(error: WalletError, locations: &[RowLocation], summary: String, has_paid: bool) -> anyhow::Error {
+    let description = match error {
+        WalletError::IdConflict { index } => {
+            format!("{summary}; {} differs from what this batch paid (a new batch needs a new --id)", locations[index])
+        }
+        WalletError::ExpiredRequest { index }
+        | WalletError::RequestRequired { index }
+        | WalletError::PossibleDuplicate { index, .. } => format!("{summary}; {}", locations[index]),
+        _ => summary,
+    };
+    if has_paid && (error.is_refusal() || matches!(error, WalletError::IdConflict { .. })) {
+        let message = format!("{description}: {error}. Repeat the batch with the same --id to pay the other rows");
+        return CodedError { code: "partly_paid".to_owned(), message }.into();
+    }
+    anyhow::Error::new(error).context(description)
+}
 use serde_json::json;
 use std::path::Path;
 
@@ -19,44 +57,46 @@ pub(super) async fn pay_file(
     path: &Path,
     batch_name: &str,
     receipt_directory: Option<&Path>,
+    confirms_new_payments: bool,
 ) -> Result<()> {
     let table = Table::read_file(path)?;
     let mut wallet = context.open_wallet()?;
     let Payroll { instructions, locations, skipped_rows } =
         Payroll::read(&table, &wallet.get_genesis().currency, batch_name).map_err(create_input_error)?;
 
+    if confirms_new_payments {
+        wallet.confirm_new_payments();
+    }
     wallet.set_receipt_delivery(receipt_directory.is_some());
     let progress = context.show_progress(&mut wallet, "Paying");
-    let result = wallet.pay_batch(&instructions).await;
+    let (instructions, result) = pay_rows(&mut wallet, &instructions, batch_name).await;
     drop(progress);
-    let ids: Vec<_> = wallet.resolve_ids(&instructions).iter().map(|instruction| instruction.transfer().id).collect();
-    let entries: Vec<_> = ids.iter().filter_map(|id| wallet.find_payment(id)).cloned().collect();
-    let paid_count = result.map_err(|error| {
-        let description = match error {
-            WalletError::IdConflict { index } => {
-                format!("{} differs from what this batch paid (a new batch needs a new --id)", locations[index])
-            }
-            WalletError::ExpiredRequest { index } | WalletError::RequestRequired { index } => {
-                locations[index].to_string()
-            }
-            _ => format!("{} of {} rows are paid", entries.len(), ids.len()),
-        };
-        anyhow::Error::new(error).context(description)
-    })?;
-    if let Some(directory) = receipt_directory {
-        let references: Vec<_> = entries.iter().map(|entry| entry.reference).collect();
-        receipt::write_receipts(context, &mut wallet, directory, &references).await?;
-    }
+    let entries: Vec<_> =
+        instructions.iter().filter_map(|row| wallet.find_payment(&row.transfer().id)).cloned().collect();
+    let summary = format!("{} of {} rows are paid", entries.len(), instructions.len());
+    let paid_count = match result {
+        Ok(paid_count) => paid_count,
+        Err(error) => {
+            let new_rows: Vec<_> =
+                instructions.into_iter().filter(|row| wallet.is_newly_paid(&row.transfer().id)).collect();
+            // The repeated command writes any receipt that fails here.
+            receipt::write_receipts(context, &mut wallet, receipt_directory, &new_rows).await.ok();
+            return Err(describe_error(error, &locations, summary, !new_rows.is_empty()));
+        }
+    };
+    let receipts = receipt::write_receipts(context, &mut wallet, receipt_directory, &instructions).await;
+    let receipts = receipts.map_err(|error| receipt::create_receipt_error(&summary, &error))?;
 
     let rows: Vec<_> = entries.iter().map(|entry| HistoryRow::new(&wallet, entry)).collect();
     let (previous_count, balance) = (rows.len() - paid_count, BalanceReport::new(&wallet));
     let hint = if previous_count > 0 { " To pay those again, use a new --id and new requests." } else { "" };
     let lines: String = rows.iter().map(HistoryRow::to_string).collect();
     let notices: String = skipped_rows.iter().map(|row| format!("Skipped {row}\n")).collect();
-    let text =
-        format!("{lines}{notices}Rows paid now: {paid_count}. Rows paid earlier: {previous_count}.{hint}\n{balance}");
+    let text = format!(
+        "{lines}{notices}{receipts}Rows paid now: {paid_count}. Rows paid earlier: {previous_count}.{hint}\n{balance}"
+    );
     let skipped_rows: Vec<_> = (skipped_rows.iter())
         .map(|row| json!({ "location": row.location.to_string(), "text": row.text, "cause": row.cause }))
         .collect();
-    context.output.print(&json!({ "paid_count": paid_count, "already_paid_count": previous_count, "payments": rows, "skipped_rows": skipped_rows, "balance": balance }), text)
+    context.output.print(&json!({ "paid_count": paid_count, "already_paid_count": previous_count, "payments": rows, "skipped_rows": skipped_rows, "balance": balance, "required_receipts": receipts }), text)
 }

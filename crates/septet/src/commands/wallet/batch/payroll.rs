@@ -9,6 +9,7 @@ use septet_table::{Column, Record, Records, ReportedRow, RowLocation, Table};
 use septet_wallet::{Instruction, Memo, Payee, PaymentId};
 
 use super::amount::{check_heading, get_symbol, parse_amount};
+use super::row_ids::derive_row_id;
 use crate::commands::wallet::pay::create_instruction;
 
 const MAX_ROW_COUNT: usize = 10_000;
@@ -150,7 +151,7 @@ fn assign_ids(rows: &mut [PaymentRow], batch_name: &str) {
     for row in rows {
         let account_id = get_account_id(&row.payee);
         let index = row_counts.entry(account_id).and_modify(|count| *count += 1).or_insert(0u32);
-        let id = PaymentId::derive(&("batch", batch_name, Some(account_id), *index));
+        let id = derive_row_id(batch_name, account_id, *index);
         row.instruction = row.instruction.clone().with_id(id);
     }
 }

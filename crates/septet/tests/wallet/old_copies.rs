@@ -1,0 +1,210 @@
+//! Old copies of a wallet, restores, and the payments that an earlier copy left in flight.
+
+use crate::common::retry_until_ok;
+use crate::gateway::{Behavior, Exchange};
+use crate::network::{HOME_BANK, Network};
+use crate::user::{User, get_text};
+use septet_api::{ApiClient, ErrorCode};
+use septet_ledger::Payment;
+use septet_wallet::PaymentRequest;
+use serde_json::Value;
+use std::{collections::BTreeSet, fs, path::PathBuf};
+
+/// The files of a wallet's directory.
+pub struct Backup(Vec<(PathBuf, Vec<u8>)>);
+
+impl User {
+    pub fn create_backup(&self) -> Backup {
+        let paths = fs::read_dir(self.get_path("septet-wallet")).unwrap().map(|entry| entry.unwrap().path());
+        Backup(paths.filter(|path| path.is_file()).map(|path| (path.clone(), fs::read(path).unwrap())).collect())
+    }
+
+    pub fn restore_backup(&self, backup: &Backup) {
+        fs::remove_dir_all(self.get_path("septet-wallet")).unwrap();
+        fs::create_dir(self.get_path("septet-wallet")).unwrap();
+        backup.0.iter().for_each(|(path, content)| septet_config::files::write_private_file(path, content).unwrap());
+    }
+
+    pub async fn restore_from_seed(&self) -> Value {
+        self.delete_wallet().await;
+        let report = self.run_command(&["restore", "--seed-file", "seed.txt"]).await;
+        self.set_connection(None, crate::common::TIMEOUT.as_secs() as u32);
+        report
+    }
+
+    /// Kills a command when it submits the payment that follows `skipped_count` others, and returns that payment.
+    pub async fn intercept_payment(&self, arguments: &[&str], skipped_count: usize) -> Option<Payment> {
+        let ((sender, receiver), mut skipped_bodies) = (std::sync::mpsc::channel(), BTreeSet::new());
+        let is_last = move |exchange: &Exchange| {
+            if exchange.is_submission() && skipped_bodies.len() < skipped_count {
+                skipped_bodies.insert(exchange.body.clone());
+            }
+            exchange.is_submission()
+                && !skipped_bodies.contains(&exchange.body)
+                && sender.send(exchange.body.clone()).is_ok()
+        };
+        self.interrupt_command(arguments, is_last).await;
+        receiver.try_recv().ok().map(|body| Payment::from_bytes(&body).unwrap())
+    }
+
+    /// Writes `batch.csv`, with one row for each payee and amount.
+    pub fn write_batch<'a>(&self, rows: impl IntoIterator<Item = (&'a str, u32)>) {
+        let rows: String = rows.into_iter().map(|(payee, amount)| format!("{payee},{amount}\n")).collect();
+        self.write_file("batch.csv", format!("payee,amount\n{rows}"));
+    }
+
+    /// Returns the number of rows of `batch.csv` that were not paid before.
+    async fn pay_batch(&self, id: &str) -> Value {
+        self.run_command(&["pay", "--batch", "batch.csv", "--id", id]).await["paid_count"].take()
+    }
+}
+
+/// Submits `payment` until a bank certifies or rejects it.
+pub async fn deliver_payment(client: ApiClient, payment: Payment) {
+    retry_until_ok(async || match client.submit_payment(&payment).await {
+        Err(error) if error.get_code().is_none_or(ErrorCode::is_transient) => Err(error),
+        _ => Ok(()),
+    })
+    .await;
+}
+
+fn get_tag(request: &str) -> Value {
+    request.parse::<PaymentRequest>().unwrap().tag.to_string().into()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn finds_what_a_newer_copy_did_in_a_plain_sync() {
+    let network = Network::start_with_notes(300_000).await;
+    let (user, other) = tokio::join!(User::create(&network, 0), User::create(&network, 50_000));
+    // This backup has never synced, so it is the whole ledger behind.
+    user.delete_wallet().await;
+    let account = user.run_command(&["init", "--home-bank", &HOME_BANK.to_string()]).await;
+    user.set_connection(None, crate::common::TIMEOUT.as_secs() as u32);
+    let first_backup = user.create_backup();
+    network.register_account(get_text(&account["account_key"]).parse().unwrap()).await;
+    user.run_command(&["register"]).await;
+    let second_backup = user.create_backup();
+    let paid_request = user.create_request("120", "first").await;
+    other.run_command(&["pay", &paid_request]).await;
+    network.wait_for_anchor().await;
+
+    user.restore_backup(&second_backup);
+    assert_ne!(get_tag(&user.create_request("5", "second").await), get_tag(&paid_request));
+    let report = user.run_command(&["sync"]).await;
+    assert_eq!(report["balance"]["available"], "120.00");
+    assert_eq!(report["new_entries"][0]["tag"], get_tag(&paid_request));
+
+    // Without a sync the copy repeats the tag, and must not attribute the payment to its own request.
+    user.restore_backup(&second_backup);
+    assert_eq!(get_tag(&user.create_requests(1).await[0].to_string()), get_tag(&paid_request));
+    let report = user.run_command(&["sync"]).await;
+    assert_eq!(report["balance"]["available"], "120.00");
+    assert_ne!(report["new_entries"][0]["tag"], get_tag(&paid_request));
+
+    user.run_command(&["withdraw", "--amount", "70", "--beneficiary", "IBAN 1"]).await;
+    network.wait_for_anchor().await;
+    user.restore_backup(&first_backup);
+    assert_eq!(user.sync_balance().await, "50.00");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn records_a_receipt_that_an_old_copy_imports() {
+    let network = Network::start_with_notes(100_000).await;
+    let (user, other) = tokio::join!(User::create(&network, 1_000), User::create(&network, 50_000));
+    let backup = user.create_backup();
+    user.run_command(&["withdraw", "--amount", "10", "--beneficiary", "IBAN 1"]).await;
+    user.restore_backup(&backup);
+    let payment =
+        other.run_command(&["pay", &user.get_address().to_string(), "--amount", "200", "--receipts", "."]).await;
+    let receipt = other.get_path(&format!("{}.receipt", get_text(&payment["reference"])));
+    assert_eq!(user.run_command(&["receive", receipt.to_str().unwrap()]).await["is_restorable"], true);
+    network.wait_for_anchor().await;
+    assert_eq!(user.restore_from_seed().await["balance"]["available"], "200.00");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pays_no_row_twice_beside_a_delayed_payment() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 150_000), User::create(&network, 0));
+    let address = payee.get_address().to_string();
+    payer.write_batch([(address.as_str(), 10); 8]);
+    payer.pay_batch("first").await;
+    let backup = payer.create_backup();
+    payer.write_batch([52, 23, 59].map(|amount| (address.as_str(), amount)));
+
+    // No other payment of the batch may be in flight beside the delayed one.
+    let arguments = ["pay", "--batch", "batch.csv", "--id", "second"];
+    let delayed_payment = payer.intercept_payment(&arguments, 1).await.unwrap();
+    assert_eq!(payer.run_command(&["balance"]).await["pending_count"], 1);
+    payer.restore_from_seed().await;
+    payer.write_batch([59, 23, 52, 7].map(|amount| (address.as_str(), amount)));
+    assert_eq!(payer.pay_batch("second").await, 3);
+    deliver_payment(network.clients[0].clone(), delayed_payment).await;
+
+    payer.restore_backup(&backup);
+    payer.write_batch([52, 23, 59, 7, 9].map(|amount| (address.as_str(), amount)));
+    assert_eq!(payer.pay_batch("second").await, 1);
+    network.wait_for_anchor().await;
+    assert_eq!([payer.sync_balance().await, payee.sync_balance().await], ["1270.00", "230.00"]);
+}
+
+/// A killed command's submission reaches a bank during each step of the next command, and at last after it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pays_once_when_a_killed_command_commits_late() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
+    let address = payee.get_address().to_string();
+    let arguments = ["pay", &address, "--amount", "1"];
+    for next_arguments in [&arguments[..], &["sync"]] {
+        for request_count in [0, 3, 6, 9, 15, usize::MAX] {
+            let payment = payer.intercept_payment(&arguments, 0).await.unwrap();
+            let mut delivery = Some((network.clients[0].clone(), payment.clone()));
+            let mut request_indexes = 0..request_count;
+            payer.gateways.set_policy(move |_| {
+                if let Some((client, payment)) = delivery.take_if(|_| request_indexes.next().is_none()) {
+                    tokio::spawn(async move { client.submit_payment(&payment).await });
+                }
+                Behavior::Forward
+            });
+            payer.run_command(next_arguments).await;
+            if next_arguments != arguments {
+                assert_eq!(payer.run_command(&arguments).await["was_already_paid"], true);
+            }
+            deliver_payment(network.clients[0].clone(), payment).await;
+        }
+    }
+    network.wait_for_anchor().await;
+    assert_eq!([payer.sync_balance().await, payee.sync_balance().await], ["88.00", "12.00"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keeps_the_id_of_a_request_that_was_paid_earlier() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 100_000), User::create(&network, 0));
+    let request = payee.create_request("300", "").await;
+    payer.run_command(&["pay", &request]).await;
+    let backup = payer.create_backup();
+    payer.write_batch([(request.as_str(), 300)]);
+    assert_eq!(payer.pay_batch("first").await, 0);
+    payer.write_batch([(payee.create_request("300", "").await.as_str(), 300)]);
+    assert_eq!(payer.pay_batch("first").await, 0);
+    payer.restore_backup(&backup);
+    assert_eq!(payer.pay_batch("first").await, 0);
+    payer.restore_from_seed().await;
+    assert_eq!(payer.pay_batch("first").await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pays_an_address_row_that_follows_a_paid_request() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 100_000), User::create(&network, 0));
+    let (request, address) = (payee.create_request("300", "").await, payee.get_address().to_string());
+    let rows = [(request.as_str(), 300), (&address, 20), (&address, 300)];
+    for row_count in 1..=3 {
+        payer.write_batch(rows[..row_count].iter().copied());
+        assert_eq!(payer.pay_batch("first").await, 1);
+    }
+    payer.write_batch([rows[1]]);
+    assert_eq!(payer.pay_batch("first").await, 0);
+    assert_eq!(payer.sync_balance().await, "380.00");
+}

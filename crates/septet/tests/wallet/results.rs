@@ -1,0 +1,90 @@
+//! A result or an error says what has happened.
+
+use crate::gateway::Behavior;
+use crate::network::Network;
+use crate::user::{User, get_text};
+use septet_api::ErrorCode;
+use std::fs;
+
+/// Runs a command whose standard output has no reader.
+async fn run_without_reader(user: &User, arguments: &[&str]) {
+    let (_, writer) = std::io::pipe().unwrap();
+    assert!(!user.create_command(arguments).stdout(writer).status().await.unwrap().success());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn acknowledges_no_result_that_was_not_written() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
+    let address = payee.get_address().to_string();
+    for arguments in [["pay", &address, "--amount", "1"], ["withdraw", "--beneficiary=IBAN 1", "--amount", "1"]] {
+        run_without_reader(&payer, &arguments).await;
+        assert_eq!(payer.run_command(&arguments).await["was_already_paid"], true);
+    }
+    network.wait_for_anchor().await;
+    run_without_reader(&payee, &["sync"]).await;
+    for expected in [1, 0] {
+        assert_eq!(payee.run_command(&["sync"]).await["new_entries"].as_array().unwrap().len(), expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_a_partly_paid_batch_with_its_receipts() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
+    let address = payee.get_address().to_string();
+    let arguments = ["pay", "--batch", "batch.csv", "--id", "first", "--receipts", "receipts"];
+    payer.write_batch([(address.as_str(), 1)]);
+    payer.intercept_payment(&arguments, 0).await.unwrap();
+    let request = get_text(&payee.run_command(&["request", "--expires-in", "1ms"]).await["request"]);
+    network.wait_for_all_banks().await;
+    payer.write_batch([(address.as_str(), 1), (&request, 2)]);
+    for expected in ["partly_paid", "expired_request"] {
+        let error = payer.try_command(&arguments).await.unwrap_err();
+        assert!(error["code"] == expected && get_text(&error["message"]).contains("1 of 2 rows are paid"), "{error}");
+        assert_eq!(fs::read_dir(payer.get_path("receipts")).unwrap().count(), 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writes_the_receipt_that_a_delayed_payment_needs() {
+    let network = Network::start_with_notes(49_000).await;
+    let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
+    let address = payee.get_address().to_string();
+    let arguments = ["pay", &address, "--amount", "40"];
+    payer.intercept_payment(&arguments, 0).await.unwrap();
+    let backup = payer.create_backup();
+    network.commit_outputs(&vec![None; 8_300]).await;
+    for arguments in [&arguments[..], &["sync"]] {
+        payer.restore_backup(&backup);
+        let receipt = payer.get_path(&get_text(&payer.run_command(arguments).await["required_receipts"][0]));
+        assert_eq!(payee.run_command(&["receive", receipt.to_str().unwrap()]).await["balance"]["available"], "40.00");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn names_a_committed_payment_whose_certificate_is_unavailable() {
+    let network = Network::start().await;
+    let user = User::create(&network, 10_000).await;
+    let arguments = ["withdraw", "--amount", "1", "--beneficiary", "IBAN 1", "--id", "first"];
+    let reference = get_text(&user.run_command(&arguments).await["reference"]);
+    user.gateways.set_policy(|_| Behavior::Reject(ErrorCode::Overloaded));
+    user.set_connection(None, 1);
+    let error = user.try_command(&arguments).await.unwrap_err();
+    assert!(error["code"] == "pending" && get_text(&error["message"]).contains(&reference), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn issues_requests_after_the_restore_of_a_frozen_account() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
+    let first_request = payee.create_request("1", "").await;
+    network.freeze_accounts([payee.get_address().account_id]).await;
+    payee.restore_from_seed().await;
+    for request in [payee.create_request("2", "").await, payee.create_request("4", "").await, first_request] {
+        payer.run_command(&["pay", &request]).await;
+    }
+    network.wait_for_anchor().await;
+    assert_eq!(payee.sync_balance().await, "7.00");
+    assert_eq!(payee.restore_from_seed().await["balance"]["available"], "7.00");
+}

@@ -1,0 +1,182 @@
+//! A shop whose directory is replaced by a backup, or whose account or options change between starts.
+
+use super::Shop;
+use crate::common::{retry_until_ok, wait_until};
+use crate::gateway::Behavior;
+use crate::network::Network;
+use crate::user::{User, get_text};
+use serde_json::{Value, json};
+
+impl Shop {
+    /// Issues the request `id` as soon as the pool has one, and returns its URI.
+    pub(super) async fn issue_request(&self, id: &str, minor_units: u64) -> String {
+        let terms = json!({ "minor_units": minor_units, "memo": id, "expires_in_seconds": 86_400 });
+        retry_until_ok(async || {
+            let request = self.put_object(&format!("requests/{id}"), &terms).await;
+            request["uri"].as_str().map(str::to_owned).ok_or(request)
+        })
+        .await
+    }
+
+    /// Returns the refusal or the final state of a transfer.
+    pub(super) async fn run_transfer(&self, path: &str, terms: &Value) -> Value {
+        let mut transfer = self.put_object(path, terms).await;
+        wait_until("the transfer ends", async || {
+            if transfer["status"] == "pending" {
+                transfer = self.wait_for_status(path).await;
+            }
+            transfer["status"] != "pending"
+        })
+        .await;
+        transfer
+    }
+
+    /// Returns the reference of the payment of a new sale.
+    pub(super) async fn complete_sale(&self, id: &str, minor_units: u64, customer: &User) -> String {
+        let payment = customer.run_command(&["pay", &self.issue_request(id, minor_units).await]).await;
+        assert_eq!(self.wait_for_status(&format!("requests/{id}")).await["status"], "paid");
+        get_text(&payment["reference"])
+    }
+}
+
+/// Returns the code of a refused or a failed transfer.
+pub(super) fn get_failure_code(transfer: &Value) -> Option<&str> {
+    transfer["code"].as_str().or(transfer["error"]["code"].as_str())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn continues_the_feed_after_a_backup_is_restored() {
+    let network = Network::start().await;
+    let (merchant, customer) = tokio::join!(User::create(&network, 0), User::create(&network, 10_000));
+    let shop = Shop::start(&merchant).await;
+    let invoice = shop.issue_request("invoice", 3_000).await;
+    shop.kill_process().await;
+    let backup = merchant.create_backup();
+    let shop = Shop::start(&merchant).await;
+    let cursor = shop.complete_sale("later", 1_000, &customer).await;
+    shop.kill_process().await;
+    let payment = customer.run_command(&["pay", &invoice]).await;
+    network.wait_for_anchor().await;
+
+    merchant.restore_backup(&backup);
+    let shop = Shop::start(&merchant).await;
+    wait_until("both payments are found", async || shop.get_object("payments").await["payments"][1].is_object()).await;
+    let page = shop.get_object(&format!("payments?after={cursor}")).await;
+    assert_eq!(page["payments"][0]["reference"], payment["reference"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn knows_the_transfers_that_followed_a_backup() {
+    let network = Network::start().await;
+    let (merchant, customer) = tokio::join!(User::create(&network, 5_000), User::create(&network, 10_000));
+    let shop = Shop::start(&merchant).await;
+    for id in ["first", "second"] {
+        shop.complete_sale(id, 1_000, &customer).await;
+    }
+    assert_eq!(shop.run_transfer("withdrawals/1", &json!({ "minor_units": 9_000 })).await["status"], "failed");
+    shop.kill_process().await;
+    let backup = merchant.create_backup();
+    let create_terms = |id: &str, payee: &str| json!({ "request_id": id, "payee": payee, "minor_units": 1_000 });
+    let [paid_payee, new_payee] = [customer.create_request("10", "").await, customer.create_request("10", "").await];
+    let shop = Shop::start(&merchant).await;
+    let refund = shop.run_transfer("refunds/1", &create_terms("first", &paid_payee)).await;
+    let withdrawal = shop.run_transfer("withdrawals/1", &json!({ "minor_units": 900 })).await;
+    shop.kill_process().await;
+
+    // The first refund is accepted before the shop can sync.
+    merchant.restore_backup(&backup);
+    merchant.gateways.set_policy(|_| Behavior::DropRequest);
+    let shop = Shop::start(&merchant).await;
+    shop.put_object("refunds/2", &create_terms("first", &new_payee)).await;
+    shop.kill_process().await;
+    merchant.gateways.set_policy(|_| Behavior::Forward);
+    let shop = Shop::start(&merchant).await;
+    assert_eq!(get_failure_code(&shop.wait_for_status("refunds/2").await), Some("excess_refund"));
+    assert_eq!(shop.put_object("refunds/3", &create_terms("first", &new_payee)).await["code"], "excess_refund");
+    assert_eq!(shop.get_object("requests/first").await["refunded_minor_units"], 1_000);
+    let repetition = shop.run_transfer("refunds/4", &create_terms("second", &paid_payee)).await;
+    assert_eq!(get_failure_code(&repetition), Some("id_conflict"));
+    assert_eq!(shop.run_transfer("refunds/1", &create_terms("first", &paid_payee)).await, refund);
+    assert_eq!(shop.get_object("requests/first").await["refunded_minor_units"], 1_000);
+    assert_eq!(shop.get_object("withdrawals/1").await, withdrawal);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sells_and_reports_transfers_while_frozen() {
+    let network = Network::start().await;
+    let (merchant, customer) = tokio::join!(User::create(&network, 5_000), User::create(&network, 10_000));
+    let shop = Shop::start(&merchant).await;
+    shop.wait_for_pool().await;
+
+    // The first withdrawal commits without a response, and the freeze precedes the second.
+    network.wait_for_anchor().await;
+    let note_count = network.get_checkpoint().await.note_count;
+    merchant
+        .gateways
+        .set_policy(|exchange| if exchange.is_submission() { Behavior::DropResponse } else { Behavior::Forward });
+    for path in ["withdrawals/1", "withdrawals/2"] {
+        shop.put_object(path, &json!({ "minor_units": 100 })).await;
+    }
+    wait_until("a withdrawal commits", async || network.get_checkpoint().await.note_count > note_count).await;
+    shop.kill_process().await;
+    merchant.gateways.set_policy(|_| Behavior::Forward);
+    network.freeze_accounts([merchant.get_address().account_id]).await;
+    let shop = Shop::start(&merchant).await;
+    assert!(shop.wait_for_status("withdrawals/1").await["claim"].is_string());
+    assert_eq!(shop.get_object("withdrawals/2").await["status"], "pending");
+    shop.kill_process().await;
+
+    for index in 0..9 {
+        let shop = Shop::start(&merchant).await;
+        shop.issue_request(&index.to_string(), 100).await;
+        shop.kill_process().await;
+    }
+
+    let backup = merchant.create_backup();
+    let shop = Shop::start(&merchant).await;
+    let earlier_request = shop.issue_request("earlier", 1_000).await;
+    shop.kill_process().await;
+    merchant.restore_backup(&backup);
+    let shop = Shop::start(&merchant).await;
+    let later_request = shop.issue_request("later", 500).await;
+    customer.run_command(&["pay", &earlier_request]).await;
+    let payment = shop.wait_for_status("payments").await["payments"][0].take();
+    assert_eq!((&payment["minor_units"], &payment["request_id"]), (&1_000.into(), &Value::Null));
+    assert_eq!(shop.get_object("requests/later").await["status"], "open");
+    customer.run_command(&["pay", &later_request]).await;
+    assert_eq!(shop.wait_for_status("requests/later").await["received_minor_units"], 500);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn withdraws_only_to_the_present_beneficiary() {
+    let network = Network::start().await;
+    let merchant = User::create(&network, 5_000).await;
+    let terms = json!({ "minor_units": 100 });
+    let shop = Shop::start(&merchant).await;
+    let paid_withdrawal = shop.run_transfer("withdrawals/1", &terms).await;
+    merchant.gateways.set_policy(|_| Behavior::DropRequest);
+    shop.put_object("withdrawals/2", &terms).await;
+    shop.kill_process().await;
+    merchant.gateways.set_policy(|_| Behavior::Forward);
+
+    let shop = Shop::start_with_beneficiary(&merchant, "IBAN 2").await;
+    assert_eq!(shop.put_object("withdrawals/1", &terms).await, paid_withdrawal);
+    assert_eq!(get_failure_code(&shop.wait_for_status("withdrawals/2").await), Some("beneficiary_changed"));
+    let withdrawal = shop.run_transfer("withdrawals/2", &terms).await;
+    assert_eq!((&withdrawal["status"], &withdrawal["payee"]), (&"paid".into(), &"IBAN 2".into()));
+}
+
+/// An old copy would repeat an unrecorded index, and a ledger that commits nothing can show an outdated time.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn issues_only_requests_that_the_ledger_records() {
+    let network = Network::start().await;
+    let merchant = User::create(&network, 0).await;
+    merchant
+        .gateways
+        .set_policy(|exchange| if exchange.is_submission() { Behavior::DropRequest } else { Behavior::Forward });
+    let shop = Shop::start(&merchant).await;
+    let has_submitted = async || merchant.gateways.take_exchanges().iter().any(|exchange| exchange.is_submission());
+    wait_until("the shop records its pool", has_submitted).await;
+    let status = shop.get_object("status").await;
+    assert_eq!((&status["reserved_request_count"], &status["is_ready"]), (&0.into(), &false.into()));
+}

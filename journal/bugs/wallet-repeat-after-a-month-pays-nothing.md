@@ -1,0 +1,12 @@
+# A command paid nothing a month after its interrupted run
+
+Status: fixed
+
+**Found** by a model testing the wallet. February's rent counted as a repetition of January's.
+
+**Cause.** The day was measured by the ledger time in the file, which had not advanced.
+
+**Fix.** If the local clock shows that an unacknowledged payment is over a day old, the wallet syncs first. The ledger's time
+still decides.
+
+**Test.** `pays_again_a_day_after_an_unacknowledged_payment`.
