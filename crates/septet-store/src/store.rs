@@ -16,6 +16,8 @@ use std::{path::Path, sync::Arc};
 const BLOCK_COST_BYTES: u64 = 2_048;
 /// Writing fewer entries than this takes less time than waking another thread.
 const MIN_ENTRIES_PER_WRITE: usize = 1_024;
+/// Each prepared block holds a state, so this bounds the memory for a run of empty blocks.
+const MAX_BLOCKS_PER_WRITE: usize = 256;
 
 /// Settings that affect speed and memory, but no result.
 #[derive(Clone, Copy, Debug)]
@@ -322,15 +324,15 @@ impl Store {
     }
 }
 
-/// Executes recorded `blocks` until they have [`MIN_ENTRIES_PER_WRITE`] operations, and hashes their notes together.
+/// Executes recorded `blocks` up to [`MIN_ENTRIES_PER_WRITE`] operations or [`MAX_BLOCKS_PER_WRITE`] blocks, and hashes
+/// their notes together.
 fn prepare_group(preparer: &mut Preparer, blocks: &mut std::vec::IntoIter<Block>) -> Result<Vec<Arc<PreparedBlock>>> {
     let mut group = Vec::new();
-    let mut operation_count = 0;
-    while operation_count < MIN_ENTRIES_PER_WRITE
-        && let Some(block) = blocks.next()
-    {
+    let (mut operation_count, mut is_last) = (0, false);
+    while !is_last && let Some(block) = blocks.next() {
         operation_count += block.operations.len();
-        let is_last = operation_count >= MIN_ENTRIES_PER_WRITE || blocks.len() == 0;
+        is_last =
+            operation_count >= MIN_ENTRIES_PER_WRITE || group.len() + 1 == MAX_BLOCKS_PER_WRITE || blocks.len() == 0;
         group.push(preparer.execute_block(block, Verification::Recorded, is_last)?);
     }
     Ok(group)
