@@ -59,6 +59,8 @@ pub enum WorkerRequest {
     GetProvingKeyPart { hash: Digest, offset: u64 },
     /// From the same bank: store a proving key, whose parts arrive in order. [`WorkerResponse::Pending`] asks for the next.
     StoreProvingKeyPart(ProvingKeyPart),
+    /// From a worker of the same bank: sync a second copy of the bodies. The batch has no proofs.
+    StoreReplica(Box<Batch>),
 }
 
 /// A worker's response.
@@ -95,4 +97,6 @@ pub enum WorkerResponse {
     ProvingKeyPart(ProvingKeyPart),
     /// The worker has the whole proving key on its disk.
     ProvingKeyStored,
+    /// Answers [`WorkerRequest::StoreReplica`].
+    ReplicaStored,
 }

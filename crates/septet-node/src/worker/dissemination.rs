@@ -25,6 +25,8 @@ use super::{
 
 const BATCH_LIFETIME: Duration = Duration::from_millis(BATCH_LIFETIME_MS);
 const MAX_BACKDATING_MS: usize = 256;
+/// A second worker repeats the verification, so this exceeds the latency under overload.
+const BATCH_HEDGE_DELAY: Duration = Duration::from_secs(3);
 const BATCH_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The age at which a batch that is not executed yet is sent to the validators as a certificate.
 const FIRST_CERTIFICATE_DELAY: Duration = Duration::from_millis(250);
@@ -115,7 +117,9 @@ impl<E: Environment> Worker<E> {
         let reservation = self.credits.lock().reserve_credit(digest, batch, Account::Own, self.get_time_ms());
         let acknowledgement = match reservation {
             Reservation::Granted(ticket) => {
+                let replication = self.start_replication(batch);
                 self.log.append_batch(digest, batch.clone()).await.ok()?;
+                replication.await;
                 self.queue_acknowledgement(digest, batch.clone());
                 ticket.acknowledgement
             }
@@ -125,7 +129,6 @@ impl<E: Environment> Worker<E> {
         acknowledgement.await.ok()
     }
 
-    /// A slow worker is not hedged, since a second one would repeat its verification.
     async fn send_batch(&self, bank: BankId, digest: &Digest, request: &EncodedRequest<WorkerProtocol>) -> Signature {
         let is_refused = AtomicBool::default();
         let accept_response = |response| {
@@ -142,7 +145,7 @@ impl<E: Environment> Worker<E> {
         loop {
             let workers = &self.workers[bank.to_index()];
             is_refused.store(!workers.get_clients().is_empty(), Ordering::Relaxed);
-            let signature = workers.call_any_worker(digest, request, BATCH_LIFETIME, accept_response).await;
+            let signature = workers.call_any_worker(digest, request, BATCH_HEDGE_DELAY, accept_response).await;
             let failure = if is_refused.load(Ordering::Relaxed) { BatchAnswer::Refused } else { BatchAnswer::Failed };
             self.peer_health.record_answer(
                 bank,

@@ -11,6 +11,8 @@ use super::Worker;
 
 /// A bank that withholds a batch delays its retrieval by this much.
 const HEDGE_DELAY: Duration = Duration::from_millis(50);
+/// A bank that has failed is asked again after this time, even while another one is silent.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Limits the bodies that each bank fetches.
 pub type ReadLimits = [ReadLimiter<{ 128 << 20 }>; BANK_COUNT];
@@ -51,8 +53,28 @@ impl<E: Environment> Worker<E> {
             WorkerResponse::Bodies(bodies) if header.verify_bodies(&bodies) => Some(bodies),
             _ => None,
         };
-        let attempts = list_sources(header, self.config.bank)
-            .map(|bank| self.workers[bank.to_index()].call_any_worker(&digest, &request, HEDGE_DELAY, accept_response));
-        find_first_success(attempts.collect(), || self.context.sleep(HEDGE_DELAY)).await
+        // A slow download must not be started a second time.
+        let locks = [const { tokio::sync::Mutex::const_new(()) }; BANK_COUNT];
+        let (digest, request, locks) = (&digest, &request, &locks);
+        let call_bank = move |bank: BankId| async move {
+            let _guard = locks[bank.to_index()].lock().await;
+            self.workers[bank.to_index()].call_any_worker(digest, request, HEDGE_DELAY, accept_response).await
+        };
+        let retry_bank = move |bank| {
+            Box::pin(async move {
+                loop {
+                    self.context.sleep(RETRY_DELAY).await;
+                    if let Some(bodies) = call_bank(bank).await {
+                        return bodies;
+                    }
+                }
+            })
+        };
+        let attempts = list_sources(header, self.config.bank).map(call_bank).collect();
+        tokio::select! {
+            biased;
+            bodies = find_first_success(attempts, || self.context.sleep(HEDGE_DELAY)) => bodies,
+            (bodies, ..) = futures::future::select_all(BankId::ALL.map(retry_bank)) => Some(bodies),
+        }
     }
 }

@@ -27,6 +27,7 @@ mod queries;
 mod readiness;
 mod reads;
 mod reception;
+mod replicas;
 mod results;
 mod submissions;
 mod validation;
@@ -193,6 +194,12 @@ impl<E: Environment> Worker<E> {
         };
         let (is_worker, is_own_bank) = (role == Role::Worker, bank == self.config.bank);
         let response = match request {
+            WorkerRequest::StoreBatch(_) | WorkerRequest::StoreReplica(_) | WorkerRequest::AcknowledgeBatch { .. }
+                if self.must_fail_over() =>
+            {
+                None
+            }
+            WorkerRequest::StoreReplica(batch) if is_worker && is_own_bank => self.store_replica(*batch).await,
             WorkerRequest::StoreBatch(batch) if is_worker && batch.header.origin == bank => {
                 self.receive_batch(*batch).await
             }

@@ -119,6 +119,7 @@ impl<E: Environment> Worker<E> {
         self.peer_payments.lock().record_batch(peer_batch, items.iter().map(ProofItem::get_body_hash));
         // The verifier starts the write, so that the batches of one call share a sync.
         let sync = self.log.queue_batch(digest, batch.clone());
+        let replication = self.start_replication(batch);
         if items.is_empty() {
             self.log.start_write();
         }
@@ -129,6 +130,7 @@ impl<E: Environment> Worker<E> {
             if !self.verifier.verify_batch(digest, sender, keys.clone(), items).await.ok()? {
                 return Some(Err(BatchError::InvalidProof));
             }
+            replication.await;
             sync.await.ok().map(Ok)
         };
         tokio::select! {

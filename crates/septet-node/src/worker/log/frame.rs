@@ -58,18 +58,52 @@ fn decode_frame(bytes: &[u8]) -> Option<(u8, &[u8])> {
 /// Each frame is synced before the next is written, so an intact frame after a damaged one shows corruption.
 pub fn decode_segment(content: &[u8]) -> Result<(Vec<Record>, usize)> {
     let (mut records, mut offset) = (Vec::new(), 0);
-    while let Some((version, mut payload)) = decode_frame(&content[offset..]) {
+    while let Some((version, payload)) = decode_frame(&content[offset..]) {
         ensure!(version == FORMAT_VERSION, "format version is {version}, expected {FORMAT_VERSION}");
-        let frame_offset = offset;
+        records.extend(decode_records(payload, offset, |_, _| true)?);
         offset += HEADER_SIZE + payload.len();
-        while !payload.is_empty() {
-            let start = offset - payload.len();
-            let (header, _) = <(BatchHeader, Vec<u8>)>::deserialize(&mut payload)?;
-            records.push(Record { header, range: start..offset - payload.len(), frame_offset });
-        }
     }
     ensure!(!has_successor(&content[offset..]), "the frame at offset {offset} is corrupt");
     Ok((records, offset))
+}
+
+/// Returns the records in the `payload` of the frame at `frame_offset`. Fails unless `is_valid` accepts all of them.
+fn decode_records(
+    mut payload: &[u8],
+    frame_offset: usize,
+    is_valid: impl Fn(&BatchHeader, &[u8]) -> bool,
+) -> Result<Vec<Record>> {
+    let (mut records, end_offset) = (Vec::new(), frame_offset + HEADER_SIZE + payload.len());
+    while !payload.is_empty() {
+        let start = end_offset - payload.len();
+        let (header, bodies) = <(BatchHeader, Vec<u8>)>::deserialize(&mut payload)?;
+        ensure!(is_valid(&header, &bodies), "the batch at offset {start} is invalid");
+        records.push(Record { header, range: start..end_offset - payload.len(), frame_offset });
+    }
+    Ok(records)
+}
+
+/// Returns the records of the intact frames after the damaged one at `offset`, whose end is unknown.
+///
+/// Such a frame may be one that a peer put inside a batch of a torn write. It must then neither replace the bodies of
+/// another batch nor prevent pruning, so each batch must match its digest and be created by `max_time_ms`.
+pub fn salvage_records(content: &[u8], mut offset: usize, max_time_ms: u64) -> Vec<Record> {
+    let is_valid =
+        |header: &BatchHeader, bodies: &[u8]| header.created_at_ms <= max_time_ms && header.verify_bodies(bodies);
+    let mut records = Vec::new();
+    while offset < content.len() {
+        let header = (content[offset] == FORMAT_VERSION).then(|| decode_header(&content[offset..]));
+        let Some((_, payload, checksum)) = header.flatten() else {
+            offset += 1;
+            continue;
+        };
+        if crc_fast::crc32_iscsi(payload) == checksum {
+            records.extend(decode_records(payload, offset, is_valid).unwrap_or_default());
+        }
+        // Skipping a damaged payload too keeps the time linear.
+        offset += HEADER_SIZE + payload.len();
+    }
+    records
 }
 
 /// Returns whether an intact frame starts at the end of the damaged frame in `bytes`.

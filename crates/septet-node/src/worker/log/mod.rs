@@ -135,12 +135,25 @@ impl<E: Environment> BatchLog<E> {
     /// Reads and checks every segment.
     pub async fn open(context: E) -> Result<Self> {
         let mut index = Index { segments: BTreeMap::new(), locations: BTreeMap::new(), certified_time_ms: 0 };
+        let now_ms = context.current().epoch_millis();
         let writer = SegmentLog::open(context.child("files"), LAYOUT, |segment, content, is_last| {
-            let (records, valid_size) = frame::decode_segment(content)?;
-            ensure!(is_last || valid_size == content.len(), "the frame at offset {valid_size} is corrupt");
+            let (mut records, valid_size) = frame::decode_segment(content)?;
+            let time_ms = records.iter().map(|record| record.header.created_at_ms).fold(now_ms, u64::max);
+            let salvaged_records = frame::salvage_records(content, valid_size, time_ms.saturating_add(RETENTION_MS));
+            let size = salvaged_records.last().map_or(valid_size, |record| record.range.end);
+            ensure!(is_last || size == content.len(), "the frame at offset {size} is corrupt");
+            let file = format!("{}/{:016x}", LAYOUT.partition, segment.index);
+            if size > valid_size {
+                tracing::error!(file, offset = valid_size, "the batch log is damaged; keeping its intact batches");
+            }
+            if size < content.len() {
+                let byte_count = content.len() - size;
+                tracing::warn!(file, offset = size, byte_count, "discarding an incomplete last write of the batch log");
+            }
+            records.extend(salvaged_records);
             let Some(&Record { frame_offset, .. }) = records.last() else { return Ok(None) };
             index.add_records(segment.index, &segment.blob, records);
-            Ok(Some(frame_offset..valid_size))
+            Ok(Some(frame_offset..size))
         })
         .await?;
         Ok(Self {
@@ -200,8 +213,13 @@ impl<E: Environment> BatchLog<E> {
 
     /// Returns how long the last synced batch waited, or how long an unsynced one has if that is more.
     pub fn get_write_delay_ms(&self) -> u64 {
-        let WriteDelay { start_ms, last_delay_ms } = *self.write_delay.lock();
-        start_ms.map_or(0, |start_ms| self.context.current().epoch_millis().saturating_sub(start_ms)).max(last_delay_ms)
+        self.get_pending_write_ms().max(self.write_delay.lock().last_delay_ms)
+    }
+
+    /// Returns how long ago the write in progress was requested, or 0 if there is none.
+    pub fn get_pending_write_ms(&self) -> u64 {
+        let start_ms = self.write_delay.lock().start_ms;
+        start_ms.map_or(0, |start_ms| self.context.current().epoch_millis().saturating_sub(start_ms))
     }
 
     /// Reports the block time up to which the own validator has executed certified blocks.

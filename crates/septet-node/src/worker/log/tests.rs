@@ -88,6 +88,32 @@ fn names_a_corrupt_segment() {
 }
 
 #[test]
+fn keeps_the_batches_after_a_zeroed_sector() {
+    for (offset, expected) in
+        [(0, [false, false, true, true, true, true]), (4_096, [true, false, false, true, true, true])]
+    {
+        Runner::default().start(async |context| {
+            let batches = [0, 1, 2, 3, 4, 5].map(|time_ms| create_batch(time_ms, 3_000));
+            write_batches(&context, &batches[..5]).await;
+            let (blob, _) = context.open(LAYOUT.partition, &[0; 8]).await.unwrap();
+            blob.write_at(offset, vec![0; 4_096], WriteOptions::SYNC).await.unwrap();
+            drop(blob);
+            write_batches(&context, &batches[5..]).await;
+            assert_eq!(find_batches(&context, &batches).await.unwrap(), expected);
+        });
+    }
+}
+
+#[test]
+fn salvages_no_batch_with_false_bodies_or_a_future_time() {
+    let false_batch = Batch { bodies: vec![0; 100], ..Batch::clone(&create_batch(0, 100)) };
+    for (batch, expected_count) in [(create_batch(10, 100), 1), (create_batch(11, 100), 0), (false_batch.into(), 0)] {
+        let content = [vec![0; 50], frame::encode_frame(&[&batch], 50).0].concat();
+        assert_eq!(frame::salvage_records(&content, 0, 10).len(), expected_count);
+    }
+}
+
+#[test]
 fn prunes_only_expired_segments() {
     let mut index = Index { segments: BTreeMap::new(), locations: BTreeMap::new(), certified_time_ms: 0 };
     for segment_index in 0..4 {
