@@ -77,12 +77,16 @@ pub async fn seal_log(context: impl Environment, committee_epoch: CommitteeEpoch
 }
 
 /// Declares that the log may lack votes, so that the validator votes only once five other banks finalize its nonce.
+///
+/// During the upgrade it keeps the consent to the restart, without which no bank could vote.
 pub async fn mark_log_incomplete(context: impl Environment) -> Result<()> {
+    let is_upgrading = LogWriter::open(context.child("reader")).await?.0.is_upgrading();
     change_log(context, CommitteeEpoch::default(), |state| {
-        if let LogStatus::Halted { reason } = &state.status {
-            bail!(HaltError(reason.clone()));
+        match &state.status {
+            LogStatus::Halted { reason } => bail!(HaltError(reason.clone())),
+            LogStatus::Sealed(_) if is_upgrading => state.mark_outdated(),
+            _ => state.status = LogStatus::Incomplete,
         }
-        state.status = LogStatus::Incomplete;
         Ok(())
     })
     .await
@@ -172,6 +176,7 @@ mod tests {
     use commonware_runtime::{Runner as _, Supervisor as _, deterministic};
 
     use super::*;
+    use crate::validator::log::{Record, segments::SegmentWriter};
 
     #[test]
     fn keeps_the_consent_of_an_empty_log_in_a_later_committee() {
@@ -193,6 +198,26 @@ mod tests {
             change_log(context.child("validator"), CommitteeEpoch(0), halt_log).await.unwrap();
             let error = seal_log(context.child("operator"), CommitteeEpoch(1), RestartEpoch(1)).await.unwrap_err();
             assert!(error.is::<HaltError>(), "{error}");
+        });
+    }
+
+    #[test]
+    fn keeps_only_the_consent_to_the_upgrade_after_rejoin() {
+        deterministic::Runner::default().start(|context| async move {
+            let is_sealed_after_rejoin = async || {
+                mark_log_incomplete(context.child("operator")).await.unwrap();
+                let log = LogWriter::open(context.child("validator")).await.unwrap().0.get_log();
+                log.read_state(|state| matches!(state.status, LogStatus::Sealed(_)))
+            };
+            seal_log(context.child("operator"), CommitteeEpoch(0), RestartEpoch(1)).await.unwrap();
+            assert!(!is_sealed_after_rejoin().await);
+
+            let mut segments = SegmentWriter::open(context.child("release"), |_, _| Ok(())).await.unwrap();
+            segments.append_frame(&septet_crypto::encode(&vec![Record::StateV1(Box::default())])).await.unwrap();
+            drop(segments);
+            for _ in 0..2 {
+                assert!(is_sealed_after_rejoin().await);
+            }
         });
     }
 }

@@ -23,7 +23,7 @@ use super::{
     artifact::{Certificate, convert_certificate, create_artifact, get_round},
 };
 use crate::validator::{
-    log::{Artifact, ArtifactKind, Effect},
+    log::{Artifact, ArtifactKind},
     ordering::Orderer,
 };
 
@@ -111,7 +111,7 @@ impl<E: Environment> Reporter for Adapter<E> {
         };
         let Artifact { round, kind, block_digest, .. } = artifact;
         let is_finalization = kind == ArtifactKind::Finalization;
-        self.validator.log.append_artifact(artifact, block_digest.filter(|_| is_finalization).map(Effect::Finalize));
+        self.validator.log.append_artifact(artifact, None);
         match block_digest {
             _ if kind == ArtifactKind::Notarization => {}
             Some(digest) => self.validator.record_block_certificate(round.view, digest, is_finalization),

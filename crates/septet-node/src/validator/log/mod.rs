@@ -3,6 +3,7 @@
 //! Appending never waits for the disk. Instead every [`Effect`] is queued behind the preceding records, and is
 //! released once the votes among them are durable. One sync thus covers a vote and everything before it.
 
+mod head;
 pub mod segments;
 mod votes;
 
@@ -16,7 +17,7 @@ use futures::{FutureExt as _, future::OptionFuture};
 use septet_crypto::{BANK_COUNT, BankId, Digest};
 use septet_ledger::{CommitteeEpoch, Height};
 use septet_link::{Environment, Watched};
-use septet_messages::validator::{Block, BlockV1, PeerMessage, View};
+use septet_messages::validator::{Block, BlockV1, PeerMessage, RestartEpoch, View};
 use tokio::sync::oneshot;
 
 use self::segments::{SEGMENT_SIZE, SegmentWriter};
@@ -181,10 +182,14 @@ impl ConsensusLog {
     }
 
     /// Appends `artifact` unless it is known or obsolete. If it is a vote, later effects wait until it is durable.
+    ///
+    /// A finalization above all earlier ones causes an [`Effect::Finalize`].
     pub fn append_artifact(&self, artifact: Artifact, effects: impl IntoIterator<Item = Effect>) {
         self.0.update(|queue| {
             if queue.state.add_artifact(&artifact) {
                 queue.needs_sync |= artifact.kind.is_vote();
+                let finalized_digest = artifact.block_digest.filter(|_| artifact.kind == ArtifactKind::Finalization);
+                queue.effects.extend(finalized_digest.map(Effect::Finalize));
                 queue.records.push(Record::Artifact(artifact));
             }
             effects.into_iter().for_each(|effect| queue.add_effect(effect));
@@ -242,20 +247,22 @@ pub struct LogWriter<E: Environment> {
     /// The highest block in each segment that has a frame.
     segment_heights: BTreeMap<u64, Height>,
     removal: Option<Handle<Result<(), commonware_runtime::Error>>>,
+    /// The epoch of the log's last state of format version 1.
+    version_1_epoch: Option<RestartEpoch>,
 }
 
 impl<E: Environment> LogWriter<E> {
     /// Replays the log, and returns its writer and its blocks.
     pub async fn open(context: E) -> anyhow::Result<(Self, Vec<Arc<Block>>)> {
         let (mut state, mut blocks, mut segment_heights) = (VoteState::default(), Vec::new(), BTreeMap::new());
-        let mut needs_upgrade = false;
+        let (mut needs_upgrade, mut version_1_epoch) = (false, None);
         let mut committee_epoch = CommitteeEpoch::default();
         let replay_frame = |segment_index, payload: &[u8]| {
             let records: Vec<Record> = septet_crypto::decode(payload)?;
             let segment_height: &mut Height = segment_heights.entry(segment_index).or_default();
             for record in records {
                 match record {
-                    Record::StateV1(_) => needs_upgrade = true,
+                    Record::StateV1(ref old) => (needs_upgrade, version_1_epoch) = (true, Some(old.get_epoch())),
                     Record::State(_) => needs_upgrade = false,
                     Record::Committee(epoch) => committee_epoch = epoch,
                     _ => {}
@@ -273,7 +280,17 @@ impl<E: Environment> LogWriter<E> {
             // This record is durable before any message leaves, and software of version 1 cannot read it.
             log.change_state(|_| {});
         }
-        Ok((Self { context, log, segments, segment_heights, removal: None }, blocks))
+        if segments.has_lost_frames() {
+            tracing::warn!("the consensus log lacks frames that were synced: it is damaged, restored or deleted");
+            log.change_state(VoteState::mark_outdated);
+        }
+        Ok((Self { context, log, segments, segment_heights, removal: None, version_1_epoch }, blocks))
+    }
+
+    /// Returns whether the log is still in an epoch that began under format version 1.
+    pub fn is_upgrading(&self) -> bool {
+        let queue = self.log.0.lock();
+        queue.committee_epoch == CommitteeEpoch::default() && self.version_1_epoch == Some(queue.state.get_epoch())
     }
 
     pub fn get_log(&self) -> Arc<ConsensusLog> {
@@ -365,7 +382,9 @@ fn raise_height(height: &mut Height, records: &[Record]) {
 
 #[cfg(test)]
 mod tests {
-    use commonware_runtime::{Clock as _, Runner as _, Supervisor as _, deterministic};
+    use commonware_runtime::{
+        Blob as _, Clock as _, ReadOptions, Runner as _, Storage as _, Supervisor as _, WriteOptions, deterministic,
+    };
     use septet_messages::validator::{BlockFormat, Round};
 
     use super::*;
@@ -471,5 +490,43 @@ mod tests {
                 LogStatus::Complete { after_view: View(7) }
             );
         });
+    }
+
+    #[test]
+    fn finalizes_no_block_for_a_late_finalization() {
+        let log = ConsensusLog(Watched::default());
+        for view in [2, 1] {
+            let (round, kind) = (Round { view: View(view.into()), ..Round::default() }, ArtifactKind::Finalization);
+            let block_digest = Some(Digest([view; 32]));
+            log.append_artifact(Artifact { round, kind, block_digest, bytes: Bytes::new() }, None);
+        }
+        assert!(matches!(log.0.lock_silently().take_effects(false)[..], [Effect::Finalize(Digest([2, ..]))]));
+    }
+
+    #[test]
+    fn becomes_incomplete_if_its_last_synced_frame_is_damaged() {
+        // The deterministic runtime discards unsynced writes when a file is closed.
+        let directory = tempfile::tempdir().unwrap();
+        let result = septet_link::run_without_signals(directory.path(), 1, |context| async move {
+            let (mut writer, _) = LogWriter::open(context.child("log")).await.unwrap();
+            for view in [1, 2] {
+                writer.get_log().change_state(|state| state.status = LogStatus::Complete { after_view: View(view) });
+                writer.write_records().await.unwrap();
+            }
+            drop(writer);
+            let (segment, size) = context.open("consensus", &[0; 8]).await.unwrap();
+            let content = segment.read_at(0, size as usize, ReadOptions::default()).await.unwrap().coalesce();
+            let offset = segments::decode_frames(content.as_ref())[1].offset;
+            segment.write_at(offset as u64, vec![0; 4_096], WriteOptions::SYNC).await.unwrap();
+            drop(segment);
+
+            for _ in 0..2 {
+                let (mut writer, _) = LogWriter::open(context.child("log")).await.unwrap();
+                assert_eq!(writer.get_log().read_state(|state| state.status.clone()), LogStatus::Incomplete);
+                writer.write_records().await.unwrap();
+            }
+            Ok(())
+        });
+        result.unwrap();
     }
 }

@@ -1,19 +1,27 @@
 //! The frames of the consensus log.
 //!
-//! A frame is `MAGIC`, a checksum, a sequence number, a length and the payload. A crash can damage only the last one,
+//! A frame is `MAGIC`, a version, a checksum, a sequence number, a length and the payload. A crash can damage only the last one,
 //! so any other gap in the sequence is corruption.
+//!
+//! A torn frame exposes its payload, in which a peer can have embedded a frame. The sequence numbers of format version 2
+//! therefore start at a random value that no peer knows. Those of version 1 start at 0.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use anyhow::ensure;
 use commonware_runtime::Error;
+use rand::RngExt as _;
 use septet_crypto::Hasher;
 use septet_link::Environment;
 
+use super::head::HeadFile;
 use crate::segment_log::{LogLayout, SegmentLog};
 
-/// The last byte is the format version.
-const MAGIC: [u8; 4] = *b"SCL\x01";
+const MAGIC: [u8; 3] = *b"SCL";
+/// Frames have format version 2 from this sequence number on.
+const MIN_RANDOM_SEQUENCE: u64 = 1 << 48;
+/// More frames than any log retains. A frame that is further from its predecessor is part of a payload.
+const MAX_SEQUENCE_DISTANCE: u64 = 1 << 24;
 const CHECKSUM_SIZE: usize = 8;
 pub const SEGMENT_SIZE: usize = 1 << 20;
 const LAYOUT: LogLayout = LogLayout {
@@ -30,27 +38,55 @@ pub struct SegmentWriter<E: Environment> {
     /// The segments that have a frame.
     segment_indexes: BTreeSet<u64>,
     next_sequence: u64,
+    head: HeadFile<E>,
+    has_lost_frames: bool,
 }
 
 impl<E: Environment> SegmentWriter<E> {
     /// Passes the segment index and the payload of every stored frame to `replay_frame`, in order.
     pub async fn open(
-        context: E,
+        mut context: E,
         mut replay_frame: impl FnMut(u64, &[u8]) -> anyhow::Result<()>,
     ) -> anyhow::Result<Self> {
-        let (mut segment_indexes, mut next_sequence) = (BTreeSet::new(), None);
+        let (mut segment_indexes, mut last_sequence) = (BTreeSet::new(), None::<u64>);
         let log = SegmentLog::open(context.child("files"), LAYOUT, |segment, content, _| {
-            let frames = decode_frames(content);
-            for &Frame { offset, sequence, payload, .. } in &frames {
-                let expected = next_sequence.replace(sequence + 1).unwrap_or(sequence);
-                ensure!(sequence == expected, "offset {offset} has frame {sequence}, expected {expected}");
+            let mut last_range = None::<Range<usize>>;
+            for Frame { offset, end_offset, sequence, payload } in decode_frames(content) {
+                let expected = match last_sequence {
+                    Some(last @ MIN_RANDOM_SEQUENCE..)
+                        if sequence.abs_diff(last) > MAX_SEQUENCE_DISTANCE && offset > 0 =>
+                    {
+                        continue;
+                    }
+                    Some(last) if get_version(last) >= get_version(sequence) => last.saturating_add(1),
+                    _ => sequence,
+                };
+                ensure!(sequence == expected, "the frame at offset {offset} does not follow the last intact one");
+                let expected_offset = last_range.replace(offset..end_offset).map_or(0, |range| range.end);
+                ensure!(offset == expected_offset, "the frame at offset {expected_offset} is corrupt");
+                last_sequence = Some(sequence);
                 replay_frame(segment.index, payload)?;
                 segment_indexes.insert(segment.index);
             }
-            Ok(frames.last().map(|frame| frame.offset..frame.end_offset))
+            Ok(last_range)
         })
         .await?;
-        Ok(Self { context, log, segment_indexes, next_sequence: next_sequence.unwrap_or(0) })
+        let head = HeadFile::new(context.child("head"));
+        let has_lost_frames = head.read_sequence().await.is_some_and(|synced_sequence| {
+            last_sequence
+                .and_then(|last| last.checked_sub(synced_sequence))
+                .is_none_or(|lead| lead > MAX_SEQUENCE_DISTANCE)
+        });
+        let next_sequence = match last_sequence {
+            Some(last @ MIN_RANDOM_SEQUENCE..) => last.saturating_add(1),
+            _ => context.random_range(MIN_RANDOM_SEQUENCE..u64::MAX - MIN_RANDOM_SEQUENCE),
+        };
+        Ok(Self { context, log, segment_indexes, next_sequence, head, has_lost_frames })
+    }
+
+    /// Returns whether the log, when it was opened, ended before a frame that had been synced.
+    pub fn has_lost_frames(&self) -> bool {
+        self.has_lost_frames
     }
 
     /// Returns whether the next frame will be the first of its segment.
@@ -62,6 +98,7 @@ impl<E: Environment> SegmentWriter<E> {
     pub async fn append_frame(&mut self, payload: &[u8]) -> Result<u64, Error> {
         let frame = encode_frame(self.log.get_next_offset(), self.next_sequence, payload);
         let segment_index = self.log.append_frame(frame).await?.index;
+        self.head.write_sequence(self.next_sequence).await?;
         self.next_sequence += 1;
         self.segment_indexes.insert(segment_index);
         Ok(segment_index)
@@ -87,8 +124,13 @@ fn compute_checksum(offset: usize, sequence: u64, payload: &[u8]) -> [u8; CHECKS
     std::array::from_fn(|index| digest.0[index])
 }
 
+fn get_version(sequence: u64) -> u8 {
+    if sequence < MIN_RANDOM_SEQUENCE { 1 } else { 2 }
+}
+
 pub fn encode_frame(offset: usize, sequence: u64, payload: &[u8]) -> Vec<u8> {
-    septet_crypto::encoding::encode(&(MAGIC, compute_checksum(offset, sequence, payload), sequence, payload))
+    let checksum = compute_checksum(offset, sequence, payload);
+    septet_crypto::encoding::encode(&(MAGIC, get_version(sequence), checksum, sequence, payload))
 }
 
 /// A valid frame in a segment.
@@ -101,12 +143,13 @@ pub struct Frame<'a> {
 
 /// Returns the valid frame at `offset`, if there is one.
 fn decode_frame(content: &[u8], offset: usize) -> Option<Frame<'_>> {
-    let (checksum, rest) = content[offset..].strip_prefix(&MAGIC)?.split_first_chunk()?;
+    let (&version, rest) = content[offset..].strip_prefix(&MAGIC)?.split_first()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
     let (sequence, rest) = rest.split_first_chunk()?;
     let (length, rest) = rest.split_first_chunk()?;
     let (payload, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
     let sequence = u64::from_le_bytes(*sequence);
-    let is_valid = compute_checksum(offset, sequence, payload) == *checksum;
+    let is_valid = version == get_version(sequence) && compute_checksum(offset, sequence, payload) == *checksum;
     is_valid.then_some(Frame { offset, end_offset: content.len() - rest.len(), sequence, payload })
 }
 
@@ -172,7 +215,7 @@ mod tests {
             overwrite_byte(&context, FRAME_SIZE + 50).await;
             let error = read_first_bytes(&context).await.unwrap_err();
             assert!(error.to_string().starts_with("cannot read consensus/0000000000000000;"), "{error}");
-            assert_eq!(error.root_cause().to_string(), "offset 248 has frame 2, expected 1");
+            assert_eq!(error.root_cause().to_string(), "the frame at offset 248 does not follow the last intact one");
         });
     }
 
@@ -200,5 +243,34 @@ mod tests {
             drop(writer);
             assert_eq!(read_first_bytes(&context).await.unwrap(), [2, 3, 4]);
         });
+    }
+
+    #[test]
+    fn reports_corrupt_oldest_frame() {
+        deterministic::Runner::default().start(|context| async move {
+            append_frames(&context, &[1, 2, 3]).await;
+            overwrite_byte(&context, 50).await;
+            let error = read_first_bytes(&context).await.unwrap_err();
+            assert_eq!(error.root_cause().to_string(), "the frame at offset 0 is corrupt");
+        });
+    }
+
+    #[test]
+    fn ignores_a_frame_that_a_peer_embedded_in_a_torn_one() {
+        for (has_version_1_frame, sequence) in [(false, 1), (false, 9), (true, 2), (true, MIN_RANDOM_SEQUENCE)] {
+            deterministic::Runner::default().start(|context| async move {
+                if has_version_1_frame {
+                    let segment = LAYOUT.create_segment(&context, 0).await.unwrap();
+                    segment.write_at(0, encode_frame(0, 0, &[1]), WriteOptions::SYNC).await.unwrap();
+                }
+                let mut writer = SegmentWriter::open(context.child("log"), |_, _| Ok(())).await.unwrap();
+                writer.append_frame(&[1]).await.unwrap();
+                let offset = writer.log.get_next_offset();
+                writer.append_frame(&encode_frame(offset + 24, sequence, &[9])).await.unwrap();
+                drop(writer);
+                overwrite_byte(&context, offset as u64).await;
+                assert_eq!(read_first_bytes(&context).await.unwrap(), vec![1; 1 + usize::from(has_version_1_frame)]);
+            });
+        }
     }
 }

@@ -91,6 +91,16 @@ impl VoteState {
         self
     }
 
+    /// Records that the log may lack later records, so that no vote relies on it.
+    pub fn mark_outdated(&mut self) {
+        match &mut self.status {
+            LogStatus::Complete { .. } => self.status = LogStatus::Incomplete,
+            // The restart may have completed, and the validator may have voted in the new epoch.
+            LogStatus::Sealed(consent) => consent.signed_root = None,
+            LogStatus::Incomplete | LogStatus::Halted { .. } => {}
+        }
+    }
+
     pub fn is_complete(&self) -> bool {
         matches!(self.status, LogStatus::Complete { .. })
     }
