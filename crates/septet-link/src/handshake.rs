@@ -10,9 +10,9 @@ use septet_crypto::{PublicKey, SigningKey};
 use crate::Protocol;
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
-/// Both ends confirm fresh ephemeral keys, so a replay cannot complete a handshake whatever its timestamp. A wide
-/// window keeps a bank with a wrong clock reachable.
-const MAX_CLOCK_SKEW: Duration = Duration::from_secs(24 * 60 * 60);
+/// Both ends confirm fresh ephemeral keys, so a replay cannot complete a handshake whatever its timestamp. Any bound
+/// would cut off a bank with a wrong clock from the reports that correct it.
+const MAX_CLOCK_SKEW: Duration = Duration::from_millis(u64::MAX);
 const FRAMING_VERSION: u16 = 1;
 
 pub(crate) type Handshake = SakeCups<ed25519::PrivateKey, ChaCha20Poly1305>;

@@ -5,7 +5,7 @@ use std::{fmt, ops::Add};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BankId, Digest, hash_value};
 use septet_ledger::{
-    BankSignatures, CommitteeChain, CommitteeChange, Height,
+    BankSignatures, Checkpoint, CommitteeChain, CommitteeChange, Height,
     batch::{BatchCertificate, BatchHeader},
 };
 
@@ -85,6 +85,13 @@ pub enum BlockFormat {
     },
 }
 
+/// No proposal has view 0.
+const RESTART_ROOT_FORMAT: BlockFormat = BlockFormat::V2 {
+    round: Round { epoch: RestartEpoch(0), view: View::ZERO },
+    suspensions: Vec::new(),
+    is_last_of_term: true,
+};
+
 /// The unit of consensus: a list of batches and a time.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Block {
@@ -112,6 +119,17 @@ impl Block {
             None => (Height::ZERO, committees.get_genesis().get_ledger_id().0, 0),
         };
         BlockV1 { height, parent, time_ms, nonces: Vec::new(), batches: Vec::new() }.into()
+    }
+
+    /// Returns the root of an all-bank restart that stands for the block of `checkpoint`. It is never executed.
+    pub fn create_restart_root(checkpoint: &Checkpoint) -> Self {
+        let (height, parent, time_ms) = (checkpoint.height, checkpoint.compute_hash(), checkpoint.time_ms);
+        Self { format: RESTART_ROOT_FORMAT, height, parent, time_ms, nonces: Vec::new(), batches: Vec::new() }
+    }
+
+    /// Returns whether the block is a result of [`Self::create_restart_root`].
+    pub fn is_restart_root(&self) -> bool {
+        self.format == RESTART_ROOT_FORMAT
     }
 
     /// Returns the round of the proposal, unless the block has format version 1.

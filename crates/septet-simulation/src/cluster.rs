@@ -66,6 +66,12 @@ impl DiskImages {
         file.sync_data()?;
         Ok(disk.sync_directory()?)
     }
+
+    /// Empties every disk except the ledger stores of `banks`.
+    pub fn retain_ledgers(&mut self, banks: &[BankId]) {
+        self.0.retain(|id, _| banks.contains(&id.get_bank()));
+        self.0.values_mut().for_each(|disks| disks.runtime = MemoryDisk::default());
+    }
 }
 
 struct RunningProcess {
@@ -116,7 +122,14 @@ impl Cluster {
     pub(crate) fn create_context(&self, bank: BankId, disk: MemoryDisk) -> SimulatedContext {
         let (machine_index, network) = (bank.to_index(), self.network.clone());
         let conditions = self.conditions[machine_index].clone();
-        let resources = ProcessResources { machine_index, conditions, network, disk, crash: Mutex::default() };
+        let resources = ProcessResources {
+            machine_index,
+            conditions,
+            network,
+            disk,
+            is_disk_blocked: Mutex::default(),
+            crash: Mutex::default(),
+        };
         SimulatedContext {
             inner: self.context.child("process").with_attribute("bank", bank),
             resources: Arc::new(resources),
@@ -200,6 +213,13 @@ impl Cluster {
             for disk in [&process.disks.runtime, &process.disks.ledger] {
                 disk.fail_writes_from(disk.get_write_count().saturating_add(write_count), io::ErrorKind::StorageFull);
             }
+        }
+    }
+
+    /// Makes the syncs of the consensus log or batch log of `id` hang, until that process next crashes.
+    pub fn block_syncs(&self, id: ProcessId) {
+        if let Some(running) = &self.processes.lock()[&id].running {
+            *running.resources.is_disk_blocked.lock() = true;
         }
     }
 

@@ -24,6 +24,7 @@ mod preparer;
 mod reader;
 mod record_array;
 mod recovery;
+mod rollback;
 mod segmented_file;
 mod snapshot;
 mod store;

@@ -21,7 +21,7 @@ use septet_messages::{
     committees::publish_changes,
     validator::{PeerMessage, Request, Response},
 };
-use septet_store::{Reader, Store};
+use septet_store::{Reader, Store, StoreError};
 
 use super::{
     Services,
@@ -158,6 +158,29 @@ impl<E: Environment> Certifier<E> {
             candidate.permission_time.get_or_insert(self.context.current());
             candidate.is_final = true;
         }));
+    }
+
+    /// Signs the stored checkpoints above the certified one, since the banks' stores may end at different heights.
+    ///
+    /// The digests of their blocks are not at hand, so each checkpoint's hash identifies it.
+    pub async fn sign_stored_checkpoints(&self) -> anyhow::Result<()> {
+        let (progress, reader) = (self.services.progress.read().clone(), self.reader.clone());
+        let heights =
+            (progress.get_certified_height().0 + 1..=progress.executed_height.0).rev().take(MAX_PENDING_BLOCKS / 2);
+        let read_checkpoints = move || Vec::from_iter(heights.map(|height| reader.get_checkpoint(Height(height))));
+        for result in run_blocking(&self.context, read_checkpoints).await {
+            match result {
+                Ok(Some(checkpoint)) => self.sign_final_checkpoint(checkpoint.compute_hash(), checkpoint),
+                Ok(None) | Err(StoreError::HistoryUnavailable { .. } | StoreError::DamagedHistory { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Forgets the own checkpoints above `height`.
+    pub fn discard_blocks_above(&self, height: Height) {
+        self.pending.lock_silently().candidates.retain(|id, _| id.0 <= height);
     }
 
     /// Applies `change`, and returns a new signature if the candidate now has a checkpoint that may be signed.

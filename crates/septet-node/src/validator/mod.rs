@@ -252,10 +252,12 @@ async fn run_tasks<E: Environment>(
 
 /// Prunes old blocks and publishes the validator's health.
 async fn run_maintenance<E: Environment>(service: Arc<LinkService<E>>) -> Result<Infallible> {
+    let mut stall_detector = progress::StallDetector::default();
     loop {
         service.orderer.prune_blocks();
         let status = service.get_status();
-        septet_config::set_ready(status.is_ready);
+        let is_stalled = stall_detector.check_height(status.certified_height, MAINTENANCE_INTERVAL);
+        septet_config::set_ready(status.is_ready && !is_stalled);
         metrics::gauge!("septet_finalized_height").set(status.finalized_height.0 as f64);
         metrics::gauge!("septet_executed_height").set(status.executed_height.0 as f64);
         metrics::gauge!("septet_certified_height").set(status.certified_height.0 as f64);

@@ -1,6 +1,6 @@
 //! How far this validator has finalized, executed and certified the ledger, and whether it may answer queries.
 
-use std::{ops::Deref, sync::Arc};
+use std::{ops::Deref, sync::Arc, time::Duration};
 
 use septet_ledger::{CertifiedCheckpoint, Height};
 use septet_link::Watched;
@@ -30,6 +30,8 @@ pub struct Progress {
     pub peer_certified: Option<Arc<CertifiedCheckpoint>>,
     /// Height of the finalized block that holds this process's startup nonce.
     pub nonce_height: Option<Height>,
+    /// The height above which execution must discard the store's blocks, for an all-bank restart.
+    pub rollback_height: Option<Height>,
 }
 
 fn get_height(certified: &Option<Arc<CertifiedCheckpoint>>) -> Height {
@@ -42,8 +44,8 @@ impl Progress {
     }
 
     /// Returns the highest known certificate, whether or not this validator has executed its block.
-    pub fn get_highest_certified(&self) -> Option<&CertifiedCheckpoint> {
-        [&self.certified, &self.peer_certified].into_iter().max_by_key(|certified| get_height(certified))?.as_deref()
+    pub fn get_highest_certified(&self) -> Option<&Arc<CertifiedCheckpoint>> {
+        [&self.certified, &self.peer_certified].into_iter().max_by_key(|certified| get_height(certified))?.as_ref()
     }
 
     /// Returns the highest height that is known to be certified, whether or not this validator has executed it.
@@ -80,6 +82,22 @@ impl Progress {
     }
 }
 
+/// Detects a ledger that certifies nothing, although this validator may be connected and current.
+#[derive(Default)]
+pub struct StallDetector {
+    certified_height: Height,
+    duration: Duration,
+}
+
+impl StallDetector {
+    /// Records `certified_height`, read `interval` after the previous one, and returns whether the ledger is stalled.
+    pub fn check_height(&mut self, certified_height: Height, interval: Duration) -> bool {
+        let is_unchanged = std::mem::replace(&mut self.certified_height, certified_height) == certified_height;
+        self.duration = if is_unchanged { self.duration + interval } else { Duration::ZERO };
+        self.duration > Duration::from_millis(MAX_LAG_MS)
+    }
+}
+
 /// Where the components publish their [`Progress`]. It calls no component while it is locked.
 #[derive(Default)]
 pub struct ProgressTracker(Watched<Progress>);
@@ -108,6 +126,10 @@ impl ProgressTracker {
             progress.finalized_height = progress.finalized_height.max(height);
             progress.finalized_time_ms = progress.finalized_time_ms.max(time_ms);
         });
+    }
+
+    pub fn set_rollback_height(&self, height: Option<Height>) {
+        self.update(|progress| progress.rollback_height = height);
     }
 
     pub fn set_executed_height(&self, height: Height) {
@@ -176,5 +198,12 @@ mod tests {
             let progress = Progress { certified, peer_certified, ..Progress::default() };
             assert_eq!(progress.is_lagging(), expected, "height {height}, time_ms {time_ms}");
         }
+    }
+
+    #[test]
+    fn reports_a_stall_until_the_next_certificate() {
+        let mut detector = StallDetector::default();
+        let results = [1, 1, 1, 2].map(|height| detector.check_height(Height(height), Duration::from_secs(2)));
+        assert_eq!(results, [false, false, true, false]);
     }
 }

@@ -108,7 +108,8 @@ impl<E: Environment> LinkService<E> {
                 Response::Blocks(self.orderer.list_blocks(bank, digest, count).await)
             }
             Request::GetCertifiedCheckpoint if is_peer => {
-                Response::CertifiedCheckpoint(progress.read().certified.clone())
+                // The peers may need a certificate that only this validator knows, in order to serve its blocks.
+                Response::CertifiedCheckpoint(progress.read().get_highest_certified().cloned())
             }
             Request::GetVoteReport if is_peer => {
                 Response::VoteReport(Box::new(self.orderer.create_vote_report(bank).await))

@@ -93,6 +93,9 @@ impl Blob for SimulatedBlob {
     async fn sync(&self) -> Result<(), Error> {
         let duration = self.context.resources.conditions.lock().sync_duration;
         self.context.sleep(duration).await;
+        if *self.context.resources.is_disk_blocked.lock() {
+            return std::future::pending().await;
+        }
         Ok(self.file.sync_data()?)
     }
 

@@ -39,6 +39,8 @@ pub struct ProcessResources {
     pub conditions: Arc<Mutex<MachineConditions>>,
     pub network: Arc<SimulatedNetwork>,
     pub disk: MemoryDisk,
+    /// Whether the syncs through the runtime's storage never return.
+    pub is_disk_blocked: Mutex<bool>,
     pub crash: Mutex<Option<CrashKind>>,
 }
 

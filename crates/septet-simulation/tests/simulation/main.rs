@@ -3,8 +3,10 @@
 //! Durations are simulated, so the limits in these tests do not depend on the machine.
 
 mod byzantine;
+mod clocks;
 mod duplicates;
 mod leaders;
+mod ledger_copies;
 mod optimistic_votes;
 mod proposed_batches;
 mod random;
@@ -13,7 +15,9 @@ mod selective_senders;
 mod snapshots;
 mod speculation;
 mod stale_batches;
+mod stalls;
 mod timing;
+mod worker_failover;
 
 use std::{sync::Arc, time::Duration};
 

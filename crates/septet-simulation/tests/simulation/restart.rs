@@ -125,6 +125,26 @@ fn stops_voting_when_a_late_peer_shows_that_its_log_is_outdated() {
     });
 }
 
+/// The peers and the restored disk are in the same state as after an earlier crash, from which five banks must resume.
+#[test]
+#[should_panic(expected = "bank 1 votes from a restored log")]
+fn known_issue_withholds_votes_of_a_restored_log_that_no_peer_contradicts() {
+    run_scenario(0, async |cluster, clients| {
+        let backup = cluster.copy_disks();
+        settle_payments(clients, 3).await?;
+        cluster.crash_banks(&BANKS, CrashKind::PowerLoss);
+        cluster.replace_disks(&BANKS[..1], &backup);
+        cluster.set_hooks(BANKS[0], Arc::new(()));
+        BANKS[1..5].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(HiddenVotes)));
+        cluster.start_banks(&BANKS[..5]);
+        cluster.context.sleep(Duration::from_secs(30)).await;
+        let mode = cluster.get_status(BANKS[0]).await.unwrap().mode;
+        assert_eq!(mode, VotingMode::Observing, "bank 1 votes from a restored log");
+        BANKS[1..5].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
+        Ok(())
+    });
+}
+
 #[test]
 fn checks_its_log_again_after_losing_its_connections() {
     run_scenario(0, async |cluster, clients| {

@@ -11,12 +11,13 @@ use commonware_consensus::{
     },
 };
 use commonware_cryptography::sha256;
+use commonware_runtime::Clock as _;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId};
-use septet_messages::validator::{Block, EngineChannel, PeerMessage};
+use septet_messages::validator::{Block, EngineChannel, PeerMessage, VotingMode};
 use septet_node::validator::Hooks;
-use septet_simulation::CrashKind;
+use septet_simulation::{CrashKind, ProcessId};
 
 use crate::{BANKS, run_scenario, settle_payments};
 
@@ -135,6 +136,30 @@ fn keeps_a_certified_block_when_all_banks_lose_power() {
             cluster.wait_until_ready(&BANKS).await?;
         }
         assert!(unsynced_count > 0, "some ledger store always had the certified block");
+        Ok(())
+    });
+}
+
+/// The engine counts the own finalize vote at once, so bank 1 alone has a finalization that a power loss would undo.
+#[test]
+fn finalizes_no_block_on_an_unsynced_vote_after_isolation() {
+    run_scenario(0, async |cluster, _| {
+        cluster.filter_messages(|sender, _, message| match message {
+            PeerMessage::Engine { channel: EngineChannel::Votes, bytes, .. } if BANKS[5..].contains(&sender) => {
+                !matches!(Vote::<Scheme, sha256::Digest>::decode(bytes.clone()), Ok(Vote::Finalize(_)))
+            }
+            PeerMessage::Engine { channel: EngineChannel::Votes, .. } | PeerMessage::Proposal(_) => true,
+            _ => !BANKS[5..].contains(&sender),
+        });
+        cluster.block_syncs(ProcessId::Validator(BANKS[0]));
+        cluster.context.sleep(Duration::from_secs(5)).await;
+        let expected_height = cluster.get_status(BANKS[0]).await.unwrap().finalized_height;
+
+        cluster.crash_banks(&BANKS[1..], CrashKind::Kill);
+        let is_observing =
+            async || cluster.get_status(BANKS[0]).await.filter(|status| status.mode == VotingMode::Observing);
+        assert_eq!(cluster.wait_for("bank 1 to stop voting", is_observing).await?.finalized_height, expected_height);
+        cluster.crash_banks(&BANKS[..1], CrashKind::PowerLoss);
         Ok(())
     });
 }

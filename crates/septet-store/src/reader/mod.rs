@@ -86,6 +86,12 @@ impl Reader {
         *self.0.executed.lock() = RecentStates([state].into());
     }
 
+    /// Records that the blocks above `height` are removed, so that their successors count as unsynced.
+    pub(crate) fn lower_synced_height(&self, height: Height) {
+        let mut synced_height = self.0.synced_height.lock();
+        *synced_height = height.min(*synced_height);
+    }
+
     /// Answers `query` as of the newest certified checkpoint. It blocks on disk reads, but never on the archive.
     ///
     /// After [`QueryError::StorageFailure`], the store's next write returns the cause.

@@ -137,6 +137,15 @@ impl Store {
     pub fn finish_install(self) -> Result<Self> {
         let (old_tables, reader, options) = (self.tables.clone(), self.get_reader(), self.options);
         drop(self);
+        Self::reopen_tables(&old_tables, reader, options)
+    }
+
+    /// Opens the files of `old_tables` again, whose store must have been dropped, and makes `reader` follow.
+    pub(crate) fn reopen_tables(
+        old_tables: &Tables,
+        reader: crate::Reader,
+        options: crate::StoreOptions,
+    ) -> Result<Self> {
         old_tables.check_failure()?;
         let archive = Some(old_tables.archive.clone());
         let mut tables = Tables::open(old_tables.directory.clone(), old_tables.genesis.clone(), &options, archive)?;

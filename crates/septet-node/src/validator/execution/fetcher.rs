@@ -1,6 +1,6 @@
 //! Downloads the operations of blocks from this bank's workers.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use commonware_runtime::AbortOnDrop;
 use futures::future::join_all;
@@ -9,7 +9,7 @@ use septet_ledger::{
     Operation,
     batch::{BatchError, BatchHeader},
 };
-use septet_link::{Environment, run_blocking};
+use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_messages::worker::{WorkerPool, select_worker_index};
 use tokio::sync::oneshot;
 
@@ -20,6 +20,7 @@ const MAX_GROUP_BYTES: usize = 512 << 10;
 /// Decoding less than this takes less time than waking another thread.
 const MIN_BYTES_PER_TASK: usize = 128 << 10;
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(50);
+const STALL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The download of one block's operations. Dropping it cancels the download.
 pub struct OperationFetch {
@@ -53,7 +54,13 @@ impl<E: Environment> Fetcher<E> {
         let workers = self.workers.clone();
         let block = block.clone();
         let task = self.context.child("fetch").spawn(|context| async move {
-            _ = sender.send(fetch_operations(&context, &workers, &block).await);
+            let mut fetch = pin!(fetch_operations(&context, &workers, &block));
+            loop {
+                match run_with_timeout(&context, STALL_LOG_INTERVAL, &mut fetch).await {
+                    Some(operations) => return drop(sender.send(operations)),
+                    None => tracing::warn!(height = %block.height, "execution waits for a batch that no running worker supplies"),
+                }
+            }
         });
         OperationFetch { operations, _task: task.abort_on_drop() }
     }

@@ -9,7 +9,8 @@ mod pipeline;
 
 use std::{convert::Infallible, sync::Arc};
 
-use septet_link::{Environment, Watched};
+use septet_ledger::Height;
+use septet_link::{Environment, Watched, run_blocking};
 use septet_messages::validator::Block;
 use septet_store::Store;
 
@@ -53,14 +54,25 @@ impl<E: Environment> ChainExecutor<E> {
     pub async fn execute_chain(self, mut store: Store) -> anyhow::Result<Infallible> {
         let Self { context, services, chain, certifier, .. } = &self;
         let root = Block::create_root(&services.config.committees);
+        let mut unavailable_height = Height::ZERO;
         loop {
             // The blocks of earlier committees come only from the peers' stores.
             if store.get_checkpoint().height >= root.height {
-                store = Pipeline::new(&self, store, &root).run_until_behind().await?;
+                store = Pipeline::new(&self, store, &root, unavailable_height).run_until_behind().await?;
+            }
+            let rollback_height = services.progress.read().rollback_height;
+            if let Some(height) = rollback_height {
+                certifier.discard_blocks_above(height);
+                services.progress.set_executed_height(height);
+                store = run_blocking(context, move || store.discard_blocks_above(height)).await?;
+                certifier.publish_store_state(&store);
+                services.progress.set_rollback_height(None);
+                continue;
             }
             services.progress.set_transferring(true);
             store = StateTransfer { context, services, chain, certifier }.transfer_state(store).await?;
             services.progress.set_transferring(false);
+            unavailable_height = services.progress.read().get_highest_certified_height();
         }
     }
 }

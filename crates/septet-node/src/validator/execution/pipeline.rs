@@ -55,7 +55,9 @@ pub struct Pipeline<'a, E> {
     jobs: FuturesUnordered<BoxFuture<'static, Result<Completion>>>,
     is_syncing: bool,
     synced: Checkpoint,
-    committed_time_ms: u64,
+    committed: Checkpoint,
+    /// The last state transfer has failed to reach this height, so the lag behind it starts no other.
+    unavailable_height: Height,
     /// When the preparer last became idle.
     idle_start_time: SystemTime,
     stalled_tick_count: u32,
@@ -69,7 +71,7 @@ pub struct Pipeline<'a, E> {
 
 impl<'a, E: Environment> Pipeline<'a, E> {
     /// All blocks of `store` must be synced.
-    pub fn new(executor: &'a ChainExecutor<E>, store: Store, root: &Block) -> Self {
+    pub fn new(executor: &'a ChainExecutor<E>, store: Store, root: &Block, unavailable_height: Height) -> Self {
         let checkpoint = store.get_checkpoint();
         let digest = if checkpoint.height == root.height { root.compute_digest() } else { get_block_digest(&store) };
         let config = &executor.services.config;
@@ -87,7 +89,8 @@ impl<'a, E: Environment> Pipeline<'a, E> {
             jobs: FuturesUnordered::new(),
             is_syncing: false,
             synced: checkpoint,
-            committed_time_ms: checkpoint.time_ms,
+            committed: checkpoint,
+            unavailable_height,
             idle_start_time: executor.context.current(),
             stalled_tick_count: 0,
             is_behind: false,
@@ -96,7 +99,7 @@ impl<'a, E: Environment> Pipeline<'a, E> {
         }
     }
 
-    /// Returns the store, with all its blocks synced, once it needs state transfer.
+    /// Returns the store, with all its blocks synced, once it needs state transfer or a rollback.
     pub async fn run_until_behind(mut self) -> Result<Store> {
         let ChainExecutor { context, chain, head, certifier, .. } = self.executor;
         let mut tick = Box::pin(context.sleep(TICK_INTERVAL));
@@ -140,7 +143,12 @@ impl<'a, E: Environment> Pipeline<'a, E> {
         let (final_height, final_digest) = self.pending.get_last_final();
         let last_height = self.pending.get_committed_height() + MAX_PENDING_BLOCKS;
         let mut blocks = chain.list_blocks(final_height + 1..=last_height);
-        if let Some(first) = blocks.first().filter(|first| first.parent != final_digest) {
+        let extends_restart_root = |block: &Block| {
+            final_height == self.committed.height
+                && block.parent == Block::create_restart_root(&self.committed).compute_digest()
+        };
+        if let Some(first) = blocks.first().filter(|first| first.parent != final_digest && !extends_restart_root(first))
+        {
             return Err(format!("the finalized block at height {} does not extend the executed ledger", first.height));
         }
         let finalized_height = final_height + blocks.len() as u64;
@@ -267,7 +275,7 @@ impl<'a, E: Environment> Pipeline<'a, E> {
             Completion::Committed(store, recorded_certificate) => {
                 let checkpoint = store.get_checkpoint();
                 self.store = Some(store);
-                self.committed_time_ms = checkpoint.time_ms;
+                self.committed = checkpoint;
                 self.stalled_tick_count = 0;
                 services.progress.set_executed_height(checkpoint.height);
                 let certificate = self.pending.remove_committed(checkpoint.height);
@@ -315,8 +323,10 @@ impl<'a, E: Environment> Pipeline<'a, E> {
             self.stalled_tick_count += u32::from(self.jobs.is_empty());
             self.is_behind |= self.stalled_tick_count >= MAX_STALLED_TICK_COUNT
                 || (highest.height > committed_height + MAX_EXECUTION_LAG_BLOCKS
-                    && highest.time_ms > self.committed_time_ms + MAX_EXECUTION_LAG_MS);
+                    && highest.time_ms > self.committed.time_ms + MAX_EXECUTION_LAG_MS
+                    && highest.height > self.unavailable_height);
         }
+        self.is_behind |= self.executor.services.progress.read().rollback_height.is_some();
         self.start_sync();
     }
 

@@ -1,6 +1,11 @@
 //! Blocks with cached digests, and the validity rules that depend only on a block and its parent.
 
-use std::{collections::BTreeSet, ops::Deref, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    ops::Deref,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use septet_crypto::{BANK_COUNT, Digest, MAX_FAULTY_BANKS};
 use septet_ledger::{
@@ -52,12 +57,19 @@ pub struct HashedBlock {
     pub digest: Digest,
     pub batch_digests: Vec<Digest>,
     pub block: Arc<Block>,
+    /// The uptime at which the block was stored. Blocks from the log have none.
+    pub storage_time: OnceLock<Duration>,
 }
 
 impl HashedBlock {
     pub fn new(block: Arc<Block>) -> Arc<Self> {
         let batch_digests = block.batches.iter().map(BatchHeader::compute_digest).collect();
-        Arc::new(Self { digest: block.compute_digest(), batch_digests, block })
+        Arc::new(Self { digest: block.compute_digest(), batch_digests, block, storage_time: OnceLock::new() })
+    }
+
+    /// Returns for how long this process has stored the block at the uptime `now`.
+    pub fn get_age_ms(&self, now: Duration) -> u64 {
+        now.saturating_sub(self.storage_time.get().copied().unwrap_or_default()).as_millis() as u64
     }
 
     pub fn list_batches(&self) -> impl Iterator<Item = (Digest, &BatchHeader)> {

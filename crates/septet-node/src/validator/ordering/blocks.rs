@@ -39,6 +39,7 @@ impl<E: Environment> Orderer<E> {
 
     /// Adds a valid or notarized block to the chain and the log. Any later vote makes it durable.
     pub fn store_block(&self, block: &Arc<HashedBlock>) {
+        block.storage_time.get_or_init(|| self.engine_clock.get_uptime());
         self.chain.update(|chain| {
             if chain.insert_block(block.clone()) {
                 self.log.append_block(block.block.clone());

@@ -37,7 +37,7 @@ pub struct ForkError {
 
 #[derive(Default)]
 pub struct Chain {
-    /// Height of the block that this committee's blocks extend. Nothing below it is needed.
+    /// Height of the block that this committee's blocks extend, or of a later restart root. Nothing below it is needed.
     root_height: Height,
     blocks: BTreeMap<Digest, Arc<HashedBlock>>,
     /// May have gaps below `contiguous_height`.
@@ -108,6 +108,10 @@ impl Chain {
             next_block = self.blocks.get(&block.parent).cloned();
             new_blocks.push(block);
         }
+        if let Some(root) = new_blocks.last().filter(|block| block.is_restart_root()) {
+            self.root_height = root.height;
+            self.remove_blocks_below(root.height);
+        }
         while self.contiguous_height > Height::ZERO && self.finalized.contains_key(&(self.contiguous_height - 1)) {
             self.contiguous_height = self.contiguous_height - 1;
         }
@@ -163,14 +167,18 @@ impl Chain {
         let mut candidates = self.finalized.range(..=certified_height.saturating_sub(RETENTION_BLOCK_COUNT)).rev();
         let cutoff_ms = candidates.next().map_or(0, |(_, block)| block.time_ms.saturating_sub(RETENTION_MS));
         if let Some((&height, _)) = candidates.find(|(_, block)| block.time_ms < cutoff_ms) {
-            self.lowest_retained_height = height;
-            self.contiguous_height = self.contiguous_height.max(height);
-            self.blocks.retain(|_, block| block.height >= height);
-            for (_, block) in self.finalized.extract_if(..height, |_, _| true) {
-                block.batch_digests.iter().for_each(|digest| _ = self.batch_heights.remove(digest));
-            }
+            self.remove_blocks_below(height);
         }
         self.lowest_retained_height
+    }
+
+    fn remove_blocks_below(&mut self, height: Height) {
+        self.lowest_retained_height = height;
+        self.contiguous_height = self.contiguous_height.max(height);
+        self.blocks.retain(|_, block| block.height >= height);
+        for (_, block) in self.finalized.extract_if(..height, |_, _| true) {
+            block.batch_digests.iter().for_each(|digest| _ = self.batch_heights.remove(digest));
+        }
     }
 }
 

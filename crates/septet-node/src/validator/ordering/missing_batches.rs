@@ -39,7 +39,9 @@ impl<E: Environment> Orderer<E> {
         let fetch = move |context: E| async move {
             let completion = orderer.pool.wait_until(|pool| has_all_batches(pool, &block).then_some(()));
             let delay = orderer.engine_clock.scale_duration(MISSING_BATCH_DELAY);
-            if run_with_timeout(&context, delay, completion).await.is_none() && orderer.is_time_current(block.time_ms) {
+            let is_missing = run_with_timeout(&context, delay, completion).await.is_none();
+            let finalized_tip = orderer.chain.lock().get_finalized_tip().cloned();
+            if is_missing && orderer.is_time_current(block.time_ms, finalized_tip.as_deref()) {
                 orderer.fetch_missing_batches(sender, &block).await;
             }
         };

@@ -160,7 +160,7 @@ impl<E: Environment> Orderer<E> {
     /// Returns the block that this validator would propose now, and whether it must propose one even if it is empty.
     fn build_draft(&self, round: Round, ancestry: &Ancestry) -> (Draft, bool) {
         let parent = &ancestry.parent;
-        let time_ms = self.get_time_ms().max(parent.time_ms + 1);
+        let time_ms = self.compute_block_time_ms(parent);
         let now = self.engine_clock.get_uptime();
         let max_unconfirmed_age = self.engine_clock.scale_duration(MAX_UNCONFIRMED_AGE);
         let monitor = self.monitor.lock();
@@ -227,19 +227,11 @@ impl<E: Environment> Orderer<E> {
         }
         self.wait_for_vote_permission(round.view).await;
         self.pool.wait_until(|pool| has_all_batches(pool, block).then_some(())).await;
-        while !self.is_time_current(block.time_ms) {
+        while !self.is_time_current(block.time_ms, Some(&ancestry.parent)) {
             self.context.sleep(CLOCK_POLL_INTERVAL).await;
         }
         self.accept_block(round.view, block, start_time);
         Ok(())
-    }
-
-    /// Returns whether a proposal may have `time_ms` now.
-    pub(super) fn is_time_current(&self, time_ms: u64) -> bool {
-        let now_ms = self.get_time_ms();
-        let skew_ms = self.config.get_genesis().max_clock_skew_ms;
-        let max_age_ms = skew_ms + self.engine_clock.get_view_timeout().as_millis() as u64;
-        (now_ms.saturating_sub(max_age_ms)..=now_ms.saturating_add(skew_ms)).contains(&time_ms)
     }
 
     async fn wait_for_vote_permission(&self, view: View) {

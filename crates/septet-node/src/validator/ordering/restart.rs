@@ -4,22 +4,28 @@
 //! Every operator seals its log, which ends that validator's voting in the old epoch. The validators exchange their
 //! highest notarizations, and all sign the highest of the seven as the root of a new epoch. That block extends every
 //! finalized block, because five validators had logged a block's notarization before it could be finalized.
+//! If all five logs are lost, a certified checkpoint can be higher, and then the root stands for that checkpoint.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::ensure;
 use futures::{Stream, StreamExt as _};
 use septet_crypto::{BANK_COUNT, BankId, Digest, Signature};
+use septet_ledger::{Checkpoint, Height};
 use septet_link::Environment;
 use septet_messages::validator::{
-    Request, Response, RestartConsent, RestartEpoch, RestartPlan, SignedRestart, View, VoteReport, VotingMode,
+    Block, Request, Response, RestartConsent, RestartEpoch, RestartPlan, SignedRestart, View, VoteReport, VotingMode,
 };
 
-use super::{Orderer, startup::REPORT_POLL_INTERVAL};
+use super::{HashedBlock, Orderer, startup::REPORT_POLL_INTERVAL};
 use crate::validator::{
     consensus::Voters,
     log::{LogStatus, VoteState},
 };
+
+/// Time for all seven validators to see each other's consent, and to certify the blocks that five stores hold.
+const CERTIFICATION_DELAY: Duration = Duration::from_secs(2);
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A notarized block, ordered by recency.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,15 +79,18 @@ impl<E: Environment> Orderer<E> {
             {
                 return None;
             }
-            if report.restart_consent.is_some_and(|consent| consent.epoch == epoch)
-                && !candidates.contains_key(&bank)
-                && let Some(candidate) = self.verify_candidate(&report).filter(|candidate| candidate.epoch < epoch)
-            {
+            // A bank that has withdrawn its consent can vote again, so only its last report counts.
+            let has_consent = report.restart_consent.is_some_and(|consent| consent.epoch == epoch);
+            let candidate = has_consent.then(|| self.verify_candidate(&report)).flatten();
+            let Some(candidate) = candidate.filter(|candidate| candidate.epoch < epoch) else {
+                candidates.remove(&bank);
+                continue;
+            };
+            if candidates.insert(bank, candidate).is_none() {
                 tracing::info!(%bank, view = %candidate.view, "a bank agrees to restart");
-                candidates.insert(bank, candidate);
-                if candidates.len() == BANK_COUNT {
-                    return candidates.into_values().max().map(|highest| highest.digest);
-                }
+            }
+            if candidates.len() == BANK_COUNT {
+                return candidates.into_values().max().map(|highest| highest.digest);
             }
         }
     }
@@ -103,14 +112,56 @@ impl<E: Environment> Orderer<E> {
         Some(RootCandidate { epoch, view: certificate.round.view, digest: certificate.block_digest? })
     }
 
-    async fn sign_root(&self, epoch: RestartEpoch, root_digest: Digest) -> anyhow::Result<(Digest, Signature)> {
-        let root = self.obtain_blocks(root_digest, 1).await.remove(0);
-        let executed_height = self.progress.read().get_highest_executed_height();
-        ensure!(
-            root.height >= executed_height,
-            "cannot restart: the highest block in any consensus log has height {}, but height {executed_height} has been executed",
-            root.height
-        );
+    /// Returns the highest checkpoint for which any of the seven banks has a certificate.
+    async fn find_highest_checkpoint(&self) -> anyhow::Result<Option<Checkpoint>> {
+        self.certifier.sign_stored_checkpoints().await?;
+        self.context.sleep(CERTIFICATION_DELAY).await;
+        let fetch_certificate = |bank| async move {
+            loop {
+                match self.peers.call_peer(bank, Request::GetCertifiedCheckpoint, CHECKPOINT_TIMEOUT).await {
+                    Some(Response::CertifiedCheckpoint(certified)) => return certified,
+                    _ => self.context.sleep(REPORT_POLL_INTERVAL).await,
+                }
+            }
+        };
+        let peers = BankId::ALL.into_iter().filter(|&bank| bank != self.config.bank);
+        let fetches = Vec::from_iter(peers.map(fetch_certificate));
+        for certified in futures::future::join_all(fetches).await.into_iter().flatten() {
+            if certified.verify(&self.config.get_current_committee()).is_ok() {
+                self.progress.raise_peer_certified(certified);
+            }
+        }
+        Ok(self.progress.read().get_highest_certified().map(|certified| certified.checkpoint))
+    }
+
+    /// Removes the store's blocks above `height`. No log and no certificate covers them, so no peer could verify them.
+    async fn discard_blocks_above(&self, height: Height) -> anyhow::Result<()> {
+        let progress = self.progress.read().clone();
+        let executed_height = progress.executed_height;
+        if executed_height > height {
+            ensure!(
+                progress.certified.is_some(),
+                "cannot restart: the highest block in any consensus log or certificate has height {height}, but height {executed_height} has been executed and this ledger store has no certificate; restore another copy of it"
+            );
+            self.progress.set_rollback_height(Some(height));
+            self.progress.wait_until(|progress| progress.rollback_height.is_none().then_some(())).await;
+        }
+        Ok(())
+    }
+
+    /// Signs the notarized block `logged_digest` as the root, or a certified checkpoint if that is higher.
+    async fn sign_root(&self, epoch: RestartEpoch, logged_digest: Digest) -> anyhow::Result<(Digest, Signature)> {
+        let mut root = self.obtain_blocks(logged_digest, 1).await.remove(0);
+        if let Some(checkpoint) = self.find_highest_checkpoint().await?
+            && checkpoint.height > root.height
+        {
+            let height = checkpoint.height;
+            tracing::warn!(%height, "restarting from a certified checkpoint above every consensus log, once this bank has its blocks");
+            self.progress.wait_until(|progress| (progress.executed_height >= height).then_some(())).await;
+            root = HashedBlock::new(Arc::new(Block::create_restart_root(&checkpoint)));
+        }
+        self.discard_blocks_above(root.height).await?;
+        let root_digest = root.digest;
         self.store_block(&root);
         let signature = self
             .config

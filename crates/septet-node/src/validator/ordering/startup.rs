@@ -60,11 +60,14 @@ impl<E: Environment> Orderer<E> {
             self.nonce.update(|nonce| *nonce = StartupNonce { value, block: None });
             // This bank may be the leader when it starts to vote.
             self.receive_nonce(self.config.bank, value);
-            self.finalize_block(self.log.read_state(|state| {
+            self.progress.set_mode(VotingMode::Observing);
+            let finalized_digest = self.log.read_state(|state| {
                 let finalized_digest = state.finalization.as_ref().and_then(|finalization| finalization.block_digest);
                 finalized_digest.unwrap_or_else(|| self.get_root_digest(state.restart.as_ref()))
-            }));
-            self.progress.set_mode(VotingMode::Observing);
+            });
+            // The finalization can include an own vote that is not synced yet.
+            self.log.wait_until_durable().await;
+            self.finalize_block(finalized_digest);
             let transition = tokio::select! {
                 biased;
                 result = run_engine(self.clone(), false) => return result,

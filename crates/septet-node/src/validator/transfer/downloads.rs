@@ -68,6 +68,11 @@ impl<'a, E: Environment> ChunkDownloads<'a, E> {
     /// Reports `bank`, whose chunk is false, and ignores its later answers.
     pub fn exclude_bank(&mut self, bank: BankId, error: &ImportError) {
         self.services.faults.report_misbehavior(bank, &format!("its state transfer chunk is invalid: {error}"));
+        self.ignore_bank(bank);
+    }
+
+    /// Ignores the later answers of `bank`.
+    pub fn ignore_bank(&mut self, bank: BankId) {
         self.faulty_banks.push(bank);
         self.cancel_all();
     }

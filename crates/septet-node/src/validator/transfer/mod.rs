@@ -16,10 +16,10 @@ mod sources;
 use std::{convert::Infallible, time::Duration};
 
 use futures::{Stream, StreamExt as _};
-use septet_crypto::BankId;
+use septet_crypto::{BankId, MAX_FAULTY_BANKS};
 use septet_ledger::{
     Height,
-    view::{GetSnapshotStatus, SnapshotStatus, TypedQuery},
+    view::{AnswerError, GetSnapshotStatus, SnapshotStatus, TypedQuery},
 };
 use septet_link::{Environment, run_blocking};
 use septet_messages::validator::{Request, Response};
@@ -39,6 +39,9 @@ const HEDGE_DELAY: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Transfer stops this many blocks below the highest certified checkpoint if the next block is at hand.
 const HANDOVER_LAG: u64 = 32;
+/// Transfer ends after this many consecutive chunks without blocks. A peer serves a block one sync after its certificate,
+/// but a power loss can remove that certificate, and a new one may need this bank's signature.
+const MAX_EMPTY_CHUNK_COUNT: u32 = 3;
 /// The peers are asked for a snapshot again after this many chunks.
 const CHUNKS_PER_SNAPSHOT_SEARCH: u64 = 32;
 
@@ -83,6 +86,9 @@ impl<E: Environment> StateTransfer<'_, E> {
     pub async fn transfer_state(&self, mut store: Store) -> anyhow::Result<Store> {
         tracing::info!(height = %store.get_checkpoint().height, "starting state transfer");
         let mut downloads = ChunkDownloads::new(self.context, self.services, HEDGE_DELAY);
+        // Until a chunk extends the store, a mismatch can be the fault of either side.
+        let (mut mismatches, mut is_store_confirmed) = (Vec::new(), false);
+        let mut empty_chunk_count = 0;
         for chunk_index in 0.. {
             if chunk_index % CHUNKS_PER_SNAPSHOT_SEARCH == 0 {
                 let height = store.get_checkpoint().height;
@@ -93,17 +99,38 @@ impl<E: Environment> StateTransfer<'_, E> {
                 }
             }
             let Some((bank, chunk)) = downloads.take_chunk(store.get_transfer_query()).await? else { break };
+            let has_blocks = !chunk.blocks.is_empty();
             let result;
             (result, store) = run_blocking(self.context, move || (store.import_chunk(chunk), store)).await;
+            let (height, is_imported) = (store.get_checkpoint().height, result.is_ok());
             match result {
                 Ok(_) => {
                     self.certifier.publish_store_state(&store);
-                    if self.can_resume_execution(store.get_checkpoint().height) {
-                        break;
-                    }
+                    is_store_confirmed |= has_blocks;
+                    empty_chunk_count = if has_blocks { 0 } else { empty_chunk_count + 1 };
                 }
                 Err(ImportError::Store(error)) => return Err(error.into()),
+                Err(error @ ImportError::InvalidChunk(AnswerError::NotCommitted(_))) if height > Height::ZERO => {
+                    downloads.ignore_bank(bank);
+                    mismatches.push((bank, error));
+                }
                 Err(error) => downloads.exclude_bank(bank, &error),
+            }
+            if is_store_confirmed {
+                mismatches.drain(..).for_each(|(bank, error)| downloads.exclude_bank(bank, &error));
+            } else if mismatches.len() > MAX_FAULTY_BANKS {
+                let reason =
+                    format!("the certified blocks of three banks do not extend the executed ledger at height {height}");
+                self.services.faults.halt_bank(reason);
+                return std::future::pending().await;
+            }
+            if is_imported && self.can_resume_execution(height) {
+                break;
+            } else if empty_chunk_count == MAX_EMPTY_CHUNK_COUNT {
+                tracing::warn!(%height, "no peer serves the certified blocks above this height; executing them instead");
+                break;
+            } else if empty_chunk_count > 0 {
+                self.context.sleep(RETRY_DELAY).await;
             }
         }
         tracing::info!(height = %store.get_checkpoint().height, "ending state transfer");

@@ -1,0 +1,90 @@
+//! Ledger stores that the consensus logs do not match.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use commonware_runtime::Clock as _;
+use septet_ledger::{CommitteeEpoch, Genesis, execution::Block};
+use septet_messages::validator::{PeerMessage, RestartEpoch};
+use septet_node::validator;
+use septet_simulation::{Cluster, CrashKind, DiskImages, GENESIS, ProcessId};
+use septet_store::{Store, StoreOptions};
+
+use crate::{BANKS, run_scenario, settle_payments};
+
+/// Erases the disks of the first `lost_count` banks, restores the ledger of bank 1, and restarts all in `epoch`.
+async fn restart_with_ledger_copy(cluster: &Arc<Cluster>, lost_count: usize, epoch: u64) -> Result<()> {
+    let mut images = cluster.copy_disks();
+    images.retain_ledgers(&BANKS[..1]);
+    cluster.crash_banks(&BANKS, CrashKind::Kill);
+    cluster.replace_disks(&BANKS[..lost_count], &images);
+    for bank in BANKS {
+        validator::seal_log(cluster.create_operator_context(bank), CommitteeEpoch(0), RestartEpoch(epoch)).await?;
+        cluster.start_banks(&[bank]);
+    }
+    cluster.wait_until_ready(&BANKS).await
+}
+
+#[test]
+fn restarts_from_a_ledger_copy_above_every_consensus_log() {
+    run_scenario(0, async |cluster, clients| {
+        for (epoch, lost_count) in [(1, 5), (2, 7)] {
+            cluster.crash_banks(&BANKS[5..], CrashKind::Kill);
+            clients.select_banks(&BANKS[..5]);
+            settle_payments(clients, 3).await?;
+            // Without proposals, bank 1 saves the certificate of its last block.
+            cluster.filter_messages(|_, _, message| !matches!(message, PeerMessage::Engine { .. }));
+            cluster.context.sleep(Duration::from_secs(2)).await;
+            cluster.crash_banks(&BANKS, CrashKind::Kill);
+            cluster.reset_conditions();
+            restart_with_ledger_copy(cluster, lost_count, epoch).await?;
+            clients.settle_payment().await?;
+        }
+        // The root must also work from the logs, and for a bank that fetches it.
+        cluster.crash_banks(&BANKS, CrashKind::PowerLoss);
+        cluster.replace_disks(&BANKS[6..], &DiskImages::default());
+        Ok(())
+    });
+}
+
+#[test]
+fn restarts_from_a_ledger_copy_that_ends_with_uncertified_blocks() {
+    run_scenario(0, async |cluster, clients| {
+        // These banks lose their disks, and so may sign a second block at the heights of the uncertified ones.
+        BANKS[..5].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
+        cluster.crash_banks(&BANKS[5..], CrashKind::Kill);
+        clients.select_banks(&BANKS[..5]);
+        settle_payments(clients, 3).await?;
+        cluster.filter_messages(|_, _, message| !matches!(message, PeerMessage::CheckpointSignature { .. }));
+        clients.start_payments(1);
+        cluster.context.sleep(Duration::from_secs(1)).await;
+        let status = cluster.get_status(BANKS[0]).await.unwrap();
+        assert!(status.executed_height > status.certified_height);
+        cluster.reset_conditions();
+        restart_with_ledger_copy(cluster, 5, 1).await
+    });
+}
+
+#[test]
+fn halts_with_a_diverged_store_that_is_also_behind() {
+    run_scenario(0, async |cluster, _| {
+        let id = ProcessId::Validator(BANKS[6]);
+        let mut images = cluster.copy_disks();
+        images.retain_ledgers(&BANKS[6..]);
+        cluster.replace_disks(&BANKS[6..], &images);
+        let disk = Arc::new(cluster.get_ledger_disk(BANKS[6]));
+        let mut store = Store::open_on(disk, Genesis::clone(&GENESIS), StoreOptions::deterministic())?;
+        let last = store.get_checkpoint();
+        store.execute_blocks(vec![Block { height: last.height + 1, time_ms: last.time_ms + 1, ..Block::default() }])?;
+        drop(store);
+
+        // The peers prune the blocks that follow the diverged one.
+        cluster.context.sleep(Duration::from_secs(120)).await;
+        cluster.start_banks(&BANKS[6..]);
+        cluster.permit_exit(id);
+        let error = cluster.wait_for("bank 7 to halt", async || cluster.take_exit_error(id)).await?;
+        assert!(error.starts_with("the validator has halted"), "{error}");
+        cluster.replace_disks(&BANKS[6..], &DiskImages::default());
+        Ok(())
+    });
+}

@@ -1,0 +1,28 @@
+//! Removes uncertified blocks, so that an all-bank restart can continue from a lower height.
+
+use crate::{Store, StoreError, error::Result};
+use septet_ledger::Height;
+
+impl Store {
+    /// Returns the store without its blocks above `height`, none of which may be certified. Existing readers follow it.
+    pub fn discard_blocks_above(self, height: Height) -> Result<Self> {
+        // Dropping the store ends the maintenance threads, which could otherwise write a snapshot above `height`.
+        let (tables, reader, options, last) =
+            (self.tables.clone(), self.get_reader(), self.options, self.get_checkpoint());
+        drop(self);
+        let certified_height = reader.get_certified().map_or(Height::ZERO, |certified| certified.checkpoint.height);
+        let min_height = tables.get_snapshot().get_checkpoint().height.max(certified_height);
+        if height < min_height || reader.has_gap() {
+            return Err(StoreError::InvalidInput(format!(
+                "cannot discard the uncertified blocks above height {height}, because the store lacks history or is fixed up to height {min_height}; restore another copy of it, or delete it if another bank has that height"
+            )));
+        }
+        let record = tables.blocks.read_record(height.0)?;
+        let sequences = record.checkpoint.entry_count..last.entry_count;
+        tracing::warn!(%height, last_height = %last.height, ?sequences, "discarding uncertified blocks");
+        tables.snapshots.take_candidate(last.height);
+        tables.log.file.truncate(record.log_range.end)?;
+        reader.lower_synced_height(height);
+        Self::reopen_tables(&tables, reader, options)
+    }
+}
