@@ -66,3 +66,13 @@ fn connects_a_bank_whose_clock_is_a_year_off() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "lead of block time after the correction is")]
+fn known_issue_returns_block_time_to_the_corrected_clocks() {
+    run_scenario(0, async |cluster, _| {
+        step_clocks(cluster, 7).await;
+        assert_within("lead of block time after the correction", measure_block_time_lead(cluster).await, 2_000);
+        Ok(())
+    });
+}
