@@ -50,10 +50,22 @@ impl BankDirectory {
         self.committees.get_newest()
     }
 
-    /// Durably records `committees`, unless another process has recorded as many changes.
-    pub fn save_committees(&self, committees: &CommitteeChain) -> Result<()> {
+    /// Keeps the bank's other processes from changing its public files until the result is dropped.
+    pub(crate) fn lock_public_files(&self) -> Result<File> {
         let lock = File::open(self.path.join(crate::directory::GENESIS_FILE))?;
         lock.lock().with_context(|| format!("cannot lock the genesis in {}", self.path.display()))?;
+        Ok(lock)
+    }
+
+    /// Writes the changes that the directory had when it was opened, if their file is lost.
+    pub fn restore_committees(&self) -> Result<()> {
+        let is_lost = !self.committees.get_changes().is_empty() && !self.path.join(COMMITTEES_FILE).exists();
+        if is_lost { self.save_committees(&self.committees) } else { Ok(()) }
+    }
+
+    /// Durably records `committees`, unless another process has recorded as many changes.
+    pub fn save_committees(&self, committees: &CommitteeChain) -> Result<()> {
+        let _lock = self.lock_public_files()?;
         if read_committees(&self.path, &self.genesis)?.get_changes().len() < committees.get_changes().len() {
             files::write_public_file(&self.path.join(COMMITTEES_FILE), &committees.to_bytes())?;
         }

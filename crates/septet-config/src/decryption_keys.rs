@@ -28,6 +28,9 @@ impl DecryptionKeyFile {
     ///
     /// The new content is a valid random key, so after a crash or an error the file is listed and destroyed again.
     pub fn destroy(&self) -> Result<()> {
+        for path in crate::files::list_temporary_copies(&self.path)? {
+            Self { path, ..self.clone() }.destroy_with_sync(File::sync_all)?;
+        }
         self.destroy_with_sync(File::sync_all)
     }
 

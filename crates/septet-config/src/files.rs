@@ -6,8 +6,9 @@ use std::{
     fs::{self, DirBuilder, File, Permissions},
     io::{self, Write},
     os::unix::fs::{DirBuilderExt, PermissionsExt},
-    path::Path,
+    path::{Path, PathBuf},
 };
+use zeroize::Zeroizing;
 
 fn replace_file(path: &Path, content: &[u8], mode: u32) -> Result<()> {
     let write_and_rename = || -> io::Result<()> {
@@ -61,4 +62,25 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
 /// Writes `value` as an indented JSON file that everyone may read.
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     write_public_file(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
+}
+
+/// Lists the entries of `directory` that are no directories.
+pub(crate) fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
+    let entries = fs::read_dir(directory).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+    let entries = entries.with_context(|| format!("cannot list {}", directory.display()))?;
+    Ok(entries.iter().map(fs::DirEntry::path).filter(|path| !path.is_dir()).collect())
+}
+
+/// Returns whether `path` has the name that a file has until its write is complete.
+pub fn is_temporary_file(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(".tmp"))
+}
+
+/// Lists the copies of the secret file at `path` that interrupted writes have left beside it.
+pub(crate) fn list_temporary_copies(path: &Path) -> Result<Vec<PathBuf>> {
+    let Ok(content) = fs::read(path).map(Zeroizing::new) else { return Ok(Vec::new()) };
+    let is_copy = |other: &PathBuf| {
+        is_temporary_file(other) && fs::read(other).is_ok_and(|bytes| Zeroizing::new(bytes) == content)
+    };
+    Ok(list_files(&path.with_file_name(""))?.into_iter().filter(is_copy).collect())
 }

@@ -7,6 +7,7 @@ mod decryption_keys;
 mod directory;
 pub mod files;
 mod layout;
+mod member_tables;
 mod readiness;
 mod secrets;
 mod setup;

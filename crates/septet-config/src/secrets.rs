@@ -56,6 +56,11 @@ impl SecretStore {
         self.get_role_directory(role).join(file_name)
     }
 
+    /// Lists the files in `directory`, without those that an interrupted write has left.
+    pub fn list_key_files(directory: &Path) -> Result<Vec<PathBuf>> {
+        Ok(files::list_files(directory)?.into_iter().filter(|path| !files::is_temporary_file(path)).collect())
+    }
+
     /// Returns the content of the secret file of `seed`.
     pub(crate) fn encode_seed(seed: &Seed) -> Zeroizing<Vec<u8>> {
         Zeroizing::new([FILE_HEADER, seed.as_slice()].concat())
@@ -112,7 +117,10 @@ impl SecretStore {
 
     /// Generates and stores every key of a new bank, and returns their public halves.
     pub(crate) fn generate_keys(&self, bank: BankId, name: &str, rng: &mut impl CryptoRng) -> Result<BankDescriptor> {
-        ensure!(!self.directory.exists(), "{} exists; existing keys are never replaced", self.directory.display());
+        for directory in Role::ALL.map(|role| self.get_role_directory(role)) {
+            let has_keys = directory.exists() && !Self::list_key_files(&directory)?.is_empty();
+            ensure!(!has_keys, "{} has files; existing keys are never replaced", directory.display());
+        }
         Role::ALL.into_iter().try_for_each(|role| files::create_private_directory(&self.get_role_directory(role)))?;
         let other_names = [SecretName::Approval, SecretName::Decryption, SecretName::Result];
         for name in Role::ALL.map(SecretName::Link).into_iter().chain(other_names) {

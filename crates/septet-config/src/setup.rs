@@ -1,5 +1,6 @@
 //! Creates a bank's directory and joins it to a consortium.
 
+use crate::wallet_tls::CERTIFICATE_PATH;
 use crate::{
     BankAddresses, BankConfig, BankDirectory, BankLayout, SecretStore,
     directory::{CONFIG_FILE, GENESIS_FILE, read_config},
@@ -51,6 +52,14 @@ impl DescriptorFile {
 /// Generates a bank's keys in `path`, and writes its settings and its descriptor file.
 pub fn create_bank(path: &Path, name: &str, layout: BankLayout, rng: &mut impl CryptoRng) -> Result<DescriptorFile> {
     let BankLayout { config, addresses, wallet_urls, tls_certificate } = layout;
+    ensure!(BankDescriptor::is_valid_name(name), "the name is {name:?}, expected 1 to 100 bytes of printable text");
+    for path in [CONFIG_FILE, DescriptorFile::FILE_NAME, CERTIFICATE_PATH].map(|name| path.join(name)) {
+        ensure!(
+            !path.exists(),
+            "{} exists, and a bank's files are never replaced; `septet key restore` restores lost keys",
+            path.display()
+        );
+    }
     files::create_private_directory(path)?;
     let descriptor = SecretStore::new(path).generate_keys(config.bank, name, rng)?;
     let file = DescriptorFile {

@@ -7,7 +7,7 @@ use rcgen::{CertificateParams, KeyPair};
 use std::{collections::BTreeSet, path::Path};
 use zeroize::Zeroizing;
 
-const CERTIFICATE_PATH: &str = "wallet-api.pem";
+pub(crate) const CERTIFICATE_PATH: &str = "wallet-api.pem";
 const PRIVATE_KEY_PATH: &str = "secrets/worker/wallet-api.key";
 /// The PKCS #8 encoding of a P-256 key, up to its 32-byte scalar (RFC 5208 and RFC 5915).
 const P256_KEY_PREFIX: &[u8] = b"\x30\x41\x02\x01\x00\x30\x13\x06\x07\x2a\x86\x48\xce\x3d\x02\x01\

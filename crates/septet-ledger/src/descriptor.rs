@@ -74,7 +74,7 @@ impl BankDescriptor {
     }
 
     /// Returns whether `name` is 1 to 100 bytes of printable text.
-    pub(crate) fn is_valid_name(name: &str) -> bool {
+    pub fn is_valid_name(name: &str) -> bool {
         !name.trim().is_empty() && name.len() <= MAX_NAME_BYTES && !name.contains(char::is_control)
     }
 }

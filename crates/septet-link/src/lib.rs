@@ -33,6 +33,7 @@ pub use hedge::find_first_success;
 pub use limits::{AllowedCaller, CallerLimits, ResponseLimit};
 pub use pacing::ReadLimiter;
 pub use public_list::{PublicList, wait_for_public_item};
+pub use resolution::{inherit_resolved_hosts, list_resolved_hosts};
 pub use runtime::{Environment, TokioContext, run_blocking, run_process, run_with_timeout, run_without_signals};
 pub use septet_address::PeerAddress;
 pub use server::{ConnectedCallers, Server, serve, serve_with_public_list};

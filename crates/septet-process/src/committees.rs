@@ -2,12 +2,14 @@
 //!
 //! Keys and addresses are therefore constant within a process, and a change takes the same path as a crash.
 
-use crate::ProcessId;
+use crate::{ProcessId, load_configuration};
 use anyhow::{Context, Result};
 use septet_config::{BankDirectory, Membership, PeerAddress, SecretName, set_readiness_check};
 use septet_crypto::{BankId, PublicKey};
 use septet_ledger::Role;
-use septet_link::{PublicList, run_process, run_without_signals, serve_with_public_list};
+use septet_link::{
+    PublicList, inherit_resolved_hosts, list_resolved_hosts, run_process, run_without_signals, serve_with_public_list,
+};
 use septet_messages::{
     committees::{publish_changes, wait_for_change},
     validator::{Response, ValidatorProtocol},
@@ -22,13 +24,27 @@ use std::{
     process,
     sync::Arc,
     thread,
+    time::Duration,
 };
+use tokio::time::{sleep, timeout};
+
+/// Passes the last addresses of host names to the next process, so that a change needs no DNS.
+const RESOLVED_HOSTS_VARIABLE: &str = "SEPTET_RESOLVED_HOSTS";
+/// The time between two checks of the bank's public files.
+const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a process whose key no known committee lists waits for each further change.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Lists the validators that a process of `role` asks for changes. Only a validator asks other banks.
-fn list_sources(BankDirectory { config, .. }: &BankDirectory, role: Role) -> Vec<PeerAddress> {
+///
+/// `bank.toml` may have been edited since the start, and an early change can publish an address that is outdated.
+fn list_sources(directory: &BankDirectory, role: Role) -> Vec<PeerAddress> {
+    let (config, configured) = (&directory.config, directory.read_configured_validators().unwrap_or_default());
     let mut addresses = BankId::ALL.map(|bank| config.get_addresses(bank).validator);
+    let edits = addresses.into_iter().zip(configured).map(|(old, new)| (old != new).then_some(new));
     if role != Role::Validator {
-        return vec![addresses[config.bank.to_index()]];
+        let own_index = config.bank.to_index();
+        return edits.skip(own_index).take(1).flatten().chain([addresses[own_index]]).collect();
     }
     // A machine need not be able to reach its own public address.
     let mut own_socket = config.validator.listen;
@@ -38,7 +54,39 @@ fn list_sources(BankDirectory { config, .. }: &BankDirectory, role: Role) -> Vec
         _ => {}
     }
     addresses[config.bank.to_index()] = own_socket.into();
-    addresses.into()
+    edits.flatten().chain(addresses).collect()
+}
+
+/// Like [`load_configuration`]. If no known committee lists one of the machine's keys, it first fetches later changes.
+pub fn load_current_configuration(path: &Path) -> Result<BankDirectory> {
+    let has_unknown_key = |directory: &BankDirectory| {
+        let has_key = |&role: &Role| directory.secrets.list_seeds(SecretName::Link(role)).is_ok();
+        Role::ALL.into_iter().filter(has_key).any(|role| directory.find_membership(role).is_err())
+    };
+    let mut directory = load_configuration(path)?;
+    if !has_unknown_key(&directory) {
+        return Ok(directory);
+    }
+    run_without_signals(tempfile::tempdir()?.path(), 1, async |context| {
+        while has_unknown_key(&directory) {
+            let sources = [Role::Validator, Role::Worker].map(|role| list_sources(&directory, role)).concat();
+            let change = wait_for_change(&context, &directory.committees, &sources);
+            let Ok(committees) = timeout(CATCH_UP_TIMEOUT, change).await else { break };
+            directory.save_committees(&committees)?;
+            directory = load_configuration(path)?;
+        }
+        Ok(directory)
+    })
+}
+
+/// Returns when `bank.toml` names other `sources`. Meanwhile it replaces a lost `committees.bin`.
+async fn watch_public_files(directory: &BankDirectory, role: Role, sources: &[PeerAddress]) {
+    while list_sources(directory, role) == sources {
+        if let Err(error) = directory.restore_committees() {
+            tracing::warn!(error = format!("{error:#}"), "cannot replace the lost committee changes");
+        }
+        sleep(FILE_CHECK_INTERVAL).await;
+    }
 }
 
 /// Executes `executable` with this process's arguments.
@@ -48,18 +96,30 @@ fn list_sources(BankDirectory { config, .. }: &BankDirectory, role: Role) -> Vec
 fn replace_process(executable: &Path) -> Result<Infallible> {
     let arguments = [executable.into()].into_iter().chain(env::args_os().skip(1));
     let arguments: Vec<_> = arguments.map(|argument| CString::new(argument.into_vec())).collect::<Result<_, _>>()?;
-    Ok(nix::unistd::execv(&arguments[0], &arguments)?)
+    let mut variables = std::collections::BTreeMap::from_iter(env::vars_os());
+    variables.insert(RESOLVED_HOSTS_VARIABLE.into(), serde_json::to_string(&list_resolved_hosts())?.into());
+    let variables = variables.into_iter().map(|(name, value)| [name.into_vec(), value.into_vec()].join(&b'='));
+    let variables: Vec<_> = variables.map(CString::new).collect::<Result<_, _>>()?;
+    Ok(nix::unistd::execve(&arguments[0], &arguments, &variables)?)
 }
 
 /// Starts the thread that replaces this process at the next change. The new one inherits that thread's priority.
 pub(crate) fn follow_committees(directory: &BankDirectory, process: ProcessId) -> Result<()> {
     // After an upgrade of the package, the kernel would report the path of a deleted file.
     let executable = env::current_exe().context("cannot find this program's file")?;
+    if let Ok(hosts) = env::var(RESOLVED_HOSTS_VARIABLE) {
+        inherit_resolved_hosts(serde_json::from_str(&hosts).context(RESOLVED_HOSTS_VARIABLE)?);
+    }
     let directory = directory.clone();
     let runtime_directory = directory.get_data_directory(process.role, process.worker_index).join("follower");
     let follow = async move |context| -> Result<Infallible> {
-        let sources = list_sources(&directory, process.role);
-        let committees = wait_for_change(&context, &directory.committees, &sources).await;
+        let committees = loop {
+            let sources = list_sources(&directory, process.role);
+            tokio::select! {
+                committees = wait_for_change(&context, &directory.committees, &sources) => break committees,
+                () = watch_public_files(&directory, process.role, &sources) => {}
+            }
+        };
         directory.save_committees(&committees)?;
         tracing::info!(epoch = %committees.get_newest().get_epoch(), "starting again, because the committee has changed");
         replace_process(&executable).with_context(|| format!("cannot run {}", executable.display()))
@@ -76,7 +136,13 @@ pub(crate) fn follow_committees(directory: &BankDirectory, process: ProcessId) -
 pub(crate) fn wait_for_membership(directory: &BankDirectory, process: ProcessId) -> Result<()> {
     let ProcessId { role, worker_index, .. } = process;
     let problem = match directory.find_membership(role)? {
-        Membership::Current(seed) => return directory.secrets.install_seed(SecretName::Link(role), &seed),
+        Membership::Current(seed) => {
+            // Before it is a member, a successor passes through changes whose addresses may be outdated.
+            if let Err(error) = directory.save_published_addresses() {
+                tracing::warn!(error = format!("{error:#}"), "cannot update bank.toml");
+            }
+            return directory.secrets.install_seed(SecretName::Link(role), &seed);
+        }
         Membership::Awaited => "it waits for the resolution that lists its key".to_owned(),
         Membership::Replaced(epoch) => format!("its key was replaced at the end of committee epoch {epoch}"),
     };

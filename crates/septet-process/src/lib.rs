@@ -15,6 +15,7 @@ mod telemetry;
 
 pub use ceremony::Participant;
 pub use cluster::{Cluster, ProcessId, Program};
+pub use committees::load_current_configuration;
 pub use configuration::{ConfigurationError, check_configuration, load_configuration};
 pub use connection::BankConnection;
 pub use health::{ProcessState, ProcessStatus, probe_banks, wait_until_ready};

@@ -3,7 +3,7 @@
 use crate::{
     ProcessId, check_configuration,
     committees::{follow_committees, wait_for_membership},
-    load_configuration, lock_directory, telemetry,
+    load_current_configuration, lock_directory, telemetry,
 };
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
@@ -47,7 +47,7 @@ fn raise_descriptor_limit() -> io::Result<()> {
 /// metrics endpoint. It returns only in a member of the committee, which starts again at the next committee change.
 pub fn prepare_process(options: &ProcessOptions, role: Role) -> Result<BankDirectory> {
     telemetry::install_logging()?;
-    let directory = load_configuration(&options.directory)?;
+    let directory = load_current_configuration(&options.directory)?;
     let process = ProcessId { bank: directory.get_bank(), role, worker_index: options.worker_index };
     check_configuration(&directory, process)?;
     lock_directory(&directory.get_data_directory(role, process.worker_index))?;
@@ -82,10 +82,18 @@ pub fn prepare_process(options: &ProcessOptions, role: Role) -> Result<BankDirec
     Ok(directory)
 }
 
+/// Returns whether the process has inherited an ignored SIGHUP, as under `nohup`. `sigaction` would need unsafe code.
+fn is_hangup_ignored() -> io::Result<bool> {
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let mask = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    Ok(mask.is_some_and(|mask| mask & 1 << (SignalKind::hangup().as_raw_value() - 1) != 0))
+}
+
 /// Installs handlers for SIGINT, SIGTERM and SIGHUP, and returns a future that completes at the first of them.
 pub fn wait_for_stop_signal() -> io::Result<impl Future<Output = ()>> {
-    let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
-    let mut signals = kinds.into_iter().map(signal).collect::<io::Result<Vec<_>>>()?;
+    let kinds = [SignalKind::interrupt(), SignalKind::terminate()];
+    let hangup = (!is_hangup_ignored()?).then(SignalKind::hangup);
+    let mut signals = kinds.into_iter().chain(hangup).map(signal).collect::<io::Result<Vec<_>>>()?;
     Ok(async move {
         futures::future::select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))).await;
     })

@@ -8,7 +8,7 @@ mod prompt;
 
 use clap::Parser;
 use output::{CodedError, Output};
-use rustix::process::{Resource, Rlimit, setrlimit};
+use rustix::process::{DumpableBehavior, Resource, Rlimit, set_dumpable_behavior, setrlimit};
 use septet_process::ConfigurationError;
 use std::process::ExitCode;
 
@@ -31,6 +31,8 @@ struct Cli {
 
 /// A core dump would contain a bank's or wallet's keys, or the secrets of a ceremony contribution.
 fn disable_core_dumps() -> anyhow::Result<()> {
+    // Linux ignores the limit for a piped core dump.
+    set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     Ok(setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?)
 }
 

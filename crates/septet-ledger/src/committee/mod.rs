@@ -55,7 +55,8 @@ pub struct Member {
 }
 
 impl Member {
-    fn from_founder(descriptor: &BankDescriptor) -> Self {
+    /// Returns the bank of `descriptor` as a genesis lists it.
+    pub fn from_founder(descriptor: &BankDescriptor) -> Self {
         let BankDescriptor { bank, consensus_key, worker_key, custodian_key, console_key, result_key, .. } =
             *descriptor;
         Self {

@@ -28,8 +28,6 @@ pub(super) struct KeyManager<E> {
     share: CurrentShare,
     certified: Option<Arc<CertifiedKeyState>>,
     dealing: Option<(KeyEpoch, Operation)>,
-    /// Whether the keyring holds no key that `certified` has replaced.
-    is_keyring_pruned: bool,
 }
 
 impl<E: Environment> KeyManager<E> {
@@ -41,17 +39,7 @@ impl<E: Environment> KeyManager<E> {
         keyring: Arc<dyn Keyring>,
         share: CurrentShare,
     ) -> Self {
-        Self {
-            context,
-            settings,
-            validator,
-            workers,
-            keyring,
-            share,
-            certified: None,
-            dealing: None,
-            is_keyring_pruned: false,
-        }
+        Self { context, settings, validator, workers, keyring, share, certified: None, dealing: None }
     }
 
     pub async fn follow_ledger(mut self) -> Infallible {
@@ -79,12 +67,9 @@ impl<E: Environment> KeyManager<E> {
             ensure!(!is_excluded, "this bank's custodian key has signed an invalid dealing in epoch {}", context.epoch);
             self.submit_dealing(context).await?;
         }
-        if !self.is_keyring_pruned {
-            let keyring = self.keyring.clone();
-            run_blocking(&self.context, move || destroy_replaced_keys(&*keyring, &certified.key_state, bank)).await?;
-            self.is_keyring_pruned = true;
-        }
-        Ok(())
+        // A restored backup can bring a replaced key back at any time.
+        let keyring = self.keyring.clone();
+        run_blocking(&self.context, move || destroy_replaced_keys(&*keyring, &certified.key_state, bank)).await
     }
 
     /// Returns the newest certified key state that this process has seen.
@@ -101,7 +86,7 @@ impl<E: Environment> KeyManager<E> {
             }
             metrics::gauge!("septet_custodian_bad_dealings").set(update.key_state.bad_dealers.len() as f64);
             metrics::gauge!("septet_custodian_is_epoch_open").set(u8::from(update.key_state.open.is_some()));
-            (self.certified, self.is_keyring_pruned) = (Some(Arc::new(update)), false);
+            self.certified = Some(Arc::new(update));
         }
         self.certified.clone().context("the validator returned no key state")
     }

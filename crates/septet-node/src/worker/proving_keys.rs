@@ -88,7 +88,9 @@ impl<E: Environment> Worker<E> {
                 let download = download_proving_key(worker, hash);
                 if let Some(Some(key)) = run_with_timeout(&self.context, DOWNLOAD_TIMEOUT, download).await {
                     tracing::info!(%hash, %bank, "downloaded a proving key");
-                    self.write_proving_key(hash, key).await;
+                    while self.write_proving_key(hash, key.clone()).await.is_none() {
+                        self.context.sleep(CHECK_INTERVAL).await;
+                    }
                     return;
                 }
             }
@@ -97,7 +99,11 @@ impl<E: Environment> Worker<E> {
 
     async fn write_proving_key(&self, hash: &Digest, key: Vec<u8>) -> Option<()> {
         let path = self.proving_keys.get_path(hash)?;
-        let result = run_blocking(&self.context, move || files::write_public_file(&path, &key)).await;
+        let write_file = move || {
+            files::create_private_directory(&path.with_file_name(""))?;
+            files::write_public_file(&path, &key)
+        };
+        let result = run_blocking(&self.context, write_file).await;
         result.inspect_err(|error| tracing::error!(%hash, "cannot store a proving key: {error:#}")).ok()
     }
 }

@@ -52,9 +52,6 @@ impl CeremonyCommand {
     pub fn run(self, output: Output) -> Result<()> {
         match self {
             Self::Run { bank, turn_timeout_s, circuit_version } => {
-                // Linux ignores the limit on core size for a piped core dump, and no file may hold a contribution's secret.
-                #[cfg(target_os = "linux")]
-                rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
                 let directory = bank.open()?;
                 let turn_timeout = Duration::from_secs(turn_timeout_s.into());
                 block_on(run_until_signal(move || run_participant(&directory, circuit_version, turn_timeout, output)))

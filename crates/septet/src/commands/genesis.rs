@@ -134,10 +134,16 @@ impl GenesisCommand {
         };
         let summary = GenesisSummary::new(&genesis);
         let mut text = format!("{summary}Expiry       {} s\n", genesis.anchor_lifetime_ms / 1000);
+        text += &format!(
+            "Rule version {}\nFreezes      {} ms apart\nClock skew   {} ms\n",
+            genesis.format_version, genesis.freeze_interval_ms, genesis.max_clock_skew_ms
+        );
         for (descriptor, limit) in genesis.founding_banks.iter().zip(genesis.issuance_limits) {
             let limit = genesis.currency.format_amount(limit);
             text += &format!("Bank {}       {}, issuance limit {limit}\n", descriptor.bank, descriptor.name);
         }
-        output.print(&summary, text)
+        let mut value = serde_json::to_value(&summary)?;
+        value["genesis"] = serde_json::to_value(&genesis)?;
+        output.print(&value, text)
     }
 }

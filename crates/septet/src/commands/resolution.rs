@@ -15,6 +15,7 @@ use septet_ledger::{
     Operation, Resolution, ResolutionAction, Role, RuleVersion,
     view::{GetCourtKeys, GetRules, GetStatus, PublicParameters, TypedQuery},
 };
+use septet_messages::worker::SubmitError;
 use septet_process::BankConnection;
 use septet_proof::circuit::Circuit;
 use serde::{Deserialize, Serialize};
@@ -427,6 +428,9 @@ fn submit_resolution(options: &FileOptions, other_files: &[PathBuf], output: Out
         let operation = Operation::Resolution(Approved { content: content.clone(), approvals });
         let sequence = tokio::select! {
             result = connection.workers.submit_operation(operation, COMMIT_TIMEOUT) => {
+                if matches!(result, Err(SubmitError::Timeout(_))) {
+                    failure_context = "the resolution may still commit; repeat this command to learn its result".into();
+                }
                 result.context(failure_context)?.entry.sequence
             }
             result = wait_for_change(&directory, &content), if changes_committee => result?,

@@ -189,3 +189,34 @@ fn restores_every_secret_of_a_new_bank() {
     run_successfully(path, "key restore --directory 1 keys.backup");
     assert_eq!(read_secrets(), expected);
 }
+
+#[test]
+fn initializes_an_empty_volume_but_no_restored_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, initialize) = (directory.path(), "bank init --directory 1 --bank 1 --host localhost --name");
+    assert_fails(path, &format!("{initialize}="), "expected 1 to 100 bytes");
+    fs::create_dir_all(path.join("1/secrets/custodian/lost+found")).unwrap();
+    run_successfully(path, &format!("{initialize} Bank"));
+    run_successfully(path, "key backup --directory 1 --output keys.backup");
+    fs::remove_dir_all(path.join("1/secrets")).unwrap();
+    assert_fails(path, &format!("{initialize} Bank"), "bank.toml exists");
+}
+
+#[test]
+fn backs_up_no_damaged_key_and_no_temporary_copy() {
+    let consortium = create_consortium();
+    let (path, arguments) = (consortium.get_path(), "key backup --directory 1 --output keys.backup");
+    for (name, size) in [("console/result.key", 49), ("worker/signing.key", 49), ("custodian/decryption.key", 0)] {
+        let key_path = path.join("1/secrets").join(name);
+        let content = fs::read(&key_path).unwrap();
+        fs::write(&key_path, &[&content[..48], &[content[48] ^ 1]].concat()[..size]).unwrap();
+        assert_fails(path, arguments, name);
+        fs::write(&key_path, content).unwrap();
+    }
+    let key_file = BankDirectory::open(&path.join("1")).unwrap().secrets.list_decryption_keys().unwrap().remove(0);
+    let copy_path = key_file.path.with_file_name(".tmpABCDEF");
+    fs::copy(&key_file.path, &copy_path).unwrap();
+    assert!(!run_successfully(path, arguments).to_string().contains(".tmpABCDEF"));
+    key_file.destroy().unwrap();
+    assert!(!copy_path.exists());
+}

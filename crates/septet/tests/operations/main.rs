@@ -66,6 +66,25 @@ fn disables_core_dumps_in_the_ceremony_command() {
 }
 
 #[test]
+fn disables_piped_core_dumps_in_every_command() {
+    use std::os::unix::{fs::MetadataExt as _, process::CommandExt as _};
+    let directory = tempfile::tempdir().unwrap();
+    let config_path = directory.path().join("bank.toml");
+    assert!(Command::new("mkfifo").arg(&config_path).status().unwrap().success());
+    let mut command = create_command(directory.path(), "key status --directory .");
+    if rustix::process::geteuid().is_root() {
+        command.gid(1);
+    }
+    let mut child = command.spawn().unwrap();
+    let writer = fs::File::create(config_path).unwrap();
+    // Linux gives root the files of a process that is not dumpable.
+    let group_id = fs::metadata(format!("/proc/{}/status", child.id())).unwrap().gid();
+    drop(writer);
+    child.wait().unwrap();
+    assert_eq!(group_id, 0);
+}
+
+#[test]
 fn reports_usage_errors_as_json() {
     let output = create_command(Path::new("."), "order show 123").output().unwrap();
     let error: Value = serde_json::from_slice(&output.stderr).unwrap();

@@ -11,18 +11,21 @@ use serde_json::Value;
 use std::{
     fs,
     path::Path,
-    process::Command,
+    process::{Command, Stdio},
     time::{Duration, Instant},
 };
 use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt as _, BufReader};
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/release-data/0cf39a3.tar.xz");
+const ARCHIVE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/release-data");
+const FIRST_RELEASE: &str = "0cf39a3";
 const ARCHIVED_BASE_PORT: u16 = 7_000;
 const TIMEOUT: Duration = Duration::from_secs(300);
 const GENESIS: &str = "--genesis devnet/genesis.json";
 
 /// The unpacked archive on free ports. Its banks stop on drop.
 struct ReleaseData {
+    commit: &'static str,
     directory: TempDir,
     _ports: PortReservation,
 }
@@ -52,16 +55,17 @@ fn get_text<'a>(value: &'a Value, key: &str) -> &'a str {
 }
 
 impl ReleaseData {
-    fn unpack() -> Self {
+    fn unpack(commit: &'static str) -> Self {
+        let archive = format!("{ARCHIVE_DIRECTORY}/{commit}.tar.xz");
         let directory = tempfile::tempdir().unwrap();
-        assert!(Command::new("tar").args(["-xf", ARCHIVE]).current_dir(&directory).status().unwrap().success());
+        assert!(Command::new("tar").args(["-xf", &archive]).current_dir(&directory).status().unwrap().success());
         let ports = PortReservation::acquire().unwrap();
         replace_ports(directory.path(), ports.get_base_port());
         let (circuit, bytes) = CircuitParameters::encode_proving_key(&PROVING_KEY);
         for bank in Devnet::open(&directory.path().join("devnet")).unwrap().banks {
             fs::write(bank.get_proving_key_path(&circuit.proving_key_hash), &bytes).unwrap();
         }
-        Self { directory, _ports: ports }
+        Self { commit, directory, _ports: ports }
     }
 
     fn run(&self, arguments: &str) -> Value {
@@ -94,6 +98,20 @@ impl ReleaseData {
         get_text(&self.run(&format!("wallet sync --wallet {wallet}"))["balance"], "available").to_owned()
     }
 
+    /// From the second release on, a console notices that its files are a copy, and revokes every token.
+    fn provision_officers(&self) {
+        for (bank, role) in (1..=5).flat_map(|bank| ["maker", "checker", "auditor"].map(|role| (bank, role))) {
+            let path = format!("devnet/bank-{bank}/officers/{role}-1.json");
+            let url = get_text(&self.read_json(&path), "console_url").to_owned();
+            let show_orders = format!("order list --credentials {path}");
+            self.assert_fails(&show_orders, "unauthenticated");
+            fs::remove_file(self.directory.path().join(&path)).unwrap();
+            self.run(&format!(
+                "officer provision {role}-1 --role {role} --url {url} --credentials {path} --directory devnet/bank-{bank}"
+            ));
+        }
+    }
+
     fn check_offline_files(&self) {
         let payment = self.read_json("payment.json");
         let reference = get_text(&payment, "reference");
@@ -112,7 +130,9 @@ impl ReleaseData {
         assert_eq!(self.run(&pay_rent)["was_already_paid"], true);
         let new_request = self.run("wallet request --amount 20 --wallet payee");
         let pay_salary = format!("wallet pay {} --id salary --wallet payer", get_text(&new_request, "request"));
-        self.assert_fails(&pay_salary, "--confirm-new");
+        if self.commit == FIRST_RELEASE {
+            self.assert_fails(&pay_salary, "--confirm-new");
+        }
         let request = self.run("wallet request --amount 125 --wallet payer");
         self.run(&format!("wallet pay {} --wallet payee", get_text(&request, "request")));
         assert_eq!([self.sync_balance("payer"), self.sync_balance("payee")], ["190.00", "5.00"]);
@@ -172,17 +192,50 @@ impl Drop for ReleaseData {
     }
 }
 
-#[test]
-fn opens_all_data_of_the_release() {
-    let data = ReleaseData::unpack();
+fn check_release(commit: &'static str) -> ReleaseData {
+    let data = ReleaseData::unpack(commit);
     data.check_offline_files();
     data.run("devnet up --directory devnet");
     let rules = data.run("resolution show-rules --directory devnet/bank-1");
     assert_eq!(rules["current"], rules["latest_supported"]);
     data.check_wallets();
+    if commit != FIRST_RELEASE {
+        data.provision_officers();
+    }
     data.check_transfers();
     data.check_reveals();
     data.run("audit ledger --directory devnet/bank-1");
     data.run(&format!("officer export-log --output new-audit.log {}", format_credentials(1, "auditor")));
     assert!(data.read_text("new-audit.log").starts_with(&data.read_text("audit.log")));
+    data
+}
+
+#[test]
+fn opens_all_data_of_the_release() {
+    check_release(FIRST_RELEASE);
+}
+
+async fn read_released_sale(data: &ReleaseData) -> Value {
+    let command = create_command(data.directory.path(), "wallet serve --wallet shop --listen 127.0.0.1:0");
+    let mut process = tokio::process::Command::from(command).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let line = BufReader::new(process.stdout.take().unwrap()).lines().next_line().await.unwrap().unwrap();
+    let url = format!("{}/v1/requests/sale", get_text(&serde_json::from_str(&line).unwrap(), "url"));
+    let call = reqwest::Client::builder().no_proxy().build().unwrap().get(url);
+    let response = call.bearer_auth(data.read_text("shop/shop-token")).send().await.unwrap();
+    serde_json::from_slice(&response.bytes().await.unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn opens_all_data_of_the_second_release() {
+    let data = check_release("a4e529d");
+    let shop_address = get_text(&data.read_json("shop.json"), "address").to_owned();
+    data.run(&format!("wallet pay {shop_address} --amount 3 --id pending --wallet customer"));
+    assert_eq!([data.sync_balance("customer"), data.sync_balance("shop")], ["90.00", "110.00"]);
+    assert_eq!(read_released_sale(&data).await["status"], "paid");
+
+    data.run("devnet down --directory devnet");
+    fs::remove_dir_all(data.directory.path().join("devnet/bank-1/secrets")).unwrap();
+    data.run("key restore keys.backup --directory devnet/bank-1");
+    data.run("console restore console-backup --directory devnet/bank-1");
+    data.run("devnet up --directory devnet");
 }

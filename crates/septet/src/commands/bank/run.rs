@@ -6,7 +6,7 @@ use clap::Args;
 use septet_config::BankDirectory;
 use septet_ledger::Role;
 use septet_process::{
-    Cluster, ProcessId, ProcessOptions, Program, check_configuration, install_logging, load_configuration,
+    Cluster, ProcessId, ProcessOptions, Program, check_configuration, install_logging, load_current_configuration,
     lock_directory, prepare_process, wait_for_stop_signal,
 };
 use std::time::Duration;
@@ -25,7 +25,7 @@ pub struct RunOptions {
 impl RunOptions {
     pub fn run(self) -> Result<()> {
         let Some(role) = self.role else {
-            return block_on(supervise_bank(load_configuration(&self.process.directory)?));
+            return block_on(supervise_bank(load_current_configuration(&self.process.directory)?));
         };
         let directory = prepare_process(&self.process, role)?;
         match role {

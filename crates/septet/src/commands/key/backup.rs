@@ -5,10 +5,10 @@ use crate::{output::Output, passphrase::PassphraseSource};
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use clap::Args;
-use septet_config::{BankDirectory, SecretName, SecretStore, files};
+use septet_config::{BankDirectory, DescriptorFile, SecretName, SecretStore, files};
 use septet_crypto::{PassphraseKey, SealedBytes, SigningKey, decode, encode};
-use septet_escrow::{DecryptionKey, EncryptionKey};
-use septet_ledger::Role;
+use septet_escrow::{DecryptionKey, EncryptionKey, ResultSecretKey};
+use septet_ledger::{Member, Role};
 use std::path::{Path, PathBuf};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
@@ -44,15 +44,14 @@ impl Backup {
     fn collect_keys(secrets: &SecretStore) -> Result<Self> {
         let mut keys = Vec::new();
         for role in Role::ALL.into_iter().filter(|role| secrets.get_role_directory(*role).exists()) {
-            let directory = secrets.get_role_directory(role);
-            for entry in directory.read_dir().with_context(|| format!("cannot list {}", directory.display()))? {
-                let entry = entry?;
-                let file_name = entry.file_name().to_string_lossy().into_owned();
-                keys.push(SavedKey {
-                    role_name: role.to_string(),
-                    file_name,
-                    content: files::read_file(&entry.path())?,
-                });
+            for path in SecretStore::list_key_files(&secrets.get_role_directory(role))? {
+                let file_name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+                let saved = SavedKey { role_name: role.to_string(), file_name, content: files::read_file(&path)? };
+                let is_seed = ["signing", "approval", "decryption", "result"]
+                    .iter()
+                    .any(|name| saved.file_name.starts_with(name));
+                ensure!(!is_seed || SecretStore::decode_seed(&saved.content).is_some(), describe_damage(&path));
+                keys.push(saved);
             }
         }
         Ok(Self(keys))
@@ -70,6 +69,45 @@ impl Backup {
         let mut seeds = self.0.iter().filter_map(|saved| SecretStore::decode_seed(&saved.content));
         seeds.any(|seed| DecryptionKey::from_seed(&seed).get_encryption_key() == *encryption_key)
     }
+}
+
+fn describe_damage(path: &Path) -> String {
+    format!(
+        "{} is damaged, or newer than committees.bin; keep the earlier backups, and restore the wrong file",
+        path.display()
+    )
+}
+
+/// Lists the bank as each known committee has it, and as its own descriptor does, which a successor's ledger lacks.
+fn list_own_members(bank: &DirectoryOption) -> Result<Vec<Member>> {
+    let descriptor_path = bank.directory.join(DescriptorFile::FILE_NAME);
+    let descriptor = descriptor_path.exists().then(|| DescriptorFile::read(&descriptor_path)).transpose()?;
+    let mut members = Vec::from_iter(descriptor.map(|file| Member::from_founder(&file.descriptor)));
+    if let Ok(directory) = bank.open() {
+        let committees = directory.committees.get_committees().iter();
+        members.extend(committees.map(|committee| committee.get_bank(directory.get_bank()).clone()));
+    }
+    Ok(members)
+}
+
+fn is_listed_key(members: &[Member], name: SecretName, content: &[u8]) -> bool {
+    let Some(seed) = SecretStore::decode_seed(content) else { return false };
+    members.iter().any(|member| match name {
+        SecretName::Link(role) => SigningKey::from_seed(&seed).get_public_key() == *member.get_link_key(role),
+        _ => ResultSecretKey::from_seed(&seed).get_public_key() == member.result_key,
+    })
+}
+
+/// A secret file has no checksum, so only its public key shows a changed bit.
+fn check_installed_keys(bank: &DirectoryOption, secrets: &SecretStore) -> Result<()> {
+    let members = list_own_members(bank)?;
+    for name in Role::ALL.map(SecretName::Link).into_iter().chain([SecretName::Result]) {
+        let path = secrets.get_path(name);
+        if path.exists() && !members.is_empty() {
+            ensure!(is_listed_key(&members, name, &Zeroizing::new(files::read_file(&path)?)), describe_damage(&path));
+        }
+    }
+    Ok(())
 }
 
 fn print_paths(heading: String, mut paths: Vec<PathBuf>, output: Output) -> Result<()> {
@@ -95,6 +133,7 @@ impl BackupOptions {
         ensure!(!self.output.exists(), "{} exists; select another --output", self.output.display());
         let secrets = SecretStore::new(&self.bank.directory);
         let backup = Backup::collect_keys(&secrets)?;
+        check_installed_keys(&self.bank, &secrets)?;
         let paths = backup.0.iter().map(|saved| Ok(saved.find_location(&secrets)?.1)).collect::<Result<Vec<_>>>()?;
         ensure!(!paths.is_empty(), "{} has no secret keys", self.bank.directory.display());
         let passphrase = self.passphrase.read_new_passphrase(PASSPHRASE_VARIABLE)?;
@@ -138,8 +177,11 @@ impl RestoreOptions {
             .context("copy bank.toml, genesis.json and any committees.bin to the bank's directory first")?;
         let mut backup = Backup::read(&self.backup, &self.passphrase)?;
         backup.0.retain(|saved| self.role.as_ref().is_none_or(|role| *role == saved.role_name));
+        backup.0.retain(|saved| !files::is_temporary_file(saved.file_name.as_ref()));
         ensure!(!backup.0.is_empty(), "{} has no key of the selected role", self.backup.display());
-        let paths = backup.0.iter().map(|saved| check_saved_key(&directory, saved)).collect::<Result<Vec<_>>>()?;
+        let members = list_own_members(&self.bank)?;
+        let paths =
+            backup.0.iter().map(|saved| check_saved_key(&directory, &members, saved)).collect::<Result<Vec<_>>>()?;
         let mut restored_paths = Vec::new();
         for (saved, path) in backup.0.iter().zip(paths).filter(|(_, path)| !path.exists()) {
             files::create_private_directory(&path.with_file_name(""))?;
@@ -152,13 +194,13 @@ impl RestoreOptions {
 }
 
 /// Returns the path of `saved`, unless the key is of another bank or a different key is there.
-fn check_saved_key(directory: &BankDirectory, saved: &SavedKey) -> Result<PathBuf> {
+fn check_saved_key(directory: &BankDirectory, members: &[Member], saved: &SavedKey) -> Result<PathBuf> {
     let ((role, path), bank) = (saved.find_location(&directory.secrets)?, directory.get_bank());
     if path == directory.secrets.get_path(SecretName::Link(role)) {
-        let key = SecretStore::decode_seed(&saved.content).map(|seed| SigningKey::from_seed(&seed).get_public_key());
-        let mut members = directory.committees.get_committees().iter().map(|committee| committee.get_bank(bank));
-        let is_listed = members.any(|member| key.as_ref() == Some(member.get_link_key(role)));
-        ensure!(is_listed, "the backup is not of bank {bank} of this ledger");
+        ensure!(
+            is_listed_key(members, SecretName::Link(role), &saved.content),
+            "the backup is not of bank {bank} of this ledger, or committees.bin is older than the backup"
+        );
     }
     let is_conflict = path.exists() && *Zeroizing::new(files::read_file(&path)?) != saved.content;
     ensure!(!is_conflict, "{} differs from the backup; select a --role, or move that file away", path.display());

@@ -28,7 +28,7 @@ fn get_file_name(reference: PaymentReference) -> PathBuf {
 
 async fn write_receipt(wallet: &mut Wallet, reference: PaymentReference, path: &Path) -> Result<()> {
     path.parent().map(files::create_private_directory).transpose()?;
-    files::write_private_file(path, &wallet.create_receipt(reference).await?.to_bytes())
+    crate::export::write_export(path, &wallet.create_receipt(reference).await?.to_bytes())
 }
 
 /// The paths of the receipts without which payees do not find their payments.

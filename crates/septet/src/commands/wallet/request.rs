@@ -2,12 +2,12 @@
 
 use super::Context;
 use super::report::HistoryRow;
+use crate::export::write_export;
 use crate::output::CodedError;
 use anyhow::Result;
 use jiff::{Span, SpanRelativeTo};
 use qrcode::render::{svg, unicode::Dense1x2};
 use qrcode::{EcLevel, QrCode};
-use septet_config::files;
 use septet_wallet::{Memo, SyncOptions, WalletError};
 use serde_json::json;
 use std::{path::PathBuf, time::Duration};
@@ -53,7 +53,7 @@ impl Request {
         let mut text = request.to_string();
         let encode_request = || QrCode::with_error_correction_level(request.to_string(), EcLevel::L);
         if let Some(path) = &self.qr_file {
-            files::write_public_file(path, encode_request()?.render::<svg::Color>().build().as_bytes())?;
+            write_export(path, encode_request()?.render::<svg::Color>().build().as_bytes())?;
         }
         if self.qr {
             // Terminals usually draw light characters on a dark background.
