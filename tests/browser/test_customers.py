@@ -22,11 +22,12 @@ from pages import (
 
 BANK = 5
 WALLET = 5
+INTERRUPT_PAYOUTS = "CREATE TRIGGER failure BEFORE INSERT ON payouts BEGIN SELECT RAISE(ABORT, 'failure'); END"
 
 
-def execute_script(network: Network, script: str) -> None:
-    [database_path] = network.get_bank_directory(BANK).rglob("records.sqlite")
-    seed = (network.get_bank_directory(BANK) / "secrets/console/result.key").read_bytes()[-32:]
+def execute_script(network: Network, script: str, bank: int = BANK) -> None:
+    [database_path] = network.get_bank_directory(bank).rglob("records.sqlite")
+    seed = (network.get_bank_directory(bank) / "secrets/console/result.key").read_bytes()[-32:]
     domain = b"septet/console/database-key/v1"
     key = hashlib.sha256(bytes([len(domain)]) + domain + seed).hexdigest()
     with closing(sqlcipher3.connect(database_path, timeout=60)) as database:
@@ -60,8 +61,9 @@ def check_two_person_transfers(consoles: Consoles, network: Network, account_id:
     checker.reload()
     click_button(checker, "Approve request 2")
     expect_text(checker, "Pay the beneficiary now")
+    # The browser sends the form again, as it does after a lost response.
     checker.reload()
-    expect_text(checker, "already approved")
+    check_page(checker, "payout-repeated", "you alone were told to pay 20000.00 EUR to Savings account 5")
     page.goto("/payouts?search=saving")
     expect(page.locator("tbody tr")).to_have_count(1)
     check_page(page, "payouts", "Approved by checker-1")
@@ -94,7 +96,7 @@ def test_freeze_of_one_person(consoles: Consoles, network: Network) -> None:
     approve_at_banks(consoles, [1, 2, 3, 4, 5], order_path)
     expect_text(consoles.open_page(1, "maker", order_path), "In force since")
 
-    register_customer(page, wallets[3], "Anna Weiss", "t22 000129")
+    register_customer(page, wallets[3], "Anna Weiss", "\N{GREEK CAPITAL LETTER TAU}22 000129")
     check_page(page, "customer-frozen-owner", "2 of the accounts")
     page.get_by_label("Open the account although").check()
     click_button(page, "Register")
@@ -123,6 +125,52 @@ def test_rejected_request_on_narrow_screen(consoles: Consoles, network: Network)
     expect_text(checker, "Nothing waits")
     page.goto(f"/customers/{wallet['account_id']}")
     check_page(page, "customer-rejected-deposit", "Rejected by checker-1")
+    expect_text(consoles.open_page(6, "auditor", "/audit-log?search=checker-1"), "View transfer request")
+
+
+def request_payout(network: Network, number: int) -> tuple[str, int]:
+    """Have wallet `number` withdraw more than the maker's limit at bank 6. Return the claim and its request number."""
+    maker, checker = (
+        ["customer", "--credentials", network.get_credentials_path(6, role)] for role in ("maker", "checker")
+    )
+
+    def store_request(*arguments: str) -> int:
+        with pytest.raises(RuntimeError, match="checker_approval_required"):
+            network.run_command(*maker, *arguments)
+        return int(network.run_command(*maker, "requests")["items"][-1]["request_number"])
+
+    wallet = network.run_wallet_command(number, "init", "--home-bank", 6)
+    identity = ["--name=Customer", f"--identity-number=ID-{number}", "--date-of-birth=1990-01-31", "--address=Street"]
+    network.run_command(*maker, "register", "--account-key", wallet["account_key"], *identity)
+    deposit = ["deposit", "--account", wallet["account_id"], "--amount=20000", f"--reference=D-{number}"]
+    network.run_command(*checker, "approve", store_request(*deposit))
+    network.run_wallet_command(number, "register")
+    network.run_wallet_command(number, "sync")
+    claim = network.run_wallet_command(number, "withdraw", "--amount=20000", "--beneficiary=Savings")[
+        "withdrawal_claim"
+    ]
+    return claim, store_request("pay-out", claim)
+
+
+def test_refusal_names_officer_who_was_told_to_pay(consoles: Consoles, network: Network) -> None:
+    claim, request_number = request_payout(network, 66)
+    execute_script(network, INTERRUPT_PAYOUTS, bank=6)
+    checker = consoles.open_page(6, "checker", "/transfer-requests")
+    click_button(checker, f"Approve request {request_number}")
+    expect_text(checker, "The request was not completed")
+    execute_script(network, "DROP TRIGGER failure", bank=6)
+
+    maker = consoles.open_page(6, "maker", "/payouts/open")
+    maker.locator("tbody a").click()
+    click_button(maker, "Complete payout")
+    expect_text(maker, "Pay the beneficiary now")
+    click_link(maker, "Withdrawals")
+    fill_form(maker, {"Claim": claim})
+    click_button(maker, "Check claim")
+    expect_text(maker, "already paid out by maker-1")
+    checker.reload()
+    expect_text(checker, "already paid out by maker-1")
+    expect(checker.get_by_role("main")).not_to_contain_text("told to pay")
 
 
 def test_registration_deposit_and_payout(consoles: Consoles, network: Network) -> None:
@@ -166,7 +214,7 @@ def test_registration_deposit_and_payout(consoles: Consoles, network: Network) -
     expect_text(other_page, "payable by Bank 5")
 
     # The first attempt fails after the ledger's record. The retry needs no checker, although the limit is exhausted.
-    execute_script(network, "CREATE TRIGGER failure BEFORE INSERT ON payouts BEGIN SELECT RAISE(ABORT, 'failure'); END")
+    execute_script(network, INTERRUPT_PAYOUTS)
     command = ["customer", "--credentials", network.get_credentials_path(BANK, "maker"), "pay-out"]
     with pytest.raises(RuntimeError, match="internal"):
         network.run_command(*command, withdrawal["withdrawal_claim"])

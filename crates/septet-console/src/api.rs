@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::{
     Json, Router,
     extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Request, State},
-    http::{HeaderMap, header, request::Parts},
+    http::{HeaderMap, Method, StatusCode, header, request::Parts},
     routing::{get, post},
 };
 use septet_crypto::OrderId;
@@ -54,7 +54,12 @@ pub(crate) fn create_router() -> Router<Arc<Console>> {
         .route("/orders/{order_id}/rows", get(get_result_rows))
         .route("/orders/{order_id}/totals", get(get_result_totals))
         .route("/orders/{order_id}/files/{file}", get(export_order_file))
-        .fallback(async || ErrorCode::NotFound.with_message("the operator API has no such path"));
+        .fallback(async || ErrorCode::NotFound.with_message("the operator API has no such path"))
+        .method_not_allowed_fallback(async |method: Method| {
+            let error =
+                ErrorCode::InvalidInput.with_message(format_args!("this path does not take the method {method}"));
+            (StatusCode::METHOD_NOT_ALLOWED, error)
+        });
     Router::new().nest("/api/v1", routes)
 }
 
@@ -109,6 +114,7 @@ async fn get_profile(Caller { console, officer }: Caller) -> Json<Profile> {
         role: officer.role,
         bank: console.bank,
         currency: console.genesis.currency.clone(),
+        has_pending_revocation: console.has_pending_revocation(),
     })
 }
 
@@ -160,8 +166,12 @@ async fn register_customer(
     caller.console.register_customer(&caller.officer, &request, options).await.map(Json)
 }
 
-async fn make_deposit(caller: Caller, Body(request): Body<DepositRequest>) -> Result<Json<DepositRecord>> {
-    caller.console.make_deposit(&caller.officer, &request).await.map(Json)
+async fn make_deposit(
+    caller: Caller,
+    Query(options): Query<DepositOptions>,
+    Body(request): Body<DepositRequest>,
+) -> Result<Json<DepositRecord>> {
+    caller.console.make_deposit(&caller.officer, &request, options).await.map(Json)
 }
 
 async fn list_payouts(caller: Caller, Query(query): Query<PageQuery>) -> Result<Json<Page<Payout>>> {
@@ -193,7 +203,7 @@ async fn approve_transfer(caller: Caller, Path(request_number): Path<u64>) -> Re
 }
 
 async fn reject_transfer(caller: Caller, Path(request_number): Path<u64>) -> Result<Json<()>> {
-    caller.console.reject_transfer(&caller.officer, request_number).map(Json)
+    caller.console.reject_transfer(&caller.officer, request_number).await.map(Json)
 }
 
 async fn preview_order(caller: Caller, request: Request) -> Result<Json<OrderPreview>> {

@@ -169,7 +169,16 @@ impl ConsoleClient {
     ///
     /// Past the maker's daily limit, this and a payout fail with [`ErrorCode::CheckerApprovalRequired`].
     pub async fn make_deposit(&self, request: &DepositRequest) -> Result<DepositRecord> {
-        self.post_json("deposits", request).await
+        self.deposit_with_options(request, DepositOptions::default()).await
+    }
+
+    /// Like [`ConsoleClient::make_deposit`], and overrules the refusal that `options` name.
+    pub async fn deposit_with_options(
+        &self,
+        request: &DepositRequest,
+        options: DepositOptions,
+    ) -> Result<DepositRecord> {
+        fetch_json(self.build_request(Method::POST, "deposits").query(&options).json(request)).await
     }
 
     /// Records the payout of a withdrawal. Every later call fails with [`ErrorCode::AlreadyPaidOut`].

@@ -65,8 +65,8 @@ async fn serve_console(context: TokioContext, directory: &BankDirectory) -> anyh
 
     tracing::info!(address = %server.get_address(), "the console is listening");
     let start_work = async {
-        console.reconcile_at_start().await;
-        console.start_background_tasks()?;
+        let anchor_delay = console.reconcile_at_start().await;
+        console.start_background_tasks(anchor_delay)?;
         tracing::info!("the console has reconciled with the ledger");
         let _ = console.reconciliation.set(());
         septet_config::set_ready(true);

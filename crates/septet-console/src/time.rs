@@ -15,7 +15,12 @@ pub(crate) const DAY_MS: u64 = 24 * HOUR_MS;
 /// The start of the year 9999. Times from other banks are capped at this value.
 pub(crate) const MAX_TIME_MS: u64 = 253_370_764_800_000;
 
+/// A running ledger's newest block is much younger than this.
+const MAX_CLOCK_LEAD_MS: u64 = MINUTE_MS;
+
 static CLOCK_OFFSET_MS: AtomicU64 = AtomicU64::new(0);
+/// The time of the newest certified block that this process has seen, or 0.
+static BLOCK_TIME_MS: AtomicU64 = AtomicU64::new(0);
 
 /// Returns the machine's Unix time in milliseconds, for a comparison with the time of a block.
 pub(crate) fn get_system_time_ms() -> u64 {
@@ -25,6 +30,22 @@ pub(crate) fn get_system_time_ms() -> u64 {
 /// Returns the current Unix time in milliseconds, by which sessions, codes, limits and deadlines expire.
 pub fn get_time_ms() -> u64 {
     get_system_time_ms() + CLOCK_OFFSET_MS.load(Ordering::Relaxed)
+}
+
+pub(crate) fn record_block_time(time_ms: u64) {
+    BLOCK_TIME_MS.fetch_max(time_ms, Ordering::Relaxed);
+}
+
+/// Like [`get_time_ms`], but at least the newest block's time, so that a slow clock revives no token.
+pub(crate) fn get_token_time_ms() -> u64 {
+    get_system_time_ms().max(BLOCK_TIME_MS.load(Ordering::Relaxed)) + CLOCK_OFFSET_MS.load(Ordering::Relaxed)
+}
+
+/// Returns the number of the current UTC day. The newest block bounds it, so that a wrong clock renews no limit.
+pub(crate) fn get_ledger_day() -> u64 {
+    let block_time_ms = BLOCK_TIME_MS.load(Ordering::Relaxed);
+    let time_ms = get_system_time_ms().clamp(block_time_ms, block_time_ms + MAX_CLOCK_LEAD_MS);
+    (time_ms + CLOCK_OFFSET_MS.load(Ordering::Relaxed)) / DAY_MS
 }
 
 /// Moves [`get_time_ms`] forward, for a test that runs a console in its own process. No command calls it.
@@ -68,4 +89,20 @@ pub fn parse_time(text: &str) -> Result<u64> {
     timestamp.and_then(|timestamp| timestamp.as_millisecond().try_into().ok()).ok_or_else(|| {
         ErrorCode::InvalidInput.with_message(format_args!("{text:?} is not a date and time such as 2027-01-31 17:00"))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn follows_ledger_when_clock_is_wrong() {
+        let now_ms = get_time_ms();
+        let noon_ms = now_ms / DAY_MS * DAY_MS + 12 * HOUR_MS;
+        for block_time_ms in [noon_ms - 2 * DAY_MS, noon_ms + 2 * DAY_MS] {
+            record_block_time(block_time_ms);
+            assert_eq!(get_ledger_day(), block_time_ms / DAY_MS);
+            assert!(get_token_time_ms() >= now_ms.max(block_time_ms));
+        }
+    }
 }

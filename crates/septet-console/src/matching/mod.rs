@@ -4,6 +4,9 @@ mod keys;
 mod pattern;
 mod words;
 
-pub(crate) use keys::{derive_identity_key, derive_reference_key};
+pub(crate) use keys::{
+    derive_identity_key, derive_reference_key, fold_scripts, format_digit_groups, is_same_reference,
+    is_transliteration, list_characters,
+};
 pub(crate) use pattern::SearchPattern;
 pub(crate) use words::{format_identity_terms, format_text_terms};

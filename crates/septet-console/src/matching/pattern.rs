@@ -13,6 +13,8 @@ const DATE_FORMATS: [&str; 6] = ["%Y %m %d", "%d %m %Y", "%d %B %Y", "%d %b %Y",
 const MONTH_FIRST_FORMAT: &str = "%m %d %Y";
 /// The number of words in `4th of March 1985`.
 const MAX_DATE_WORDS: usize = 4;
+/// Each amount among the words needs its own pattern, so the work is quadratic in their number.
+const MAX_WORDS_WITH_AMOUNT: usize = 32;
 const CURRENCY_SIGNS: [char; 12] = ['€', '$', '£', '¥', '₹', '₩', '₺', '₪', '₽', '₴', '₦', '฿'];
 
 /// The readings of one search word, any of which may match.
@@ -26,6 +28,8 @@ pub(crate) struct SearchPattern {
     words: Vec<Prefixes>,
     whole_text: Prefixes,
     amounts: Vec<Amount>,
+    /// Each amount that one or two of several words can mean, with the pattern of the other words.
+    partial_amounts: Vec<(Amount, SearchPattern)>,
     /// The words as they were typed, in lower case.
     literal_words: Vec<String>,
 }
@@ -101,7 +105,17 @@ fn starts_word(spellings: &[Spelling], prefix: &str) -> bool {
 impl SearchPattern {
     /// Parses `search`. A wallet address stands for its account id.
     pub fn new(search: &str, currency: &Currency) -> Self {
-        Self { amounts: list_amounts(search.trim(), currency), ..Self::from_text(search) }
+        let words: Vec<_> = search.split_whitespace().collect();
+        let mut partial_amounts = Vec::new();
+        for word_count in (1..=2).filter(|&word_count| (word_count + 1..=MAX_WORDS_WITH_AMOUNT).contains(&words.len()))
+        {
+            for (index, window) in words.windows(word_count).enumerate() {
+                let rest = [&words[..index], &words[index + word_count..]].concat().join(" ");
+                let amounts = list_amounts(window.join(" ").trim_end_matches([',', ';']), currency);
+                partial_amounts.extend(amounts.into_iter().map(|amount| (amount, Self::from_text(&rest))));
+            }
+        }
+        Self { amounts: list_amounts(search.trim(), currency), partial_amounts, ..Self::from_text(search) }
     }
 
     /// Like [`Self::new`], for records without amounts.
@@ -113,6 +127,7 @@ impl SearchPattern {
             words: list_word_prefixes(&literal_words),
             whole_text: list_prefixes(&literal_words.join(" ")),
             amounts: Vec::new(),
+            partial_amounts: Vec::new(),
             literal_words,
         }
     }
@@ -131,6 +146,11 @@ impl SearchPattern {
     /// Returns the amounts, in minor units, that the whole text can mean.
     pub fn get_amounts(&self) -> &[Amount] {
         &self.amounts
+    }
+
+    /// Returns the amounts that some of the words can mean, each with the pattern that the rest must match.
+    pub fn get_partial_amounts(&self) -> &[(Amount, Self)] {
+        &self.partial_amounts
     }
 
     fn matches_prefixes(&self, is_match: impl Fn(&str) -> bool) -> bool {
@@ -193,7 +213,7 @@ mod tests {
             ("Anna Mu\u{308}ller-Weiß", "1985-03-04", "T22 000129"),
             ("Łukasz O’Brien", "1985-04-03", "HRB-5"),
             ("Jose Mueller", "1990-12-31", "t22000130"),
-            ("Ирина 王小明 Workshop", "2001-01-01", "77"),
+            ("Ирина 王小明 ヤマダ शर्मा Workshop", "2001-01-01", "77"),
         ]
         .map(|(name, date, number)| IdentityRecord {
             name: name.into(),
@@ -219,7 +239,7 @@ mod tests {
             (&["Anna 4 March 1985", "4. March 1985", "04.03.1985, Anna", "4th of March, 1985 Weiss"], &[0]),
             (&["Jose 31. 12. 1990", "12.31.1990", "(Dec 31st, 1990) Jose"], &[2]),
             (&["José", "T22 000130", "12/31/1990", &create_account(2).to_string()], &[2]),
-            (&["ирина", "Irina", "小明", "王小明"], &[3]),
+            (&["ирина", "Irina", "小明", "王小明", "Yamada", "ヤマダ", "Sharma", "शर्मा"], &[3]),
             (&["shop", "anna brien", "ada", "03", "\"", "*", "anna OR jose", "terms : NEAR("], &[]),
         ] {
             for search in searches {

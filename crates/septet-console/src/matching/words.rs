@@ -28,6 +28,19 @@ fn expand_letter(character: char) -> Option<&'static str> {
     }
 }
 
+/// Returns the Latin letters of a kana or of a letter of India's scripts, whose marks change the sound.
+fn romanize_syllable(character: char, next: Option<&char>) -> Option<String> {
+    // The nine blocks from Devanagari to Malayalam have one layout.
+    let get_offset = |character: &char| matches!(character, '\u{900}'..='\u{d7f}').then(|| *character as u32 % 0x80);
+    let letters = deunicode::deunicode_char(character)?.to_lowercase();
+    match (get_offset(&character), next.and_then(get_offset)) {
+        // Before another consonant or a nasal sign, a consonant has its inherent vowel.
+        (Some(0x15..=0x39), Some(0x02 | 0x15..=0x39)) => Some(letters + "a"),
+        (Some(_), _) => Some(letters.replace("aa", "a").replace("ii", "i").replace("uu", "u")),
+        _ => matches!(character, '\u{3041}'..='\u{30fa}').then_some(letters),
+    }
+}
+
 impl Spelling {
     fn new(text: &str) -> Self {
         let mut spelling = Self { letters: String::with_capacity(text.len()), ..Self::default() };
@@ -57,10 +70,12 @@ impl Spelling {
 pub(super) fn list_spellings(text: &str) -> Vec<Spelling> {
     let mut spellings = vec![Spelling::new(text)];
     if !text.is_ascii() {
-        let expanded: String = text
-            .nfc()
-            .map(|character| expand_letter(character).map_or_else(|| character.into(), String::from))
-            .collect();
+        let characters: Vec<char> = text.nfc().collect();
+        let expand_character = |(index, &character): (usize, &char)| {
+            let letters = expand_letter(character).map(String::from);
+            letters.or_else(|| romanize_syllable(character, characters.get(index + 1))).unwrap_or(character.into())
+        };
+        let expanded: String = characters.iter().enumerate().map(expand_character).collect();
         spellings.push(Spelling::new(&expanded));
         spellings.dedup();
     }

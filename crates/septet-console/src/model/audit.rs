@@ -9,6 +9,8 @@ use crate::time::format_time_with_seconds;
 
 /// The action of the entry that a console writes when its log lacks an entry that an anchor fixes.
 pub const MISSING_ENTRIES_ACTION: &str = "detect_missing_entries";
+/// The action of the last entry of every export.
+pub const EXPORT_LOG_ACTION: &str = "export_audit_log";
 
 /// One action of an officer.
 #[derive(Clone, Debug, Serialize, Deserialize)]

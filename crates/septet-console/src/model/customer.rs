@@ -69,6 +69,14 @@ pub struct DepositRequest {
     pub amount: Amount,
 }
 
+/// What the officer confirms for a deposit that the console would otherwise refuse.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct DepositOptions {
+    /// The deposit repeats none of the account's deposits of this amount whose references the console cannot know.
+    pub confirm_new_deposit: bool,
+}
+
 /// A deposit that the bank has signed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DepositRecord {

@@ -106,7 +106,14 @@ pub struct Profile {
     pub bank: BankId,
     /// The ledger's currency.
     pub currency: Currency,
+    /// Whether [`PENDING_REVOCATION_WARNING`] applies.
+    #[serde(default)]
+    pub has_pending_revocation: bool,
 }
+
+/// What an officer is told while a revocation has no anchor.
+pub const PENDING_REVOCATION_WARNING: &str = "The ledger has not yet recorded a change of credentials, so the loss of \
+    the console's disk would undo it. The console keeps submitting it, which needs this bank's worker and five banks.";
 
 /// The activation of an officer who has enrolled.
 #[derive(Clone, Debug, Serialize, Deserialize)]

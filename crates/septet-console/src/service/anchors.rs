@@ -19,22 +19,24 @@ use septet_ledger::{
     view::{FindOperations, GetEntries, GetRules, OperationStatus},
 };
 use tokio::{
-    sync::Notify,
-    time::{Instant, MissedTickBehavior},
+    sync::Mutex,
+    time::{Instant, sleep},
 };
 
 use super::{
-    Console, failures::FailureTracker, officers::replace_credentials, operations::SUBMIT_TIMEOUT, to_ledger_error,
+    Console, failures::FailureTracker, operations::SUBMIT_TIMEOUT, revocations::PendingRevocation, to_ledger_error,
 };
 use crate::{
     Result,
     error::require,
-    model::{AnchoredHead, AuditHead, MISSING_ENTRIES_ACTION, OfficerStatus},
-    storage::query_rows,
+    model::{AnchoredHead, AuditHead, MISSING_ENTRIES_ACTION},
     time::format_time_with_seconds,
 };
 
 const ANCHOR_INTERVAL: Duration = Duration::from_secs(60);
+/// Another process can store a revocation, and the ledger can activate the rules that allow anchors.
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const NO_REVOCATION: Digest = Digest([0; 32]);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A revocation takes effect at once. Its request waits this long for the anchor that makes it survive a restore.
 const MAX_REVOCATION_WAIT: Duration = Duration::from_secs(10);
@@ -43,8 +45,7 @@ const MAX_REVOCATION_WAIT: Duration = Duration::from_secs(10);
 pub(super) struct AnchorState {
     /// A number that the ledger is known to have, or 0.
     known_number: AtomicU64,
-    revocation_stored: Notify,
-    revocation_anchored: Notify,
+    submission_lock: Mutex<()>,
 }
 
 /// The plaintext of an anchor.
@@ -52,24 +53,21 @@ pub(super) struct AnchorState {
 pub(super) struct AnchorContent {
     entry_count: u64,
     hash: Digest,
-    /// The keyed hash of a password hash that no longer works. Zero, and not an `Option`, keeps the size constant.
+    /// See [`super::revocations`]. [`NO_REVOCATION`], and not an `Option`, keeps the size constant.
     revoked_credentials: Digest,
+}
+
+impl AnchorContent {
+    pub fn get_revocation(&self) -> Option<Digest> {
+        Some(self.revoked_credentials).filter(|&encoding| encoding != NO_REVOCATION)
+    }
 }
 
 fn format_context(number: u64) -> String {
     format!("anchor {number}")
 }
 
-fn find_pending_revocation(connection: &Connection) -> Result<Option<String>> {
-    let sql = "SELECT password_hash FROM pending_revocations, console_state WHERE is_anchored LIMIT 1";
-    Ok(connection.query_one(sql, (), |row| row.get(0)).optional()?)
-}
-
 impl Console {
-    fn hash_credentials(&self, password_hash: &str) -> Digest {
-        self.storage.key.hash_value("septet/console/revoked-credentials/v1", password_hash)
-    }
-
     /// Returns `None` for an anchor that someone else made with the bank's approval key.
     pub(super) fn open_anchor(&self, anchor: &AuditAnchor) -> Option<AnchorContent> {
         self.storage.key.open_value(&format_context(anchor.number), &anchor.ciphertext).ok()
@@ -81,20 +79,6 @@ impl Console {
         let sql = "SELECT 1 FROM audit_log WHERE number = ? AND hash = ?";
         let has_entry = |connection: &Connection| Ok(connection.prepare_cached(sql)?.exists((entry_count, hash.0))?);
         Ok(entry_count == 0 || self.storage.records.read(has_entry)?)
-    }
-
-    /// Disables the officer whose credentials `content` revokes, if the database still has them.
-    pub(super) fn apply_revocation(&self, connection: &Connection, content: &AnchorContent) -> Result<()> {
-        let sql = "SELECT username, password_hash FROM officers WHERE password_hash IS NOT NULL";
-        for (username, password_hash) in query_rows(connection, sql, (), |row| <(String, String)>::try_from(row))? {
-            if self.hash_credentials(&password_hash) == content.revoked_credentials {
-                replace_credentials(connection, &username, OfficerStatus::Disabled, None)?;
-                connection.execute("DELETE FROM pending_revocations WHERE password_hash = ?", [password_hash])?;
-                let detail = "the credentials were revoked after the backup";
-                self.get_audit_writer().log_console_action(connection, "disable_officer", username, detail)?;
-            }
-        }
-        Ok(())
     }
 
     async fn find_anchor_entry(&self, number: u64) -> Result<Option<LedgerEntry>> {
@@ -156,6 +140,10 @@ impl Console {
             if !connection.prepare(&sql)?.exists([&subject])? {
                 tracing::warn!(subject, detail, "the audit log differs from its anchor");
                 self.get_audit_writer().log_console_action(connection, MISSING_ENTRIES_ACTION, subject, detail)?;
+                // A second console of this bank has run, which may have completed any open payout.
+                if self.reconciliation.initialized() {
+                    connection.execute("UPDATE open_payouts SET is_uncertain = TRUE", ())?;
+                }
             }
             Ok(None)
         })
@@ -175,16 +163,22 @@ impl Console {
         Ok(is_allowed)
     }
 
-    async fn commit_anchor(&self) -> Result<()> {
+    pub(super) async fn commit_anchor(&self) -> Result<()> {
+        let _lock = self.anchors.submission_lock.lock().await;
+        self.submit_anchor().await
+    }
+
+    /// The caller holds the submission lock.
+    async fn submit_anchor(&self) -> Result<()> {
         self.check_newest_anchor().await?;
         let number = self.anchors.known_number.load(Ordering::Relaxed) + 1;
         let (head, revocation) = self.storage.records.read(|connection| {
-            Ok((self.get_audit_writer().read_head(connection)?, find_pending_revocation(connection)?))
+            Ok((self.get_audit_writer().read_head(connection)?, PendingRevocation::find(connection)?))
         })?;
         let content = AnchorContent {
             entry_count: head.entry_count,
             hash: head.hash,
-            revoked_credentials: revocation.as_ref().map_or(Digest([0; 32]), |hash| self.hash_credentials(hash)),
+            revoked_credentials: revocation.as_ref().map_or(NO_REVOCATION, |pending| self.encode_revocation(pending)),
         };
         let ciphertext = self.storage.key.seal_value(&format_context(number), &content)?;
         let ciphertext = ciphertext.try_into().expect("the content has a constant size");
@@ -197,56 +191,58 @@ impl Console {
             "an earlier attempt is anchor {number}"
         );
         self.anchors.known_number.fetch_max(number, Ordering::Relaxed);
-        if let Some(password_hash) = revocation {
-            let sql = "DELETE FROM pending_revocations WHERE password_hash = ?";
-            self.storage.records.write(|connection| Ok(connection.execute(sql, [password_hash])?))?;
-            self.anchors.revocation_anchored.notify_waiters();
+        revocation.map_or(Ok(()), |pending| self.storage.records.write(|connection| pending.mark_anchored(connection)))
+    }
+
+    async fn submit_revocations(&self) -> Result<()> {
+        self.enable_anchors().await?;
+        let _lock = self.anchors.submission_lock.lock().await;
+        while self.has_pending_revocation() {
+            self.submit_anchor().await?;
         }
         Ok(())
     }
 
-    fn has_pending_revocation(&self) -> bool {
-        self.storage.records.read(find_pending_revocation).is_ok_and(|revocation| revocation.is_some())
+    /// Returns the time until the next periodic anchor, which a restart does not extend.
+    pub(super) fn compute_anchor_delay(&self, newest: Option<AnchoredHead>, block_time_ms: u64) -> Result<Duration> {
+        let sql = "SELECT time_ms FROM audit_log WHERE number = 1";
+        let read_first_time =
+            |connection: &Connection| Ok(connection.query_one(sql, (), |row| row.get(0)).optional()?);
+        let start_ms = newest.map(|anchor| anchor.entry.time_ms).or(self.storage.records.read(read_first_time)?);
+        let age_ms = start_ms.map_or(0, |start_ms| block_time_ms.saturating_sub(start_ms));
+        Ok(ANCHOR_INTERVAL.saturating_sub(Duration::from_millis(age_ms)))
     }
 
     /// Submits anchors, and keeps the part of the ledger that the next start must read short.
-    pub(super) async fn run_anchor_loop(self: Arc<Self>) {
-        let mut interval = tokio::time::interval_at(Instant::now() + ANCHOR_INTERVAL, ANCHOR_INTERVAL);
-        interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    pub(super) async fn run_anchor_loop(self: Arc<Self>, first_delay: Duration) {
+        let mut due_time = Instant::now() + first_delay;
         let mut failures = FailureTracker::new("anchor_audit_log", ());
         loop {
-            if !self.has_pending_revocation() {
-                tokio::select! {
-                    _ = interval.tick() => {}
-                    () = self.anchors.revocation_stored.notified() => continue,
-                }
-            }
             let result = async {
-                if self.enable_anchors().await? {
-                    self.commit_anchor().await?;
+                self.submit_revocations().await?;
+                let start_time = Instant::now();
+                if start_time >= due_time {
+                    self.read_own_actions(false).await?;
+                    if self.enable_anchors().await? {
+                        self.commit_anchor().await?;
+                    }
+                    due_time = start_time + ANCHOR_INTERVAL;
                 }
-                self.read_own_actions(false).await
+                Ok(())
             };
             let result = result.await;
             failures.record_result(&result);
-            if result.is_err() {
-                tokio::time::sleep(RETRY_DELAY).await;
-            }
+            sleep(if result.is_ok() { POLL_INTERVAL } else { RETRY_DELAY }).await;
         }
     }
 
-    /// Waits until the ledger has every revocation. After the timeout, the console keeps submitting them.
-    pub(super) async fn anchor_revocations(&self) {
-        self.anchors.revocation_stored.notify_one();
-        let wait_for_anchors = async {
-            loop {
-                let revocation_anchored = self.anchors.revocation_anchored.notified();
-                if !self.has_pending_revocation() {
-                    return;
-                }
-                revocation_anchored.await;
+    /// Waits until the ledger has every revocation, and returns whether it has. The anchor loop submits the rest.
+    pub(super) async fn anchor_revocations(&self) -> bool {
+        let submit_all = async {
+            while self.submit_revocations().await.is_err() {
+                sleep(POLL_INTERVAL).await;
             }
         };
-        let _ = tokio::time::timeout(MAX_REVOCATION_WAIT, wait_for_anchors).await;
+        tokio::time::timeout(MAX_REVOCATION_WAIT, submit_all).await.is_ok() || !self.has_pending_revocation()
     }
 }

@@ -10,7 +10,7 @@ use super::{Console, Officer, Permission, results::ExportedFile};
 use crate::{
     ErrorCode, Result,
     error::require,
-    model::{AuditEntry, AuditHead, AuditVerification, MISSING_ENTRIES_ACTION, Page, PageQuery},
+    model::{AuditEntry, AuditHead, AuditVerification, EXPORT_LOG_ACTION, MISSING_ENTRIES_ACTION, Page, PageQuery},
     storage::{Search, query_rows},
     time::{MINUTE_MS, get_time_ms},
 };
@@ -197,7 +197,7 @@ impl Console {
         }
     }
 
-    /// Exports the log with one JSON entry per line. The export's own entry says which anchor the log matches.
+    /// Exports the log with one JSON entry per line. The export's own entry is the last, and names the log's anchor.
     pub async fn export_audit_log(self: &Arc<Self>, officer: &Officer) -> Result<ExportedFile> {
         officer.check_permission(Permission::ViewAuditLog)?;
         let detail = match tokio::time::timeout(ANCHOR_QUERY_TIMEOUT, self.check_newest_anchor()).await {
@@ -205,9 +205,13 @@ impl Console {
             Ok(Ok(None)) => "no anchor on the ledger matches the log".to_owned(),
             Ok(Err(_)) | Err(_) => "the ledger is unavailable, so the log was not compared with it".to_owned(),
         };
-        self.log_export(officer, "export_audit_log", "", detail)?;
+        let head = self.storage.records.write(|connection| {
+            self.log_officer_action(connection, officer, EXPORT_LOG_ACTION, "", detail)?;
+            self.get_audit_writer().read_head(connection)
+        })?;
         let console = self.clone();
-        let write_content = Box::new(move |output: &mut dyn Write| Ok(console.write_entries(output)?));
+        let write_content =
+            Box::new(move |output: &mut dyn Write| Ok(console.write_entries(output, head.entry_count)?));
         Ok(ExportedFile {
             name: format!("audit-log-bank-{}.jsonl", self.bank),
             media_type: "application/jsonl",
@@ -215,9 +219,10 @@ impl Console {
         })
     }
 
-    fn write_entries(&self, output: &mut dyn Write) -> Result<()> {
+    fn write_entries(&self, output: &mut dyn Write, entry_count: u64) -> Result<()> {
         self.storage.records.read(|connection| {
-            for entry in connection.prepare("SELECT * FROM audit_log ORDER BY number")?.query_map((), read_entry)? {
+            let sql = "SELECT * FROM audit_log WHERE number <= ? ORDER BY number";
+            for entry in connection.prepare(sql)?.query_map([entry_count], read_entry)? {
                 serde_json::to_writer(&mut *output, &entry?).map_err(std::io::Error::from)?;
                 output.write_all(b"\n")?;
             }

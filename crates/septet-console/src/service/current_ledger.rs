@@ -66,6 +66,7 @@ impl Console {
             self.directory.secrets.install_approval_key(&own_key)?;
         }
         *self.approval_keys.lock() = Some(status.parameters.approval_keys);
+        crate::time::record_block_time(status.certified_checkpoint.checkpoint.time_ms);
         Ok(status.certified_checkpoint.checkpoint)
     }
 }

@@ -9,7 +9,7 @@ use septet_ledger::view::{AccountStatus, FindAccounts, MAX_QUERY_ITEMS};
 use super::{Console, Officer, Permission, to_ledger_error};
 use crate::{
     ErrorCode, Result,
-    matching::{SearchPattern, derive_identity_key},
+    matching::{SearchPattern, derive_identity_key, is_transliteration},
     model::{CustomerAccount, IdentityRecord, IdentityStatus, Page, PageQuery},
     storage::{IndexedTable, RowExt as _, Search, query_rows},
 };
@@ -45,6 +45,13 @@ pub(super) fn find_account(
     Ok(connection.query_one(sql, [account_id.to_string()], read_row).optional()?)
 }
 
+/// A transliteration can equal another person's number, so it counts only with the same date of birth.
+fn has_same_number(first: &IdentityRecord, second: &IdentityRecord) -> bool {
+    derive_identity_key(&first.identity_number) == derive_identity_key(&second.identity_number)
+        || (first.date_of_birth == second.date_of_birth
+            && is_transliteration(&first.identity_number, &second.identity_number))
+}
+
 impl Console {
     pub fn find_customers(&self, officer: &Officer, query: &PageQuery) -> Result<Page<CustomerAccount>> {
         officer.check_permission(Permission::ViewCustomers)?;
@@ -56,6 +63,7 @@ impl Console {
     /// Lists the accounts whose identity record is lost, which no search by person can find.
     pub fn list_unidentified_accounts(&self, officer: &Officer, query: &PageQuery) -> Result<Page<CustomerAccount>> {
         officer.check_permission(Permission::ViewCustomers)?;
+        self.log_page_view(officer, "list_unidentified_accounts", "", query)?;
         let mut search = Search::new("account_states");
         search.add_condition("identity_status = 'missing'");
         self.storage.records.read(|connection| search.read_page(connection, "account_number", query, read_account))
@@ -67,10 +75,21 @@ impl Console {
         self.log_view(officer, "view_customer", account_id, "").map(|()| account)
     }
 
+    /// Returns the accounts that have the identity number or the date of birth of `identity`.
+    fn load_similar_accounts(&self, identity: &IdentityRecord) -> Result<Vec<CustomerAccount>> {
+        let sql = "SELECT * FROM account_states WHERE account_number IN (
+                       SELECT account_number FROM accounts WHERE identity_key = derive_identity_key(?)
+                       UNION SELECT rowid FROM account_search WHERE account_search MATCH ?
+                   ) ORDER BY account_number";
+        let date_query = format!("terms : \"{}\"", derive_identity_key(&identity.date_of_birth));
+        let values = (&identity.identity_number, date_query);
+        self.storage.records.read(|connection| query_rows(connection, sql, values, read_account))
+    }
+
     fn load_owner_accounts(&self, identity: &IdentityRecord) -> Result<Vec<CustomerAccount>> {
-        let sql = "SELECT * FROM account_states WHERE identity_key = ? ORDER BY account_number";
-        let identity_key = derive_identity_key(&identity.identity_number);
-        self.storage.records.read(|connection| query_rows(connection, sql, [identity_key], read_account))
+        let mut accounts = self.load_similar_accounts(identity)?;
+        accounts.retain(|account| has_same_number(&account.identity, identity));
+        Ok(accounts)
     }
 
     /// Returns every account with the identity number of `account`, in any spelling.
@@ -88,18 +107,13 @@ impl Console {
         if account.identity_status == IdentityStatus::Missing {
             return Ok(Vec::new());
         }
-        let IdentityRecord { name, date_of_birth, identity_number, .. } = &account.identity;
-        let parse_search = |text| SearchPattern::new(text, &self.genesis.currency);
-        let sql = "SELECT * FROM account_states
-                   WHERE account_number IN (SELECT rowid FROM account_search WHERE account_search MATCH ?)
-                       AND identity_key != derive_identity_key(?)
-                   ORDER BY account_number";
-        let values = (parse_search(date_of_birth).format_index_query(), identity_number);
-        let mut accounts = self.storage.records.read(|connection| query_rows(connection, sql, values, read_account))?;
+        let IdentityRecord { name, date_of_birth, .. } = &account.identity;
+        let mut accounts = self.load_similar_accounts(&account.identity)?;
         // Either name may have a middle name that the other lacks.
-        let name_pattern = parse_search(name);
+        let name_pattern = SearchPattern::new(name, &self.genesis.currency);
         accounts.retain(|CustomerAccount { identity, .. }| {
             identity.date_of_birth == *date_of_birth
+                && !has_same_number(identity, &account.identity)
                 && (name_pattern.matches_text(&identity.name)
                     || SearchPattern::new(&identity.name, &self.genesis.currency).matches_text(name))
         });
@@ -109,7 +123,7 @@ impl Console {
     /// Returns how many active freezes cover each of `accounts`.
     pub async fn count_freezes(&self, accounts: &[CustomerAccount]) -> Result<Vec<usize>> {
         let account_ids: Vec<_> = accounts.iter().map(|account| account.account_id).collect();
-        let statuses = tokio::time::timeout(FREEZE_QUERY_TIMEOUT, self.query_accounts(&account_ids)).await;
+        let statuses = tokio::time::timeout(FREEZE_QUERY_TIMEOUT, self.query_current_accounts(&account_ids)).await;
         Ok(statuses.map_err(to_ledger_error)??.iter().map(|status| status.freeze_order_ids.len()).collect())
     }
 
@@ -117,7 +131,8 @@ impl Console {
     pub(super) async fn count_frozen_accounts(&self, identity: &IdentityRecord) -> Result<usize> {
         let account_ids: Vec<_> =
             self.load_owner_accounts(identity)?.iter().map(|account| account.account_id).collect();
-        Ok(self.query_accounts(&account_ids).await?.iter().filter(|status| !status.freeze_order_ids.is_empty()).count())
+        let statuses = self.query_current_accounts(&account_ids).await?;
+        Ok(statuses.iter().filter(|status| !status.freeze_order_ids.is_empty()).count())
     }
 
     pub(super) fn load_account(&self, account_id: AccountId) -> Result<CustomerAccount> {
@@ -125,6 +140,13 @@ impl Console {
         let to_error =
             || ErrorCode::NotFound.with_message(format_args!("account {account_id} is not registered at this bank"));
         Ok(account.ok_or_else(to_error)?.0)
+    }
+
+    async fn query_current_accounts(&self, account_ids: &[AccountId]) -> Result<Vec<AccountStatus>> {
+        if !account_ids.is_empty() {
+            self.wait_for_current_ledger().await?;
+        }
+        self.query_accounts(account_ids).await
     }
 
     /// Returns what the ledger knows of each of `account_ids`.

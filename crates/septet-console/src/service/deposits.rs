@@ -3,27 +3,23 @@
 use std::sync::Arc;
 
 use anyhow::Context as _;
-use rusqlite::{Connection, OptionalExtension as _, Row, params_from_iter};
+use rusqlite::{Connection, Row};
 use septet_crypto::{AccountId, Amount, Digest};
 use septet_ledger::{BankAction, Deposit, view::GetIssuance};
 
 use super::{Console, Officer, Permission, normalize_text, transfers::Authorization};
 use crate::{
-    ErrorCode, Result,
+    Result,
     error::require,
-    matching::{derive_identity_key, derive_reference_key},
-    model::{DepositRecord, DepositRequest, Page, PageQuery, Transfer, TransferKind, UNKNOWN_TEXT},
-    storage::{RowExt as _, Search},
-    time::{format_time, get_time_ms},
+    matching::derive_reference_key,
+    model::{DepositOptions, DepositRecord, DepositRequest, Page, PageQuery, Transfer, TransferKind, UNKNOWN_TEXT},
+    storage::{RowExt as _, Search, query_rows},
+    time::get_time_ms,
 };
 
 const MAX_REFERENCE_BYTES: usize = 200;
-/// The start of each id that derives from a reference's key. Release 0.1.0 derived the id from the exact spelling.
-const DEPOSIT_ID_PREFIX: [u8; 8] = *b"septet/2";
-/// The length of the start that the ids of two references with the same letters and digits have in common.
-const COMMON_ID_BYTES: usize = 16;
 
-fn read_deposit(row: &Row<'_>) -> rusqlite::Result<DepositRecord> {
+pub(super) fn read_deposit(row: &Row<'_>) -> rusqlite::Result<DepositRecord> {
     let read_text =
         |column| row.get::<_, Option<String>>(column).map(|text| text.unwrap_or_else(|| UNKNOWN_TEXT.into()));
     Ok(DepositRecord {
@@ -38,95 +34,7 @@ fn read_deposit(row: &Row<'_>) -> rusqlite::Result<DepositRecord> {
     })
 }
 
-/// A deposit whose reference has the key of a requested one.
-struct EarlierDeposit {
-    record: DepositRecord,
-    operation_id: Digest,
-    /// False if only the ledger has the deposit, and the spelling of its reference is lost.
-    has_reference: bool,
-}
-
 impl Console {
-    /// The id derives from the reference, so that a restored console finds the reference's deposit on the ledger.
-    fn derive_deposit_id(&self, reference: &str) -> Digest {
-        let key = &self.storage.key;
-        let mut deposit_id = key.hash_value("septet/console/deposit-id/v2", &derive_reference_key(reference));
-        let characters_hash = key.hash_value("septet/console/deposit-characters/v1", &derive_identity_key(reference));
-        deposit_id.0[..COMMON_ID_BYTES].copy_from_slice(&characters_hash.0[..COMMON_ID_BYTES]);
-        deposit_id.0[..DEPOSIT_ID_PREFIX.len()].copy_from_slice(&DEPOSIT_ID_PREFIX);
-        deposit_id
-    }
-
-    /// Returns the deposit that has used the reference of `transfer`. Of several, it is the most similar one.
-    fn find_deposit(&self, connection: &Connection, transfer: &Transfer) -> Result<Option<EarlierDeposit>> {
-        let reference = &transfer.reference;
-        let release_ids = [reference.clone(), reference.to_uppercase(), reference.to_lowercase()]
-            .map(|spelling| self.storage.key.hash_value("septet/console/deposit-id/v1", &spelling));
-        let deposit_ids: Vec<_> = release_ids.into_iter().chain([self.derive_deposit_id(reference)]).collect();
-        let sql = "SELECT * FROM (
-                       SELECT * FROM deposit_states WHERE reference_key = derive_reference_key(?1)
-                       UNION ALL SELECT * FROM deposit_states WHERE deposit_id IN (?4, ?5, ?6, ?7)
-                   )
-                   ORDER BY reference IS NOT ?1, (account_id, amount) != (?2, ?3) LIMIT 1";
-        let values = [reference.clone(), transfer.payee.clone(), transfer.amount.to_string()];
-        let values = params_from_iter(values.into_iter().chain(deposit_ids.iter().map(Digest::to_string)));
-        let deposit = connection.prepare_cached(sql)?.query_one(values, |row| {
-            Ok(EarlierDeposit {
-                record: read_deposit(row)?,
-                operation_id: row.parse_column("operation_id")?,
-                has_reference: row.get::<_, Option<String>>("reference")?.is_some(),
-            })
-        });
-        Ok(deposit.optional()?)
-    }
-
-    /// Fails unless `transfer` repeats `earlier`. Another spelling is refused, because it may mean another deposit.
-    fn check_repetition(&self, earlier: &EarlierDeposit, transfer: &Transfer) -> Result<()> {
-        let DepositRecord { reference, account_id, amount, created_ms, .. } = &earlier.record;
-        let is_same_spelling = !earlier.has_reference || *reference == transfer.reference;
-        let spelling = if is_same_spelling { String::new() } else { format!(", spelled {reference:?},") };
-        require!(
-            is_same_spelling && account_id.to_string() == transfer.payee && *amount == transfer.amount,
-            Conflict,
-            "the reference {:?}{spelling} belongs to a deposit of {} to account {account_id} at {}; nothing was credited",
-            transfer.reference,
-            self.genesis.currency.format_amount(*amount),
-            format_time(*created_ms)
-        );
-        Ok(())
-    }
-
-    /// Fails if `transfer` differs from a deposit only in the punctuation between its reference's digits.
-    fn check_digit_groups(&self, connection: &Connection, transfer: &Transfer) -> Result<()> {
-        let sql = "SELECT * FROM deposit_states WHERE account_id = ? AND amount = ?
-                   AND (derive_identity_key(coalesce(reference_key, '')) = ? OR instr(deposit_id, ?) = 1) LIMIT 1";
-        let Transfer { reference, payee, amount, .. } = transfer;
-        let id_start = hex::encode(&self.derive_deposit_id(reference).0[..COMMON_ID_BYTES]);
-        let values = (payee, amount.to_string(), derive_identity_key(reference), id_start);
-        let Some(earlier) = connection.query_one(sql, values, read_deposit).optional()? else { return Ok(()) };
-        Err(ErrorCode::Conflict.with_message(format_args!(
-            "nothing was credited, because the reference {reference:?} has the letters and digits of this account's \
-             deposit of {} at {}; if this is another deposit, add a letter to its reference",
-            self.genesis.currency.format_amount(*amount),
-            format_time(earlier.created_ms)
-        )))
-    }
-
-    /// Fails if `transfer` could be another spelling of a lost deposit of release 0.1.0, which its id does not reveal.
-    fn check_lost_spellings(&self, connection: &Connection, transfer: &Transfer) -> Result<()> {
-        let sql = "SELECT min(created_ms) FROM recovered_deposits
-                   WHERE account_id = ? AND amount = ? AND reference_key IS NULL AND instr(deposit_id, ?) != 1";
-        let values = (&transfer.payee, transfer.amount.to_string(), hex::encode(DEPOSIT_ID_PREFIX));
-        let Some(created_ms) = connection.query_one(sql, values, |row| row.get(0))? else { return Ok(()) };
-        Err(ErrorCode::Conflict.with_message(format_args!(
-            "nothing was credited, because {:?} may be the lost reference of this account's deposit of {} at {}; enter \
-             that deposit with its original spelling first, which credits nothing, or split this one into two amounts",
-            transfer.reference,
-            self.genesis.currency.format_amount(transfer.amount),
-            format_time(created_ms)
-        )))
-    }
-
     fn insert_deposit(
         &self,
         connection: &Connection,
@@ -155,16 +63,52 @@ impl Console {
         operation_id: Digest,
     ) -> Result<()> {
         let Deposit { deposit_id, account_id, amount } = deposit;
+        let amount_text = self.genesis.currency.format_amount(*amount);
+        let sql = "SELECT request_number, reference FROM transfer_requests
+                   WHERE +kind = 'deposit' AND payee = ? AND amount = ?
+                       AND reference NOT IN (SELECT reference FROM deposits)";
+        let values = (account_id.to_string(), amount.to_string());
+        let mut requests = query_rows(connection, sql, values, |row| <(u64, String)>::try_from(row))?.into_iter();
+        if let Some((number, reference)) = requests.find(|(_, text)| self.list_deposit_ids(text).contains(deposit_id)) {
+            let sql = "INSERT INTO deposits
+                           (reference, reference_key, account_id, amount, maker, checker, created_ms, operation_id)
+                       SELECT reference, reference_key, payee, amount, maker, ?, ?, ?
+                       FROM transfer_requests WHERE request_number = ?";
+            connection.execute(sql, (UNKNOWN_TEXT, created_ms, operation_id.to_string(), number))?;
+            connection.execute("DELETE FROM transfer_requests WHERE request_number = ?", [number])?;
+            let detail = format!("{amount_text}, reference {reference:?}, request {number}");
+            return self.get_audit_writer().log_console_action(connection, "recover_deposit", account_id, detail);
+        }
         connection.execute(
             "INSERT INTO recovered_deposits VALUES (?, ?, ?, ?, ?, NULL)",
             (operation_id.to_string(), deposit_id.to_string(), account_id.to_string(), amount.to_string(), created_ms),
         )?;
         self.charge_recovered_transfer(connection, *amount, created_ms)?;
-        let amount = self.genesis.currency.format_amount(*amount);
-        self.get_audit_writer().log_console_action(connection, "recover_deposit", account_id, amount)
+        self.get_audit_writer().log_console_action(connection, "recover_deposit", account_id, amount_text)
     }
 
-    pub async fn make_deposit(self: &Arc<Self>, officer: &Officer, request: &DepositRequest) -> Result<DepositRecord> {
+    /// Removes a stored deposit that can never commit, because the ledger has another one with its id.
+    pub(super) fn discard_deposit(
+        &self,
+        connection: &Connection,
+        deposit: &Deposit,
+        operation_id: Digest,
+    ) -> Result<()> {
+        let [account_id, operation_id] = [deposit.account_id.to_string(), operation_id.to_string()];
+        let sql = "DELETE FROM deposits WHERE account_id = ? AND operation_id = ? RETURNING reference";
+        for reference in query_rows(connection, sql, [&account_id, &operation_id], |row| row.get::<_, String>(0))? {
+            let detail = format!("{}, reference {reference:?}", self.genesis.currency.format_amount(deposit.amount));
+            self.get_audit_writer().log_console_action(connection, "discard_deposit", &account_id, detail)?;
+        }
+        Ok(connection.execute("DELETE FROM operations WHERE operation_id = ?", [operation_id]).map(drop)?)
+    }
+
+    pub async fn make_deposit(
+        self: &Arc<Self>,
+        officer: &Officer,
+        request: &DepositRequest,
+        options: DepositOptions,
+    ) -> Result<DepositRecord> {
         officer.check_permission(Permission::ServeCustomers)?;
         let transfer = Transfer {
             kind: TransferKind::Deposit,
@@ -178,6 +122,12 @@ impl Console {
             InvalidInput,
             "the reference {reference:?} has no letter or digit"
         );
+        if !options.confirm_new_deposit {
+            self.storage.records.read(|connection| match self.find_deposit(connection, &transfer)? {
+                Some(_) => Ok(()),
+                None => self.check_unknown_references(connection, &transfer),
+            })?;
+        }
         self.execute_deposit(Authorization::Maker(officer), &transfer).await
     }
 
@@ -195,13 +145,14 @@ impl Console {
                 self.check_repetition(&earlier, transfer)?;
                 // A restore can bring back a request that was approved.
                 let sql = "DELETE FROM transfer_requests WHERE request_number = ?";
-                connection.execute(sql, [authorization.get_request_number()])?;
+                if connection.execute(sql, [authorization.get_request_number()])? > 0 {
+                    self.log_transfer(connection, authorization.get_officer(), "repeat", transfer)?;
+                }
                 let sql =
                     "UPDATE recovered_deposits SET reference_key = derive_reference_key(?) WHERE operation_id = ?";
                 connection.execute(sql, (&transfer.reference, earlier.operation_id.to_string()))?;
                 return Ok(Ok((earlier.operation_id, true)));
             }
-            self.check_digit_groups(connection, transfer)?;
             self.check_lost_spellings(connection, transfer)?;
             if let Err(error) = self.authorize_transfer(connection, authorization, transfer)? {
                 return Ok(Err(error));

@@ -6,7 +6,7 @@ use septet_ledger::{Registration, Rejection};
 use zeroize::Zeroizing;
 
 use super::Console;
-use crate::{ErrorCode, Result, model::IdentityRecord};
+use crate::{ErrorCode, Result, model::IdentityRecord, storage::query_rows};
 
 impl Console {
     async fn query_escrow_key(&self) -> Result<EscrowPoint> {
@@ -31,14 +31,19 @@ impl Console {
             .map_err(|error| ErrorCode::InvalidInput.with_message(error))
     }
 
-    /// Returns the record of `registration`, unless a database with another secret made it.
+    /// Returns the record of `registration`, unless it was made with a secret that this database has never had.
     pub(super) async fn recover_identity(
         &self,
         account_id: AccountId,
         registration: &Registration,
     ) -> Result<Option<IdentityRecord>> {
         let escrow_key = self.query_escrow_key().await?;
-        let secret = self.read_identity_secret()?;
-        Ok(registration.identity.recover_record(&escrow_key, self.genesis.get_ledger_id(), account_id, &secret))
+        let sql = "SELECT secret FROM identity_secrets";
+        let read_secret = |row: &rusqlite::Row<'_>| row.get::<_, [u8; 32]>(0).map(Zeroizing::new);
+        let secrets = self.storage.records.read(|connection| query_rows(connection, sql, (), read_secret))?;
+        let ledger_id = self.genesis.get_ledger_id();
+        Ok(secrets
+            .iter()
+            .find_map(|secret| registration.identity.recover_record(&escrow_key, ledger_id, account_id, secret)))
     }
 }

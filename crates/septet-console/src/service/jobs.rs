@@ -118,7 +118,7 @@ impl Console {
             Job::SubmitOrder(order_id) => self.submit_order(order_id).boxed(),
             Job::RevokeOrder(order_id) => self.revoke_order(order_id).boxed(),
             Job::CollectResult(order_id) => self.collect_result(order_id).boxed(),
-            Job::SubmitOperation(operation_id) => self.submit_stored_operation(operation_id).boxed(),
+            Job::SubmitOperation(operation_id) => self.resubmit_operation(operation_id).boxed(),
         };
         attempt.await
     }

@@ -4,8 +4,10 @@ mod anchors;
 mod audit_log;
 mod current_ledger;
 mod customers;
+mod deposit_references;
 mod deposits;
 mod failures;
+mod former_operator;
 mod health;
 mod identity_escrow;
 mod jobs;
@@ -20,6 +22,7 @@ mod reconciliation;
 mod registration;
 mod restored_access;
 pub(crate) mod results;
+mod revocations;
 mod sign_in;
 mod sign_in_limiter;
 pub(crate) mod tokens;
@@ -29,6 +32,7 @@ mod transfers;
 use std::{collections::BTreeMap, fmt::Display, sync::Arc, time::Duration};
 
 use commonware_runtime::{Spawner as _, Supervisor as _};
+pub(crate) use deposit_references::CONFIRMATION_ADVICE;
 use parking_lot::Mutex;
 pub(crate) use permissions::{Officer, Permission};
 use septet_config::BankDirectory;
@@ -67,6 +71,8 @@ pub(crate) struct Console {
     feeds_extended: [Notify; BANK_COUNT],
     /// The block time up to which the console has recorded the ledger's orders.
     synchronized_ms: watch::Sender<u64>,
+    /// Held while the console reads its bank's actions from the ledger.
+    own_actions_lock: tokio::sync::Mutex<()>,
     jobs: jobs::JobTable,
     anchors: anchors::AnchorState,
     sign_in_limiter: sign_in_limiter::SignInLimiter,
@@ -105,6 +111,7 @@ impl Console {
             approval_keys: Mutex::default(),
             feeds_extended: Default::default(),
             synchronized_ms: watch::Sender::new(0),
+            own_actions_lock: Default::default(),
             jobs: Default::default(),
             reconciliation: Default::default(),
             anchors: Default::default(),
@@ -121,13 +128,13 @@ impl Console {
     }
 
     /// Starts following the ledger and the other consoles, and resumes the jobs that a restart interrupted.
-    pub fn start_background_tasks(self: &Arc<Self>) -> Result<()> {
+    pub fn start_background_tasks(self: &Arc<Self>, anchor_delay: Duration) -> Result<()> {
         self.spawn_task(self.clone().follow_ledger());
         self.spawn_task(self.clone().sample_checkpoints());
         self.spawn_task(self.clone().export_order_metrics());
         failures::register_metrics();
         self.follow_feeds();
-        self.spawn_task(self.clone().run_anchor_loop());
+        self.spawn_task(self.clone().run_anchor_loop(anchor_delay));
         self.reset_missing_results()?;
         self.resume_jobs()
     }

@@ -16,8 +16,8 @@ use crate::{
     ErrorCode, Result,
     error::require,
     model::{
-        IssuedToken, NewOfficer, OfficerRecord, OfficerRole, OfficerStatus, PasswordChange, Secret, SignInRequest,
-        normalize_username,
+        IssuedToken, NewOfficer, OfficerRecord, OfficerRole, OfficerStatus, PENDING_REVOCATION_WARNING, PasswordChange,
+        Secret, SignInRequest, normalize_username,
     },
     storage::{RowExt as _, query_rows},
     time::DAY_MS,
@@ -173,7 +173,11 @@ impl Console {
             replace_credentials(connection, &username, OfficerStatus::Disabled, None)?;
             self.log_officer_action(connection, officer, "disable_officer", &username, "")
         })?;
-        self.anchor_revocations().await;
+        require!(
+            self.anchor_revocations().await,
+            Unavailable,
+            "officer {username} is disabled. {PENDING_REVOCATION_WARNING}"
+        );
         Ok(())
     }
 

@@ -17,11 +17,12 @@ use crate::{
     ConsoleError, ErrorCode, Result,
     error::require,
     model::{OpenPayout, Page, PageQuery, Payout, PayoutFinding, PayoutState, UNKNOWN_TEXT},
-    storage::{RowExt as _, Search},
+    storage::{RowExt as _, Search, query_rows},
     time::{format_time_with_seconds, get_time_ms},
 };
 
-const OPEN_PAYOUTS: &str = "(SELECT open_payouts.*, operations.sequence IS NOT NULL AS is_committed
+const OPEN_PAYOUTS: &str = "(SELECT open_payouts.*, operations.sequence IS NOT NULL AS is_committed,
+                                    reference AS search_text
                              FROM open_payouts JOIN operations USING (operation_id))";
 
 /// A certified withdrawal.
@@ -48,7 +49,9 @@ fn read_open_payout(row: &Row<'_>) -> rusqlite::Result<OpenPayout> {
 
 pub(super) fn find_open_payout(connection: &Connection, reference: PaymentReference) -> Result<Option<OpenPayout>> {
     let sql = format!("SELECT * FROM {OPEN_PAYOUTS} WHERE sequence = ? AND reference = ?");
-    Ok(connection.query_one(&sql, (reference.sequence.0, reference.to_string()), read_open_payout).optional()?)
+    Ok(connection
+        .query_one(&sql, (reference.sequence.0.to_string(), reference.to_string()), read_open_payout)
+        .optional()?)
 }
 
 fn load_open_payout(connection: &Connection, reference: PaymentReference) -> Result<OpenPayout> {
@@ -97,30 +100,64 @@ impl Console {
         if has_payout_record(connection, reference.sequence)? {
             return Ok(());
         }
-        let operation_id = self.derive_payout_id(reference).to_string();
         let sql = "INSERT OR IGNORE INTO operations (operation_id, sequence) VALUES (?, ?)";
-        connection.execute(sql, (&operation_id, entry.sequence.0))?;
-        let sql = "DELETE FROM transfer_requests WHERE kind = 'payout' AND reference = ? RETURNING payee, maker";
-        let request = connection.query_one(sql, [reference.to_string()], |row| <(String, String)>::try_from(row));
-        let (beneficiary, maker) = request.optional()?.unzip();
+        // A payout whose operation is stored has been charged.
+        if connection.execute(sql, (self.derive_payout_id(reference).to_string(), entry.sequence.0))? > 0 {
+            self.charge_recovered_transfer(connection, withdrawal.terms.amount.into(), entry.time_ms)?;
+        }
+        self.insert_recovered_payout(connection, withdrawal, entry.time_ms, true)
+    }
+
+    /// Opens the payout of a stored operation, in place of its request.
+    fn insert_recovered_payout(
+        &self,
+        connection: &Connection,
+        withdrawal: &Withdrawal,
+        created_ms: u64,
+        is_uncertain: bool,
+    ) -> Result<()> {
+        let reference = withdrawal.reference;
+        let sql = "DELETE FROM transfer_requests WHERE kind = 'payout' AND reference = ?
+                   RETURNING payee, maker, request_number";
+        let request = connection.query_one(sql, [reference.to_string()], |row| row.try_into()).optional()?;
+        let (beneficiary, maker, request_number): (Option<String>, Option<String>, Option<u64>) =
+            request.unwrap_or_default();
         let amount = Amount::from(withdrawal.terms.amount);
         connection.execute(
             "INSERT INTO open_payouts
-                 (sequence, reference, amount, beneficiary, maker, created_ms, operation_id, is_uncertain)
-             VALUES (?, ?, ?, ?, ?, ?, ?, TRUE)",
+                 (sequence, reference, amount, beneficiary, maker, request_number, created_ms, operation_id, is_uncertain)
+             VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
             (
                 reference.sequence.0,
                 reference.to_string(),
                 amount.to_string(),
                 beneficiary,
                 maker,
-                entry.time_ms,
-                operation_id,
+                request_number,
+                created_ms,
+                self.derive_payout_id(reference).to_string(),
+                is_uncertain,
             ),
         )?;
-        self.charge_recovered_transfer(connection, amount, entry.time_ms)?;
         let amount = self.genesis.currency.format_amount(amount);
         self.get_audit_writer().log_console_action(connection, "recover_payout", reference, amount)
+    }
+
+    /// Opens the payouts of which release 0.1.0 has stored only the operation, and which the ledger has not noted.
+    pub(super) async fn open_interrupted_payouts(&self) -> Result<()> {
+        let sql = "SELECT pending_action FROM operations WHERE pending_action IS NOT NULL";
+        let read_action = |row: &Row<'_>| row.decode_column("pending_action");
+        for action in self.storage.records.read(|connection| query_rows(connection, sql, (), read_action))? {
+            if let BankAction::RecordPayout(sequence) = action
+                && !self.storage.records.read(|connection| has_payout_record(connection, sequence))?
+                && let Some(withdrawal) = self.find_withdrawal(sequence).await?
+            {
+                let records = &self.storage.records;
+                records
+                    .write(|connection| self.insert_recovered_payout(connection, &withdrawal, get_time_ms(), false))?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn mark_uncertain_payouts(&self) -> Result<()> {
@@ -133,7 +170,7 @@ impl Console {
         officer.check_permission(Permission::ViewCustomers)?;
         self.log_page_view(officer, "list_open_payouts", "", query)?;
         let mut search = Search::new(OPEN_PAYOUTS);
-        search.add_filter("instr(lower(reference), lower(?))", Some(query.search.trim()));
+        search.add_words(&query.search)?;
         self.storage.records.read(|connection| search.read_page(connection, "created_ms", query, read_open_payout))
     }
 
@@ -171,10 +208,20 @@ impl Console {
         finding: Option<PayoutFinding>,
     ) -> Result<Payout> {
         self.storage.records.read(|connection| load_open_payout(connection, reference))?;
-        self.commit_operation(self.derive_payout_id(reference)).await.map_err(|error| {
+        let confirm_with_ledger = async {
+            self.commit_operation(self.derive_payout_id(reference)).await?;
+            // A second console of this bank shares the payout's note, but its anchors make the payout uncertain.
+            self.wait_for_current_ledger().await?;
+            if finding == Some(PayoutFinding::NotSent) && self.enable_anchors().await? {
+                self.commit_anchor().await
+            } else {
+                self.check_newest_anchor().await.map(drop)
+            }
+        };
+        confirm_with_ledger.await.map_err(|error| {
             error.code.with_message(format_args!(
-                "do not pay yet: the payout is stored as open, and the ledger has not noted it; repeat the request, or \
-                 complete it later under Withdrawals ({error})"
+                "do not pay yet: the payout is stored as open, and the ledger has not confirmed it; repeat the \
+                 request, or complete it later under Withdrawals ({error})"
             ))
         })?;
         self.storage.records.write(|connection| {
@@ -195,14 +242,19 @@ impl Console {
                 Conflict,
                 "the beneficiary of withdrawal {reference} is unknown; a maker must enter the customer's claim first"
             );
-            connection.execute("DELETE FROM open_payouts WHERE sequence = ?", [reference.sequence.0])?;
+            let sql = "DELETE FROM open_payouts WHERE sequence = ? RETURNING request_number";
+            let request_number: Option<u64> = connection.query_one(sql, [reference.sequence.0], |row| row.get(0))?;
             let amount = self.genesis.currency.format_amount(payout.amount);
             self.log_officer_action(connection, officer, action, reference, amount)?;
             let [beneficiary, maker] =
                 [&payout.beneficiary, &payout.maker].map(|text| text.as_deref().unwrap_or(UNKNOWN_TEXT));
-            let paid_ms = if finding == Some(PayoutFinding::Sent) { payout.created_ms } else { get_time_ms() };
-            let sql = "INSERT INTO payouts (sequence, reference, amount, beneficiary, maker, checker, created_ms)
-                       VALUES (?, ?, ?, ?, ?, ?, ?) RETURNING *";
+            let (paid_ms, payer) = match finding {
+                Some(PayoutFinding::Sent) => (payout.created_ms, UNKNOWN_TEXT),
+                _ => (get_time_ms(), officer.username.as_str()),
+            };
+            let sql = "INSERT INTO payouts
+                           (sequence, reference, amount, beneficiary, maker, checker, created_ms, payer, request_number)
+                       VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) RETURNING *";
             let values = (
                 reference.sequence.0,
                 reference.to_string(),
@@ -211,6 +263,8 @@ impl Console {
                 maker,
                 checker,
                 paid_ms,
+                payer,
+                request_number,
             );
             Ok(connection.query_one(sql, values, read_payout)?)
         })

@@ -5,13 +5,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rusqlite::Connection;
+use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::{Digest, encode};
 use septet_ledger::{BankAction, Operation, Rejection, Sequence, SignedAction};
 use septet_messages::worker::SubmitError;
 
 use super::{Console, jobs::Job};
-use crate::{ErrorCode, Result, storage::RowExt as _};
+use crate::{ConsoleError, ErrorCode, Result, storage::RowExt as _};
 
 pub(super) const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -22,6 +22,10 @@ impl Drop for JobGuard<'_> {
     fn drop(&mut self) {
         self.0.start_job(self.1);
     }
+}
+
+fn create_discard_error() -> ConsoleError {
+    ErrorCode::Conflict.with_message("the ledger has another deposit with this reference; nothing was credited")
 }
 
 impl Console {
@@ -49,16 +53,34 @@ impl Console {
         self.submit_stored_operation(operation_id).await
     }
 
+    /// Makes one attempt of a job, which has nothing left to do for a discarded deposit.
+    pub(super) async fn resubmit_operation(&self, operation_id: Digest) -> Result<()> {
+        let result = self.submit_stored_operation(operation_id).await;
+        result.or_else(|error| if error == create_discard_error() { Ok(()) } else { Err(error) })
+    }
+
     /// Signs for each attempt, so that an operation survives the replacement of the approval key.
-    pub(super) async fn submit_stored_operation(&self, operation_id: Digest) -> Result<()> {
+    async fn submit_stored_operation(&self, operation_id: Digest) -> Result<()> {
         let sql = "SELECT pending_action FROM operations WHERE operation_id = ?";
         let read_action = |connection: &Connection| {
-            Ok(connection.query_one(sql, [operation_id.to_string()], |row| row.decode_optional("pending_action"))?)
+            let action =
+                connection.query_one(sql, [operation_id.to_string()], |row| row.decode_optional("pending_action"));
+            action.optional()?.ok_or_else(create_discard_error)
         };
-        let Some(action) = self.storage.records.read(read_action)? else {
+        let Some(action): Option<BankAction> = self.storage.records.read(read_action)? else {
             return Ok(());
         };
-        match self.workers.submit_operation(self.sign_action(action)?, SUBMIT_TIMEOUT).await {
+        let result = self.workers.submit_operation(self.sign_action(action.clone())?, SUBMIT_TIMEOUT).await;
+        if let Err(SubmitError::Rejected(Rejection::RepeatedDepositId | Rejection::AlreadyRegistered)) = result {
+            // An action of a lost or a second database has committed since the console last read the ledger.
+            self.wait_for_current_ledger().await?;
+            self.read_own_actions(false).await?;
+            if let BankAction::Deposit(deposit) = &action {
+                self.storage.records.write(|connection| self.discard_deposit(connection, deposit, operation_id))?;
+                return Err(create_discard_error());
+            }
+        }
+        match result {
             Ok(certificate) => self.finish_operation(operation_id, certificate.entry.sequence),
             Err(
                 error @ (SubmitError::Timeout(_)

@@ -9,15 +9,17 @@ use septet_ledger::{
 };
 
 use super::{
-    Console, Officer, Permission, is_control_character,
+    Console, Officer, Permission,
+    former_operator::FORMER_OPERATOR,
+    is_control_character,
     open_payouts::{find_open_payout, has_payout_record, to_uncertainty_error},
     transfers::Authorization,
 };
 use crate::{
-    ErrorCode, Result,
+    ConsoleError, ErrorCode, Result,
     error::require,
     matching::SearchPattern,
-    model::{Page, PageQuery, Payout, PayoutState, Transfer, TransferKind},
+    model::{Page, PageQuery, Payout, PayoutState, Transfer, TransferKind, UNKNOWN_TEXT},
     storage::{IndexedTable, RowExt as _},
     time::{format_time_with_seconds, get_time_ms},
 };
@@ -41,38 +43,79 @@ pub(super) fn read_payout(row: &Row<'_>) -> rusqlite::Result<Payout> {
     })
 }
 
+pub(super) fn parse_payout_reference(transfer: &Transfer) -> Result<PaymentReference> {
+    Ok(transfer.reference.parse().map_err(anyhow::Error::from)?)
+}
+
+/// Returns the completed payout of `reference`, and the officer who was told to pay it.
+fn find_payout(connection: &Connection, reference: PaymentReference) -> Result<Option<(Payout, String)>> {
+    let sql = "SELECT *, coalesce(payer, checker, maker) AS officer FROM payouts WHERE sequence = ?";
+    let read_row = |row: &Row<'_>| Ok((read_payout(row)?, row.get("officer")?));
+    Ok(connection.query_one(sql, [reference.sequence.0.to_string()], read_row).optional()?)
+}
+
 pub(super) fn check_unpaid(connection: &Connection, reference: PaymentReference) -> Result<()> {
-    let sql = "SELECT * FROM payouts WHERE sequence = ?";
-    match connection.query_one(sql, [reference.sequence.0], read_payout).optional()? {
-        Some(Payout { maker, checker, created_ms, .. }) => Err(ErrorCode::AlreadyPaidOut.with_message(format_args!(
-            "withdrawal {reference} was already paid out by {} at {}",
-            checker.unwrap_or(maker),
-            format_time_with_seconds(created_ms)
-        ))),
-        None => Ok(()),
-    }
+    let Some((payout, payer)) = find_payout(connection, reference)? else { return Ok(()) };
+    let time = format_time_with_seconds(payout.created_ms);
+    Err(ErrorCode::AlreadyPaidOut.with_message(match payer.as_str() {
+        FORMER_OPERATOR => format!(
+            "the bank's former operator recorded the payout of withdrawal {reference} at {time}; only its accounts \
+             show whether it sent the money"
+        ),
+        UNKNOWN_TEXT => format!("withdrawal {reference} was already paid out at {time}, as a checker has confirmed"),
+        _ => format!("withdrawal {reference} was already paid out by {payer} at {time}"),
+    }))
+}
+
+/// Fails if the payout of `reference` is complete or uncertain.
+pub(super) fn check_payable(connection: &Connection, reference: PaymentReference) -> Result<()> {
+    check_unpaid(connection, reference)?;
+    let uncertain = find_open_payout(connection, reference)?.filter(|payout| payout.state == PayoutState::Uncertain);
+    uncertain.map_or(Ok(()), |payout| Err(to_uncertainty_error(&payout)))
 }
 
 impl Console {
     /// Returns `result`, and logs it if it refuses a second payout of `reference`.
+    ///
+    /// The officer who was told to pay may have lost that response, so the refusal repeats it to that officer alone.
     pub(super) fn log_refused_payout<T>(
         &self,
         officer: &Officer,
         reference: PaymentReference,
         result: Result<T>,
     ) -> Result<T> {
-        if result.as_ref().is_err_and(|error| error.code == ErrorCode::AlreadyPaidOut) {
-            self.log_export(officer, "refuse_second_payout", reference, "")?;
+        let Err(mut error @ ConsoleError { code: ErrorCode::AlreadyPaidOut, .. }) = result else { return result };
+        self.log_export(officer, "refuse_second_payout", reference, "")?;
+        let payout = self.storage.records.read(|connection| find_payout(connection, reference))?;
+        if let Some((Payout { amount, beneficiary, .. }, _)) = payout.filter(|(_, payer)| *payer == officer.username) {
+            error.message += &format!(
+                "; your earlier request succeeded, and you alone were told to pay {} to {beneficiary}; if you have not \
+                 sent that money yet, send it now, once",
+                self.genesis.currency.format_amount(amount)
+            );
         }
-        result
+        Err(error)
+    }
+
+    /// Records the payout of `reference` as uncertain if the current ledger has it and the database does not.
+    pub(super) async fn recover_payout(&self, reference: PaymentReference) -> Result<()> {
+        self.wait_for_current_ledger().await?;
+        let status = self.query_ledger(FindOperations(vec![self.derive_payout_id(reference)])).await?.pop();
+        if let Some(OperationStatus::Committed(certificate)) = status
+            && let Some(withdrawal) = self.find_withdrawal(reference.sequence).await?
+        {
+            let records = &self.storage.records;
+            records.write(|connection| self.insert_uncertain_payout(connection, &withdrawal, certificate.entry))?;
+        }
+        Ok(())
     }
 
     /// Returns the payout that `claim` would record, if it opens an unpaid, certified withdrawal at this bank.
     pub async fn check_claim(&self, officer: &Officer, claim: &WithdrawalClaim) -> Result<Transfer> {
         officer.check_permission(Permission::ServeCustomers)?;
         // The customer may hold a certificate that this bank's validator has not executed yet.
-        self.wait_for_current_ledger().await?;
         let reference = claim.reference;
+        self.recover_payout(reference).await?;
         let withdrawal = self.find_withdrawal(reference.sequence).await?;
         let withdrawal = withdrawal.filter(|withdrawal| withdrawal.reference == reference).ok_or_else(|| {
             ErrorCode::NotFound.with_message(format_args!("the ledger has no withdrawal {reference}"))
@@ -86,21 +129,11 @@ impl Console {
             "the claim's beneficiary is not the one that withdrawal {reference} commits to"
         );
         let payee = claim.beneficiary.replace(is_control_character, "\u{fffd}");
-        let status = self.query_ledger(FindOperations(vec![self.derive_payout_id(reference)])).await?.pop();
-        if let Some(OperationStatus::Committed(certificate)) = status {
-            self.storage.records.write(|connection| {
-                self.insert_uncertain_payout(connection, &withdrawal, certificate.entry)?;
-                let sql =
-                    "UPDATE open_payouts SET beneficiary = ?, maker = ? WHERE sequence = ? AND beneficiary IS NULL";
-                Ok(connection.execute(sql, (&payee, &officer.username, reference.sequence.0))?)
-            })?;
-        }
-        let verdict = self.storage.records.read(|connection| {
-            check_unpaid(connection, reference)?;
-            let uncertain =
-                find_open_payout(connection, reference)?.filter(|payout| payout.state == PayoutState::Uncertain);
-            uncertain.map_or(Ok(()), |payout| Err(to_uncertainty_error(&payout)))
-        });
+        let verdict = self.storage.records.write(|connection| {
+            let sql = "UPDATE open_payouts SET beneficiary = ?, maker = ? WHERE sequence = ? AND beneficiary IS NULL";
+            connection.execute(sql, (&payee, &officer.username, reference.sequence.0))?;
+            Ok(check_payable(connection, reference))
+        })?;
         self.log_refused_payout(officer, reference, verdict)?;
         let amount = withdrawal.terms.amount.into();
         Ok(Transfer { kind: TransferKind::Payout, reference: reference.to_string(), payee, amount })
@@ -116,7 +149,7 @@ impl Console {
         authorization: Authorization<'_>,
         transfer: &Transfer,
     ) -> Result<Payout> {
-        let reference: PaymentReference = transfer.reference.parse().map_err(anyhow::Error::from)?;
+        let reference = parse_payout_reference(transfer)?;
         self.storage.records.write(|connection| {
             if has_payout_record(connection, reference.sequence)? {
                 return Ok(Ok(()));

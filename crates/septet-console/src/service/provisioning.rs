@@ -38,7 +38,7 @@ fn store_officers(directory: &BankDirectory, officers: &[(OfficerRole, Credentia
     let storage = Storage::open(directory)?;
     let console_key = directory.read_signing_key(Role::Console)?;
     let log = AuditWriter { key: &console_key, empty_head: AuditHead::new(&directory.genesis, directory.get_bank()) };
-    check_database_file(&storage, &log)?;
+    check_database_file(directory, &storage, &log)?;
     Ok(storage.records.write(|connection| {
         for (role, Credentials { username, api_token, password, totp_secret, .. }) in officers {
             let (password, totp_secret) =
@@ -55,6 +55,9 @@ fn store_officers(directory: &BankDirectory, officers: &[(OfficerRole, Credentia
             );
             let factors = StoredFactors::new(password, totp_secret)?;
             replace_credentials(connection, username, OfficerStatus::Active, Some(&factors))?;
+            let sql = "UPDATE officers SET is_newly_provisioned = is_restored OR file_identity IS NULL
+                       FROM console_state WHERE username = ?";
+            connection.execute(sql, [username])?;
             insert_token(
                 connection,
                 TokenKind::Api,

@@ -14,11 +14,16 @@ use septet_ledger::{
 use super::{
     Console,
     anchors::AnchorContent,
+    customers::find_account,
     failures::FailureTracker,
     open_payouts::{Withdrawal, has_payout_record},
-    restored_access::{check_database_file, record_database_file, revoke_restored_access},
+    restored_access::{check_database_file, revoke_restored_access},
 };
-use crate::{Result, error::require, model::IdentityRecord};
+use crate::{
+    Result,
+    error::require,
+    model::{IdentityRecord, IdentityStatus},
+};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -41,32 +46,46 @@ struct CommittedAction {
 }
 
 impl Console {
-    /// Returns when the database has everything that the ledger can tell of its past.
-    pub async fn reconcile_at_start(self: &Arc<Self>) {
+    /// Waits until the database has all that the ledger can tell of its past, and returns the first anchor's delay.
+    pub async fn reconcile_at_start(self: &Arc<Self>) -> Duration {
         let mut failures = FailureTracker::new("reconcile", ());
+        let mut start_ms = None;
         loop {
-            let result = self.attempt_reconciliation().await;
+            let result = self.attempt_reconciliation(&mut start_ms).await;
             failures.record_result(&result);
-            if result.is_ok() {
-                return;
+            if let Ok(anchor_delay) = result {
+                return anchor_delay;
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
     }
 
-    async fn attempt_reconciliation(&self) -> Result<()> {
-        check_database_file(&self.storage, &self.get_audit_writer())?;
+    /// `start_ms` keeps the block time at which the ledger was first known to be current.
+    async fn attempt_reconciliation(&self, start_ms: &mut Option<u64>) -> Result<Duration> {
+        check_database_file(&self.directory, &self.storage, &self.get_audit_writer())?;
         // The validator may have been restored too.
-        self.wait_for_current_ledger().await?;
+        let block_time_ms = self.wait_for_current_ledger().await?.time_ms;
+        if start_ms.is_none() {
+            self.storage.import_previous_databases()?;
+        }
+        let start_ms = *start_ms.get_or_insert(block_time_ms);
         self.read_own_actions(true).await?;
+        self.open_interrupted_payouts().await?;
         self.mark_uncertain_payouts()?;
-        self.check_newest_anchor().await?;
+        self.storage.records.write(|connection| {
+            self.close_former_payouts(connection)?;
+            self.apply_imported_identities(connection)?;
+            self.apply_lost_revocations(connection)
+        })?;
+        let anchor_delay = self.compute_anchor_delay(self.check_newest_anchor().await?, block_time_ms)?;
         self.enable_anchors().await?;
-        record_database_file(&self.storage)
+        // A console that was taken for lost learns of its replacement from that one's anchors.
+        Ok(if self.finish_restore(start_ms).await? { Duration::ZERO } else { anchor_delay })
     }
 
     /// Records the bank's actions up to the end of the ledger. At the start, a lost one reveals a restore.
     pub(super) async fn read_own_actions(&self, is_start: bool) -> Result<()> {
+        let _lock = self.own_actions_lock.lock().await;
         let (mut first_sequence, newest_known_sequence): (u64, Option<u64>) =
             self.storage.records.read(|connection| {
                 let sql = "SELECT next_sequence, (SELECT max(sequence) FROM operations) FROM console_state";
@@ -114,12 +133,20 @@ impl Console {
             Ok(connection.prepare_cached(sql)?.exists([operation_id.to_string()])?)
         })?;
         let finding = match action {
-            BankAction::Register(registration) if is_lost => {
+            BankAction::Register(registration) => {
                 let account_id = septet_crypto::AccountId::derive(&registration.account_key, self.bank);
-                Finding::Registration(account_id, self.recover_identity(account_id, &registration).await?)
+                let account = self.storage.records.read(|connection| find_account(connection, account_id))?;
+                if is_lost || account.is_some_and(|(account, _)| account.identity_status == IdentityStatus::Missing) {
+                    match self.recover_identity(account_id, &registration).await? {
+                        None if !is_lost => Finding::Known,
+                        identity => Finding::Registration(account_id, identity),
+                    }
+                } else {
+                    Finding::Known
+                }
             }
             BankAction::Deposit(deposit) if is_lost => Finding::Deposit(deposit),
-            BankAction::Register(_) | BankAction::Deposit(_) => Finding::Known,
+            BankAction::Deposit(_) => Finding::Known,
             BankAction::RecordPayout(sequence) => {
                 let is_recorded = self.storage.records.read(|connection| has_payout_record(connection, sequence))?;
                 let withdrawal = if is_recorded { None } else { self.find_withdrawal(sequence).await? };
@@ -138,20 +165,23 @@ impl Console {
     fn record_action(&self, connection: &Connection, action: &CommittedAction) -> Result<()> {
         let CommittedAction { entry, operation_id, .. } = *action;
         if let Finding::Anchor(content) = &action.finding {
-            return content.as_ref().map_or(Ok(()), |content| self.apply_revocation(connection, content));
+            let revocation = content.as_ref().and_then(AnchorContent::get_revocation);
+            return revocation.map_or(Ok(()), |revocation| self.apply_revocation(connection, revocation));
+        }
+        if let Finding::Payout(withdrawal) = &action.finding {
+            self.insert_uncertain_payout(connection, withdrawal, entry)?;
         }
         let sql = "INSERT INTO operations (operation_id, sequence) VALUES (?1, ?2)
                    ON CONFLICT DO UPDATE SET pending_action = NULL, sequence = ?2 WHERE sequence IS NULL";
         connection.prepare_cached(sql)?.execute((operation_id.to_string(), entry.sequence.0))?;
         match &action.finding {
-            Finding::Known | Finding::Anchor(_) => Ok(()),
+            Finding::Known | Finding::Anchor(_) | Finding::Payout(_) => Ok(()),
             Finding::Registration(account_id, identity) => {
                 self.insert_recovered_account(connection, *account_id, identity.as_ref(), entry.time_ms, operation_id)
             }
             Finding::Deposit(deposit) => {
                 self.insert_recovered_deposit(connection, deposit, entry.time_ms, operation_id)
             }
-            Finding::Payout(withdrawal) => self.insert_uncertain_payout(connection, withdrawal, entry),
         }
     }
 }

@@ -9,7 +9,7 @@ use septet_ledger::{BankAction, Registration};
 
 use super::{Console, Officer, Permission, customers::find_account, normalize_text};
 use crate::{
-    Result,
+    ErrorCode, Result,
     error::require,
     matching::derive_identity_key,
     model::{CustomerAccount, IdentityRecord, IdentityStatus, RegistrationOptions, RegistrationRequest},
@@ -77,7 +77,8 @@ impl Console {
             account_key: request.account_key,
             identity: self.encrypt_identity(account_id, &identity).await?,
         };
-        let frozen_count = self.count_frozen_accounts(&identity).await?;
+        let is_new = self.storage.records.read(|connection| find_account(connection, account_id))?.is_none();
+        let frozen_count = if is_new { self.count_frozen_accounts(&identity).await? } else { 0 };
         let operation_id = self.storage.records.write(|connection| {
             if let Some((account, operation_id)) = find_account(connection, account_id)? {
                 self.repeat_registration(connection, officer, (account, operation_id), identity, options)?;
@@ -98,8 +99,12 @@ impl Console {
             let detail = if frozen_count > 0 { "the owner has a frozen account" } else { "" };
             self.log_officer_action(connection, officer, "register_customer", account_id, detail)?;
             Ok(operation_id)
-        })?;
-        self.commit_operation(operation_id).await?;
+        });
+        if operation_id.as_ref().is_err_and(|error| error.code == ErrorCode::Conflict) {
+            // The refusal names the customer.
+            self.log_view(officer, "view_customer", account_id, "")?;
+        }
+        self.commit_operation(operation_id?).await?;
         self.load_account(account_id)
     }
 
@@ -130,6 +135,21 @@ impl Console {
         let account = CustomerAccount { identity, identity_status: IdentityStatus::Reentered, ..account };
         store_account(connection, &account, operation_id)?;
         self.log_officer_action(connection, officer, "reenter_identity", account.account_id, "")
+    }
+
+    /// Gives the accounts without an identity record those of the databases that restores have replaced.
+    pub(super) fn apply_imported_identities(&self, connection: &Connection) -> Result<()> {
+        let sql = "UPDATE accounts SET identity = imported.identity, identity_number = imported.identity_number,
+                       identity_key = derive_identity_key(imported.identity_number),
+                       identity_status = imported.identity_status
+                   FROM imported_identities AS imported
+                   WHERE imported.operation_id = accounts.operation_id AND accounts.identity_status = 'missing'";
+        let account_count = connection.execute(sql, ())?;
+        if account_count > 0 {
+            let detail = format!("{account_count} records of a replaced database");
+            self.get_audit_writer().log_console_action(connection, "import_identities", "", detail)?;
+        }
+        Ok(connection.execute("DELETE FROM imported_identities", ()).map(drop)?)
     }
 
     /// Stores a registration that only the ledger had. It supersedes a pending one of the same account.

@@ -70,9 +70,11 @@ fn compute_lockout_ms(failure_count: u32) -> u64 {
 /// Correct factors of an unconfirmed officer give an error with the enrollment code, and change nothing.
 fn apply_check(connection: &Connection, username: &str, check: &FactorCheck) -> Result<bool> {
     let now_ms = get_time_ms();
+    // A lockout that ends later than the longest one was set under a wrong clock.
     let sql = "SELECT last_totp_step, one_factor_failure_count, status = 'active' FROM officers
-               WHERE username = ? AND password_hash = ? AND locked_until_ms <= ?";
-    let state = connection.query_one(sql, (username, &check.password_hash, now_ms), |row| row.try_into()).optional()?;
+               WHERE username = ? AND password_hash = ? AND locked_until_ms - ? NOT BETWEEN 1 AND ?";
+    let values = (username, &check.password_hash, now_ms, MAX_LOCKOUT_MS);
+    let state = connection.query_one(sql, values, |row| row.try_into()).optional()?;
     let Some((last_totp_step, failure_count, is_active)): Option<(u64, u32, bool)> = state else {
         return Ok(false);
     };
@@ -125,9 +127,9 @@ fn find_factors(connection: &Connection, username: &str) -> Result<Option<Stored
 
 fn check_unused_code(connection: &Connection, username: &str, code: &Secret) -> Result<CodeCheck> {
     let sql = "SELECT totp_secret, last_totp_step FROM officers
-               WHERE username = ? AND status = 'active' AND locked_until_ms <= ?";
-    let state =
-        connection.prepare_cached(sql)?.query_one((username, get_time_ms()), |row| row.try_into()).optional()?;
+               WHERE username = ? AND status = 'active' AND locked_until_ms - ? NOT BETWEEN 1 AND ?";
+    let values = (username, get_time_ms(), MAX_LOCKOUT_MS);
+    let state = connection.prepare_cached(sql)?.query_one(values, |row| row.try_into()).optional()?;
     let Some((totp_secret, last_totp_step)): Option<(String, u64)> = state else {
         return Ok(CodeCheck::UnavailableAccount);
     };
@@ -179,9 +181,12 @@ impl Console {
             None => hash_password(&request.password).map(|_| None)?,
         };
         self.storage.records.write(|connection| {
-            if let Some(check) = &check
-                && apply_check(connection, username, check)?
-            {
+            let verdict = check.as_ref().map_or(Ok(false), |check| apply_check(connection, username, check));
+            if let Err(error @ ConsoleError { code: ErrorCode::Forbidden, .. }) = verdict {
+                let detail = "unconfirmed account, correct factors";
+                return self.log_action(connection, username, "fail_sign_in", "", detail).map(|()| Err(error));
+            }
+            if verdict? {
                 connection.execute("DELETE FROM sign_in_failures WHERE username_hash = ?", [username_hash])?;
                 return on_success(connection, username).map(Ok);
             }

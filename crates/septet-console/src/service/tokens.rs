@@ -8,7 +8,7 @@ use crate::{
     ErrorCode, Result,
     model::{IssuedToken, Secret, define_text_enum},
     storage::RowExt as _,
-    time::{MINUTE_MS, get_time_ms},
+    time::{MINUTE_MS, get_token_time_ms},
 };
 
 const SESSION_IDLE_TIMEOUT_MS: u64 = 30 * MINUTE_MS;
@@ -37,7 +37,7 @@ pub(super) fn insert_token(
     token: Secret,
     lifetime_ms: u64,
 ) -> Result<IssuedToken> {
-    let now_ms = get_time_ms();
+    let now_ms = get_token_time_ms();
     let expires_ms = now_ms + lifetime_ms;
     connection.execute("DELETE FROM tokens WHERE expires_ms <= ?", [now_ms])?;
     connection.execute(
@@ -57,7 +57,7 @@ pub(super) fn revoke_other_tokens(connection: &Connection, username: &str, retai
 pub(super) fn find_token(connection: &Connection, kind: TokenKind, token: &Secret) -> Result<(Officer, u64)> {
     let sql =
         "SELECT * FROM tokens JOIN officers USING (username) WHERE token_hash = ? AND kind = ? AND expires_ms > ?";
-    let now_ms = get_time_ms();
+    let now_ms = get_token_time_ms();
     let record = connection.prepare_cached(sql)?.query_one((hash_token(token), kind.to_string(), now_ms), |row| {
         let officer = Officer {
             username: row.get("username")?,
@@ -100,7 +100,7 @@ impl Console {
             let sql = "UPDATE tokens SET last_used_ms = ? WHERE token_hash = ?";
             self.storage
                 .records
-                .write(|connection| Ok(connection.execute(sql, (get_time_ms(), hash_token(token)))?))?;
+                .write(|connection| Ok(connection.execute(sql, (get_token_time_ms(), hash_token(token)))?))?;
         }
         Ok(officer)
     }

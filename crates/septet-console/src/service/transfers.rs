@@ -5,13 +5,17 @@ use std::sync::Arc;
 use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_crypto::{AccountId, Amount};
 
-use super::{Console, Officer, Permission};
+use super::{
+    Console, Officer, Permission,
+    payouts::{check_payable, parse_payout_reference},
+};
 use crate::{
     ConsoleError, ErrorCode, Result,
     error::require,
+    matching::{derive_identity_key, is_same_reference},
     model::{DEFAULT_PAGE_SIZE, Page, PageQuery, Transfer, TransferKind, TransferRequest},
     storage::{RowExt as _, Search, query_rows},
-    time::{DAY_MS, get_time_ms},
+    time::{DAY_MS, format_time, get_ledger_day, get_time_ms},
 };
 
 /// The officers on whose word a transfer is made.
@@ -95,9 +99,11 @@ impl Console {
             return Ok(Ok(()));
         };
         let Transfer { kind, reference, payee, amount } = transfer;
-        let sql = "SELECT * FROM transfer_requests WHERE kind = ?1 AND reference_key = derive_reference_key(?2)
-                   ORDER BY reference != ?2 LIMIT 1";
-        if let Some(request) = connection.query_one(sql, (kind.to_string(), reference), read_request).optional()? {
+        let sql = "SELECT * FROM transfer_requests WHERE kind = ? AND replace(reference_key, '-', '') = ?
+                   ORDER BY reference != ?";
+        let values = (kind.to_string(), derive_identity_key(reference), reference);
+        let mut requests = query_rows(connection, sql, values, read_request)?.into_iter();
+        if let Some(request) = requests.find(|request| is_same_reference(&request.transfer.reference, reference)) {
             let number = request.request_number;
             require!(
                 request.transfer == *transfer,
@@ -138,7 +144,7 @@ impl Console {
 
     /// Adds `amount` to the maker's usage of the day unless that exceeds the limit, and returns whether it did.
     fn charge_daily_limit(&self, connection: &Connection, maker: &Officer, amount: Amount) -> Result<bool> {
-        let day = get_time_ms() / DAY_MS;
+        let day = get_ledger_day();
         let limit = self.get_daily_limit().saturating_sub(read_recovered_usage(connection, day)?);
         let sql = "SELECT amount FROM maker_usage WHERE maker = ? AND day = ?";
         let usage: Option<u64> =
@@ -167,7 +173,13 @@ impl Console {
     }
 
     /// Auditors may not read customer records, so the audit log does not name a beneficiary.
-    fn log_transfer(&self, connection: &Connection, officer: &Officer, verb: &str, transfer: &Transfer) -> Result<()> {
+    pub(super) fn log_transfer(
+        &self,
+        connection: &Connection,
+        officer: &Officer,
+        verb: &str,
+        transfer: &Transfer,
+    ) -> Result<()> {
         let Transfer { kind, reference, payee, amount } = transfer;
         let amount = self.genesis.currency.format_amount(*amount);
         let (subject, detail) = match kind {
@@ -180,13 +192,14 @@ impl Console {
     pub fn list_transfer_requests(&self, officer: &Officer, query: &PageQuery) -> Result<Page<TransferRequest>> {
         officer.check_permission(Permission::ViewCustomers)?;
         self.log_page_view(officer, "list_transfer_requests", "", query)?;
-        let mut search = Search::new("transfer_requests");
-        search.add_filter("instr(lower(reference), lower(?))", Some(query.search.trim()));
+        let mut search = Search::new("(SELECT *, reference AS search_text FROM transfer_requests)");
+        search.add_words(&query.search)?;
         self.storage.records.read(|connection| search.read_page(connection, "request_number", query, read_request))
     }
 
     pub fn get_transfer_request(&self, officer: &Officer, request_number: u64) -> Result<TransferRequest> {
         officer.check_permission(Permission::ViewCustomers)?;
+        self.log_view(officer, "view_transfer_request", request_number, "")?;
         self.storage.records.read(|connection| load_request(connection, request_number))
     }
 
@@ -209,27 +222,53 @@ impl Console {
     /// Makes the requested deposit, or records the requested payout. For a payout it succeeds once.
     pub async fn approve_transfer(self: &Arc<Self>, officer: &Officer, request_number: u64) -> Result<Transfer> {
         officer.check_permission(Permission::ApproveTransfers)?;
-        let interrupted_payout = self.storage.records.read(|connection| {
-            let sql = "SELECT reference FROM open_payouts WHERE request_number = ?";
-            Ok(connection
-                .query_one(sql, [request_number.to_string()], |row| row.parse_column("reference"))
-                .optional()?)
+        let (payout_reference, request) = self.storage.records.read(|connection| {
+            let sql = "SELECT reference FROM open_payouts WHERE request_number = ?1
+                       UNION SELECT reference FROM payouts WHERE request_number = ?1";
+            let reference =
+                connection.query_one(sql, [request_number.to_string()], |row| row.parse_column("reference"));
+            Ok((reference.optional()?, load_request(connection, request_number)))
         })?;
-        if let Some(reference) = interrupted_payout {
+        if let Some(reference) = payout_reference {
             return self.complete_payout(officer, reference, None).await.map(Transfer::from);
         }
-        let request = self.storage.records.read(|connection| load_request(connection, request_number))?;
+        let request = request?;
         let authorization = Authorization::Checker(officer, &request);
         match request.transfer.kind {
             TransferKind::Deposit => self.execute_deposit(authorization, &request.transfer).await.map(drop)?,
-            TransferKind::Payout => self.execute_payout(authorization, &request.transfer).await.map(drop)?,
+            TransferKind::Payout => {
+                self.recover_payout(parse_payout_reference(&request.transfer)?).await?;
+                self.execute_payout(authorization, &request.transfer).await?;
+            }
         }
         Ok(request.transfer)
     }
 
+    /// Fails if the ledger shows that `transfer` was made.
+    async fn check_transfer_absent(&self, transfer: &Transfer) -> Result<()> {
+        if transfer.kind == TransferKind::Payout {
+            let reference = parse_payout_reference(transfer)?;
+            self.recover_payout(reference).await?;
+            return self.storage.records.read(|connection| check_payable(connection, reference));
+        }
+        self.wait_for_current_ledger().await?;
+        self.read_own_actions(false).await?;
+        let deposit = self.storage.records.read(|connection| self.find_deposit(connection, transfer))?;
+        match deposit.filter(|deposit| self.check_repetition(deposit, transfer).is_ok()) {
+            Some(deposit) => Err(ErrorCode::Conflict.with_message(format_args!(
+                "the deposit {:?} was credited at {}, so it cannot be rejected; an approval credits nothing more",
+                transfer.reference,
+                format_time(deposit.record.created_ms)
+            ))),
+            None => Ok(()),
+        }
+    }
+
     /// Removes a request. A maker can enter its deposit or payout again.
-    pub fn reject_transfer(&self, officer: &Officer, request_number: u64) -> Result<()> {
+    pub async fn reject_transfer(&self, officer: &Officer, request_number: u64) -> Result<()> {
         officer.check_permission(Permission::RejectTransfers)?;
+        let request = self.storage.records.read(|connection| load_request(connection, request_number))?;
+        self.check_transfer_absent(&request.transfer).await?;
         self.storage.records.write(|connection| {
             let sql = "INSERT INTO rejected_requests
                        SELECT request_number, kind, reference, payee, amount, maker, created_ms, ?

@@ -16,8 +16,9 @@ use septet_ledger::Role;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    DATABASES, RECORDS_FILE_NAME, StorageKey,
+    DATABASES, RECORDS_FILE_NAME,
     database::{Database, DatabaseKey, describe_key_mismatch, open_existing},
+    storage_key::{list_database_keys, select_database_key},
 };
 use crate::time::get_time_ms;
 
@@ -78,10 +79,12 @@ pub(super) fn copy_database(
 }
 
 /// Records come first, because they refer to content, which is only ever added.
-fn copy_databases(source_directory: &Path, copy_directory: &Path, key: &DatabaseKey) -> Result<()> {
-    DATABASES
-        .iter()
-        .try_for_each(|(name, _)| copy_database((&source_directory.join(name), key), (&copy_directory.join(name), key)))
+fn copy_databases(source_directory: &Path, copy_directory: &Path, keys: &[DatabaseKey]) -> Result<()> {
+    DATABASES.iter().try_for_each(|(name, _)| {
+        let source_path = source_directory.join(name);
+        let key = select_database_key(&source_path, keys);
+        copy_database((&source_path, key), (&copy_directory.join(name), key))
+    })
 }
 
 /// Writes a backup of the console of `directory` to the new directory `output_path`, which appears only when complete.
@@ -96,7 +99,7 @@ pub fn create_backup(directory: &BankDirectory, output_path: &Path) -> Result<Ba
     let manifest = BackupManifest::new(directory, get_time_ms());
     let console_path = directory.get_data_directory(Role::Console, 0);
     super::check_no_restore(&console_path)?;
-    copy_databases(&console_path, staging.path(), &StorageKey::read(&directory.secrets)?.database_key)?;
+    copy_databases(&console_path, staging.path(), &list_database_keys(&directory.secrets)?)?;
     files::write_json(&staging.path().join(MANIFEST_FILE_NAME), &manifest)?;
     fs::rename(staging.path(), &output_path).with_context(|| format!("cannot create {}", output_path.display()))?;
     sync_path(parent).map(|()| manifest)
@@ -129,7 +132,7 @@ fn read_manifest(directory: &BankDirectory, backup_path: &Path) -> Result<Backup
 pub fn restore_backup(directory: &BankDirectory, backup_path: &Path) -> Result<(BackupManifest, PathBuf)> {
     let manifest = read_manifest(directory, backup_path)?;
     let console_path = directory.get_data_directory(Role::Console, 0);
-    let key = StorageKey::read(&directory.secrets)?.database_key;
+    let keys = list_database_keys(&directory.secrets)?;
     let staging_directory = create_staging_directory(&console_path)?;
     for (name, steps) in DATABASES {
         // Opening a database creates files beside it, and the backup may be on a read-only medium.
@@ -138,9 +141,10 @@ pub fn restore_backup(directory: &BankDirectory, backup_path: &Path) -> Result<(
             copy_file(&backup_path.join(name), &staging_directory.path().join(name))?;
         }
         let path = staging_directory.path().join(name);
-        septet_database::verify_database(&path, &key)
+        let key = select_database_key(&path, &keys);
+        septet_database::verify_database(&path, key)
             .map_err(|error| describe_failed_check(error, backup_path, name))?;
-        let database = Database::open(path, &key, steps)?;
+        let database = Database::open(path, key, steps)?;
         if name == RECORDS_FILE_NAME {
             database.write(|connection| Ok(connection.execute("UPDATE console_state SET file_identity = ''", ())?))?;
         }

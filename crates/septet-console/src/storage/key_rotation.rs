@@ -14,7 +14,9 @@ use super::{
     backup::{copy_database, create_staging_directory, remove_directory, sync_path},
     check_no_restore,
     database::{Database, DatabaseKey, open_existing},
+    previous_databases::import_previous_databases,
     read_file_identity,
+    storage_key::{list_database_keys, select_database_key},
 };
 
 /// Installs the committee's result key if it is staged. Call it before the storage is opened.
@@ -25,18 +27,37 @@ pub(crate) fn install_result_key(directory: &BankDirectory) -> Result<()> {
     let seed = seeds
         .find(|seed| ResultSecretKey::from_seed(seed).get_public_key() == expected)
         .context("this machine lacks the result key that the committee lists; restore it with `septet key restore`")?;
-    if seed != secrets.read_seed(SecretName::Result)? {
+    let path = directory.get_data_directory(Role::Console, 0);
+    if !secrets.get_path(SecretName::Result).exists() {
+        let key = StorageKey::derive(&seed).database_key;
+        for path in DATABASES.map(|(name, _)| path.join(name)).iter().filter(|path| path.exists()) {
+            open_existing(path, &key).with_context(|| {
+                format!(
+                    "{} needs the former result key; restore that with `septet key restore`, or move console/ away to \
+                     start without its records",
+                    path.display()
+                )
+            })?;
+        }
+    } else if seed != secrets.read_seed(SecretName::Result)? {
         tracing::info!("encrypting the databases under the new result key");
-        let (path, old_key) = (directory.get_data_directory(Role::Console, 0), StorageKey::read(secrets)?);
-        old_key.save_ledger_keys(secrets)?;
-        rotate_files(&path, &old_key.database_key, &StorageKey::derive(&seed).database_key)
+        StorageKey::read(secrets)?.save_ledger_keys(secrets)?;
+        rotate_files(&path, &list_database_keys(secrets)?, &StorageKey::derive(&seed).database_key)
             .with_context(|| format!("cannot encrypt {} under the new result key", path.display()))?;
+        // Installing the keys that were replaced while the console was down removes their staged files.
+        let listed_keys = directory.committees.list_keys_since(directory.get_bank(), 0, |member| member.result_key);
+        for other_seed in secrets.list_seeds(SecretName::Result)? {
+            if other_seed != seed && listed_keys.contains(&ResultSecretKey::from_seed(&other_seed).get_public_key()) {
+                secrets.install_seed(SecretName::Result, &other_seed)?;
+                StorageKey::read(secrets)?.save_ledger_keys(secrets)?;
+            }
+        }
     }
     secrets.install_seed(SecretName::Result, &seed)
 }
 
 /// The results are removed, because the console collects missing ones again.
-fn rotate_files(directory: &Path, old_key: &DatabaseKey, new_key: &DatabaseKey) -> Result<()> {
+fn rotate_files(directory: &Path, keys: &[DatabaseKey], new_key: &DatabaseKey) -> Result<()> {
     check_no_restore(directory)?;
     remove_directory(&directory.join(RESULTS_DIRECTORY_NAME))?;
     let staging_directory = create_staging_directory(directory)?;
@@ -45,9 +66,9 @@ fn rotate_files(directory: &Path, old_key: &DatabaseKey, new_key: &DatabaseKey) 
         if !path.exists() {
             continue;
         }
-        // The old key comes first, because only it can apply a write-ahead log that a crash has left.
-        if let Err(error) = open_existing(&path, old_key) {
-            open_existing(&path, new_key).map_err(|_| error.context(format!("cannot open {}", path.display())))?;
+        let old_key = select_database_key(&path, keys);
+        open_existing(&path, old_key).with_context(|| format!("cannot open {}", path.display()))?;
+        if old_key == new_key {
             continue;
         }
         // Closing the last connection removes the log. One that remains would be applied to the new file.
@@ -55,12 +76,16 @@ fn rotate_files(directory: &Path, old_key: &DatabaseKey, new_key: &DatabaseKey) 
         ensure!(is_closed(), "another process has {} open", path.display());
         copy_database((&path, old_key), (&copy_path, new_key))?;
         if name == RECORDS_FILE_NAME {
-            // Otherwise the console would take the copy for a restore. An actual restore stays detectable, and keeps
-            // the identity secret that recovers its lost registrations. Any other database gets a new one at the start.
+            // The console must not take the copy for a restore, and must still detect an actual one. It draws a new
+            // identity secret at the start.
             let identities = (read_file_identity(&copy_path)?, read_file_identity(&path)?);
-            let sql = "UPDATE console_state SET file_identity = ?, identity_secret = NULL WHERE file_identity = ?";
+            let sql = "UPDATE console_state
+                       SET file_identity = iif(file_identity = ?2, ?1, file_identity), identity_secret = NULL";
             let copy = Database::open(copy_path.clone(), new_key, steps)?;
-            copy.write(|connection| Ok(connection.execute(sql, identities)?))?;
+            copy.write(|connection| {
+                import_previous_databases(connection, directory, keys)?;
+                Ok(connection.execute(sql, identities)?)
+            })?;
             copy.close()?;
         }
         ensure!(is_closed(), "another process has {} open", path.display());
@@ -77,19 +102,21 @@ mod tests {
     #[test]
     fn completes_an_interrupted_rotation_and_waits_for_other_processes() {
         let directory = tempfile::tempdir().unwrap();
-        let [old_key, new_key] = [1, 2].map(|byte| DatabaseKey::new([byte; 32]));
+        let keys = [1, 2, 3].map(|byte| DatabaseKey::new([byte; 32]));
+        let [old_key, skipped_key, new_key] = keys.clone();
         let open_database = |index: usize, key| {
             let (name, steps) = DATABASES[index];
             Database::open(directory.path().join(name), key, steps)
         };
         drop(open_database(0, &old_key).unwrap());
         let other_process = open_database(1, &old_key).unwrap();
-        let error = rotate_files(directory.path(), &old_key, &new_key).unwrap_err();
+        let error = rotate_files(directory.path(), &keys, &skipped_key).unwrap_err();
         assert!(error.to_string().contains("another process has"), "{error:#}");
         assert!(open_database(0, &old_key).is_err());
+        rotate_files(directory.path(), &keys, &new_key).unwrap_err();
 
         drop(other_process);
-        rotate_files(directory.path(), &old_key, &new_key).unwrap();
+        rotate_files(directory.path(), &keys, &new_key).unwrap();
         for index in [0, 1] {
             assert_eq!([&old_key, &new_key].map(|key| open_database(index, key).is_ok()), [false, true]);
         }

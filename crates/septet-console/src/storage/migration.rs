@@ -12,6 +12,7 @@ pub(super) const RECORDS_STEPS: &[&str] = &[
     // The next release.
     include_str!("schema/records_orders.sql"),
     include_str!("schema/records_customers.sql"),
+    include_str!("schema/records_recovery.sql"),
 ];
 
 /// The steps of `content.sqlite`.

@@ -5,6 +5,7 @@ mod database;
 mod functions;
 mod key_rotation;
 mod migration;
+mod previous_databases;
 mod search;
 mod storage_key;
 mod text_index;
@@ -83,6 +84,18 @@ impl Storage {
     /// Returns the result of [`read_file_identity`] for the records' file.
     pub fn read_file_identity(&self) -> std::io::Result<String> {
         read_file_identity(&self.results_directory.with_file_name(RECORDS_FILE_NAME))
+    }
+
+    /// Adds to the records what only the databases in `before-restore-*` have.
+    pub fn import_previous_databases(&self) -> crate::Result<()> {
+        let console_path = self.results_directory.with_file_name("");
+        self.records.write(|connection| {
+            Ok(previous_databases::import_previous_databases(
+                connection,
+                &console_path,
+                std::slice::from_ref(&self.key.database_key),
+            )?)
+        })
     }
 
     /// Creates a directory on the console's disk that is deleted when the value is dropped.

@@ -1,5 +1,7 @@
 //! Encryption at rest, under keys that derive from the bank's result key.
 
+use std::path::Path;
+
 use anyhow::{Context as _, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chacha20poly1305::{
@@ -11,7 +13,7 @@ use septet_crypto::{Digest, decode, encode, hash_value};
 use septet_ledger::Role;
 use zeroize::Zeroizing;
 
-use super::database::DatabaseKey;
+use super::database::{DatabaseKey, open_existing};
 
 const FORMAT_VERSION: u8 = 1;
 const NONCE_SIZE: usize = 24;
@@ -29,6 +31,18 @@ pub(crate) struct StorageKey {
 
 fn create_cipher(key: &Seed) -> XChaCha20Poly1305 {
     XChaCha20Poly1305::new((&**key).into())
+}
+
+/// Lists the database keys of the installed result key and then of the staged ones.
+///
+/// The installed one comes first, because only it can apply a write-ahead log that a crash has left.
+pub(super) fn list_database_keys(secrets: &SecretStore) -> anyhow::Result<Vec<DatabaseKey>> {
+    Ok(secrets.list_seeds(SecretName::Result)?.iter().rev().map(|seed| StorageKey::derive(seed).database_key).collect())
+}
+
+/// Returns the one of `keys` that opens the database at `path`, or else the first, with which the caller then fails.
+pub(super) fn select_database_key<'a>(path: &Path, keys: &'a [DatabaseKey]) -> &'a DatabaseKey {
+    keys.iter().find(|key| keys.len() == 1 || open_existing(path, key).is_ok()).unwrap_or(&keys[0])
 }
 
 impl StorageKey {
@@ -57,6 +71,11 @@ impl StorageKey {
         let id = hash_value("septet/console/anchor-key-id/v1", &*self.encryption_key);
         SecretStore::write_seed_file(&directory.join(HASHING_KEY_FILE_NAME), &self.hashing_key)?;
         SecretStore::write_seed_file(&directory.join(format!("{ANCHOR_KEY_PREFIX}{id:.16}.key")), &self.encryption_key)
+    }
+
+    /// Returns how many result keys this operator has replaced while it had them.
+    pub fn count_former_keys(&self) -> usize {
+        self.former_encryption_keys.len()
     }
 
     /// Returns a hash of `value` that cannot be used to guess `value` without the key.

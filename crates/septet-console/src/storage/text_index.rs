@@ -1,6 +1,7 @@
 //! Pages of an append-only table, newest first, searched through its FTS5 index.
 
 use rusqlite::{Connection, Row};
+use septet_crypto::Amount;
 
 use super::query_rows;
 use crate::{
@@ -52,11 +53,19 @@ impl IndexedTable {
     fn find_numbers(&self, connection: &Connection, pattern: &SearchPattern) -> Result<Vec<usize>> {
         let Self { table, number_column, index, .. } = self;
         let sql = format!("SELECT rowid FROM {index} WHERE {index} MATCH ?");
-        let mut numbers = query_rows(connection, &sql, [pattern.format_index_query()], |row| row.get(0))?;
+        let find_text =
+            |pattern: &SearchPattern| query_rows(connection, &sql, [pattern.format_index_query()], |row| row.get(0));
+        let mut numbers: Vec<usize> = find_text(pattern)?;
         if let Some(amount_column) = self.amount_column {
-            let sql = format!("SELECT {number_column} FROM {table} WHERE {amount_column} = ?");
+            let sql = format!("SELECT {number_column} FROM {table} WHERE {amount_column} = ? ORDER BY 1");
+            let find_amount =
+                |amount: &Amount| query_rows(connection, &sql, [amount.to_string()], |row| row.get::<_, usize>(0));
             for amount in pattern.get_amounts() {
-                numbers.extend(query_rows(connection, &sql, [amount.to_string()], |row| row.get::<_, usize>(0))?);
+                numbers.extend(find_amount(amount)?);
+            }
+            for (amount, rest) in pattern.get_partial_amounts() {
+                let candidates = find_amount(amount)?;
+                numbers.extend(find_text(rest)?.into_iter().filter(|number| candidates.binary_search(number).is_ok()));
             }
         }
         numbers.sort_unstable();

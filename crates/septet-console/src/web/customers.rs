@@ -50,7 +50,7 @@ impl FreezeCounts {
 
     fn render_failure(&self) -> Markup {
         html! { @if self.0.is_none() {
-            p.notice.warning role="alert" { "This bank's ledger does not answer, so freezes are not shown." }
+            p.notice.warning role="alert" { "This bank's ledger may be behind, so freezes are not shown." }
         } }
     }
 
@@ -198,7 +198,7 @@ async fn render_account(
             p.hint { "A freeze that you enter from this page leaves these accounts out. Add those of the same person." }
             (freezes.render_accounts(&namesakes))
         }
-        (render_deposits(session, account_id, query, fields)?)
+        (render_deposits(session, account_id, query, fields, error)?)
     };
     let actions = html! {
         @if session.officer.has_permission(Permission::EnterOrders) {

@@ -10,9 +10,9 @@ use super::{
     transfers::render_officers,
 };
 use crate::{
-    ErrorCode, Result,
-    model::{DepositRecord, DepositRequest, PageQuery},
-    service::Permission,
+    ConsoleError, ErrorCode, Result,
+    model::{DepositOptions, DepositRecord, DepositRequest, PageQuery},
+    service::{CONFIRMATION_ADVICE, Permission},
     time::format_time,
 };
 
@@ -22,7 +22,8 @@ pub(super) async fn make_deposit(session: &Session, account_id: AccountId, field
     let amount = session.console.genesis.currency.parse_amount(fields.get_text("amount"));
     let amount = amount.map_err(|error| ErrorCode::InvalidInput.with_message(error))?;
     let request = DepositRequest { reference: fields.get_text("reference").into(), account_id, amount };
-    session.console.make_deposit(&session.officer, &request).await
+    let options = DepositOptions { confirm_new_deposit: fields.is_checked("confirm_new_deposit") };
+    session.console.make_deposit(&session.officer, &request, options).await
 }
 
 pub(super) fn render_deposit_notice(session: &Session, deposit: &DepositRecord) -> Markup {
@@ -61,6 +62,7 @@ pub(super) fn render_deposits(
     account_id: AccountId,
     query: &PageQuery,
     fields: &Fields,
+    error: Option<&ConsoleError>,
 ) -> Result<Markup> {
     let page = session.console.list_deposits(&session.officer, account_id, query)?;
     let currency = &session.console.genesis.currency;
@@ -86,6 +88,9 @@ pub(super) fn render_deposits(
                         .with_hint("For example 1250.00. A deposit cannot be reversed."))
                     (fields.create_input("reference", "Reference")
                         .with_hint("From the bank's own books. Each reference is credited once, in any spelling."))
+                }
+                @if error.is_some_and(|error| error.message.ends_with(CONFIRMATION_ADVICE)) {
+                    p { label.inline { input type="checkbox" name="confirm_new_deposit"; "This is a new deposit" } }
                 }
                 button.primary { "Deposit" }
             }

@@ -17,7 +17,9 @@ use super::{
 use crate::{
     ConsoleError, ErrorCode, Result,
     http::Path,
-    model::{NewOfficer, OfficerRecord, OfficerRole, OfficerStatus, Secret, normalize_username},
+    model::{
+        NewOfficer, OfficerRecord, OfficerRole, OfficerStatus, PENDING_REVOCATION_WARNING, Secret, normalize_username,
+    },
     service::{Permission, tokens::TOKEN_BYTES},
     time::format_time,
 };
@@ -48,6 +50,7 @@ fn render_officers(session: &Session, fields: &Fields, error: Option<&ConsoleErr
     let officers = session.console.list_officers(&session.officer)?;
     let content = html! {
         (render_error(error))
+        (render_revocation_warning(session))
         (render_table(&["Username", "Role", "Status", "Last sign-in"], html! {
             @for officer in officers {
                 @let class = if officer.status == OfficerStatus::Active { "success" } else { "neutral" };
@@ -101,6 +104,7 @@ async fn show_invitation(session: Session) -> Result<Markup> {
         _ => error,
     })?;
     let content = html! {
+        (render_revocation_warning(&session))
         section.card {
             p { "Give this link to " strong { (officer.username) } " and to no one else. Only this page shows it." }
             p { code #invitation { "/enroll/" (invitation.expose()) } }
@@ -111,6 +115,10 @@ async fn show_invitation(session: Session) -> Result<Markup> {
         }
     };
     Ok(render_page(&session, "Invitation", html! { a.button href="/officers" { "Back to officers" } }, content))
+}
+
+pub(super) fn render_revocation_warning(session: &Session) -> Markup {
+    html! { @if session.console.has_pending_revocation() { p.notice.warning { (PENDING_REVOCATION_WARNING) } } }
 }
 
 async fn invite_officer(Submission(session, fields): Submission) -> Result<Response> {

@@ -73,6 +73,9 @@ async fn change_password(Submission(session, fields): Submission) -> Response {
     if let Err(error) = result.await {
         return render_form(&session, Some(&error));
     }
-    let content = html! { p.notice.success role="status" { "Your password is changed." } };
+    let content = html! {
+        p.notice.success role="status" { "Your password is changed." }
+        (super::officers::render_revocation_warning(&session))
+    };
     render_page(&session, TITLE, html! {}, content).into_response()
 }

@@ -129,5 +129,5 @@ async fn approve_transfer(Path(request_number): Path<u64>, Submission(session, _
 }
 
 async fn reject_transfer(Path(request_number): Path<u64>, Submission(session, _): Submission) -> Result<Redirect> {
-    session.console.reject_transfer(&session.officer, request_number).map(|()| Redirect::to(LIST_PATH))
+    session.console.reject_transfer(&session.officer, request_number).await.map(|()| Redirect::to(LIST_PATH))
 }

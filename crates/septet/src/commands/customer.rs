@@ -4,8 +4,8 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use septet_console::{
     model::{
-        DepositRequest, IdentityRecord, PayoutFinding, RegistrationOptions, RegistrationRequest, Transfer,
-        TransferKind, UNKNOWN_TEXT,
+        DepositOptions, DepositRequest, IdentityRecord, PayoutFinding, RegistrationOptions, RegistrationRequest,
+        Transfer, TransferKind, UNKNOWN_TEXT,
     },
     parse_account,
     time::format_time,
@@ -63,6 +63,9 @@ enum Action {
         /// The bank's unique reference; repeating a deposit with the same reference credits the account once
         #[arg(long)]
         reference: String,
+        /// Credit it although a former operator credited this amount to the account, with an unknown reference
+        #[arg(long)]
+        confirm_new_deposit: bool,
     },
     /// Record the payout of a withdrawal; pay the beneficiary only if this command succeeds
     PayOut {
@@ -137,9 +140,10 @@ impl CustomerCommand {
                 });
                 output.print(&page, table)
             }
-            Action::Deposit { account, amount, reference } => {
+            Action::Deposit { account, amount, reference, confirm_new_deposit } => {
                 let amount = currency.parse_amount(&amount)?;
-                let deposit = client.make_deposit(&DepositRequest { reference, account_id: account, amount }).await?;
+                let request = DepositRequest { reference, account_id: account, amount };
+                let deposit = client.deposit_with_options(&request, DepositOptions { confirm_new_deposit }).await?;
                 let mut text = describe_deposit(&deposit.reference, &currency.format_amount(amount));
                 if deposit.is_repeat {
                     text += &format!(" It was made at {}, and nothing was added.", format_time(deposit.created_ms));

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{BufReader, IsTerminal as _},
+    io::{BufReader, IsTerminal as _, Write as _},
     path::{Path, PathBuf},
 };
 
@@ -12,8 +12,8 @@ use septet_config::BankDirectory;
 use septet_console::{
     ConsoleClient, Credentials, generate_totp_code,
     model::{
-        AuditEntry, AuditHead, IssuedToken, MISSING_ENTRIES_ACTION, NewOfficer, OfficerRole, PasswordChange, Secret,
-        SignInRequest, TokenRequest,
+        AuditEntry, AuditHead, EXPORT_LOG_ACTION, IssuedToken, MISSING_ENTRIES_ACTION, NewOfficer, OfficerRole,
+        PENDING_REVOCATION_WARNING, PasswordChange, Secret, SignInRequest, TokenRequest,
     },
     provision_officer,
     time::format_time,
@@ -167,7 +167,8 @@ impl OfficerCommand {
             }
             Action::Reset { username } => {
                 let client = create_client()?;
-                print_invitation(&client, &client.reset_officer(&username).await?, output)
+                print_invitation(&client, &client.reset_officer(&username).await?, output)?;
+                warn_of_pending_revocation(&client).await
             }
             Action::Disable { username } => {
                 create_client()?.disable_officer(&username).await?;
@@ -203,11 +204,20 @@ async fn change_password(path: &Path, output: Output) -> Result<()> {
     let (password, new_password) = (read_secret("Current password")?, read_secret("New password")?);
     ensure!(read_secret("Repeat the password")?.expose() == new_password.expose(), "the two new passwords differ");
     let change = PasswordChange { password, new_password, code: read_secret("TOTP code")? };
-    ConsoleClient::new(&credentials)?.change_password(&change).await?;
+    let client = ConsoleClient::new(&credentials)?;
+    client.change_password(&change).await?;
     if credentials.password.is_some() {
         Credentials { password: Some(change.new_password), ..credentials }.write(path)?;
     }
-    output.print(&json!({ "is_changed": true }), "The password is changed.")
+    output.print(&json!({ "is_changed": true }), "The password is changed.")?;
+    warn_of_pending_revocation(&client).await
+}
+
+async fn warn_of_pending_revocation(client: &ConsoleClient) -> Result<()> {
+    if client.get_profile().await.is_ok_and(|profile| profile.has_pending_revocation) {
+        writeln!(std::io::stderr(), "warning: {PENDING_REVOCATION_WARNING}")?;
+    }
+    Ok(())
 }
 
 impl SignInOptions {
@@ -301,6 +311,7 @@ impl VerifyLogOptions {
         let reader = BufReader::new(File::open(&self.log).with_context(describe_failure)?);
         let mut entries = serde_json::Deserializer::from_reader(reader).into_iter::<AuditEntry>().peekable();
         let (mut head, mut has_expected_hash) = (AuditHead::new(genesis, self.bank), self.expected_hash.is_none());
+        let mut export_time_ms = None;
         while entries.peek().is_some() {
             let chunk: Vec<_> =
                 entries.by_ref().take(ENTRIES_PER_CHECK).collect::<Result<_, _>>().with_context(describe_failure)?;
@@ -310,6 +321,7 @@ impl VerifyLogOptions {
             let gaps: Vec<_> = chunk.iter().filter(|entry| entry.action == MISSING_ENTRIES_ACTION).cloned().collect();
             self.gap_options.check_gaps(&gaps)?;
             has_expected_hash |= chunk.iter().any(|entry| Some(entry.hash) == self.expected_hash);
+            export_time_ms = chunk.last().filter(|entry| entry.action == EXPORT_LOG_ACTION).map(|entry| entry.time_ms);
         }
         ensure!(head.entry_count > 0, "the log is empty");
         ensure!(
@@ -317,11 +329,19 @@ impl VerifyLogOptions {
             "a replaced console key signed the last entry; export the log again, or give its hash as --expected-hash"
         );
         ensure!(has_expected_hash, "no entry has the expected hash: the log was truncated or replaced");
+        ensure!(
+            export_time_ms.is_some() || self.expected_hash == Some(head.hash),
+            "the log is truncated: its last entry is not that of an export; export the log again, or give the last \
+             entry's hash as --expected-hash"
+        );
+        let scope = export_time_ms.map(|time_ms| format!(" up to the export of {}", format_time(time_ms)));
         output.print(
             &head,
             format_args!(
-                "All {} entries are valid. Keep the last hash for the next check:\n{}",
-                head.entry_count, head.hash
+                "All {} entries are valid{}. Keep the last hash for the next check:\n{}",
+                head.entry_count,
+                scope.unwrap_or_default(),
+                head.hash
             ),
         )
     }

@@ -112,6 +112,10 @@ async fn provisions_officer_who_signs_in_and_out() {
     // Five provisioned officers, one sign-in and the export.
     assert_eq!(head["entry_count"], 7);
     assert_eq!(run_command(consoles, "officer verify-log log.jsonl --genesis genesis.json --bank 2", "").1, "failed");
+    let path = consoles.devnet.path.join("log.jsonl");
+    let log = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(path, log.trim_end().rsplit_once('\n').unwrap().0).unwrap();
+    assert_eq!(run_command(consoles, "officer verify-log log.jsonl --genesis genesis.json --bank 1", "").1, "failed");
     run_successfully(consoles, "officer sign-out --credentials token.json");
     assert_eq!(run_command(consoles, export, "").1, "unauthenticated");
 }

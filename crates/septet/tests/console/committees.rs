@@ -10,12 +10,23 @@ use serde_json::Value;
 
 use crate::{common::wait_until, consoles::*, orders::list_names};
 
-fn run_command(consoles: &Consoles, bank: u8, arguments: &str) -> Value {
+pub fn run_command(consoles: &Consoles, bank: u8, arguments: &str) -> Value {
     let mut command = Command::new(EXECUTABLE);
     command.arg("--json").args(arguments.split(' ')).env("SEPTET_BANK_DIRECTORY", format!("bank-{bank}"));
     let output = command.current_dir(&consoles.devnet.path).output().unwrap();
     assert!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
     serde_json::from_slice(&output.stdout).unwrap()
+}
+
+/// Has bank 1 make the resolution of `septet resolution propose` with the words of `proposal`, and commits it.
+pub fn commit_resolution(consoles: &Consoles, proposal: &str) {
+    let proposal = run_command(consoles, 1, &format!("resolution propose {proposal} --output resolution.json"));
+    for bank in 2..=6 {
+        let id = proposal["id"].as_str().unwrap();
+        run_command(consoles, bank, &format!("resolution approve resolution.json --expected-id {id}"));
+    }
+    run_command(consoles, 2, "resolution submit resolution.json");
+    fs::remove_file(consoles.devnet.path.join("resolution.json")).unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

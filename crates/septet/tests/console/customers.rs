@@ -54,9 +54,38 @@ async fn recognizes_customer_in_every_spelling() {
     let freeze = OrderRequest::new_sample(OrderKind::Freeze, "F-1", [account_ids[0]]);
     let order_id = consoles.propose_order(&freeze, &[1, 2, 3, 4, 5]).await;
     consoles.wait_for_status(1, order_id, OrderStatus::Committed).await;
+    // Greek and Cyrillic letters, and Arabic-Indic digits.
+    for identity_number in ["Τ22 000129", "Т22 000129", "T٢٢ ٠٠٠١٢٩"] {
+        let result = maker.register_customer(&create_customer(4, ["A. Weiss", "1985-03-04", identity_number])).await;
+        assert_eq!(get_error_code(result), Some(ErrorCode::FrozenOwner), "{identity_number}");
+    }
     let request = create_customer(4, ["A. Weiss", "1985-03-04", "t22-000-129"]);
     assert_eq!(get_error_code(maker.register_customer(&request).await), Some(ErrorCode::FrozenOwner));
     let options = RegistrationOptions { allow_frozen_owner: true, ..RegistrationOptions::default() };
     maker.register_with_options(&request, options).await.unwrap();
     maker.register_customer(&request).await.unwrap();
+}
+
+/// Without five reachable banks, the console cannot exclude a freeze that its ledger lacks.
+#[tokio::test(flavor = "multi_thread")]
+async fn stores_no_second_account_without_current_ledger() {
+    let consoles = Consoles::start().await;
+    let maker = consoles.get_maker(1);
+    let fields = ["Anna Weiss", "1985-03-04", "T22 000129"];
+    maker.register_customer(&create_customer(1, fields)).await.unwrap();
+    [5, 6, 7].into_iter().for_each(|bank| consoles.cluster.pause_bank(to_bank(bank)));
+    let result = maker.register_customer(&create_customer(2, fields)).await;
+    assert_eq!(get_error_code(result), Some(ErrorCode::Unavailable));
+    assert_eq!(maker.find_customers(&PageQuery::default()).await.unwrap().total_count, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_wrong_method_and_huge_sequence_with_listed_codes() {
+    let consoles = Consoles::start().await;
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let response = client.get(consoles.devnet.get_console_url(to_bank(1)) + "/api/v1/deposits").send().await.unwrap();
+    assert_eq!(response.status(), 405);
+    assert_eq!(response.json::<septet_console::ConsoleError>().await.unwrap().code, ErrorCode::InvalidInput);
+    let result = consoles.get_maker(1).complete_payout("P18446744073709551615-B91E6733".parse().unwrap(), None).await;
+    assert_eq!(get_error_code(result), Some(ErrorCode::NotFound));
 }

@@ -6,7 +6,7 @@ use septet_crypto::{AccountId, Amount};
 use crate::consoles::*;
 
 /// Returns the sum of the deposits of bank 1 on the ledger. The refusal of an excessive deposit states the rest.
-async fn get_deposited_amount(consoles: &Consoles, account_id: AccountId) -> u64 {
+pub async fn get_deposited_amount(consoles: &Consoles, account_id: AccountId) -> u64 {
     let request = DepositRequest { reference: "excessive".into(), account_id, amount: Amount::MAX };
     let message = consoles.get_maker(1).make_deposit(&request).await.unwrap_err().message;
     let available_amount: Amount = message.replace(|character: char| !character.is_ascii_digit(), "").parse().unwrap();
@@ -88,4 +88,25 @@ async fn requires_checker_past_daily_limit() {
     assert_eq!((deposit.checker.as_deref(), deposit.is_repeat), (Some("checker-1"), true));
     assert_eq!(get_deposited_amount(&consoles, account_id).await, MAKER_DAILY_LIMIT + 2);
     assert_eq!(checker.list_transfer_requests(&PageQuery::default()).await.unwrap().total_count, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_reference_with_other_separators() {
+    let consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    let (conflict, needs_checker) = (Some(ErrorCode::Conflict), Some(ErrorCode::CheckerApprovalRequired));
+    for (reference, amount, expected) in [
+        ("INV-2027-0114", 1, None),
+        ("INV 2027 0114", 2, conflict),
+        ("INV20270114", 2, conflict),
+        ("INV 2027 0115", 1, None),
+        ("INV-2027-0115", 2, conflict),
+        ("INV-2027-0116", MAKER_DAILY_LIMIT, needs_checker),
+        ("INV 2027 0116", 2, conflict),
+        ("1/23", 1, None),
+        ("12/3", 2, None),
+    ] {
+        let request = DepositRequest { reference: reference.into(), account_id, amount: Amount(amount) };
+        assert_eq!(get_error_code(consoles.get_maker(1).make_deposit(&request).await), expected, "{reference}");
+    }
 }

@@ -92,3 +92,21 @@ async fn reports_overlaps_and_stopped_processes() {
     assert_eq!(search_freezes(&consoles, free_id).await, Err(ErrorCode::Unavailable));
     consoles.wait_for_metric(1, "septet_console_failing_tasks", "", 1).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stops_without_panic() {
+    let mut consoles = Consoles::start().await;
+    for _ in 0..4 {
+        let mut processes = consoles.cluster.list_pids();
+        processes.retain(|(process, _)| process.role == septet_ledger::Role::Console);
+        for (process, pid) in processes {
+            let command = format!("kill {pid}");
+            assert!(std::process::Command::new("sh").args(["-c", &command]).status().unwrap().success());
+            crate::common::wait_until("the console exits", async || !consoles.cluster.reap_exited().is_empty()).await;
+            let log = std::fs::read_to_string(consoles.cluster.get_log_path(process)).unwrap();
+            assert!(!log.contains("panicked"), "{log}");
+            consoles.cluster.start_process(process).unwrap();
+        }
+        consoles.cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    }
+}

@@ -23,7 +23,7 @@ fn run_wallet_command(consoles: &Consoles, arguments: &[&str]) -> Value {
 }
 
 /// Returns the claim of a withdrawal at bank 1 for each of `amounts`.
-async fn create_claims<const N: usize>(consoles: &Consoles, amounts: [&str; N]) -> [WithdrawalClaim; N] {
+pub async fn create_claims<const N: usize>(consoles: &Consoles, amounts: [&str; N]) -> [WithdrawalClaim; N] {
     let wallet = run_wallet_command(consoles, &["init", "--home-bank", "1"]);
     let account_key = wallet["account_key"].as_str().unwrap().parse().unwrap();
     let registration = RegistrationRequest { account_key, identity: create_identity(1) };
@@ -79,7 +79,10 @@ async fn completes_each_interrupted_payout_once() {
     assert_eq!(get_error_code(maker.pay_out_withdrawal(&approved).await), Some(ErrorCode::CheckerApprovalRequired));
     interrupt_payout(&mut consoles, checker.approve_transfer(2)).await;
     assert_eq!(checker.approve_transfer(2).await.unwrap().amount, Amount(125_000));
-    assert_eq!(get_error_code(checker.approve_transfer(2).await), Some(ErrorCode::NotFound));
+    let error = checker.approve_transfer(2).await.unwrap_err();
+    assert!(error.code == ErrorCode::AlreadyPaidOut && error.message.contains("1250.00 EUR to Anna Weiß"), "{error}");
+    let entries = consoles.list_audit_entries(1).await;
+    assert!(entries.iter().any(|entry| entry.action == "refuse_second_payout" && entry.officer == "checker-1"));
 
     interrupt_payout(&mut consoles, maker.pay_out_withdrawal(&restarted)).await;
     consoles.kill_console(1);
@@ -109,8 +112,16 @@ async fn completes_each_interrupted_payout_once() {
     wait_for_states(&consoles, &[]).await;
 
     let reference = retried.reference.to_string();
-    for (search, expected_count) in [("", 4), ("weiss", 4), ("1,250", 1), ("€3.00", 1), (&reference, 1), ("Otto", 0)]
-    {
+    for (search, expected_count) in [
+        ("", 4),
+        ("weiss", 4),
+        ("1,250", 1),
+        ("€3.00", 1),
+        (&reference, 1),
+        ("Otto", 0),
+        ("Weiss 3.00 EUR", 1),
+        ("1,250 Otto", 0),
+    ] {
         let page = maker.list_payouts(&PageQuery { search: search.into(), ..PageQuery::default() }).await.unwrap();
         assert_eq!((page.total_count, page.items.len()), (expected_count, expected_count), "{search}");
     }
@@ -118,4 +129,84 @@ async fn completes_each_interrupted_payout_once() {
     let actions: Vec<_> =
         entries.iter().filter(|entry| entry.subject == reference).map(|entry| &entry.action).collect();
     assert_eq!(actions, [&["make_payout", "complete_payout"][..], &["refuse_second_payout"; 3]].concat());
+}
+
+/// Restores a new backup of bank 1 as a second console on another loopback address, and returns it with its checker.
+async fn start_standby(consoles: &Consoles) -> (tokio::process::Child, septet_console::ConsoleClient) {
+    crate::restore::create_backup(consoles, "backup");
+    let (source_path, path) = (&consoles.devnet.banks[0].path, consoles.devnet.path.join("standby"));
+    septet_config::files::create_private_directory(&path).unwrap();
+    let names = ["genesis.json", "descriptor.json", "secrets"];
+    assert!(Command::new("cp").arg("-a").args(names).arg(&path).current_dir(source_path).status().unwrap().success());
+    let config = std::fs::read_to_string(source_path.join("bank.toml")).unwrap();
+    std::fs::write(path.join("bank.toml"), config.replace("listen = \"127.0.0.1", "listen = \"127.0.0.2")).unwrap();
+    let directory = septet_config::BankDirectory::open(&path).unwrap();
+    let create_command = |arguments: &str| {
+        let mut command = tokio::process::Command::new(EXECUTABLE);
+        command.args(arguments.split(' ')).env("SEPTET_BANK_DIRECTORY", &path).current_dir(&consoles.devnet.path);
+        command.kill_on_drop(true).stdout(std::process::Stdio::null()).stderr(std::process::Stdio::null());
+        command
+    };
+    assert!(create_command("console restore backup").status().await.unwrap().success());
+    let url = format!("http://{}", directory.config.console.web_listen);
+    let credentials = septet_console::provision_officer(&directory, &url, "checker-2", OfficerRole::Checker).unwrap();
+    let checker = septet_console::ConsoleClient::new(&credentials).unwrap();
+    let process = create_command("bank run --role console").spawn().unwrap();
+    wait_until("the standby is ready", async || checker.get_profile().await.is_ok()).await;
+    (process, checker)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeats_nothing_that_standby_console_did() {
+    let mut consoles = Consoles::start_with_options(|options| options.proving_key = Some(&PROVING_KEY)).await;
+    let [approved, rejected, interrupted] = create_claims(&consoles, ["20", "30", "1"]).await;
+    let [maker, checker] = [consoles.get_maker(1), consoles.get_checker(1)].map(Clone::clone);
+    let needs_checker = Some(ErrorCode::CheckerApprovalRequired);
+    for claim in [&approved, &rejected] {
+        assert_eq!(get_error_code(maker.pay_out_withdrawal(claim).await), needs_checker);
+    }
+    let account_id = consoles.register_customer(2).await;
+    let deposit = DepositRequest { reference: "D-2".into(), account_id, amount: Amount(MAKER_DAILY_LIMIT + 1) };
+    assert_eq!(get_error_code(maker.make_deposit(&deposit).await), needs_checker);
+    interrupt_payout(&mut consoles, maker.pay_out_withdrawal(&interrupted)).await;
+
+    let (mut standby, standby_checker) = start_standby(&consoles).await;
+    for request_number in [2, 3, 4] {
+        standby_checker.approve_transfer(request_number).await.unwrap();
+    }
+    standby_checker.complete_payout(interrupted.reference, Some(PayoutFinding::NotSent)).await.unwrap();
+    standby.kill().await.unwrap();
+
+    let codes = [
+        get_error_code(checker.approve_transfer(2).await),
+        get_error_code(checker.reject_transfer(3).await),
+        get_error_code(maker.complete_payout(interrupted.reference, None).await),
+    ];
+    assert_eq!(codes, [Some(ErrorCode::AlreadyPaidOut); 3]);
+    checker.reject_transfer(4).await.unwrap_err();
+    assert_eq!(checker.list_transfer_requests(&PageQuery::default()).await.unwrap().total_count, 0);
+    wait_for_states(&consoles, &[PayoutState::Uncertain; 3]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn opens_payout_that_has_only_its_operation() {
+    let mut consoles = Consoles::start_with_options(|options| options.proving_key = Some(&PROVING_KEY)).await;
+    let [interrupted, later] = create_claims(&consoles, ["6", "4"]).await;
+    let maker = consoles.get_maker(1).clone();
+    let worker = septet_devnet::ProcessId::new(to_bank(1), septet_ledger::Role::Worker);
+    consoles.cluster.kill_processes(|process| process == worker);
+    tokio::select! {
+        result = maker.pay_out_withdrawal(&interrupted) => panic!("without a worker: {result:?}"),
+        () = wait_for_states(&consoles, &[PayoutState::Pending]) => {}
+    }
+    consoles.kill_console(1);
+    // Release 0.1.0 had no open payouts.
+    septet_console::open_records(&consoles.devnet.banks[0]).unwrap().execute("DELETE FROM open_payouts", ()).unwrap();
+    consoles.cluster.start_process(worker).unwrap();
+    consoles.restart_console(1).await;
+    wait_for_states(&consoles, &[PayoutState::Payable]).await;
+    // Together they equal the maker's limit.
+    for claim in [interrupted, later] {
+        assert_eq!(maker.pay_out_withdrawal(&claim).await.unwrap().beneficiary, "Anna Weiß");
+    }
 }

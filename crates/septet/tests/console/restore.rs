@@ -1,5 +1,10 @@
 //! Backups, and consoles whose database is older than the ledger.
 
+mod access;
+mod keys;
+mod random;
+mod records;
+
 use std::{fs, process::Command};
 
 use septet_config::SecretName;
@@ -15,6 +20,44 @@ fn run_console_command(consoles: &Consoles, arguments: &str) -> String {
     let output = command.arg("console").args(arguments.split(' ')).current_dir(&consoles.devnet.path).output().unwrap();
     assert_eq!(output.status.success(), output.stderr.is_empty());
     String::from_utf8(output.stderr).unwrap()
+}
+
+pub fn create_backup(consoles: &Consoles, name: &str) {
+    assert_eq!(run_console_command(consoles, &format!("backup --directory bank-1 --output {name}")), "");
+}
+
+/// Kills the console of bank 1, and installs the backup `name`.
+fn install_backup(consoles: &mut Consoles, name: &str) {
+    consoles.kill_console(1);
+    assert_eq!(run_console_command(consoles, &format!("restore --directory bank-1 {name}")), "");
+}
+
+/// Restores the console of bank 1, and makes the test officers' credentials valid again.
+async fn restore_backup(consoles: &mut Consoles, name: &str) {
+    install_backup(consoles, name);
+    consoles.restart_console(1).await;
+    consoles.provision_officers(1);
+}
+
+fn erase_console(consoles: &mut Consoles) {
+    consoles.kill_console(1);
+    fs::remove_dir_all(consoles.get_data_directory(1)).unwrap();
+}
+
+/// Returns the sorted names of the customers of bank 1.
+async fn list_customer_names(consoles: &Consoles) -> Vec<String> {
+    let accounts = consoles.get_maker(1).find_customers(&PageQuery::default()).await.unwrap().items;
+    let mut names: Vec<_> = accounts.into_iter().map(|account| account.identity.name).collect();
+    names.sort();
+    names
+}
+
+/// Stores a deposit that needs a checker, and returns its request number.
+async fn request_deposit(consoles: &Consoles, reference: &str, account_id: AccountId) -> u64 {
+    let result = make_deposit(consoles, 1, (reference, account_id, MAKER_DAILY_LIMIT + 1)).await;
+    assert_eq!(result, Err(ErrorCode::CheckerApprovalRequired));
+    let requests = consoles.get_maker(1).list_transfer_requests(&PageQuery::default()).await.unwrap().items;
+    requests.iter().find(|request| request.transfer.reference == reference).unwrap().request_number
 }
 
 async fn make_deposit(
@@ -42,6 +85,8 @@ async fn check_later_deposit(consoles: &Consoles, bank: u8, account_id: AccountI
         ("CASH-1", 5, Ok(true)),
         ("CASH-2", 5, Ok(false)),
         ("Desk 7 12", 1, Err(ErrorCode::Conflict)),
+        ("Desk 7 12", 3, Err(ErrorCode::Conflict)),
+        ("Desk ٧/١٢", 3, Err(ErrorCode::Conflict)),
         ("Desk 71/2", 2, Ok(false)),
         ("Desk 712", 2, Err(ErrorCode::Conflict)),
     ] {

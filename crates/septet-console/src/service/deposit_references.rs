@@ -1,0 +1,184 @@
+//! Decides whether a deposit's reference has been used, in any spelling.
+
+use rusqlite::{Connection, OptionalExtension as _, Row};
+use septet_crypto::Digest;
+
+use super::{Console, deposits::read_deposit};
+use crate::{
+    ErrorCode, Result,
+    error::require,
+    matching::{
+        derive_identity_key, derive_reference_key, fold_scripts, format_digit_groups, is_same_reference,
+        list_characters,
+    },
+    model::{DepositRecord, Transfer},
+    storage::{RowExt as _, query_rows},
+    time::format_time,
+};
+
+/// The start of each id that derives from a reference's key. Release 0.1.0 derived the id from the exact spelling.
+const DEPOSIT_ID_PREFIX: [u8; 8] = *b"septet/2";
+/// The length of the start that the ids of two references with the same letters and digits have in common.
+const COMMON_ID_BYTES: usize = 16;
+/// Of a lost reference, the console tries every punctuation between this many pairs of digits.
+const MAX_GUESSED_SEPARATORS: usize = 12;
+/// Ends the refusal that `confirm_new_deposit` overrules.
+pub(crate) const CONFIRMATION_ADVICE: &str =
+    "if the books of that time show another reference, confirm that this is a new deposit";
+
+/// A deposit whose reference has the letters and digits of a requested one.
+pub(super) struct EarlierDeposit {
+    pub record: DepositRecord,
+    pub operation_id: Digest,
+    /// Present if only the ledger has the deposit, and the spelling of its reference is lost.
+    deposit_id: Option<Digest>,
+    reference_key: Option<String>,
+}
+
+impl EarlierDeposit {
+    /// A deposit whose punctuation is unknown counts as the same.
+    fn has_reference(&self, reference: &str) -> bool {
+        let spelling =
+            if self.deposit_id.is_some() { self.reference_key.as_ref() } else { Some(&self.record.reference) };
+        spelling.is_none_or(|spelling| is_same_reference(spelling, reference))
+    }
+
+    fn has_spelling(&self, reference: &str) -> bool {
+        match self.deposit_id {
+            Some(_) => self.reference_key == Some(derive_reference_key(reference)),
+            None => self.record.reference == reference,
+        }
+    }
+
+    /// Returns whether it has the account and the amount of `transfer`.
+    pub fn has_terms(&self, transfer: &Transfer) -> bool {
+        self.record.account_id.to_string() == transfer.payee && self.record.amount == transfer.amount
+    }
+}
+
+/// Lists the letters and digits of `reference` with each choice of hyphens between its digits.
+fn list_punctuations(reference: &str) -> impl Iterator<Item = String> {
+    let text = derive_identity_key(reference);
+    let is_between_digits = |&index: &usize| text.as_bytes()[index - 1..=index].iter().all(u8::is_ascii_digit);
+    let indexes: Vec<_> = (1..text.len()).filter(is_between_digits).take(MAX_GUESSED_SEPARATORS).collect();
+    (0..1 << indexes.len()).map(move |mask| {
+        let mut spelling = text.clone();
+        let selected = indexes.iter().enumerate().rev().filter(|(bit, _)| mask >> bit & 1 == 1);
+        selected.for_each(|(_, &index)| spelling.insert(index, '-'));
+        spelling
+    })
+}
+
+impl Console {
+    fn hash_reference(&self, reference: &str) -> Digest {
+        let key = &self.storage.key;
+        let mut deposit_id = key.hash_value("septet/console/deposit-id/v2", &format_digit_groups(reference));
+        let characters_hash = key.hash_value("septet/console/deposit-characters/v1", &list_characters(reference));
+        deposit_id.0[..COMMON_ID_BYTES].copy_from_slice(&characters_hash.0[..COMMON_ID_BYTES]);
+        deposit_id.0[..DEPOSIT_ID_PREFIX.len()].copy_from_slice(&DEPOSIT_ID_PREFIX);
+        deposit_id
+    }
+
+    /// The id derives from the reference, so that a restored console finds the reference's deposit on the ledger.
+    pub(super) fn derive_deposit_id(&self, reference: &str) -> Digest {
+        self.hash_reference(&fold_scripts(reference))
+    }
+
+    /// Lists the id of `reference`, the one that release 0.2.0 gave it, and three that release 0.1.0 may have.
+    pub(super) fn list_deposit_ids(&self, reference: &str) -> Vec<Digest> {
+        let release_ids = [reference.to_owned(), reference.to_uppercase(), reference.to_lowercase()]
+            .map(|spelling| self.storage.key.hash_value("septet/console/deposit-id/v1", &spelling));
+        [self.derive_deposit_id(reference), self.hash_reference(reference)].into_iter().chain(release_ids).collect()
+    }
+
+    fn list_similar_deposits(&self, connection: &Connection, reference: &str) -> Result<Vec<EarlierDeposit>> {
+        let read_row = |row: &Row<'_>| {
+            Ok(EarlierDeposit {
+                record: read_deposit(row)?,
+                operation_id: row.parse_column("operation_id")?,
+                deposit_id: row.parse_optional("deposit_id")?,
+                reference_key: row.get("reference_key")?,
+            })
+        };
+        let sql = "SELECT * FROM deposit_states WHERE replace(reference_key, '-', '') = ?";
+        let mut deposits = query_rows(connection, sql, [derive_identity_key(reference)], read_row)?;
+        let deposit_ids = self.list_deposit_ids(reference);
+        let mut id_starts: Vec<_> = deposit_ids.iter().map(|id| hex::encode(&id.0[..COMMON_ID_BYTES])).collect();
+        id_starts.dedup();
+        for id_start in id_starts {
+            let sql = "SELECT NULL AS reference, NULL AS maker, NULL AS checker, *
+                       FROM recovered_deposits JOIN operations USING (operation_id)
+                       WHERE deposit_id BETWEEN ?1 AND ?1 || 'g' AND reference_key IS NULL";
+            for mut deposit in query_rows(connection, sql, [id_start], read_row)? {
+                deposit.reference_key = if deposit.deposit_id.is_some_and(|id| deposit_ids.contains(&id)) {
+                    Some(derive_reference_key(reference))
+                } else {
+                    list_punctuations(reference).find(|key| Some(self.hash_reference(key)) == deposit.deposit_id)
+                };
+                deposits.push(deposit);
+            }
+        }
+        Ok(deposits)
+    }
+
+    /// Returns the deposit that has used the reference of `transfer`. Of several, it is the most similar one.
+    ///
+    /// With the same account and amount, the punctuation between digits does not count at all.
+    pub(super) fn find_deposit(&self, connection: &Connection, transfer: &Transfer) -> Result<Option<EarlierDeposit>> {
+        let reference = &transfer.reference;
+        let deposits = self.list_similar_deposits(connection, reference)?.into_iter();
+        Ok(deposits
+            .filter(|deposit| deposit.has_reference(reference) || deposit.has_terms(transfer))
+            .max_by_key(|deposit| (deposit.has_spelling(reference), deposit.has_terms(transfer))))
+    }
+
+    /// Fails unless `transfer` repeats `earlier`. Another spelling is refused, because it may mean another deposit.
+    pub(super) fn check_repetition(&self, earlier: &EarlierDeposit, transfer: &Transfer) -> Result<()> {
+        let DepositRecord { reference, account_id, amount, created_ms, .. } = &earlier.record;
+        let is_same_spelling = earlier.has_spelling(&transfer.reference);
+        let spelling = match (is_same_spelling, earlier.deposit_id) {
+            (true, _) => String::new(),
+            (false, Some(_)) => ", with other punctuation,".into(),
+            (false, None) => format!(", spelled {reference:?},"),
+        };
+        require!(
+            is_same_spelling && earlier.has_terms(transfer),
+            Conflict,
+            "the reference {:?}{spelling} belongs to a deposit of {} to account {account_id} at {}; nothing was \
+             credited, and another deposit needs a reference with other letters or digits",
+            transfer.reference,
+            self.genesis.currency.format_amount(*amount),
+            format_time(*created_ms)
+        );
+        Ok(())
+    }
+
+    /// Fails if `transfer` could be another spelling of a lost deposit of release 0.1.0, which its id does not reveal.
+    pub(super) fn check_lost_spellings(&self, connection: &Connection, transfer: &Transfer) -> Result<()> {
+        let sql = "SELECT min(created_ms) FROM recovered_deposits
+                   WHERE account_id = ? AND amount = ? AND reference_key IS NULL AND instr(deposit_id, ?) != 1";
+        let values = (&transfer.payee, transfer.amount.to_string(), hex::encode(DEPOSIT_ID_PREFIX));
+        let Some(created_ms) = connection.query_one(sql, values, |row| row.get(0))? else { return Ok(()) };
+        Err(ErrorCode::Conflict.with_message(format_args!(
+            "nothing was credited, because {:?} may be the lost reference of this account's deposit of {} at {}; enter \
+             that deposit with its original spelling first, which credits nothing, or split this one into two amounts",
+            transfer.reference,
+            self.genesis.currency.format_amount(transfer.amount),
+            format_time(created_ms)
+        )))
+    }
+
+    /// Fails if `transfer` could repeat a deposit whose id derives from a key that this console lacks.
+    pub(super) fn check_unknown_references(&self, connection: &Connection, transfer: &Transfer) -> Result<()> {
+        let sql = "SELECT created_ms FROM recovered_deposits CROSS JOIN operations USING (operation_id)
+                   WHERE account_id = ? AND amount = ? AND sequence < ? ORDER BY created_ms DESC LIMIT 1";
+        let values = (&transfer.payee, transfer.amount.to_string(), self.get_hashing_key_sequence());
+        let Some(created_ms) = connection.query_one(sql, values, |row| row.get(0)).optional()? else { return Ok(()) };
+        Err(ErrorCode::Conflict.with_message(format_args!(
+            "nothing was credited, because this account got {} at {} under a former operator or a lost result key, \
+             and the console cannot compare that deposit's reference; {CONFIRMATION_ADVICE}",
+            self.genesis.currency.format_amount(transfer.amount),
+            format_time(created_ms)
+        )))
+    }
+}

@@ -1,0 +1,43 @@
+//! The part of the bank's past that another operator, or a result key that is now lost, has made.
+
+use rusqlite::Connection;
+use septet_ledger::NewKeys;
+
+use super::Console;
+use crate::{Result, model::UNKNOWN_TEXT};
+
+/// Stands for the officers of a former operator.
+pub(super) const FORMER_OPERATOR: &str = "(former operator)";
+
+impl Console {
+    /// Lists the first sequence number after each replacement of this bank's keys that `is_selected`, newest first.
+    fn list_key_changes(&self, is_selected: fn(&NewKeys) -> bool) -> impl Iterator<Item = u64> {
+        self.directory.committees.get_changes().iter().rev().filter_map(move |change| {
+            let replacement = change.get_replacement()?;
+            (replacement.bank == self.bank && is_selected(&replacement.keys))
+                .then(|| change.get_checkpoint().entry_count)
+        })
+    }
+
+    /// Returns the sequence number from which this operator runs the bank. Only a successor brings an encryption key.
+    pub(super) fn get_takeover_sequence(&self) -> u64 {
+        self.list_key_changes(|keys| keys.encryption_key.is_some()).next().unwrap_or(0)
+    }
+
+    /// Returns the sequence number from which the ids of deposits derive from this console's hashing key.
+    pub(super) fn get_hashing_key_sequence(&self) -> u64 {
+        self.list_key_changes(|keys| keys.result_key.is_some()).nth(self.storage.key.count_former_keys()).unwrap_or(0)
+    }
+
+    /// Counts the open payouts of a former operator as paid, because this operator's accounts cannot show them.
+    pub(super) fn close_former_payouts(&self, connection: &Connection) -> Result<()> {
+        let sql = "INSERT INTO payouts (sequence, reference, amount, beneficiary, maker, payer, created_ms)
+                   SELECT open_payouts.sequence, reference, amount, coalesce(beneficiary, ?1), ?2, ?2, created_ms
+                   FROM open_payouts CROSS JOIN operations USING (operation_id)
+                   WHERE is_uncertain AND operations.sequence < ?3";
+        connection.execute(sql, (UNKNOWN_TEXT, FORMER_OPERATOR, self.get_takeover_sequence()))?;
+        let sql =
+            "DELETE FROM open_payouts WHERE EXISTS (SELECT 1 FROM payouts WHERE sequence = open_payouts.sequence)";
+        Ok(connection.execute(sql, ()).map(drop)?)
+    }
+}

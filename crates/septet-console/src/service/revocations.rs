@@ -1,0 +1,100 @@
+//! Revocations of officers' credentials, in the 32 bytes that an anchor has for one.
+//!
+//! The first half is a random id, and the second a keyed hash of the username. Release 0.2.0 put a keyed hash of the
+//! password hash there, which names nobody in a backup that has another password.
+
+use rusqlite::{Connection, OptionalExtension as _};
+use septet_crypto::Digest;
+
+use super::{Console, officers::replace_credentials};
+use crate::{Result, model::OfficerStatus, storage::query_rows};
+
+const ID_BYTES: usize = 16;
+
+/// A revocation that no anchor has yet.
+pub(super) enum PendingRevocation {
+    Officer([u8; ID_BYTES], String),
+    PasswordHash(String),
+}
+
+impl PendingRevocation {
+    /// Returns one, unless the ledger's rules allow no anchors.
+    pub fn find(connection: &Connection) -> Result<Option<Self>> {
+        let sql = "SELECT revocation_id, username FROM revocations, console_state WHERE is_pending AND is_anchored
+                   UNION ALL SELECT NULL, password_hash FROM pending_revocations, console_state WHERE is_anchored
+                   LIMIT 1";
+        let revocation = connection.prepare_cached(sql)?.query_one((), |row| {
+            Ok(match row.try_into()? {
+                (Some(revocation_id), username) => Self::Officer(revocation_id, username),
+                (None, password_hash) => Self::PasswordHash(password_hash),
+            })
+        });
+        Ok(revocation.optional()?)
+    }
+
+    pub fn mark_anchored(&self, connection: &Connection) -> Result<()> {
+        match self {
+            Self::Officer(revocation_id, _) => {
+                connection.execute("UPDATE revocations SET is_pending = FALSE WHERE revocation_id = ?", [revocation_id])
+            }
+            Self::PasswordHash(hash) => {
+                connection.execute("DELETE FROM pending_revocations WHERE password_hash = ?", [hash])
+            }
+        }?;
+        Ok(())
+    }
+}
+
+impl Console {
+    fn hash_credentials(&self, password_hash: &str) -> Digest {
+        self.storage.key.hash_value("septet/console/revoked-credentials/v1", password_hash)
+    }
+
+    fn hash_username(&self, username: &str) -> Digest {
+        self.storage.key.hash_value("septet/console/revoked-officer/v1", username)
+    }
+
+    pub(super) fn encode_revocation(&self, revocation: &PendingRevocation) -> Digest {
+        match revocation {
+            PendingRevocation::Officer(revocation_id, username) => {
+                let mut encoding = self.hash_username(username);
+                encoding.0[..ID_BYTES].copy_from_slice(revocation_id);
+                encoding
+            }
+            PendingRevocation::PasswordHash(hash) => self.hash_credentials(hash),
+        }
+    }
+
+    /// Returns whether a restore on another disk would undo a revocation.
+    pub fn has_pending_revocation(&self) -> bool {
+        self.storage.records.read(PendingRevocation::find).is_ok_and(|revocation| revocation.is_some())
+    }
+
+    /// Disables the officer whom an anchor's `encoding` names, unless the database knows that revocation.
+    pub(super) fn apply_revocation(&self, connection: &Connection, encoding: Digest) -> Result<()> {
+        let sql = "SELECT username, coalesce(password_hash, '') FROM officers";
+        for (username, password_hash) in query_rows(connection, sql, (), |row| <(String, String)>::try_from(row))? {
+            if self.hash_username(&username).0[ID_BYTES..] == encoding.0[ID_BYTES..]
+                || self.hash_credentials(&password_hash) == encoding
+            {
+                let sql = "INSERT OR IGNORE INTO revocations VALUES (?, ?, FALSE, FALSE)";
+                connection.execute(sql, (&encoding.0[..ID_BYTES], username))?;
+            }
+        }
+        self.apply_lost_revocations(connection)
+    }
+
+    /// Applies the revocations that come from anchors or from a replaced database.
+    pub(super) fn apply_lost_revocations(&self, connection: &Connection) -> Result<()> {
+        let sql = "SELECT DISTINCT username FROM revocations JOIN officers USING (username)
+                   WHERE NOT is_applied AND NOT is_newly_provisioned AND status != 'disabled'";
+        for username in query_rows(connection, sql, (), |row| row.get::<_, String>(0))? {
+            replace_credentials(connection, &username, OfficerStatus::Disabled, None)?;
+            // Its trigger has added a revocation, which would disable the officer in the newer backups too.
+            connection.execute("DELETE FROM revocations WHERE rowid = (SELECT max(rowid) FROM revocations)", ())?;
+            let detail = "the credentials were revoked after the backup";
+            self.get_audit_writer().log_console_action(connection, "disable_officer", username, detail)?;
+        }
+        Ok(connection.execute("UPDATE revocations SET is_applied = TRUE WHERE NOT is_applied", ()).map(drop)?)
+    }
+}

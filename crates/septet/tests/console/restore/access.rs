@@ -1,0 +1,162 @@
+//! Officers and tokens across restores.
+
+use septet_console::{ConsoleClient, Credentials, generate_totp_code, open_records};
+
+use super::*;
+use crate::committees::commit_resolution;
+
+fn execute_sql(consoles: &Consoles, sql: &str) {
+    open_records(consoles.devnet.get_bank(to_bank(1))).unwrap().execute_batch(sql).unwrap();
+}
+
+fn provision_client(consoles: &Consoles, username: &str, role: OfficerRole) -> ConsoleClient {
+    let (directory, url) = (consoles.devnet.get_bank(to_bank(1)), consoles.devnet.get_console_url(to_bank(1)));
+    ConsoleClient::new(&provision_officer(directory, &url, username, role).unwrap()).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keeps_officer_disabled_in_newer_backup() {
+    let mut consoles = Consoles::start().await;
+    create_backup(&consoles, "older");
+    provision_client(&consoles, "checker-1", OfficerRole::Checker);
+    create_backup(&consoles, "newer");
+    install_backup(&mut consoles, "older");
+    consoles.restart_console(1).await;
+    let administrator = provision_client(&consoles, "administrator-2", OfficerRole::Administrator);
+    administrator.disable_officer("checker-1").await.unwrap();
+    erase_console(&mut consoles);
+    install_backup(&mut consoles, "newer");
+    consoles.restart_console(1).await;
+    assert_only_checker_disabled(&consoles, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_and_keeps_revocation_without_anchor() {
+    let mut consoles = Consoles::start().await;
+    create_backup(&consoles, "backup");
+    let worker = septet_devnet::ProcessId::new(to_bank(1), septet_ledger::Role::Worker);
+    consoles.cluster.kill_processes(|process| process == worker);
+    let error = consoles.get_client(1, OfficerRole::Administrator).disable_officer("checker-1").await.unwrap_err();
+    assert!(error.code == ErrorCode::Unavailable && error.message.contains("is disabled"), "{error}");
+    assert_eq!(get_error_code(consoles.get_checker(1).get_profile().await), Some(ErrorCode::Unauthenticated));
+    install_backup(&mut consoles, "backup");
+    consoles.cluster.start_process(worker).unwrap();
+    consoles.restart_console(1).await;
+    assert_only_checker_disabled(&consoles, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revokes_restored_tokens_that_are_newer_than_clock() {
+    let mut consoles = Consoles::start().await;
+    execute_sql(&consoles, "UPDATE tokens SET created_ms = created_ms + 3600000");
+    create_backup(&consoles, "backup");
+    install_backup(&mut consoles, "backup");
+    consoles.restart_console(1).await;
+    assert_tokens_revoked(&consoles, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn admits_officer_after_fast_clock_is_corrected() {
+    let mut consoles = Consoles::start().await;
+    // A restore and a lockout store these values under a clock that is nine hours ahead.
+    let sql = "UPDATE officers SET last_totp_step = (get_time_ms() + 32400000) / 30000,
+                                   locked_until_ms = get_time_ms() + 32400000";
+    execute_sql(&consoles, sql);
+    consoles.restart_console(1).await;
+    let path = Credentials::get_test_officer_path(&consoles.devnet.get_bank(to_bank(1)).path, OfficerRole::Maker);
+    let Credentials { username, password, totp_secret, .. } = Credentials::read(&path).unwrap();
+    // The code of the time of the start is used up, so this stands for the wait until the next one.
+    execute_sql(&consoles, "UPDATE officers SET last_totp_step = last_totp_step - 1");
+    let code = generate_totp_code(&totp_secret.unwrap()).unwrap();
+    let sign_in = SignInRequest { username, password: password.unwrap(), code };
+    consoles.get_maker(1).create_token(&TokenRequest { sign_in, lifetime_hours: 1 }).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn detects_copy_without_file_identity() {
+    let mut consoles = Consoles::start().await;
+    consoles.kill_console(1);
+    // The migration of a copy from release 0.1.0 has this result.
+    execute_sql(&consoles, "UPDATE console_state SET file_identity = NULL");
+    consoles.restart_console(1).await;
+    assert_tokens_revoked(&consoles, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn anchors_revocation_right_after_activation() {
+    let mut consoles = Consoles::start_with_options(|options| {
+        options.edit_genesis = Box::new(|genesis| genesis.format_version = RuleVersion::V1);
+    })
+    .await;
+    commit_resolution(&consoles, "rules --rule-version 2");
+    // This commits in a later block, under the new rules.
+    consoles.register_customer(1).await;
+    disable_checker(&consoles, 1).await;
+    create_backup(&consoles, "backup");
+    install_backup(&mut consoles, "backup");
+    consoles.restart_console(1).await;
+    assert_only_checker_disabled(&consoles, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_request_whose_body_follows_revocation() {
+    use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
+    let consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    let directory = consoles.devnet.get_bank(to_bank(1));
+    let credentials = Credentials::read(&Credentials::get_test_officer_path(&directory.path, OfficerRole::Maker));
+    let body =
+        serde_json::json!(DepositRequest { reference: "LATE".into(), account_id, amount: Amount(5) }).to_string();
+    let headers = format!(
+        "POST /api/v1/deposits HTTP/1.1\r\nHost: console\r\nContent-Type: application/json\r\nConnection: close\r\n\
+         Expect: 100-continue\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\r\n",
+        credentials.unwrap().api_token.expose(),
+        body.len()
+    );
+    let mut stream = tokio::net::TcpStream::connect(directory.config.console.web_listen).await.unwrap();
+    stream.write_all(headers.as_bytes()).await.unwrap();
+    // The console asks for the body after it has checked the token.
+    let expected = *b"HTTP/1.1 100 Continue\r\n\r\n";
+    let mut interim_response = expected.map(|_| 0);
+    stream.read_exact(&mut interim_response).await.unwrap();
+    assert_eq!(interim_response, expected);
+    consoles.get_client(1, OfficerRole::Administrator).disable_officer("maker-1").await.unwrap();
+    stream.write_all(body.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    assert!(response.starts_with("HTTP/1.1 401"), "{response}");
+    consoles.provision_officers(1);
+    assert_eq!(make_deposit(&consoles, 1, ("LATE", account_id, 6)).await, Ok(false));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn anchors_overdue_log_at_start() {
+    let mut consoles = Consoles::start().await;
+    consoles.kill_console(1);
+    execute_sql(&consoles, "UPDATE audit_log SET time_ms = time_ms - 60000 WHERE number = 1");
+    consoles.restart_console(1).await;
+    execute_sql(&consoles, "UPDATE audit_log SET time_ms = time_ms + 60000 WHERE number = 1");
+    let find_anchor =
+        async |bank| consoles.get_client(bank, OfficerRole::Auditor).verify_audit_log().await.unwrap().anchor;
+    crate::common::wait_until("bank 1 has an anchor", async || find_anchor(1).await.is_some()).await;
+    // The console of bank 2 started earlier, so it would be first if both waited a whole interval.
+    let sequence = find_anchor(1).await.unwrap().entry.sequence;
+    assert!(find_anchor(2).await.is_none_or(|anchor| anchor.entry.sequence > sequence));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the signed-out token works")]
+async fn known_issue_snapshot_revives_signed_out_token() {
+    // Without anchors, the result does not depend on when the periodic one is due.
+    let mut consoles = Consoles::start_with_options(|options| {
+        options.edit_genesis = Box::new(|genesis| genesis.format_version = RuleVersion::V1);
+    })
+    .await;
+    consoles.kill_console(1);
+    let files = consoles.read_console_files(1);
+    consoles.restart_console(1).await;
+    consoles.get_maker(1).revoke_token().await.unwrap();
+    consoles.overwrite_console_files(1, &files);
+    consoles.restart_console(1).await;
+    assert!(consoles.get_maker(1).get_profile().await.is_err(), "the signed-out token works");
+}

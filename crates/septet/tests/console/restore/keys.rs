@@ -1,0 +1,122 @@
+//! Restores that meet a new result key.
+
+use septet_bench::simulator::PROVING_KEY;
+use septet_config::BankDirectory;
+use septet_console::{ConsoleClient, open_records};
+
+use super::*;
+use crate::{
+    committees::{commit_resolution, run_command},
+    common::wait_until,
+};
+
+/// Replaces the result key of bank 1 while its console is down, and starts that console.
+pub async fn replace_result_key(consoles: &mut Consoles) {
+    consoles.kill_console(1);
+    let name = format!("Epoch-{}", consoles.devnet.banks[0].get_committee().get_epoch().0 + 1);
+    commit_resolution(consoles, &format!("member --keys result --name {name}"));
+    for bank in 2..=7 {
+        let has_restarted = async || {
+            let health = consoles.get_maker(bank).get_health().await;
+            health.is_ok_and(|health| health.banks[0].name == name && health.banks[0].has_ready_validator())
+        };
+        wait_until("every other console is in the new epoch", has_restarted).await;
+    }
+    let open_directory = || BankDirectory::open(&consoles.devnet.banks[0].path).unwrap();
+    let has_change = async || open_directory().get_committee().get_bank(to_bank(1)).name == name;
+    wait_until("bank 1 has stored the change", has_change).await;
+    consoles.devnet.banks[0] = open_directory();
+    consoles.restart_console(1).await;
+    consoles.provision_officers(1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn renews_identity_secret_and_recovers_with_former_one() {
+    let mut consoles = Consoles::start().await;
+    let read_secret = |consoles: &Consoles| -> [u8; 32] {
+        let sql = "SELECT identity_secret FROM console_state";
+        open_records(&consoles.devnet.banks[0]).unwrap().query_one(sql, (), |row| row.get(0)).unwrap()
+    };
+    for (number, is_restore_detected) in [(1, true), (2, false)] {
+        let (name, old_secret) = (format!("backup-{number}"), read_secret(&consoles));
+        create_backup(&consoles, &name);
+        consoles.register_customer(number).await;
+        erase_console(&mut consoles);
+        install_backup(&mut consoles, &name);
+        if is_restore_detected {
+            consoles.provision_officers(1);
+        }
+        replace_result_key(&mut consoles).await;
+        assert!(list_customer_names(&consoles).await.contains(&format!("Customer {number}")));
+        assert_ne!(read_secret(&consoles), old_secret);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replaces_lost_result_key_and_credits_no_deposit_again() {
+    let mut consoles = Consoles::start().await;
+    let account_id = serve_later_customer(&consoles, 1).await;
+    erase_console(&mut consoles);
+    fs::remove_file(consoles.devnet.banks[0].secrets.get_path(SecretName::Result)).unwrap();
+    replace_result_key(&mut consoles).await;
+
+    assert_eq!(make_deposit(&consoles, 1, ("CASH-1", account_id, 5)).await, Err(ErrorCode::Conflict));
+    assert_eq!(make_deposit(&consoles, 1, ("CASH-2", account_id, 6)).await, Ok(false));
+}
+
+/// Gives bank 1 to a new operator, who has the same directory and addresses.
+async fn replace_operator(consoles: &mut Consoles) {
+    consoles.cluster.kill_bank(to_bank(1));
+    let (path, port) = (consoles.devnet.banks[0].path.clone(), consoles.devnet.banks[0].config.validator.listen.port());
+    fs::remove_dir_all(&path).unwrap();
+    run_command(consoles, 1, &format!("bank init --bank 1 --name Successor --host 127.0.0.1 --base-port {port}"));
+    let descriptors: String = (1..=7).map(|bank| format!(" bank-{bank}/descriptor.json")).collect();
+    run_command(consoles, 1, &format!("bank join --successor --genesis genesis.json{descriptors}"));
+    commit_resolution(consoles, "successor");
+    let source = &consoles.devnet.banks[1];
+    wait_until("bank 2 has stored the change", async || source.path.join("committees.bin").exists()).await;
+    let sources = [source.path.join("committees.bin"), source.get_parameters_directory()];
+    assert!(Command::new("cp").arg("-a").args(sources).arg(&path).status().unwrap().success());
+    consoles.devnet.banks[0] = BankDirectory::open(&path).unwrap();
+    consoles.cluster.set_directory(consoles.devnet.banks[0].clone());
+    consoles.cluster.start_bank(to_bank(1)).unwrap();
+    consoles.cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    consoles.provision_officers(1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn takes_over_deposits_and_payouts_of_former_operator() {
+    let mut consoles = Consoles::start_with_options(|options| options.proving_key = Some(&PROVING_KEY)).await;
+    let [claim] = crate::payouts::create_claims(&consoles, ["1"]).await;
+    consoles.get_maker(1).pay_out_withdrawal(&claim).await.unwrap();
+    let account_id = serve_later_customer(&consoles, 1).await;
+    replace_operator(&mut consoles).await;
+    let [maker, checker] = [OfficerRole::Maker, OfficerRole::Checker]
+        .map(|role| ConsoleClient::for_test_officer(&consoles.devnet.banks[0].path, role).unwrap());
+
+    let settlement = checker.complete_payout(claim.reference, Some(PayoutFinding::NotSent));
+    for error in [maker.pay_out_withdrawal(&claim).await.unwrap_err(), settlement.await.unwrap_err()] {
+        assert!(error.code == ErrorCode::AlreadyPaidOut && error.message.contains("former operator"), "{error}");
+    }
+    let request = DepositRequest { reference: "CASH-1".into(), account_id, amount: Amount(5) };
+    for (confirm_new_deposit, expected) in [(false, ErrorCode::Conflict), (true, ErrorCode::CheckerApprovalRequired)] {
+        let result = maker.deposit_with_options(&request, DepositOptions { confirm_new_deposit }).await;
+        assert_eq!(get_error_code(result), Some(expected));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restores_backup_under_staged_result_key() {
+    let mut consoles = Consoles::start().await;
+    let secrets = consoles.devnet.banks[0].secrets.clone();
+    let old_seed = secrets.read_seed(SecretName::Result).unwrap();
+    replace_result_key(&mut consoles).await;
+    consoles.register_customer(1).await;
+    create_backup(&consoles, "backup");
+    erase_console(&mut consoles);
+    // A key backup from between the proposal and its commit has these files.
+    secrets.stage_seed(SecretName::Result, &secrets.read_seed(SecretName::Result).unwrap()).unwrap();
+    septet_config::SecretStore::write_seed_file(&secrets.get_path(SecretName::Result), &old_seed).unwrap();
+    restore_backup(&mut consoles, "backup").await;
+    assert_eq!(list_customer_names(&consoles).await, ["Customer 1"]);
+}

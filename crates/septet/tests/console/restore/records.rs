@@ -1,0 +1,70 @@
+//! Deposits, request numbers and identity records across restores.
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removes_restored_request_of_credited_deposit() {
+    let mut consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    let request_number = request_deposit(&consoles, "WIRE-1", account_id).await;
+    create_backup(&consoles, "backup");
+    consoles.get_checker(1).approve_transfer(request_number).await.unwrap();
+    restore_backup(&mut consoles, "backup").await;
+
+    let rejection = consoles.get_checker(1).reject_transfer(request_number).await;
+    assert_eq!(get_error_code(rejection), Some(ErrorCode::NotFound));
+    let request = DepositRequest { reference: "WIRE-1".into(), account_id, amount: Amount(MAKER_DAILY_LIMIT + 1) };
+    let deposit = consoles.get_maker(1).make_deposit(&request).await.unwrap();
+    assert_eq!((deposit.is_repeat, deposit.maker.as_str()), (true, "maker-1"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reuses_no_request_number_after_second_restore() {
+    let mut consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    create_backup(&consoles, "first");
+    restore_backup(&mut consoles, "first").await;
+    for index in 0..45 {
+        request_deposit(&consoles, &format!("WIRE-{index}"), account_id).await;
+    }
+    create_backup(&consoles, "second");
+    let lost_number = request_deposit(&consoles, "REVIEWED", account_id).await;
+    restore_backup(&mut consoles, "second").await;
+    assert!(request_deposit(&consoles, "UNREVIEWED", account_id).await > lost_number);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keeps_identities_of_replaced_database() {
+    let mut consoles = Consoles::start().await;
+    create_backup(&consoles, "original");
+    consoles.register_customer(1).await;
+    erase_console(&mut consoles);
+    consoles.provision_officers(1);
+    consoles.restart_console(1).await;
+    consoles.register_customer(2).await;
+    create_backup(&consoles, "interim");
+    assert_eq!(list_customer_names(&consoles).await, ["", "Customer 2"]);
+
+    // The first of these has only the secret that decrypts the record of customer 1.
+    install_backup(&mut consoles, "original");
+    for name in ["interim", "original"] {
+        restore_backup(&mut consoles, name).await;
+        assert_eq!(list_customer_names(&consoles).await, ["Customer 1", "Customer 2"], "{name}");
+    }
+}
+
+/// The ledger commits a deposit that the lost database had submitted, after the restored console has reconciled.
+#[tokio::test(flavor = "multi_thread")]
+async fn discards_deposit_whose_reference_committed_late() {
+    let consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    assert_eq!(make_deposit(&consoles, 1, ("CASH-1", account_id, 5)).await, Ok(false));
+    let database = septet_console::open_records(consoles.devnet.get_bank(to_bank(1))).unwrap();
+    let sql = "BEGIN IMMEDIATE; DELETE FROM deposits; UPDATE console_state SET next_sequence = 0;
+               DELETE FROM operations WHERE operation_id NOT IN (SELECT operation_id FROM accounts); COMMIT";
+    database.execute_batch(sql).unwrap();
+
+    assert_eq!(make_deposit(&consoles, 1, ("CASH-1", account_id, 6)).await, Err(ErrorCode::Conflict));
+    let sql = "SELECT group_concat(amount) FROM deposit_states";
+    assert_eq!(database.query_one(sql, (), |row| row.get::<_, String>(0)).unwrap(), "5");
+}
