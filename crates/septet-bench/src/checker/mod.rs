@@ -26,7 +26,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use total_order::TotalOrderChecker;
 use violation::Violations;
 
-const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One accepted operation as a bank stores it.
 pub type LedgerRow = (LedgerEntry, Operation);

@@ -118,19 +118,16 @@ impl<'a> PaymentChecker<'a> {
         }
         let Assumptions { payment_deadline, stall_timeout, is_within_capacity, .. } = *self.assumptions;
         let deadline_us = record.arrival_us + payment_deadline.as_micros() as u64;
-        if is_within_capacity {
-            return !has_overlap(
-                quorum_periods,
-                &(record.arrival_us..deadline_us),
-                stall_timeout.min(payment_deadline),
-            );
-        }
         let overloads = record
             .submissions
             .iter()
             .filter(|submission| matches!(&submission.response, Response::Refused(code) if **code == *"overloaded"));
-        let start_us = overloads.map(|submission| submission.received_us).max().unwrap_or(record.arrival_us);
-        !has_overlap(quorum_periods, &(start_us..deadline_us), stall_timeout)
+        let start_us = overloads
+            .map(|submission| submission.received_us)
+            .max()
+            .filter(|_| !is_within_capacity)
+            .unwrap_or(record.arrival_us);
+        !has_overlap(quorum_periods, &(start_us..deadline_us), stall_timeout.min(payment_deadline))
     }
 
     fn has_spent_nullifier(&self, record: &PaymentRecord) -> bool {

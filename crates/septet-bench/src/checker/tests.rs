@@ -397,6 +397,15 @@ fn requires_a_cause_for_a_valid_payment_without_a_certificate() {
 }
 
 #[test]
+fn reports_a_missed_short_deadline_without_overload() {
+    assert_breaks(&[Rule::UnsettledPayment], |run| {
+        run.deadline_s = Some(10);
+        let time_us = run.add_unsettled_payment(Response::Abandoned).arrival_us + 10 * SECOND_US;
+        run.history.quorum_changes.push(QuorumChange { time_us, has_quorum: None });
+    });
+}
+
+#[test]
 fn accepts_no_overload_within_the_declared_capacity() {
     for (is_within_capacity, deadline_s, quorum_s, expected) in [
         (false, 10, 10, &[][..]),
