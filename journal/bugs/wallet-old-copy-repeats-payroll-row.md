@@ -10,4 +10,4 @@ and went on in parallel from unspent notes.
 **Fix.** Every payment [spends all flagged notes](restored-batch-repeats-delayed-row.md). The attempts at one payment also share
 half of their salt, so a record with the same id from another copy starts a restore.
 
-**Test.** `pays_no_row_twice_beside_a_delayed_payment`.
+**Test.** `pays_only_the_added_row_from_an_old_copy`.

@@ -8,7 +8,9 @@ use tokio::sync::{SetOnce, mpsc, oneshot};
 
 use crate::error::{ApiError, ErrorCode, Result};
 
-const SCHEMA_VERSION: u32 = 1;
+/// Element `n` converts schema version `n` to the next.
+pub(crate) const MIGRATIONS: [&str; 2] = [include_str!("schema.sql"), include_str!("schema_2.sql")];
+const SCHEMA_VERSION: u32 = MIGRATIONS.len() as u32;
 const MAX_QUEUED_OPERATIONS: usize = 1024;
 
 /// Sends an operation's result, given that of the commit.
@@ -36,9 +38,9 @@ fn open_connection(path: &Path, key: &[u8; 32]) -> anyhow::Result<Connection> {
     })?;
     ensure!(version <= SCHEMA_VERSION, "the schema version is {version}, expected at most {SCHEMA_VERSION}");
     connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA temp_store = MEMORY")?;
-    if version == 0 {
+    for migration in &MIGRATIONS[version as usize..] {
         let transaction = connection.transaction()?;
-        transaction.execute_batch(include_str!("schema.sql"))?;
+        transaction.execute_batch(migration)?;
         transaction.commit()?;
     }
     Ok(connection)

@@ -24,9 +24,15 @@ const SUPPLY_DURATION: Duration = Duration::from_secs(120);
 /// A request's index, and the ledger time in seconds until which it can be paid.
 pub type Expiry = (u32, u64);
 
+pub struct PooledRequest {
+    pub reserved: ReservedRequest,
+    /// Whether the ledger records the index, so that no other copy of the wallet issues it.
+    pub is_recorded: bool,
+}
+
 #[derive(Default)]
 pub struct Pool {
-    requests: VecDeque<ReservedRequest>,
+    requests: VecDeque<PooledRequest>,
     /// The time of the last refill, and the size of the pool after it.
     last_refill: Option<(Instant, usize)>,
     /// What the monitor has yet to watch. These lists are emptied faster than the pool is filled.
@@ -40,19 +46,19 @@ impl Pool {
         self.requests.len()
     }
 
-    pub fn add_requests(&mut self, requests: Vec<ReservedRequest>) {
-        self.requests.extend(requests);
+    pub fn add_requests(&mut self, requests: Vec<ReservedRequest>, is_recorded: bool) {
+        self.requests.extend(requests.into_iter().map(|reserved| PooledRequest { reserved, is_recorded }));
         self.last_refill = Some((Instant::now(), self.requests.len()));
     }
 
     /// Empties the pool, and returns the indexes that it has not issued.
     pub fn take_indexes(&mut self) -> Vec<u32> {
-        self.requests.drain(..).map(|reserved| reserved.index).collect()
+        self.requests.drain(..).map(|pooled| pooled.reserved.index).collect()
     }
 
     fn discard_old_requests(&mut self, time_seconds: u64) {
         let is_old =
-            |reserved: &mut ReservedRequest| reserved.request.expiry_seconds <= time_seconds + MAX_LIFETIME_SECONDS;
+            |pooled: &mut PooledRequest| pooled.reserved.request.expiry_seconds <= time_seconds + MAX_LIFETIME_SECONDS;
         while self.requests.pop_front_if(is_old).is_some() {}
     }
 
@@ -68,15 +74,15 @@ impl Pool {
     }
 
     /// Takes a request, and gives it `terms` and `memo` at ledger time `time_ms`.
-    pub fn issue_request(&mut self, terms: &NewRequest, memo: Memo, time_ms: u64) -> Option<ReservedRequest> {
+    pub fn issue_request(&mut self, terms: &NewRequest, memo: Memo, time_ms: u64) -> Option<PooledRequest> {
         let time_seconds = time_ms.div_ceil(1000);
         self.discard_old_requests(time_seconds);
-        let mut reserved = self.requests.pop_front()?;
+        let PooledRequest { mut reserved, is_recorded } = self.requests.pop_front()?;
         reserved.request.amount = Some(Amount(terms.minor_units));
         reserved.request.memo = memo;
         reserved.request.expiry_seconds = time_seconds + terms.expires_in_seconds;
         self.monitor_expiries.push((reserved.index, reserved.request.expiry_seconds));
         self.wallet_expiries.push((reserved.index, reserved.request.expiry_seconds));
-        Some(reserved)
+        Some(PooledRequest { reserved, is_recorded })
     }
 }

@@ -17,16 +17,20 @@ pub fn insert_payments(connection: &Connection, entries: &[FingerprintedEntry]) 
         if connection.prepare_cached("SELECT 1 FROM payments WHERE reference = ?")?.exists([&reference])? {
             continue;
         }
-        let sql = "SELECT id, uri, minor_units, received_minor_units FROM requests WHERE tag = ?";
-        let row: Option<(String, String, u64, u64)> =
+        let sql = "SELECT id, uri, minor_units, received_minor_units, is_recorded FROM requests WHERE tag = ?";
+        let row: Option<(String, String, u64, u64, bool)> =
             connection.prepare_cached(sql)?.query_one([tag.0], |row| row.try_into()).optional()?;
-        // Another copy of the wallet may have issued a request with the same tag.
-        let row = row.filter(|(_, uri, ..)| {
-            fingerprint.is_none() || uri.parse().ok().as_ref().map(PaymentRequest::compute_fingerprint) == *fingerprint
+        // Another copy of the wallet may have issued a request with the same tag. Versions up to 0.2.0 send no
+        // fingerprint, but always the request's amount and memo.
+        let row = row.filter(|(_, uri, _, _, is_recorded)| {
+            uri.parse().is_ok_and(|request: PaymentRequest| match fingerprint {
+                Some(fingerprint) => *fingerprint == request.compute_fingerprint(),
+                None => *is_recorded || (request.amount, &request.memo) == (Some(*amount), memo),
+            })
         });
         let mut completes_request = false;
         let mut request_id = None;
-        if let Some((id, _, requested_amount, previous_total)) = row {
+        if let Some((id, _, requested_amount, previous_total, _)) = row {
             let total = previous_total.saturating_add(amount.0).min(i64::MAX as u64);
             connection
                 .prepare_cached("UPDATE requests SET received_minor_units = ? WHERE id = ?")?

@@ -1,11 +1,11 @@
 //! The requests that the shop has issued.
 
 use rusqlite::{Connection, OptionalExtension as _};
-use septet_wallet::ReservedRequest;
 
 use crate::{
     error::{ErrorCode, Result},
     model::{NewRequest, Request, RequestStatus},
+    pool::PooledRequest,
 };
 
 /// Returns the request `id` as of ledger time `time_ms`.
@@ -49,7 +49,7 @@ pub fn insert_request(
     id: &str,
     terms: &NewRequest,
     time_ms: u64,
-    issue_request: impl FnOnce() -> Option<ReservedRequest>,
+    issue_request: impl FnOnce() -> Option<PooledRequest>,
 ) -> Result<Option<Request>> {
     let NewRequest { minor_units, memo, expires_in_seconds } = terms;
     if let Some(request) = find_request(connection, id, time_ms)? {
@@ -59,12 +59,14 @@ pub fn insert_request(
         }
         return Ok(Some(request));
     }
-    let Some(ReservedRequest { index, request, .. }) = issue_request() else { return Ok(None) };
-    let sql =
-        "INSERT INTO requests (id, request_index, tag, uri, minor_units, memo, expires_in_seconds, expiry_seconds)
-        VALUES (?, ?, ?, ?, ?, ?, ?, ?)";
+    let Some(PooledRequest { reserved, is_recorded }) = issue_request() else { return Ok(None) };
+    let (index, request) = (reserved.index, reserved.request);
+    let sql = "INSERT INTO requests
+        (id, request_index, tag, uri, minor_units, memo, expires_in_seconds, expiry_seconds, is_recorded)
+        VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)";
     let uri = request.to_string();
-    let values = (id, index, request.tag.0, uri, minor_units, memo, expires_in_seconds, request.expiry_seconds);
+    let values =
+        (id, index, request.tag.0, uri, minor_units, memo, expires_in_seconds, request.expiry_seconds, is_recorded);
     connection.prepare_cached(sql)?.execute(values)?;
     find_request(connection, id, time_ms)
 }

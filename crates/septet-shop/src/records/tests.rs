@@ -1,27 +1,33 @@
 use rusqlite::Connection;
 use septet_crypto::{AccountId, Address, Amount};
 use septet_ledger::NoteTag;
-use septet_wallet::{Event, FingerprintedEntry, HistoryEntry, Memo, PaymentRequest, ReservedRequest};
+use septet_wallet::{Event, FingerprintedEntry, HistoryEntry, Memo, PaymentGroup, PaymentRequest, ReservedRequest};
 
 use super::{payments::*, refunds::*, requests::*, transfers::*};
 use crate::{
-    database::Database,
+    database::{Database, MIGRATIONS},
     error::{ErrorCode, Result},
     model::{Failure, NewRequest, Request, RequestStatus, Transfer, TransferStatus},
+    pool::PooledRequest,
 };
 
-/// Stores the request `sale`, which has the tag 1 and expires after 10 seconds.
-fn insert_sale(connection: &Connection, minor_units: u64) -> Result<Option<Request>> {
-    let request = PaymentRequest {
+/// Returns a request that has the tag 1 and expires after 10 seconds.
+fn create_request(minor_units: u64) -> PaymentRequest {
+    PaymentRequest {
         address: Address { account_id: AccountId(1.into()), encryption_key: [2; 32] },
         ledger_prefix: [3; 4],
         tag: NoteTag([1; 16]),
         expiry_seconds: 10,
         amount: Some(Amount(minor_units)),
         memo: Memo::default(),
-    };
+    }
+}
+
+/// Stores the request `sale`.
+fn insert_sale(connection: &Connection, minor_units: u64) -> Result<Option<Request>> {
+    let reserved = ReservedRequest { index: 7, start_position: 0, request: create_request(minor_units) };
     let terms = NewRequest { minor_units, memo: "secret memo".into(), expires_in_seconds: 10 };
-    insert_request(connection, "sale", &terms, 0, || Some(ReservedRequest { index: 7, start_position: 0, request }))
+    insert_request(connection, "sale", &terms, 0, || Some(PooledRequest { reserved, is_recorded: true }))
 }
 
 fn create_payment(sequence: u64, tag_byte: u8, amount: u64) -> FingerprintedEntry {
@@ -32,7 +38,7 @@ fn create_payment(sequence: u64, tag_byte: u8, amount: u64) -> FingerprintedEntr
 /// Returns a database whose request `sale` asks for 100 minor units.
 fn create_connection() -> Connection {
     let connection = Connection::open_in_memory().unwrap();
-    connection.execute_batch(include_str!("../schema.sql")).unwrap();
+    connection.execute_batch(&MIGRATIONS.concat()).unwrap();
     insert_sale(&connection, 100).unwrap();
     connection
 }
@@ -54,6 +60,48 @@ fn completes_a_request_once() {
         payments.iter().map(|row| (row.minor_units, row.request_id.is_some(), row.completes_request)).collect();
     assert_eq!(rows, [(1, true, true), (u64::MAX, true, false), (5, false, false)]);
     assert_eq!(list_payments(connection, Some("P4-00000000"), 10).unwrap_err().code, ErrorCode::NotFound);
+}
+
+#[test]
+fn attributes_no_payment_of_another_request_with_the_same_tag() {
+    let connection = &create_connection();
+    connection.execute("UPDATE requests SET is_recorded = 0", []).unwrap();
+    let other_request = PaymentRequest { expiry_seconds: 9, ..create_request(100) };
+    let payments = [
+        (create_payment(1, 1, 100).0, Some(other_request.compute_fingerprint())),
+        create_payment(2, 1, 200),
+        create_payment(3, 1, 100),
+        (create_payment(4, 1, 5).0, Some(create_request(5).compute_fingerprint())),
+    ];
+    assert_eq!(insert_payments(connection, &payments).unwrap(), [None, None, Some("sale".into()), Some("sale".into())]);
+}
+
+#[tokio::test]
+async fn converts_schema_version_1() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("shop.sqlite");
+    septet_database::create_database(&path, &[1; 32]).unwrap();
+    let connection = septet_database::open_encrypted(&path, &[1; 32]).unwrap();
+    connection.execute_batch(MIGRATIONS[0]).unwrap();
+    let sql = "INSERT INTO requests VALUES ('sale', 7, ?, ?, 100, '', 10, 10, 60)";
+    connection.execute(sql, ([1u8; 16], create_request(100).to_string())).unwrap();
+    drop(connection);
+    let pay_remainder = |connection: &Connection| {
+        insert_payments(connection, &[create_payment(1, 1, 40)])?;
+        load_request(connection, "sale", 0)
+    };
+    let request = Database::open(&path, &[1; 32]).unwrap().run_operation(pay_remainder).await.unwrap();
+    assert_eq!(request.status, RequestStatus::Paid);
+}
+
+#[test]
+#[should_panic(expected = "the sale is refunded twice")]
+fn known_issue_counts_a_refund_of_version_0_2_0_that_the_database_lacks() {
+    let (connection, mut refunds) = (&create_connection(), CommittedRefunds::default());
+    insert_payments(connection, &[create_payment(1, 1, 100)]).unwrap();
+    refunds.add_payment(PaymentGroup::derive("a random salt"), TransferKind::Refund.derive_payment_id("a"), 100);
+    let refund = Transfer::new("b".into(), 100, "second".into(), Some("sale".into()));
+    assert!(insert_transfer(connection, refund, &refunds).is_err(), "the sale is refunded twice");
 }
 
 #[test]

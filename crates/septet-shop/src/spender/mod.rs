@@ -187,7 +187,7 @@ impl Spender {
                 let requests =
                     self.wallet.reserve_unrecorded_requests(self.first_unused_index, RESERVATION_LIFETIME)?;
                 self.shop.pool.lock().unwatched_requests.extend_from_slice(&requests);
-                self.add_to_pool(requests);
+                self.add_to_pool(requests, false);
             }
         } else if missing_count > 0 && self.unreleased_requests.is_empty() {
             if !self.is_fenced {
@@ -211,14 +211,14 @@ impl Spender {
         self.index_history();
         let end_index = self.wallet.count_recorded_requests();
         let requests = self.unreleased_requests.extract_if(.., |reserved| reserved.index < end_index).collect();
-        self.add_to_pool(requests);
+        self.add_to_pool(requests, true);
     }
 
-    fn add_to_pool(&mut self, mut requests: Vec<ReservedRequest>) {
+    fn add_to_pool(&mut self, mut requests: Vec<ReservedRequest>, is_recorded: bool) {
         requests.retain(|reserved| reserved.index >= self.first_unused_index);
         if let Some(last) = requests.last() {
             self.first_unused_index = last.index + 1;
-            self.shop.pool.lock().add_requests(requests);
+            self.shop.pool.lock().add_requests(requests, is_recorded);
             self.shop.announce_changes([Topic::Pool]);
         }
     }

@@ -117,7 +117,7 @@ impl Account {
     /// later ones only after a payment of one of these, or a payment of its own, either of which starts a restore.
     pub(crate) fn watch_next_requests(&mut self, note_count: u64) {
         let (issued_count, start) = (self.state.requests.issued_count, self.state.get_sync_start(note_count));
-        for index in issued_count..issued_count + REQUEST_GAP_LIMIT {
+        for index in self.state.requests.recorded_count..issued_count + REQUEST_GAP_LIMIT {
             self.state.watches.entry(Watch::Request(index)).or_insert(start);
         }
     }

@@ -3,6 +3,8 @@
 mod assembly;
 mod discovery;
 mod ids;
+#[cfg(test)]
+mod tests;
 
 pub use assembly::Prover;
 pub(crate) use assembly::{PaymentContext, UnprovedPayment};

@@ -5,6 +5,7 @@ use crate::gateway::{Behavior, Exchange};
 use crate::network::{HOME_BANK, Network};
 use crate::user::{User, get_text};
 use septet_api::{ApiClient, ErrorCode};
+use septet_crypto::{AccountId, Address};
 use septet_ledger::Payment;
 use septet_wallet::PaymentRequest;
 use serde_json::Value;
@@ -127,25 +128,73 @@ async fn pays_no_row_twice_beside_a_delayed_payment() {
     let network = Network::start().await;
     let (payer, payee) = tokio::join!(User::create(&network, 150_000), User::create(&network, 0));
     let address = payee.get_address().to_string();
-    payer.write_batch([(address.as_str(), 10); 8]);
+    // Paying so many rows in parallel would leave flagged notes from which two copies could pay independently.
+    let amounts = [
+        12, 11, 11, 14, 14, 12, 11, 10, 14, 12, 10, 12, 11, 14, 10, 10, 13, 14, 13, 10, 10, 11, 12, 11, 12, 10, 11, 14,
+        12, 13, 11, 10,
+    ];
+    payer.write_batch(amounts.map(|amount| (address.as_str(), amount)));
     payer.pay_batch("first").await;
-    let backup = payer.create_backup();
-    payer.write_batch([52, 23, 59].map(|amount| (address.as_str(), amount)));
-
-    // No other payment of the batch may be in flight beside the delayed one.
     let arguments = ["pay", "--batch", "batch.csv", "--id", "second"];
-    let delayed_payment = payer.intercept_payment(&arguments, 1).await.unwrap();
-    assert_eq!(payer.run_command(&["balance"]).await["pending_count"], 1);
+    let rows = [52, 23, 59, 41, 37, 29, 47, 31].map(|amount| (address.as_str(), amount));
+    payer.write_batch(rows);
+    payer.gateways.take_exchanges();
+    payer.intercept_payment(&arguments, 1).await.unwrap();
+    network.wait_for_anchor().await;
+    let submissions = payer.gateways.take_exchanges().into_iter().filter(Exchange::is_submission);
+    let delayed_bodies: BTreeSet<_> = submissions.map(|exchange| exchange.body).collect();
+
+    // With fewer rows, the restored wallet has no need for most of its notes.
     payer.restore_from_seed().await;
-    payer.write_batch([59, 23, 52, 7].map(|amount| (address.as_str(), amount)));
-    assert_eq!(payer.pay_batch("second").await, 3);
-    deliver_payment(network.clients[0].clone(), delayed_payment).await;
+    payer.write_batch([rows[0], rows[1]]);
+    payer.pay_batch("second").await;
+    network.wait_for_anchor().await;
+    let expected = payee.sync_balance().await;
+    for body in delayed_bodies {
+        deliver_payment(network.clients[0].clone(), Payment::from_bytes(&body).unwrap()).await;
+    }
+    network.wait_for_anchor().await;
+    assert_eq!(
+        payee.sync_balance().await,
+        expected,
+        "a payment of the lost wallet committed after one of the restored"
+    );
+    payer.write_batch(rows);
+    payer.pay_batch("second").await;
+    network.wait_for_anchor().await;
+    assert_eq!(payee.sync_balance().await, format!("{}.00", amounts.iter().sum::<u32>() + 319));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pays_only_the_added_row_from_an_old_copy() {
+    let network = Network::start().await;
+    let (payer, first, second) =
+        tokio::join!(User::create(&network, 200_000), User::create(&network, 0), User::create(&network, 0));
+    let [first, second] = [first, second].map(|user| user.get_address().to_string());
+    let third = Address { account_id: AccountId(3.into()), encryption_key: [9; 32] }.to_string();
+    let make_deposit = async |amount| {
+        network.make_deposit(payer.get_address().account_id, amount).await;
+        network.wait_for_anchor().await;
+        payer.sync_balance().await;
+    };
+    payer.write_batch([(third.as_str(), 10); 4]);
+    payer.pay_batch("first").await;
+    make_deposit(3_000).await;
+    payer.run_command(&["pay", &third, "--amount", "50"]).await;
+    make_deposit(500).await;
+    let backup = payer.create_backup();
+    let rows = [(first.as_str(), 120), (&second, 100), (&third, 110)];
+    payer.write_batch([rows[0], rows[1]]);
+    payer.pay_batch("second").await;
 
     payer.restore_backup(&backup);
-    payer.write_batch([52, 23, 59, 7, 9].map(|amount| (address.as_str(), amount)));
+    payer.write_batch(rows);
     assert_eq!(payer.pay_batch("second").await, 1);
-    network.wait_for_anchor().await;
-    assert_eq!([payer.sync_balance().await, payee.sync_balance().await], ["1270.00", "230.00"]);
+    // This added row has the id of a paid one until the copy has learned of that payment.
+    payer.restore_backup(&backup);
+    payer.write_batch([(first.as_str(), 7)].into_iter().chain(rows));
+    assert_eq!(payer.pay_batch("second").await, 1);
+    assert_eq!(payer.sync_balance().await, "1608.00");
 }
 
 /// A killed command's submission reaches a bank during each step of the next command, and at last after it.

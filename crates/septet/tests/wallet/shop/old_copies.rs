@@ -5,6 +5,7 @@ use crate::common::{retry_until_ok, wait_until};
 use crate::gateway::Behavior;
 use crate::network::Network;
 use crate::user::{User, get_text};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 impl Shop {
@@ -179,4 +180,31 @@ async fn issues_only_requests_that_the_ledger_records() {
     wait_until("the shop records its pool", has_submitted).await;
     let status = shop.get_object("status").await;
     assert_eq!((&status["reserved_request_count"], &status["is_ready"]), (&0.into(), &false.into()));
+}
+
+/// Returns the sizes of the wallet file after two runs of a shop without sales, each of which `signal` ends.
+async fn measure_wallet_sizes(signal: Signal) -> [u64; 2] {
+    let network = Network::start().await;
+    let (merchant, mut sizes) = (User::create(&network, 0).await, [0; 2]);
+    for size in &mut sizes {
+        let mut shop = Shop::start(&merchant).await;
+        shop.wait_for_pool().await;
+        kill_process(Pid::from_raw(shop.process.id().unwrap().cast_signed()).unwrap(), signal).unwrap();
+        shop.process.wait().await.unwrap();
+        *size = merchant.get_path("septet-wallet/wallet.bin").metadata().unwrap().len();
+    }
+    sizes
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stops_watching_the_pool_of_a_stopped_server() {
+    let sizes = measure_wallet_sizes(Signal::TERM).await;
+    assert!(sizes[1] < sizes[0] * 3 / 2, "the wallet file grows with each start: {sizes:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the wallet file grows with each start")]
+async fn known_issue_stops_watching_the_pool_of_a_killed_server() {
+    let sizes = measure_wallet_sizes(Signal::KILL).await;
+    assert!(sizes[1] < sizes[0] * 3 / 2, "the wallet file grows with each start: {sizes:?}");
 }
