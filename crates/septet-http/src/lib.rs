@@ -94,6 +94,11 @@ impl HttpServer {
         self.address
     }
 
+    /// Returns the connection limit, which the process's file limit can have lowered.
+    pub fn get_max_connections(&self) -> usize {
+        self.limits.max_connections
+    }
+
     /// Answers requests with `router`. Dropping the future closes the listener.
     pub async fn serve(self, router: Router) -> Infallible {
         let Self { listener, address, tls, limits } = self;

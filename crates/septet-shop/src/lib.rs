@@ -34,8 +34,9 @@ pub use self::token::TOKEN_FILE_NAME;
 use self::{database::Database, spender::Spender, state::Shop, token::Token};
 
 const DATABASE_FILE_NAME: &str = "shop.sqlite";
-/// Each long poll holds a connection.
-const MAX_CONNECTIONS: usize = 4096;
+const MAX_CONNECTIONS: usize = 8192;
+/// Each long poll holds a connection, and the server closes waiting ones if it has no other to spare.
+const CONNECTIONS_PER_LONG_POLL: usize = 2;
 const MONITOR_THREAD_COUNT: usize = 2;
 
 /// A shop whose files are open and whose address is bound.
@@ -56,8 +57,9 @@ impl ShopServer {
         let limits = HttpLimits { max_connections: MAX_CONNECTIONS, ..HttpLimits::default() };
         let server = HttpServer::bind(address, None, limits)?;
         let database = Database::open(&directory.join(DATABASE_FILE_NAME), &wallet.derive_file_key("shop-database"))?;
+        let max_long_poll_count = server.get_max_connections() / CONNECTIONS_PER_LONG_POLL;
         Ok(Self {
-            shop: Arc::new(Shop::new(database, &wallet, beneficiary)),
+            shop: Arc::new(Shop::new(database, &wallet, beneficiary, max_long_poll_count)),
             server,
             token: Token::open(directory)?,
             wallet,

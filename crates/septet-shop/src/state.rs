@@ -12,13 +12,13 @@ use std::{
 use parking_lot::Mutex;
 use septet_wallet::{Account, Event, FingerprintedEntry, Memo};
 use tokio::sync::{
-    Notify,
+    Notify, Semaphore,
     broadcast::{self, error::RecvError},
 };
 
 use crate::{
     database::Database,
-    error::Result,
+    error::{ErrorCode, Result},
     model::{Failure, Status},
     pool::Pool,
     records::{payments::insert_payments, refunds::CommittedRefunds},
@@ -54,10 +54,11 @@ pub struct Shop {
     /// because it can be from a ledger that has stalled.
     synced_time: Mutex<Option<(u64, Option<Instant>)>>,
     changes: broadcast::Sender<Arc<HashSet<Topic>>>,
+    long_poll_permits: Semaphore,
 }
 
 impl Shop {
-    pub fn new(database: Database, account: &Account, beneficiary: Option<Memo>) -> Self {
+    pub fn new(database: Database, account: &Account, beneficiary: Option<Memo>, max_long_poll_count: usize) -> Self {
         let shop = Self {
             database,
             pool: Mutex::default(),
@@ -68,6 +69,7 @@ impl Shop {
             stored_payment_count: AtomicUsize::new(0),
             synced_time: Mutex::default(),
             changes: broadcast::Sender::new(MAX_QUEUED_CHANGES),
+            long_poll_permits: Semaphore::new(max_long_poll_count),
         };
         shop.update_status(account, None);
         shop
@@ -155,10 +157,16 @@ impl Shop {
     ) -> Result<T> {
         let deadline = tokio::time::Instant::now() + timeout;
         let mut changes = self.changes.subscribe();
+        let mut permit = None;
         loop {
             let value = load_value().await?;
             if is_final(&value) || tokio::time::Instant::now() >= deadline {
                 return Ok(value);
+            }
+            if permit.is_none() {
+                let to_error =
+                    |_| ErrorCode::Unavailable.with_message("too many calls are waiting; follow /v1/payments instead");
+                permit = Some(self.long_poll_permits.try_acquire().map_err(to_error)?);
             }
             let wait_for_change = async {
                 loop {

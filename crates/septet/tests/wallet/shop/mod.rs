@@ -9,6 +9,7 @@ use crate::gateway::Behavior;
 use crate::network::Network;
 use crate::traffic::create_output;
 use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text};
+use futures::{StreamExt as _, stream::FuturesUnordered};
 use reqwest::{Client, Method, RequestBuilder};
 use septet_api::endpoint::PAYMENTS;
 use septet_ledger::OutputNote;
@@ -16,7 +17,8 @@ use septet_wallet::PaymentRequest;
 use serde_json::{Value, json};
 use std::{fs, process::Stdio, sync::Arc};
 use tokio::io::{AsyncBufReadExt as _, BufReader};
-use tokio::{process::Child, sync::Notify};
+use tokio::process::{Child, Command};
+use tokio::sync::Notify;
 
 /// A running server, whose process is killed when it is dropped.
 struct Shop {
@@ -32,11 +34,19 @@ impl Shop {
     }
 
     async fn start_with_beneficiary(user: &User, beneficiary: &str) -> Self {
-        let arguments = ["serve", "--listen", "127.0.0.1:0", "--beneficiary", beneficiary, "--json"];
-        let mut process = user.create_command(&arguments).stdout(Stdio::piped()).spawn().unwrap();
+        Self::start_command(Self::create_command(user, beneficiary)).await
+    }
+
+    fn create_command(user: &User, beneficiary: &str) -> Command {
+        user.create_command(&["serve", "--listen", "127.0.0.1:0", "--beneficiary", beneficiary, "--json"])
+    }
+
+    async fn start_command(mut command: Command) -> Self {
+        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let line = BufReader::new(process.stdout.take().unwrap()).lines().next_line().await.unwrap().unwrap();
         let started: Value = serde_json::from_str(&line).unwrap();
-        let token = fs::read_to_string(user.get_path(&get_text(&started["token_file"]))).unwrap();
+        let directory = command.as_std().get_current_dir().unwrap();
+        let token = fs::read_to_string(directory.join(get_text(&started["token_file"]))).unwrap();
         Self { process, client: Client::builder().no_proxy().build().unwrap(), url: get_text(&started["url"]), token }
     }
 
@@ -203,4 +213,28 @@ async fn loses_no_sale_and_refunds_once_across_crashes() {
     assert_eq!(customer.sync_balance().await, "9.00");
     merchant.delete_wallet().await;
     assert_eq!(merchant.run_command(&RESTORE_WITHOUT_SCAN).await["balance"]["available"], "19.00");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refuses_a_wait_beyond_the_limit_and_answers_the_others() {
+    // This file limit allows 256 connections and 128 waits.
+    const FILE_LIMIT: &str = "512";
+    let network = Network::start().await;
+    let merchant = User::create(&network, 0).await;
+    let direct_command = Shop::create_command(&merchant, "IBAN 1").into_std();
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"ulimit -n "$0" && exec "$@""#, FILE_LIMIT]).arg(direct_command.get_program());
+    command
+        .args(direct_command.get_args())
+        .current_dir(merchant.get_path(""))
+        .env_remove("SEPTET_WALLET")
+        .kill_on_drop(true);
+    command.envs(direct_command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let shop = Shop::start_command(command).await;
+    shop.wait_for_pool().await;
+    let output = shop.create_sale(1).await;
+    let mut waits: FuturesUnordered<_> = (0..129).map(|_| shop.wait_for_status("requests/1")).collect();
+    assert_eq!(waits.next().await.unwrap()["code"], "unavailable");
+    network.commit_outputs(&[output]).await;
+    assert!(waits.all(async |request| request["status"] == "paid").await);
 }
