@@ -6,6 +6,7 @@ from playwright.sync_api import Page, expect
 
 from pages import (
     Consoles,
+    approve_at_banks,
     check_page,
     click_button,
     click_link,
@@ -78,3 +79,57 @@ def test_changed_order_replaces_its_draft(consoles: Consoles) -> None:
     for path in draft_paths:
         page.goto(path)
         expect_text(page, "Replaced by order")
+
+
+def test_old_preview_adds_no_second_order(consoles: Consoles) -> None:
+    page = consoles.open_page(1, "maker", "/orders/new?kind=freeze")
+    fill_case(page, "IN-4")
+    page.get_by_label("Also freeze accounts that no bank has registered").check()
+    fill_form(page, {"Or paste the list": "31" + "00" * 31})
+    click_button(page, "Preview")
+    old_page = page.context.new_page()
+    old_page.goto(page.url)
+    click_link(page, "Change the order")
+    fill_form(page, {"Or paste the list": "32" + "00" * 31})
+    click_button(page, "Preview")
+    order_path = send_to_checker(page)
+    page.goto(old_page.url)
+    page.get_by_label("Replace the draft").check()
+    approve_at_banks(consoles, [1], order_path)
+
+    click_button(page, "Send to a checker")
+    expect_text(page, "is no longer a draft")
+    click_button(old_page, "Send to a checker")
+    expect_text(old_page, "an overlapping order has been entered")
+    page.goto(old_page.url)
+    old_page.close()
+    expect_text(page, "Same document")
+
+
+def test_input_survives_restart(consoles: Consoles) -> None:
+    page = fill_freeze(consoles, "IN-5")
+    click_button(page, "Preview")
+    expect_text(page, "Preview: Freeze 1 account")
+    for action in ["down", "up"]:
+        consoles.network.run_command("devnet", action)
+    click_button(page, "Send to a checker")
+    expect_text(page, "The console has restarted")
+    click_button(page, "Preview")
+    expect(page.get_by_role("row", name="Row 1 ")).to_contain_text(ACCOUNTS[0])
+
+
+def test_typed_reason_survives_end_of_session(consoles: Consoles) -> None:
+    page = fill_freeze(consoles, "IN-6")
+    click_button(page, "Preview")
+    send_to_checker(page)
+    page.get_by_text("Discard the draft…").click()
+    fill_form(page, {"Reason": "Wrong account"})
+    cookies = page.context.cookies()
+    page.context.clear_cookies()
+    try:
+        expect(page.locator("#connection-warning")).to_be_visible()
+        expect(page.get_by_label("Reason")).to_have_value("Wrong account")
+    finally:
+        page.context.add_cookies(
+            [{"name": item["name"], "value": item["value"], "domain": item["domain"], "path": "/"} for item in cookies]
+        )

@@ -6,7 +6,7 @@ import os
 from pathlib import Path
 
 import pytest
-from playwright.sync_api import Page, expect
+from playwright.sync_api import Page, Route, expect
 
 from conftest import PAYMENTS
 from network import Network
@@ -78,7 +78,8 @@ def check_exports(page: Page, network: Network, references: list[str], verified_
 
 def check_result_pages(page: Page, network: Network, references: list[str]) -> None:
     check_page(page, "result", "3,025.75")
-    for text, reference in [("1,250", references[0]), ("480,50", references[1])]:
+    pasted_reference = references[2].replace("-", " \N{EN DASH} ") + ","
+    for text, reference in [("1,250", references[0]), ("480,50", references[1]), (pasted_reference, references[2])]:
         page.get_by_role("searchbox").fill(text)
         click_button(page, "Search")
         expect(page.locator("tbody tr")).to_have_count(1)
@@ -136,6 +137,49 @@ def check_selection(page: Page, network: Network) -> None:
     page.goto(result_url)
     click_button(page, "Clear")
     expect_text(page, "0 of 4 selected")
+
+
+def check_selection_conflicts(page: Page, network: Network) -> None:
+    """Assert that the Enter key, a second tab and a lost response neither add an account nor lose one."""
+    result_url = page.url.rsplit("/", 1)[0] + "/result"
+    other_page = page.context.new_page()
+
+    def tick_account(tab: Page, number: int) -> None:
+        with tab.expect_response("**/selection"):
+            tab.get_by_label(f"Select {network.get_account_id(number)[:12]}").first.check()
+
+    def drop_response(route: Route) -> None:
+        route.fetch(max_redirects=0)
+        route.abort()
+
+    page.goto(f"{result_url}?limit=1")
+    tick_account(page, 1)
+    with page.expect_navigation():
+        page.keyboard.press("Enter")
+    assert page.locator("output").inner_text() == "1"
+
+    other_page.goto(result_url)
+    with other_page.expect_navigation():
+        click_button(other_page, "Clear")
+    tick_account(other_page, 4)
+    other_page.close()
+    tick_account(page, 2)
+    expect_text(page, "The selection on other pages has changed")
+    click_button(page, "Freeze selected")
+    expect_text(page, "has changed the selection on other pages")
+    page.goto(result_url)
+    expect_text(page, "3 of 4 selected")
+
+    with page.expect_navigation():
+        click_button(page, "Clear")
+    page.route("**/selection", drop_response, times=1)
+    page.get_by_label(f"Select {network.get_account_id(1)[:12]}").first.check()
+    expect_text(page, "The selection is not saved yet")
+    tick_account(page, 2)
+    page.reload()
+    expect_text(page, "2 of 4 selected")
+    with page.expect_navigation():
+        click_button(page, "Clear")
 
 
 def check_follow_up(consoles: Consoles, page: Page) -> None:
@@ -208,6 +252,7 @@ def test_reveal_and_follow_up(consoles: Consoles, network: Network, references: 
     check_exports(page, network, references, tmp_path / "verified.csv")
     check_result_pages(page, network, references)
     check_selection(page, network)
+    check_selection_conflicts(page, network)
     check_follow_up(consoles, page)
     check_follow_up_freeze(consoles, order_path)
     audit_log = download_file(consoles.open_page(1, "auditor", "/audit-log"), "Export").read_text()
@@ -266,11 +311,20 @@ def test_freeze_in_bulk_and_lift(consoles: Consoles, network: Network) -> None:
     check_page(page, "freezes-mistyped", "Invalid address")
     page.goto(f"/freezes?search={network.get_account_id(2)}")
     check_page(page, "freezes", "FR-2027-0031")
+    other_page = consoles.open_page(6, "maker", "/freezes")
+    for search in ["FR20270031", "20270031", "FR 2027/0031", "FR\N{EN DASH}2027\N{EN DASH}0031"]:
+        other_page.goto(f"/freezes?search={search}")
+        assert other_page.locator("tbody tr").count() == 1, search
+    click_link(other_page, "Lift FR-2027-0031")
+    fill_case(other_page, "FR-2027-0031/3")
+    click_button(other_page, "Preview")
+    send_to_checker(other_page)
     click_link(page, "Lift FR-2027-0031")
     fill_case(page, "FR-2027-0031/2")
     click_button(page, "Preview")
     approve_at_banks(consoles, [1, 2, 3, 4, 5], send_to_checker(page))
     check_page(page, "unfreeze", "The freeze was lifted")
+    expect_text(other_page, "has already lifted the freeze")
     page.goto(f"/freezes?search={network.get_account_id(2)}")
     check_page(page, "freezes-empty", "Nothing matches")
     assert network.make_payment(2, 1, "1.00").startswith("P")

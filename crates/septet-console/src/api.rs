@@ -234,7 +234,7 @@ async fn review_order(caller: Caller, Path(order_id): Path<OrderId>) -> Result<J
 }
 
 async fn approve_orders(caller: Caller, Body(request): Body<ApprovalRequest>) -> Result<Json<Vec<ApprovalOutcome>>> {
-    caller.console.approve_orders(&caller.officer, &request.order_ids).map(Json)
+    caller.console.approve_orders(&caller.officer, &request.order_ids).await.map(Json)
 }
 
 async fn reject_order(

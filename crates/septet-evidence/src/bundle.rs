@@ -136,9 +136,12 @@ fn open_chunk(
     }
     let (signed, verified): (Vec<_>, Vec<_>) = best_epoch_shares.into_iter().take(QUORUM).unzip();
     let Ok(valid_shares) = signed.try_into() else {
+        let cheating_banks = Vec::from_iter(bad_shares.iter().map(|signed| signed.chunk.header.bank.get()));
+        let is_silent = |bank: &BankId| verdicts.iter().all(|(sender, _)| sender != bank);
+        let silent_banks = Vec::from_iter(BankId::ALL.into_iter().filter(is_silent).map(BankId::get));
         bail!(
-            "this key opens valid shares of {} banks, expected {QUORUM}; \
-             the bundle was collected for another recipient, or must be collected again",
+            "this key opens valid shares of {} banks, expected {QUORUM}; banks {cheating_banks:?} signed bad shares, and \
+             banks {silent_banks:?} did not answer; the bundle was collected for another recipient, or must be collected again",
             verified.len()
         );
     };

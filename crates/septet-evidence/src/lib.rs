@@ -23,7 +23,7 @@ pub use ledger_source::{
     LedgerSource, PrivateLedger, TargetError, fetch_key_state, fetch_key_state_update, fetch_order_proof,
     fetch_resolutions, resolve_targets, update_committees,
 };
-pub use order::{ApprovedKeys, VerifiedOrder};
-pub use row::{Row, format_time};
-pub use sealed_bundle::{RecordKey, SealedBundle};
+pub use order::{ApprovedKeys, VerifiedOrder, has_successor_since};
+pub use row::{Row, format_time, is_control_character};
+pub use sealed_bundle::{RecordKey, SealedBundle, check_sealed_bundle};
 pub use summary::{BankSummary, Summary};

@@ -5,7 +5,8 @@ use septet_crypto::{BANK_COUNT, BankId, OrderId, PublicKey};
 use septet_escrow::{EncryptionKey, ResultPublicKey};
 use septet_ledger::view::{ProvenEntries, ProvenEntry};
 use septet_ledger::{
-    ApprovedOrder, Committee, CommitteeChain, Disclosure, Genesis, LedgerEntry, Member, Operation, ResolutionAction,
+    ApprovedOrder, BankDescriptor, Committee, CommitteeChain, Disclosure, Genesis, LedgerEntry, Member, Operation,
+    ResolutionAction,
 };
 use std::collections::BTreeMap;
 
@@ -163,4 +164,12 @@ impl VerifiedOrder {
     pub fn count_chunks(&self) -> u32 {
         self.get_disclosure().chunk_digests.len() as u32
     }
+}
+
+/// Returns whether a new operator has taken over `bank` in the block at `time_ms` or later. Only a successor replaces
+/// all seven keys at once. An order's recipient is the operator of its time, so a successor reads no earlier result.
+pub fn has_successor_since(committees: &CommitteeChain, bank: BankId, time_ms: u64) -> bool {
+    committees.list_replacements(bank).any(|(replacement_time_ms, replacement)| {
+        replacement_time_ms >= time_ms && replacement.keys.list_ids().count() == BankDescriptor::KEY_NAMES.len()
+    })
 }

@@ -63,7 +63,7 @@ impl Row {
                 let IdentityRecord { name, date_of_birth, identity_number, address } =
                     record.clone().unwrap_or_default();
                 [account.to_string(), home_bank.to_string(), status, name, date_of_birth, identity_number, address]
-                    .map(Cell::Text)
+                    .map(|text| Cell::Text(text.replace(is_control_character, "\u{fffd}")))
                     .into()
             }
         }
@@ -105,8 +105,26 @@ impl Row {
     }
 }
 
+/// Returns whether `character` controls a terminal or reorders displayed text.
+pub fn is_control_character(character: char) -> bool {
+    character.is_control() || matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
 /// Formats a block time as RFC 3339 in UTC, with milliseconds.
 pub fn format_time(time_ms: u64) -> String {
     let timestamp = jiff::Timestamp::UNIX_EPOCH.checked_add(std::time::Duration::from_millis(time_ms));
     timestamp.map_or_else(|_| format!("{time_ms} ms"), |timestamp| format!("{timestamp:.3}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn exports_no_control_character_of_an_identity_record() {
+        let record = Some(IdentityRecord { name: "a\0b\u{1b}c\u{202e}".into(), ..IdentityRecord::default() });
+        let row = Row::Identity { account: AccountId(1.into()), home_bank: BankId::ALL[0], record };
+        let cells = row.to_cells(&Currency { code: "EUR".into(), decimals: 2 });
+        assert!(matches!(&cells[3], Cell::Text(name) if name == "a\u{fffd}b\u{fffd}c\u{fffd}"));
+    }
 }

@@ -4,7 +4,7 @@
 //! damaged tail is dropped.
 
 use crate::frame::{LENGTH_SIZE, SEALED_SIGNATURE, check_signature, encode_frame, read_frame};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use septet_crypto::{BankId, Digest, Hasher, KeyEpoch, decode, encode};
@@ -66,6 +66,23 @@ fn decode_checked_key(payload: &[u8]) -> Option<RecordKey> {
     let (mut record, _) =
         payload.split_last_chunk().filter(|(record, checksum)| compute_checksum(record) == **checksum)?;
     RecordKey::deserialize(&mut record).ok()
+}
+
+/// Checks the checksums of the sealed bundle at `path`, and returns the banks whose response to any chunk it lacks.
+pub fn check_sealed_bundle(path: &Path) -> Result<Vec<BankId>> {
+    let SealedBundle { file, index } = SealedBundle::open(path)?;
+    let Index { locations, end_offset } = index.into_inner();
+    ensure!(end_offset == file.metadata()?.len(), "{} is damaged at offset {end_offset}", path.display());
+    let (mut chunk_indexes, mut responses) = (Vec::new(), BTreeSet::new());
+    for key in locations.into_keys() {
+        match key {
+            RecordKey::Entries { chunk_index } => chunk_indexes.push(chunk_index),
+            RecordKey::Response { chunk_index, bank, .. } => _ = responses.insert((chunk_index, bank)),
+            RecordKey::OrderProof | RecordKey::KeyState | RecordKey::OrderId | RecordKey::CommitteeChanges => {}
+        }
+    }
+    let is_silent = |bank: &BankId| chunk_indexes.iter().any(|&index| !responses.contains(&(index, *bank)));
+    Ok(BankId::ALL.into_iter().filter(is_silent).collect())
 }
 
 impl SealedBundle {

@@ -50,8 +50,8 @@ pub struct OrderRequest {
     pub case_number: String,
     /// The provision under which the court acts.
     pub legal_basis: String,
-    /// When the order was served on the bank.
-    pub served_ms: u64,
+    /// When the order was served on the bank. The default is now, or the earlier value if the request is a repetition.
+    pub served_ms: Option<u64>,
     /// When the court expects the order to be executed.
     pub deadline_ms: u64,
     /// The end of the approval period, within 90 days. The default is 14 days after the later of the deadline and now.
@@ -90,7 +90,7 @@ impl OrderRequest {
             court: "Sample Court".into(),
             case_number: case_number.into(),
             legal_basis: "Sample Act, section 1".into(),
-            served_ms: get_time_ms(),
+            served_ms: Some(get_time_ms()),
             deadline_ms: get_time_ms() + DAY_MS,
             approval_deadline_ms: None,
             document_name: "order.txt".into(),
@@ -172,7 +172,7 @@ define_text_enum! {
         Draft,
         /// It has fewer than five approvals.
         Pending,
-        /// It has five approvals and is being submitted to the ledger.
+        /// It has five approvals and is being submitted to the ledger, which may refuse it for a temporary cause.
         Approved,
         /// It is in the ledger, and this bank is decrypting its result.
         Collecting,
@@ -184,7 +184,7 @@ define_text_enum! {
         Withdrawn,
         /// Its approval period has ended.
         Expired,
-        /// The ledger has refused it.
+        /// The ledger can never accept it.
         Failed,
     }
 }
@@ -247,7 +247,7 @@ pub struct OrderRecord {
     pub rejection_count: usize,
     /// The proposer's reason for withdrawing the order.
     pub withdrawal_reason: Option<String>,
-    /// The ledger's reason for refusing the order.
+    /// The ledger's reason for refusing the order. If the status is `approved`, it is temporary, and only in an [`OrderDetail`].
     pub ledger_rejection: Option<String>,
     /// The order's sequence number. For a freeze it is the cutoff.
     pub sequence: Option<u64>,
@@ -287,18 +287,20 @@ define_text_enum! {
 pub struct BankParticipation {
     /// The bank.
     pub bank: BankId,
-    /// Its name in the genesis file.
+    /// Its name when the order was committed, or else at its decision.
     pub name: String,
     /// Its decision.
     pub decision: Option<Decision>,
     /// Its reason for a rejection.
     pub reason: Option<String>,
-    /// When this console learned of the decision.
+    /// The latest possible time of the decision: when this console learned of it, or the commit that contains it.
     pub decided_ms: Option<u64>,
     /// What this console has received of the bank's decryption shares.
     pub shares: Option<ShareStatus>,
     /// The sequence number of the ledger's evidence that the bank sent a bad share.
     pub blame_sequence: Option<u64>,
+    /// The bank's name at that entry.
+    pub blamed_name: Option<String>,
 }
 
 define_text_enum! {

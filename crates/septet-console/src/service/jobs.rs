@@ -141,8 +141,9 @@ impl Console {
                 row.parse_column("operation_id").map(Job::SubmitOperation)
             }),
         ];
+        // Earlier releases showed an order as failed after a temporary refusal. Only its revocation makes that final.
         let sql = "SELECT order_id FROM orders WHERE sequence IS NULL AND approval_deadline_ms >= ? AND proposer = ?
-                       AND withdrawal_reason NOTNULL AND NOT is_draft";
+                       AND coalesce(withdrawal_reason, ledger_rejection) NOTNULL AND NOT is_draft";
         let read_revocation = |row: &Row<'_>| row.parse_column("order_id").map(Job::RevokeOrder);
         for job in
             records.read(|connection| query_rows(connection, sql, (get_time_ms(), self.bank.get()), read_revocation))?

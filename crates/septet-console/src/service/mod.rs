@@ -37,6 +37,7 @@ use parking_lot::Mutex;
 pub(crate) use permissions::{Officer, Permission};
 use septet_config::BankDirectory;
 use septet_crypto::{BANK_COUNT, BankId, PublicKey, SigningKey};
+pub use septet_evidence::is_control_character;
 use septet_ledger::{
     Genesis, Role,
     view::{GetStatus, LedgerStatus, TypedQuery},
@@ -45,7 +46,7 @@ use septet_link::{Client, TokioContext};
 use septet_messages::{
     console::ConsoleProtocol, custodian::CustodianProtocol, validator::ValidatorClient, worker::WorkerPool,
 };
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
 use crate::{ConsoleError, ErrorCode, Result, error::require, storage::Storage};
 
@@ -69,10 +70,9 @@ pub(crate) struct Console {
     approval_keys: Mutex<Option<[PublicKey; BANK_COUNT]>>,
     /// For each bank, wakes the consoles that wait for its statements.
     feeds_extended: [Notify; BANK_COUNT],
-    /// The block time up to which the console has recorded the ledger's orders.
-    synchronized_ms: watch::Sender<u64>,
     /// Held while the console reads its bank's actions from the ledger.
     own_actions_lock: tokio::sync::Mutex<()>,
+    orders: orders::OrderState,
     jobs: jobs::JobTable,
     anchors: anchors::AnchorState,
     sign_in_limiter: sign_in_limiter::SignInLimiter,
@@ -110,8 +110,8 @@ impl Console {
             peers: peers.collect(),
             approval_keys: Mutex::default(),
             feeds_extended: Default::default(),
-            synchronized_ms: watch::Sender::new(0),
             own_actions_lock: Default::default(),
+            orders: Default::default(),
             jobs: Default::default(),
             reconciliation: Default::default(),
             anchors: Default::default(),
@@ -135,6 +135,7 @@ impl Console {
         failures::register_metrics();
         self.follow_feeds();
         self.spawn_task(self.clone().run_anchor_loop(anchor_delay));
+        self.spawn_task(self.clone().follow_revocations());
         self.reset_missing_results()?;
         self.resume_jobs()
     }
@@ -186,9 +187,4 @@ fn normalize_text(field: &str, text: &str, max_bytes: usize) -> Result<String> {
     let text = text.split_whitespace().collect::<Vec<_>>().join(" ");
     require!(!text.contains(is_control_character), InvalidInput, "{field} contains a control character");
     Ok(text)
-}
-
-/// Returns whether `character` controls a terminal or reorders displayed text.
-pub fn is_control_character(character: char) -> bool {
-    character.is_control() || matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }

@@ -38,6 +38,7 @@ pub(super) fn revoke_restored_access(connection: &Connection, log: &AuditWriter<
         replace_credentials(connection, username, OfficerStatus::Disabled, None)?;
     }
     connection.execute("UPDATE console_state SET is_restored = TRUE", ())?;
+    super::orders::clear_open_reviews(connection)?;
     let officer_count = usernames.len();
     tracing::warn!(token_count, officer_count, "the database was restored, so tokens and credentials are revoked");
     let detail = format!("revoked {token_count} tokens, disabled {officer_count} officers");

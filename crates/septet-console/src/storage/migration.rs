@@ -13,12 +13,15 @@ pub(super) const RECORDS_STEPS: &[&str] = &[
     include_str!("schema/records_orders.sql"),
     include_str!("schema/records_customers.sql"),
     include_str!("schema/records_recovery.sql"),
+    include_str!("schema/records_relays.sql"),
 ];
 
 /// The steps of `content.sqlite`.
 pub(super) const CONTENT_STEPS: &[&str] = &[
     // Release 0.1.0.
     include_str!("schema/content_1.sql"),
+    // After release 0.2.0.
+    include_str!("schema/content_inputs.sql"),
 ];
 
 fn read_version(connection: &Connection) -> rusqlite::Result<usize> {

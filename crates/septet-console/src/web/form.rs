@@ -13,7 +13,7 @@ use super::session::{CSRF_FIELD, Session};
 use crate::{ConsoleError, ErrorCode, Result, model::Secret, service::Console};
 
 /// The fields of a form or of a query string. A name may repeat.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub(super) struct Fields(pub Vec<(String, String)>);
 
 impl Fields {

@@ -63,7 +63,7 @@ pub(crate) fn create_router(console: Arc<Console>) -> Routes {
         .merge(enrollment::create_routes())
         .merge(password::create_routes())
         .merge(orders::create_routes())
-        .merge(intake::create_routes())
+        .merge(intake::create_routes(console.clone()))
         .merge(results::create_routes())
         .merge(customers::create_routes())
         .merge(registration::create_routes())

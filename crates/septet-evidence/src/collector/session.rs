@@ -25,6 +25,8 @@ const MAX_THREAD_COUNT: usize = 4;
 const LEDGER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// After the last row, slower banks get as much time again as the rows took, and at least this much.
 const MIN_LATE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same for a relay, which cannot tell whether the court needs them. It outlasts the restart of a custodian.
+const MIN_RELAY_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// What the blocking tasks of a session share.
 pub(super) struct SharedState {
@@ -172,10 +174,10 @@ impl<'a, E: Environment, L: LedgerSource> Session<'a, E, L> {
         self.completion.notified().await;
         let elapsed = self.context.current().duration_since(start).unwrap_or_default();
         let mut summary = *self.summary.lock();
-        self.context.sleep(elapsed.max(MIN_LATE_RESPONSE_TIMEOUT)).await;
         if let Recipient::Bank(_) = self.shared.recipient {
-            return;
+            return self.context.sleep(elapsed.max(MIN_LATE_RESPONSE_TIMEOUT)).await;
         }
+        self.context.sleep(elapsed.max(MIN_RELAY_TIMEOUT)).await;
         // Two of a relay's five responses may be bad, so it waits while any bank still answers, once per window at most.
         for _ in 0..(summary.target_count as usize).div_ceil(CHUNK_SIZE * WINDOW_SIZE) {
             let previous_summary = std::mem::replace(&mut summary, *self.summary.lock());
@@ -273,7 +275,9 @@ impl<'a, E: Environment, L: LedgerSource> Session<'a, E, L> {
             self.update_summary(|summary| summary.record_verdict(&mut chunk.verdicts, bank, verdict));
             usable_count += usize::from(verdict != Verdict::Bad);
             if let Some((entries, _permit)) = chunk.pending.take_if(|_| usable_count == QUORUM) {
-                request.mark_complete();
+                if let Recipient::Bank(_) = self.shared.recipient {
+                    request.mark_complete();
+                }
                 self.complete_chunk(chunk.index, entries, std::mem::take(&mut shares)).await?;
             }
         }

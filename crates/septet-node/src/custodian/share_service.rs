@@ -7,7 +7,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId, KeyEpoch, OrderId, PublicKey};
 use septet_escrow::{KeyShare, ResultPublicKey, SealedChunk, ShareChunk, SignedShareChunk};
-use septet_evidence::{ApprovedKeys, VerifiedOrder, fetch_order_proof, fetch_resolutions};
+use septet_evidence::{ApprovedKeys, VerifiedOrder, fetch_order_proof, fetch_resolutions, has_successor_since};
 use septet_link::{Environment, run_blocking};
 use septet_messages::custodian::{ShareRecipient, ShareRefusal, ShareRequest};
 use septet_messages::validator::ValidatorClient;
@@ -151,6 +151,7 @@ impl<E: Environment> ShareService<E> {
             ShareRecipient::CallingBank => recipients
                 .banks
                 .get(&caller)
+                .filter(|_| !has_successor_since(&self.settings.committees, caller, order.get_entry().time_ms))
                 .map(|bank| self.settings.committees.get_newest().get_bank(*bank).result_key),
         };
         key.ok_or(ShareRefusal::NotRecipient)

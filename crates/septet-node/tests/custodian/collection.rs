@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use septet_crypto::{EscrowPoint, OrderId, decode, encode, get_escrow_generator};
 use septet_escrow::{CHUNK_SIZE, DecryptionShare, ResultSecretKey, ShareChunk};
 use septet_evidence::{Collector, Event, Recipient, open_bundle, verify_bundle};
+use septet_ledger::view::QueryResult;
 use septet_ledger::{BankAction, Recipients, ResolutionAction};
 use std::sync::Arc;
 
@@ -196,6 +197,8 @@ fn relays_result_that_only_court_can_open() {
         assert_eq!(relay_shares().await, [2, 2, 2, 2, 2, 0, 0]);
         let message = format!("{:#}", open_bundle(committees, &court_key, &path, &mut Vec::new()).unwrap_err());
         assert!(message.contains("valid shares of 4 banks"), "{message}");
+        assert!(message.contains("banks [2] signed bad shares, and banks [6, 7] did not answer"), "{message}");
+        assert_eq!(septet_evidence::check_sealed_bundle(&path).unwrap(), [6, 7].map(get_bank));
 
         // The relay cannot tell that its five responses do not suffice, so it asks all banks again in the new epoch.
         network.restart_custodians([6]).await;
@@ -238,5 +241,30 @@ fn relays_responses_of_a_slow_bank_that_keeps_answering() {
         let (labels, path) = (list_labels(&targets), network.get_sealed_path(order_id));
         let summary = collector.collect(&network.context, order_id, &labels, &path, signal_completion).await.unwrap();
         assert_eq!(summary.banks.map(|bank| bank.sealed_chunk_count), [2; 7]);
+    });
+}
+
+#[test]
+fn relays_the_response_of_a_bank_that_fails_many_attempts() {
+    run_test(async |network| {
+        let (_, targets) = network.prepare_reveal(2).await;
+        let court_key = Some(ResultSecretKey::from_seed(&[1; 32]).get_public_key());
+        let order_id = network.ledger.commit_order(&targets, Recipients { banks: [].into(), court_key });
+        // The custodian of bank 7 refuses while its validator does not return the order.
+        let failure_count = Mutex::new(0);
+        *network.faults.edit_answer.write() = Some(Box::new(move |bank, _, answer| {
+            let mut failure_count = failure_count.lock();
+            if bank == get_bank(7)
+                && *failure_count < 6
+                && let Ok(QueryResult::GetOrder(order)) = answer
+            {
+                **order = None;
+                *failure_count += 1;
+            }
+        }));
+        let collector = Collector { recipient: Recipient::Court, ..network.create_collector(4) };
+        let (labels, path) = (list_labels(&targets), network.get_sealed_path(order_id));
+        let summary = collector.collect(&network.context, order_id, &labels, &path, drop).await.unwrap();
+        assert_eq!(summary.banks.map(|bank| bank.sealed_chunk_count), [1; 7]);
     });
 }

@@ -168,3 +168,26 @@ fn known_issue_refuses_a_copied_encryption_key() {
     let rejection = to_rejection(bank.submit_operation(&copy));
     assert!(rejection.is_some(), "the ledger accepts a copy of another bank's proposed encryption key");
 }
+
+#[test]
+#[should_panic(expected = "an account pays while its approved freeze is queued")]
+fn known_issue_stops_payments_at_the_fifth_approval_during_a_run_of_freezes() {
+    let mut bank = TestBank::with_escrow_key();
+    bank.assert_accepted(&bank.create_freeze(0, [0]));
+    // This proof was made before the second freeze, so its sender may be account 1.
+    let payment = bank.create_payment(0);
+    bank.submit_operation(&bank.create_freeze(1, [1]));
+    assert!(
+        to_rejection(bank.submit_operation(&payment)).is_some(),
+        "an account pays while its approved freeze is queued"
+    );
+}
+
+#[test]
+#[should_panic(expected = "rule version 1 commits a withdrawn order")]
+fn known_issue_refuses_a_withdrawn_order_under_version_1() {
+    let mut bank = create_bank(RuleVersion::V1);
+    let freeze = bank.create_freeze(0, [0]);
+    bank.submit_operation(&bank.sign_action(BankAction::RevokeOrder(bank.compute_order_id(&freeze))));
+    assert!(to_rejection(bank.submit_operation(&freeze)).is_some(), "rule version 1 commits a withdrawn order");
+}

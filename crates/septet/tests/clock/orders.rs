@@ -20,7 +20,7 @@ pub async fn check_time_limits_at_intake(console: &TestConsole) {
     let maker = console.create_client(&console.read_credentials(Maker));
     let now_ms = get_time_ms();
     for request in [
-        OrderRequest { served_ms: now_ms + 2 * DAY_MS, deadline_ms: now_ms + 3 * DAY_MS, ..create_freeze(1) },
+        OrderRequest { served_ms: Some(now_ms + 2 * DAY_MS), deadline_ms: now_ms + 3 * DAY_MS, ..create_freeze(1) },
         OrderRequest { approval_deadline_ms: Some(now_ms - 1), ..create_freeze(1) },
         OrderRequest { approval_deadline_ms: Some(now_ms + 91 * DAY_MS), ..create_freeze(1) },
     ] {
@@ -30,7 +30,8 @@ pub async fn check_time_limits_at_intake(console: &TestConsole) {
     for (deadline_ms, expected_day_count) in
         [(now_ms - DAY_MS, 14), (now_ms + 10 * DAY_MS, 24), (now_ms + 200 * DAY_MS, 90)]
     {
-        let request = OrderRequest { served_ms: now_ms - 2 * DAY_MS, deadline_ms, ..create_freeze(expected_day_count) };
+        let request =
+            OrderRequest { served_ms: Some(now_ms - 2 * DAY_MS), deadline_ms, ..create_freeze(expected_day_count) };
         let order = maker.propose_order(&request).await.unwrap();
         assert_eq!((order.approval_deadline_ms - now_ms) / DAY_MS, expected_day_count);
         maker.withdraw_order(order.order_id, "discarded").await.unwrap();

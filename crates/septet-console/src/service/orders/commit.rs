@@ -1,20 +1,24 @@
 //! Follows the orders and blames that the ledger commits.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use rusqlite::Connection;
-use septet_crypto::OrderId;
+use septet_crypto::{BANK_COUNT, OrderId, PublicKey};
+use septet_ledger::Checkpoint;
 use septet_ledger::view::{CommittedOrder, GetOrder, ListBlames, ListOrders, MAX_QUERY_ITEMS};
 use septet_messages::console::{Statement, StatementKind};
 
 use super::{
     decisions::insert_statement,
     download::{needs_download, request_download},
-    records::find_order,
+    records::{end_redundant_lifts, find_order},
 };
 use crate::{
-    Result,
+    ErrorCode, Result,
     error::require,
     model::OrderStatus,
     service::{Console, failures::FailureTracker, jobs::Job, to_ledger_error},
@@ -35,6 +39,15 @@ const MAX_SYNCHRONIZATION_AGE_MS: u64 = 10_000;
 struct LedgerCursor {
     order_count: u64,
     blame_count: usize,
+    /// The keys under which the stored approvals were last checked.
+    approval_keys: Option<[PublicKey; BANK_COUNT]>,
+}
+
+/// The checkpoint up to which the console has recorded the ledger's orders, and when it did.
+#[derive(Clone, Copy)]
+pub(super) struct Synchronization {
+    checkpoint: Checkpoint,
+    time: Instant,
 }
 
 impl Console {
@@ -62,8 +75,11 @@ impl Console {
         connection.prepare_cached(sql)?.execute((entry.sequence.0, entry.time_ms, order_id.to_string()))?;
         let sql = "UPDATE orders SET lifted_by = ?1 WHERE order_id = (SELECT lifts FROM orders WHERE order_id = ?1)";
         connection.prepare_cached(sql)?.execute([order_id.to_string()])?;
+        end_redundant_lifts(connection, order_id)?;
         for (&bank, &signature) in &order.approvals.0 {
             insert_statement(connection, bank, &Statement { order_id, kind: StatementKind::Approval(signature) })?;
+            let sql = "UPDATE statements SET received_ms = ?1 WHERE order_id = ?2 AND bank = ?3 AND received_ms > ?1";
+            connection.prepare_cached(sql)?.execute((entry.time_ms, order_id.to_string(), bank.get()))?;
         }
         let record = self.tally_statements(connection, order_id)?;
         let sources = order.approvals.0.keys().filter(|&&bank| bank != self.bank && needs_download(record.as_ref()));
@@ -74,23 +90,36 @@ impl Console {
         Ok(jobs)
     }
 
+    /// Fails quickly unless this bank's ledger is current. Call it before an officer is told that the ledger lacks something.
+    pub(super) async fn confirm_current_ledger(&self) -> Result<Checkpoint> {
+        tokio::time::timeout(INTERACTIVE_QUERY_TIMEOUT, self.wait_for_current_ledger()).await.map_err(|_| {
+            ErrorCode::Unavailable.with_message(format_args!(
+                "five banks have not confirmed within {INTERACTIVE_QUERY_TIMEOUT:?} that this bank's ledger is current, so \
+                 it may lack recent accounts, payments, keys and freezes"
+            ))
+        })?
+    }
+
     /// Waits until the console has recorded every order that was committed before this call began.
     pub(super) async fn wait_for_synchronization(&self) -> Result<()> {
-        let start_ms = get_system_time_ms();
-        let mut synchronized_ms = self.synchronized_ms.subscribe();
-        let wait = synchronized_ms.wait_for(|&time_ms| time_ms >= start_ms);
+        let height = self.confirm_current_ledger().await?.height;
+        let mut synchronization = self.orders.synchronization.subscribe();
+        let wait = synchronization.wait_for(|state| state.is_some_and(|state| state.checkpoint.height >= height));
         require!(
             tokio::time::timeout(INTERACTIVE_QUERY_TIMEOUT, wait).await.is_ok(),
             Unavailable,
-            "this bank's ledger has shown no new block within {INTERACTIVE_QUERY_TIMEOUT:?}, so the console cannot \
-             tell which freezes are in force"
+            "the console is still reading the ledger's orders, so it cannot tell which freezes are in force"
         );
         Ok(())
     }
 
     /// Returns whether the ledger may have orders that the console has not recorded.
     pub fn has_stale_orders(&self) -> bool {
-        *self.synchronized_ms.borrow() + MAX_SYNCHRONIZATION_AGE_MS < get_system_time_ms()
+        // Block time exposes a ledger that is catching up, and the monotonic clock one that has stopped.
+        self.orders.synchronization.borrow().is_none_or(|Synchronization { checkpoint, time }| {
+            checkpoint.time_ms + MAX_SYNCHRONIZATION_AGE_MS < get_system_time_ms()
+                || time.elapsed() > Duration::from_millis(MAX_SYNCHRONIZATION_AGE_MS)
+        })
     }
 
     pub(in crate::service) async fn follow_ledger(self: Arc<Self>) {
@@ -106,7 +135,8 @@ impl Console {
     }
 
     async fn read_ledger(self: &Arc<Self>, cursor: &mut LedgerCursor) -> Result<()> {
-        let block_time_ms = self.refresh_ledger_status().await?.time_ms;
+        let checkpoint = self.refresh_ledger_status().await?;
+        let approval_keys = *self.approval_keys.lock();
         let summaries = self.query_ledger(ListOrders { first_index: cursor.order_count }).await?;
         for chunk in summaries.chunks(COMMITS_PER_TRANSACTION) {
             let mut new_ids = Vec::new();
@@ -120,8 +150,10 @@ impl Console {
             self.fetch_commits(&new_ids).await?;
             cursor.order_count += chunk.len() as u64;
         }
-        if summaries.len() < MAX_QUERY_ITEMS {
-            self.synchronized_ms.send_replace(block_time_ms);
+        if summaries.len() < MAX_QUERY_ITEMS
+            && self.orders.synchronization.borrow().is_none_or(|state| state.checkpoint != checkpoint)
+        {
+            self.orders.synchronization.send_replace(Some(Synchronization { checkpoint, time: Instant::now() }));
         }
         for blame in self.query_ledger(ListBlames).await?.iter().skip(cursor.blame_count) {
             let values = (blame.order_id.to_string(), blame.bank.get(), blame.sequence.0);
@@ -129,6 +161,10 @@ impl Console {
                 Ok(connection.prepare_cached("INSERT OR IGNORE INTO blames VALUES (?, ?, ?)")?.execute(values)?)
             })?;
             cursor.blame_count += 1;
+        }
+        if summaries.len() < MAX_QUERY_ITEMS && cursor.approval_keys != approval_keys {
+            self.remove_void_approvals(None).await?;
+            cursor.approval_keys = approval_keys;
         }
         Ok(())
     }

@@ -13,6 +13,9 @@ impl Console {
         if !self.has_second_rule_version().await? {
             return Ok(false);
         }
+        if !self.query_ledger(GetCourtKeys).await?.get_courts().contains_key(&court_key) {
+            self.confirm_current_ledger().await?;
+        }
         let message = match self.query_ledger(GetCourtKeys).await?.get_courts().get(&court_key) {
             Some(registered_court) if registered_court == court => return Ok(true),
             Some(registered_court) => {

@@ -1,23 +1,31 @@
 //! This bank's reviews, approvals, rejections and withdrawals, and the tally of all banks' statements.
 
-use std::sync::Arc;
+use std::{
+    collections::HashSet,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use rusqlite::Connection;
 use septet_crypto::{BankId, OrderId, SigningKey};
 use septet_ledger::Order;
 use septet_messages::console::{Statement, StatementKind};
 
-use super::{intake::check_approval_deadline, load_order, records::find_order};
+use super::{
+    intake::check_approval_deadline, load_order, records::find_order, revocation::create_late_withdrawal_error,
+};
 use crate::{
     ErrorCode, Result,
     error::require,
     model::{ApprovalOutcome, Decision, MAX_BULK_APPROVALS, OfficerRole, OrderRecord, OrderStatus},
     service::{Console, Officer, Permission, jobs::Job, normalize_text},
+    storage::{RowExt as _, query_rows},
     time::get_time_ms,
 };
 
 /// Keeps each transaction short, so that a bulk approval does not delay an urgent one.
 const APPROVALS_PER_TRANSACTION: usize = 200;
+const KEY_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) fn normalize_reason(reason: &str) -> Result<String> {
     normalize_text("the reason", reason, 500)
@@ -51,6 +59,13 @@ pub(super) fn insert_statement(connection: &Connection, bank: BankId, statement:
     Ok(row_count > 0)
 }
 
+/// Ends the makers' reviews of all undecided orders. After a restore, a lost rejection may have retracted any of them.
+pub(crate) fn clear_open_reviews(connection: &Connection) -> Result<()> {
+    let sql = "UPDATE orders SET maker = NULL
+               WHERE own_decision IS NOT 'approved' AND unexpired_status IN ('draft', 'pending', 'rejected')";
+    Ok(connection.execute(sql, ()).map(drop)?)
+}
+
 fn check_open(order: &OrderRecord) -> Result<()> {
     require!(order.is_open(), Conflict, "the order takes no further decision, because its status is {}", order.status);
     Ok(())
@@ -77,36 +92,51 @@ impl Console {
     }
 
     /// Records a maker's review of each order, or signs each order for a checker.
-    pub fn approve_orders(self: &Arc<Self>, officer: &Officer, order_ids: &[OrderId]) -> Result<Vec<ApprovalOutcome>> {
+    pub async fn approve_orders(
+        self: &Arc<Self>,
+        officer: &Officer,
+        order_ids: &[OrderId],
+    ) -> Result<Vec<ApprovalOutcome>> {
         officer.check_permission(Permission::DecideOrders)?;
         require!(
             order_ids.len() <= MAX_BULK_APPROVALS,
             TooLarge,
             "order_ids has more than {MAX_BULK_APPROVALS} orders"
         );
+        // A key replacement that has just committed must not be missed. An approval needs no validator otherwise.
+        let _ = tokio::time::timeout(KEY_REFRESH_TIMEOUT, self.refresh_ledger_status()).await;
         let approval_key = (officer.role == OfficerRole::Checker).then(|| self.read_approval_key()).transpose()?;
-        let mut outcomes = Vec::new();
-        for chunk in order_ids.chunks(APPROVALS_PER_TRANSACTION) {
-            let results: Vec<_> = self.storage.records.write(|connection| {
-                let approve_order =
-                    |&order_id| match self.approve_order(connection, officer, approval_key.as_ref(), order_id) {
-                        Err(error) if error.code == ErrorCode::Internal => Err(error),
-                        result => Ok((order_id, result)),
-                    };
-                chunk.iter().map(approve_order).collect()
-            })?;
-            for (order_id, result) in results {
-                if result == Ok(OrderStatus::Approved) {
-                    self.start_job(Job::SubmitOrder(order_id));
+        let mut outcomes = Vec::from_iter(order_ids.iter().map(|&order_id| ApprovalOutcome { order_id, error: None }));
+        // Lifts come last, so that none is submitted before a freeze of the same request has its approval.
+        let sql = "SELECT order_id FROM orders WHERE lifts NOTNULL AND sequence IS NULL";
+        let lift_ids: HashSet<OrderId> = HashSet::from_iter(
+            self.storage
+                .records
+                .read(|connection| query_rows(connection, sql, (), |row| row.parse_column("order_id")))?,
+        );
+        let mut sorted_outcomes = Vec::from_iter(&mut outcomes);
+        sorted_outcomes.sort_by_key(|outcome| lift_ids.contains(&outcome.order_id));
+        for chunk in sorted_outcomes.chunks_mut(APPROVALS_PER_TRANSACTION) {
+            let mut approved_ids = Vec::new();
+            self.storage.records.write(|connection| {
+                for outcome in chunk {
+                    match self.approve_order(connection, officer, approval_key.as_ref(), outcome.order_id) {
+                        Err(error) if matches!(error.code, ErrorCode::Internal | ErrorCode::Unauthenticated) => {
+                            return Err(error);
+                        }
+                        Ok(OrderStatus::Approved) => approved_ids.push(outcome.order_id),
+                        result => outcome.error = result.err(),
+                    }
                 }
-                outcomes.push(ApprovalOutcome { order_id, error: result.err() });
-            }
+                Ok(())
+            })?;
+            approved_ids.into_iter().for_each(|order_id| self.start_job(Job::SubmitOrder(order_id)));
             self.notify_readers(self.bank);
         }
         Ok(outcomes)
     }
 
-    /// Makes every check before its first write, so that a refused order leaves the transaction unchanged.
+    /// Makes every check before it records anything, so that a refused order leaves no decision in the transaction.
     fn approve_order(
         &self,
         connection: &Connection,
@@ -114,6 +144,9 @@ impl Console {
         approval_key: Option<&SigningKey>,
         order_id: OrderId,
     ) -> Result<OrderStatus> {
+        if approval_key.is_some() {
+            self.remove_own_void_approval(connection, order_id)?;
+        }
         let (order, username) = (load_order(connection, order_id)?, &officer.username);
         if order.own_decision == Some(Decision::Approved) {
             return Ok(order.status);
@@ -127,7 +160,7 @@ impl Console {
             connection
                 .prepare_cached("UPDATE orders SET maker = coalesce(maker, ?) WHERE order_id = ?")?
                 .execute((username, order_id.to_string()))?;
-            self.log_action(connection, username, "review_order", order_id, "")?;
+            self.log_officer_action(connection, officer, "review_order", order_id, "")?;
             return Ok(order.status);
         };
         require!(
@@ -140,7 +173,7 @@ impl Console {
             .execute((username, order_id.to_string()))?;
         let signature = approval_key.sign(&Order::derive_approval_digest(&order_id));
         self.publish_statement(connection, &Statement { order_id, kind: StatementKind::Approval(signature) })?;
-        self.log_action(connection, username, "approve_order", order_id, "")?;
+        self.log_officer_action(connection, officer, "approve_order", order_id, "")?;
         Ok(load_order(connection, order_id)?.status)
     }
 
@@ -160,7 +193,7 @@ impl Console {
             connection
                 .prepare_cached("UPDATE orders SET maker = NULL WHERE order_id = ?")?
                 .execute([order_id.to_string()])?;
-            self.log_action(connection, &officer.username, "reject_order", order_id, &reason)?;
+            self.log_officer_action(connection, officer, "reject_order", order_id, &reason)?;
             self.publish_statement(connection, &Statement { order_id, kind: StatementKind::Rejection(reason) })
         })?;
         self.notify_readers(self.bank);
@@ -171,9 +204,15 @@ impl Console {
     pub async fn withdraw_order(self: &Arc<Self>, officer: &Officer, order_id: OrderId, reason: &str) -> Result<()> {
         officer.check_permission(Permission::DecideOrders)?;
         let reason = normalize_reason(reason)?;
-        let is_published =
-            self.storage.records.write(|connection| self.store_withdrawal(connection, officer, order_id, reason))?;
-        if !is_published {
+        let status = self.storage.records.read(|connection| load_order(connection, order_id))?.status;
+        let is_revocable = status == OrderStatus::Approved && self.check_revocable(order_id).await?;
+        // Until then, a draft may be an order that the bank published in the lost part of its history.
+        let has_own_statements = self.orders.recovered_peer_count.load(Ordering::Acquire) == self.peers.len();
+        let is_published = self
+            .storage
+            .records
+            .write(|connection| self.store_withdrawal(connection, officer, order_id, reason, is_revocable))?;
+        if !is_published && has_own_statements {
             return Ok(());
         }
         self.notify_readers(self.bank);
@@ -188,6 +227,7 @@ impl Console {
         officer: &Officer,
         order_id: OrderId,
         reason: String,
+        is_revocable: bool,
     ) -> Result<bool> {
         let order = load_order(connection, order_id)?;
         require!(
@@ -203,11 +243,16 @@ impl Console {
             Forbidden,
             "only a checker may withdraw an order that the other banks have received"
         );
+        if order.sequence.is_some() {
+            return Err(create_late_withdrawal_error());
+        }
         if order.status == OrderStatus::Withdrawn {
             return Ok(is_published);
         }
-        check_open(&order)?;
-        self.log_action(connection, &officer.username, "withdraw_order", order_id, &reason)?;
+        if !(order.status == OrderStatus::Approved && is_revocable) {
+            check_open(&order)?;
+        }
+        self.log_officer_action(connection, officer, "withdraw_order", order_id, &reason)?;
         let statement = Statement { order_id, kind: StatementKind::Withdrawal(reason) };
         if is_published {
             self.publish_statement(connection, &statement)?;

@@ -1,9 +1,15 @@
 //! Downloads an order that a bank has approved, and verifies it before any officer sees it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use rusqlite::{Connection, OptionalExtension as _};
-use septet_crypto::{BankId, OrderId};
+use septet_crypto::{BankId, MAX_FAULTY_BANKS, OrderId};
 use septet_evidence::{is_target_of, resolve_targets};
 use septet_ledger::{Committee, Order, OrderAction, OrderKind, TargetLabel, view::GetOrder};
 use septet_link::find_first_success;
@@ -87,6 +93,11 @@ impl Console {
                     tracing::warn!(%bank, %order_id, %error, "a bank sent an invalid order");
                     tokio::time::sleep(FAILURE_DELAY).await;
                 }
+                // Each further approval, and the commit, requests the order again.
+                Err(error) if error.code == ErrorCode::NotFound => {
+                    tracing::info!(%order_id, %error, "an approved order is not available");
+                    tokio::time::sleep(FAILURE_DELAY).await;
+                }
                 Err(error) => {
                     tokio::time::sleep(FAILURE_DELAY).await;
                     return Err(error);
@@ -96,19 +107,25 @@ impl Console {
         self.storage.records.write(|connection| finish_download(connection, order_id, bank))
     }
 
-    /// Fails with [`ErrorCode::InvalidInput`] if `bank` is at fault and a retry is pointless.
+    /// Fails with [`ErrorCode::InvalidInput`] if `bank` is at fault, and with [`ErrorCode::NotFound`] if no console has
+    /// a usable copy. A retry is pointless in both cases.
     async fn receive_order(self: &Arc<Self>, order_id: OrderId, bank: BankId, is_charged: bool) -> Result<()> {
         if is_charged {
             self.storage.records.read(|connection| check_quota(connection, bank))?;
         }
         // Without the validator the targets cannot be checked, and the download would be wasted.
         self.refresh_ledger_status().await?;
-        let (mut content, target_error) = if self.peers.get(&bank).is_some_and(|peer| peer.is_connected()) {
-            self.fetch_checked_content(order_id, bank).await?
-        } else {
-            (self.fetch_from_relays(order_id, bank).await?, None)
+        let direct_copy = match self.peers.get(&bank) {
+            Some(peer) if peer.is_connected() => Some(self.fetch_checked_content(order_id, bank).await),
+            _ => None,
         };
-        let byte_count = borsh::object_length(&(&content.signed_proposal, &content.targets))? + content.document.len();
+        let (mut content, target_error) = match direct_copy {
+            Some(Ok(copy)) => copy,
+            // A restored console publishes its recovered approval before it has the order again.
+            Some(Err(error)) if error.code != ErrorCode::NotFound => return Err(error),
+            _ => (self.fetch_from_relays(order_id).await?, None),
+        };
+        let byte_count = borsh::object_length(&(&content.signed_proposal, &content.targets, &content.document))?;
         if target_error.is_some() {
             content.targets.clear();
         }
@@ -139,24 +156,29 @@ impl Console {
         Ok((content, target_error))
     }
 
-    /// Returns the first entirely valid copy. A relay has not vouched for the order, so its failure ends no download.
-    async fn fetch_from_relays(&self, order_id: OrderId, approver: BankId) -> Result<OrderContent> {
+    /// Returns the first entirely valid copy. A relay has not vouched for the order, so it is never at fault.
+    async fn fetch_from_relays(&self, order_id: OrderId) -> Result<OrderContent> {
+        let absence_count = AtomicUsize::new(0);
         let fetch_copy = async |relay: BankId| match self.fetch_checked_content(order_id, relay).await {
-            Ok((content, None)) => Some(content),
-            Ok((_, Some(_))) | Err(_) => None,
+            Ok((content, target_error)) => target_error.is_none().then_some(content),
+            Err(error) => {
+                absence_count.fetch_add(usize::from(error.code == ErrorCode::NotFound), Ordering::Relaxed);
+                None
+            }
         };
-        let attempts = self.peers.keys().copied().filter(|&relay| relay != approver).map(fetch_copy).collect();
+        let attempts = self.peers.keys().copied().map(fetch_copy).collect();
         find_first_success(attempts, || tokio::time::sleep(RELAY_HEDGE_DELAY)).await.ok_or_else(|| {
-            ErrorCode::Unavailable.with_message(format_args!(
-                "the console of bank {approver} is unreachable, and no other console has the order"
-            ))
+            let is_absent = absence_count.load(Ordering::Relaxed) == self.peers.len();
+            let code = if is_absent { ErrorCode::NotFound } else { ErrorCode::Unavailable };
+            code.with_message("no reachable console has a copy of the order that this bank can verify")
         })
     }
 
     async fn fetch_content(&self, order_id: OrderId, bank: BankId) -> Result<OrderContent> {
         let to_error = |response| match response {
             ConsoleResponse::Unavailable => ErrorCode::Unavailable.with_message("the bank cannot read the order"),
-            _ => ErrorCode::InvalidInput.with_message("the bank does not serve an order that it has approved"),
+            ConsoleResponse::NotFound => ErrorCode::NotFound.with_message("the bank does not have the order"),
+            _ => ErrorCode::InvalidInput.with_message("the response does not match the request"),
         };
         let (signed_proposal, targets) =
             match self.call_peer(bank, ConsoleRequest::GetProposal(order_id), DOWNLOAD_TIMEOUT).await? {
@@ -164,6 +186,12 @@ impl Console {
                 response => return Err(to_error(response)),
             };
         let signed_proposal = self.verify_proposal(order_id, signed_proposal)?;
+        // Drafts are excluded, because the missing request would show their documents to the sender.
+        let sql = "SELECT 1 FROM orders WHERE document_hash = ? AND document_name NOTNULL AND NOT is_draft";
+        let document_hash = signed_proposal.proposal.order.document_hash.to_string();
+        if self.storage.records.read(|connection| Ok(connection.prepare_cached(sql)?.exists([document_hash])?))? {
+            return Ok(OrderContent { order_id, signed_proposal, targets, document: None });
+        }
         let document = match self.call_peer(bank, ConsoleRequest::GetDocument(order_id), DOWNLOAD_TIMEOUT).await? {
             ConsoleResponse::Document(document) => document,
             response => return Err(to_error(response)),
@@ -174,14 +202,16 @@ impl Console {
             InvalidInput,
             "the document does not match document_hash"
         );
-        Ok(OrderContent { order_id, signed_proposal, targets, document })
+        Ok(OrderContent { order_id, signed_proposal, targets, document: Some(document) })
     }
 
-    /// Returns whether the order is committed or approved by `proposer`, so that a replaced console key adds nothing.
+    /// Returns whether the order is committed, or approved by `proposer` or by an honest bank, which has verified the
+    /// proposer's signature. A replaced console key then adds nothing.
     fn is_confirmed(&self, order_id: OrderId, proposer: BankId) -> Result<bool> {
-        let sql = "SELECT 1 FROM statements WHERE order_id = ?1 AND bank = ?2 AND approval NOTNULL
+        let sql = "SELECT 1 FROM statements WHERE order_id = ?1 AND approval NOTNULL
+                   GROUP BY order_id HAVING max(bank = ?2) OR count(*) > ?3
                    UNION ALL SELECT 1 FROM orders WHERE order_id = ?1 AND sequence NOTNULL";
-        let key = (order_id.to_string(), proposer.get());
+        let key = (order_id.to_string(), proposer.get(), MAX_FAULTY_BANKS);
         self.storage.records.read(|connection| Ok(connection.prepare_cached(sql)?.exists(key)?))
     }
 
@@ -201,10 +231,15 @@ impl Console {
         let digest = proposal.compute_digest();
         let is_signer =
             |committee: &Committee| committee.get_bank(order.proposer).console_key.verify(&digest, &signature);
-        let is_signed = is_signer(self.directory.get_committee())
-            || (self.is_confirmed(order_id, order.proposer)?
-                && self.directory.committees.get_committees().iter().any(is_signer));
-        require!(is_signed, InvalidInput, "bank {} did not sign the proposal", order.proposer);
+        if !is_signer(self.directory.get_committee()) {
+            let (proposer, committees) = (order.proposer, self.directory.committees.get_committees());
+            require!(committees.iter().any(is_signer), InvalidInput, "bank {proposer} did not sign the proposal");
+            require!(
+                self.is_confirmed(order_id, proposer)?,
+                NotFound,
+                "bank {proposer} has replaced the proposal's key"
+            );
+        }
         Ok(SignedProposal { proposal, signature })
     }
 

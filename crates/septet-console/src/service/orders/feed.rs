@@ -1,9 +1,12 @@
-//! Reads each bank's statements: from its own console, and from the other consoles while that one is unreachable.
+//! Reads each bank's statements: from its own console, and from the other consoles, which relay them.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use rusqlite::{Connection, OptionalExtension as _};
-use septet_crypto::{BankId, OrderId, Signature, encode};
+use septet_crypto::{BankId, OrderId, PublicKey, Signature, encode};
 use septet_ledger::Order;
 use septet_messages::console::{
     ConsoleRequest, ConsoleResponse, FEED_POLL_TIMEOUT, FeedCursor, MAX_FEED_PAGE_SIZE, SignedStatement, Statement,
@@ -26,6 +29,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 const MIN_PAGE_INTERVAL: Duration = Duration::from_millis(10);
 /// A longer wait for a connection to a console counts as a failure.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connected author may have lost statements with its disk, or withhold them from one reader.
+const RELAY_POLL_INTERVAL: Duration = Duration::from_secs(30);
 /// The feed of a bank is not read while this many downloads of uncommitted orders that it approved are pending.
 const MAX_PENDING_DOWNLOADS: usize = 2 * MAX_FEED_PAGE_SIZE;
 const BYTES_CHARGED_PER_STATEMENT: usize = 1 << 10;
@@ -42,20 +47,25 @@ impl FeedSource {
         self.server != self.author
     }
 
-    fn read_cursor(self, connection: &Connection) -> Result<Option<FeedCursor>> {
-        let sql = "SELECT cursor FROM peer_cursors WHERE bank = ?1 AND ?1 = ?2
+    /// The author signs its feed with its current `console_key`, so a new key starts the feed again.
+    fn read_cursor(self, connection: &Connection, console_key: &PublicKey) -> Result<Option<FeedCursor>> {
+        let sql = "SELECT cursor FROM peer_cursors WHERE bank = ?1 AND ?1 = ?2 AND console_key = ?3
                    UNION ALL SELECT cursor FROM relay_cursors WHERE relay = ?1 AND author = ?2";
-        let key = (self.server.get(), self.author.get());
+        let key = (self.server.get(), self.author.get(), encode(console_key));
         Ok(connection.prepare_cached(sql)?.query_one(key, |row| row.get(0)).optional()?)
     }
 
-    fn write_cursor(self, connection: &Connection, cursor: FeedCursor) -> Result<()> {
-        let sql = if self.is_relayed() {
-            "REPLACE INTO relay_cursors VALUES (?1, ?2, ?3)"
+    fn write_cursor(self, connection: &Connection, console_key: &PublicKey, cursor: FeedCursor) -> Result<()> {
+        let (server, author) = (self.server.get(), self.author.get());
+        if self.is_relayed() {
+            connection
+                .prepare_cached("REPLACE INTO relay_cursors VALUES (?, ?, ?)")?
+                .execute((server, author, cursor))?;
         } else {
-            "REPLACE INTO peer_cursors VALUES (?2, ?3)"
-        };
-        Ok(connection.prepare_cached(sql)?.execute((self.server.get(), self.author.get(), cursor)).map(drop)?)
+            let values = (author, cursor, encode(console_key));
+            connection.prepare_cached("REPLACE INTO peer_cursors VALUES (?, ?, ?)")?.execute(values)?;
+        }
+        Ok(())
     }
 }
 
@@ -98,9 +108,9 @@ impl Console {
             for author in BankId::ALL {
                 let source = FeedSource { server, author };
                 match author {
-                    _ if author == server => tokio::spawn(self.clone().follow_author(source)),
-                    _ if author == self.bank => tokio::spawn(self.clone().recover_own_statements(source)),
-                    _ => tokio::spawn(self.clone().follow_relay(source)),
+                    _ if author == server => self.spawn_task(self.clone().follow_author(source)),
+                    _ if author == self.bank => self.spawn_task(self.clone().recover_own_statements(source)),
+                    _ => self.spawn_task(self.clone().follow_relay(source)),
                 };
             }
         }
@@ -116,17 +126,19 @@ impl Console {
         }
     }
 
-    /// Reads from the relay only while the author is unreachable, so a healthy consortium reads each statement once.
+    /// Reads from the relay continuously while the author is unreachable, and periodically otherwise.
     async fn follow_relay(self: Arc<Self>, source: FeedSource) {
         loop {
-            self.peers[&source.author].wait_until_disconnected().await;
-            self.read_relay_page(source).await;
+            while self.read_relay_page(source).await == Some(MAX_FEED_PAGE_SIZE) {}
+            let _ =
+                tokio::time::timeout(RELAY_POLL_INTERVAL, self.peers[&source.author].wait_until_disconnected()).await;
         }
     }
 
     /// Reads back the statements that this bank has lost with its disk, or made after its backup.
     async fn recover_own_statements(self: Arc<Self>, source: FeedSource) {
         while self.read_relay_page(source).await.is_none_or(|statement_count| statement_count == MAX_FEED_PAGE_SIZE) {}
+        self.orders.recovered_peer_count.fetch_add(1, Ordering::Release);
     }
 
     /// Returns the number of statements, or `None` after a failure. [`Self::follow_author`] reports a failing console.
@@ -140,9 +152,10 @@ impl Console {
     /// Reads and stores one page, and returns its number of statements.
     async fn read_feed_page(self: &Arc<Self>, source: FeedSource) -> Result<usize> {
         let FeedSource { server, author } = source;
+        let console_key = &self.directory.get_committee().get_bank(author).console_key;
         let cursor = self.storage.records.read(|connection| {
             check_capacity(connection, author)?;
-            source.read_cursor(connection)
+            source.read_cursor(connection, console_key)
         })?;
         let request = ConsoleRequest::ReadFeed { author, cursor };
         let mut page = match self.call_peer(server, request, 3 * FEED_POLL_TIMEOUT).await? {
@@ -151,6 +164,12 @@ impl Console {
             _ => return Err(ErrorCode::Unavailable.with_message("the response is not a valid feed page")),
         };
         let statement_count = page.statements.len();
+        if source.is_relayed() {
+            page.statements = self
+                .storage
+                .records
+                .read(|connection| select_unknown_statements(connection, author, page.statements))?;
+        }
         self.remove_invalid_statements(author, &mut page.statements).await?;
         let mut jobs = Vec::new();
         let mut submissions = Vec::new();
@@ -170,7 +189,7 @@ impl Console {
             // A relay could repeat statements to exhaust their author's quota.
             let charged_count = if source.is_relayed() { new_count } else { statement_count };
             charge_quota(connection, author, charged_count * BYTES_CHARGED_PER_STATEMENT)?;
-            source.write_cursor(connection, page.cursor)
+            source.write_cursor(connection, console_key, page.cursor)
         })?;
         self.notify_readers(author);
         jobs.into_iter().for_each(|job| self.start_job(job));
@@ -199,7 +218,7 @@ impl Console {
         Ok(())
     }
 
-    /// Stores a valid statement and offers it to the other consoles, if it is new. Returns whether it is.
+    /// Stores a valid statement and offers it to the other consoles. Returns whether it is new.
     fn store_statement(&self, connection: &Connection, source: FeedSource, signed: &SignedStatement) -> Result<bool> {
         let FeedSource { author, .. } = source;
         let statement = &signed.statement;
@@ -207,31 +226,42 @@ impl Console {
         if source.is_relayed() && has_statement_of_kind(connection, author, statement)? {
             return Ok(false);
         }
-        if !insert_statement(connection, author, statement)? {
-            return Ok(false);
-        }
-        if author == self.bank {
-            append_own_statement(connection, statement)?;
-        } else {
+        let is_new = insert_statement(connection, author, statement)?;
+        if author != self.bank {
+            // A known statement may have no relayed copy yet, or only one that a replaced console key has signed.
             let sql = "INSERT INTO relayed_statements (author, number, signed_statement)
-                       SELECT ?1, coalesce(max(number), 0) + 1, ?2 FROM relayed_statements WHERE author = ?1";
+                       SELECT ?1, (SELECT coalesce(max(number), 0) + 1 FROM relayed_statements WHERE author = ?1), ?2
+                       WHERE NOT EXISTS (SELECT 1 FROM relayed_statements WHERE author = ?1 AND signed_statement = ?2)";
             connection.prepare_cached(sql)?.execute((author.get(), encode(signed)))?;
+        } else if is_new {
+            append_own_statement(connection, statement)?;
         }
-        Ok(true)
+        Ok(is_new)
     }
 
     /// Updates the order of a new statement, and returns the job that the statement makes necessary.
     fn apply_statement(&self, connection: &Connection, author: BankId, statement: &Statement) -> Result<Option<Job>> {
         let order_id = statement.order_id;
         let order = self.tally_statements(connection, order_id)?;
+        let is_own = author == self.bank;
+        let own_order = order.as_ref().filter(|order| is_own && order.proposer == self.bank);
         match statement.kind {
             StatementKind::Approval(_) if needs_download(order.as_ref()) => {
                 request_download(connection, order_id, author).map(Some)
             }
             StatementKind::Approval(_) => {
+                // The order was discarded as a draft before this bank's approval was recovered.
+                if let Some(reason) = own_order.and_then(|order| order.withdrawal_reason.clone()) {
+                    append_own_statement(connection, &Statement { order_id, kind: StatementKind::Withdrawal(reason) })?;
+                    return Ok(Some(Job::RevokeOrder(order_id)));
+                }
                 Ok(order.filter(|order| order.status == OrderStatus::Approved).map(|_| Job::SubmitOrder(order_id)))
             }
-            StatementKind::Withdrawal(_) if author == self.bank => Ok(Some(Job::RevokeOrder(order_id))),
+            StatementKind::Withdrawal(_) if is_own => Ok(Some(Job::RevokeOrder(order_id))),
+            StatementKind::Rejection(_) if is_own => {
+                let sql = "UPDATE orders SET maker = NULL WHERE order_id = ? AND own_decision = 'rejected'";
+                Ok(connection.prepare_cached(sql)?.execute([order_id.to_string()]).map(|_| None)?)
+            }
             StatementKind::Withdrawal(_) | StatementKind::Rejection(_) => Ok(None),
         }
     }
@@ -239,6 +269,21 @@ impl Console {
 
 fn append_own_statement(connection: &Connection, statement: &Statement) -> Result<()> {
     Ok(connection.prepare_cached("INSERT INTO feed (statement) VALUES (?)")?.execute([encode(statement)]).map(drop)?)
+}
+
+/// Every relay repeats what the author has sent, and a lookup is cheaper than verifying a signature.
+fn select_unknown_statements(
+    connection: &Connection,
+    author: BankId,
+    statements: Vec<SignedStatement>,
+) -> Result<Vec<SignedStatement>> {
+    let mut unknown_statements = Vec::new();
+    for signed in statements {
+        if !has_statement_of_kind(connection, author, &signed.statement)? {
+            unknown_statements.push(signed);
+        }
+    }
+    Ok(unknown_statements)
 }
 
 fn has_statement_of_kind(connection: &Connection, author: BankId, statement: &Statement) -> Result<bool> {

@@ -15,14 +15,14 @@ use tokio::task::block_in_place;
 
 use super::{
     load_order,
-    records::{OrderContent, find_order, read_order},
+    records::{OrderContent, compute_intake_hash, find_order, read_order},
     targets::{TargetList, build_action, convert_reports},
 };
 use crate::{
     ErrorCode, Result,
     error::require,
     model::{
-        MAX_DOCUMENT_BYTES, OrderPreview, OrderRecord, OrderRequest, OrderStatus, Page, RowReport, TargetRow,
+        MAX_DOCUMENT_BYTES, OrderPreview, OrderRecord, OrderRequest, OrderStatus, Overlap, Page, RowReport, TargetRow,
         has_result,
     },
     service::{Console, Officer, Permission, jobs::Job, normalize_text},
@@ -45,6 +45,7 @@ pub(crate) struct PreparedOrder {
     /// Identifies an order that is entered again.
     intake_hash: String,
     has_explicit_approval_deadline: bool,
+    has_explicit_time_of_service: bool,
 }
 
 impl PreparedOrder {
@@ -66,7 +67,7 @@ impl PreparedOrder {
         let differences = [
             ("legal basis", earlier_order.legal_basis != details.legal_basis),
             ("deadline", earlier_order.deadline_ms != details.deadline_ms),
-            ("time of service", earlier_order.served_ms != details.served_ms),
+            ("time of service", self.has_explicit_time_of_service && earlier_order.served_ms != details.served_ms),
             ("approval deadline", has_other_period),
         ];
         differences.into_iter().find_map(|(name, is_different)| is_different.then_some(name))
@@ -128,8 +129,9 @@ fn is_void(order: &OrderRecord) -> bool {
 
 /// Returns this bank's order with the same case, document and action as `prepared`, unless it is void.
 fn find_repeated_order(connection: &Connection, prepared: &PreparedOrder) -> Result<Option<OrderRecord>> {
-    let sql = "SELECT * FROM order_states WHERE intake_hash = ?";
-    Ok(query_rows(connection, sql, [&prepared.intake_hash], read_order)?.into_iter().find(|order| !is_void(order)))
+    let sql = "SELECT * FROM order_states WHERE intake_hash = ? OR order_id = ?";
+    let keys = [&prepared.intake_hash, &prepared.content.order_id.to_string()];
+    Ok(query_rows(connection, sql, keys, read_order)?.into_iter().find(|order| !is_void(order)))
 }
 
 fn check_request(request: &OrderRequest) -> Result<()> {
@@ -141,7 +143,11 @@ fn check_request(request: &OrderRequest) -> Result<()> {
         "the document exceeds the limit of {} MiB",
         MAX_DOCUMENT_BYTES >> 20
     );
-    require!(request.served_ms <= now_ms + DAY_MS, InvalidInput, "the time of service is in the future");
+    require!(
+        request.served_ms.unwrap_or(now_ms) <= now_ms + DAY_MS,
+        InvalidInput,
+        "the time of service is in the future"
+    );
     request.approval_deadline_ms.map(check_approval_deadline).transpose()?;
     require!(
         request.approval_deadline_ms.is_none_or(|time_ms| time_ms > now_ms),
@@ -166,9 +172,19 @@ impl Console {
     /// Like [`Self::prepare_order`], and also compares `request` with the earlier orders.
     pub async fn preview_order(&self, officer: &Officer, request: &OrderRequest) -> Result<PreparedOrder> {
         let mut prepared = self.prepare_order(officer, request).await?;
-        let document_hash = prepared.get_proposal().order.document_hash;
-        prepared.preview.overlaps = self.find_overlaps(&prepared.content.targets, document_hash, None)?;
+        prepared.preview.overlaps = self.find_preview_overlaps(&prepared)?;
         Ok(prepared)
+    }
+
+    /// Returns the stored orders that overlap `prepared` now.
+    pub fn find_preview_overlaps(&self, prepared: &PreparedOrder) -> Result<Page<Overlap>> {
+        self.find_overlaps(&prepared.content.targets, prepared.get_proposal().order.document_hash, None)
+    }
+
+    /// Returns whether this bank has already entered exactly `prepared`.
+    pub fn is_repeated_order(&self, prepared: &PreparedOrder) -> Result<bool> {
+        let earlier_order = self.storage.records.read(|connection| find_repeated_order(connection, prepared))?;
+        Ok(earlier_order.is_some_and(|earlier_order| prepared.find_difference(&earlier_order).is_none()))
     }
 
     /// Checks `request` against the ledger. Invalid rows are part of the preview, not an error.
@@ -197,26 +213,26 @@ impl Console {
             skipped_rows: convert_reports(targets.skipped_rows),
         };
         let (order_id, signature) = (proposal.order.compute_id(), self.console_key.sign(&proposal.compute_digest()));
-        let Order { case, document_hash, action, .. } = &proposal.order;
-        let intake_hash = hash_value("septet/console/intake/v1", &(case, document_hash, action)).to_string();
+        let intake_hash = compute_intake_hash(&proposal.order);
         let signed_proposal = SignedProposal { proposal, signature };
         Ok(PreparedOrder {
             preview,
             locations: targets.locations,
             intake_hash,
             has_explicit_approval_deadline: request.approval_deadline_ms.is_some(),
+            has_explicit_time_of_service: request.served_ms.is_some(),
             content: OrderContent {
                 order_id,
                 signed_proposal,
                 targets: targets.labels,
-                document: request.document.clone(),
+                document: Some(request.document.clone()),
             },
         })
     }
 
     async fn read_action(&self, request: &OrderRequest) -> Result<(OrderAction, TargetList)> {
         let limit = match request.kind {
-            OrderKind::Unfreeze => return Ok((self.read_unfreeze(&request.targets)?, TargetList::default())),
+            OrderKind::Unfreeze => return Ok((self.read_unfreeze(&request.targets).await?, TargetList::default())),
             OrderKind::Freeze => MAX_FREEZE_ACCOUNTS,
             OrderKind::Reveal | OrderKind::Identify => MAX_DISCLOSURE_TARGETS,
         };
@@ -233,13 +249,20 @@ impl Console {
         Ok((build_action(request.kind, &targets.labels, &targets.resolved_targets, recipients), targets))
     }
 
-    fn read_unfreeze(&self, target: &[u8]) -> Result<OrderAction> {
+    async fn read_unfreeze(&self, target: &[u8]) -> Result<OrderAction> {
         let freeze_order_id: OrderId = String::from_utf8_lossy(target).trim().parse().map_err(|_| {
             ErrorCode::InvalidInput.with_message("the target of an unfreeze is the 64-digit id of one freeze order")
         })?;
-        let freeze = self.storage.records.read(|connection| load_order(connection, freeze_order_id))?;
-        let is_active = freeze.kind == OrderKind::Freeze && freeze.sequence.is_some() && freeze.lifted_by.is_none();
-        require!(is_active, Conflict, "order {freeze_order_id} is not an active freeze");
+        let check_active = || -> Result<()> {
+            let freeze = self.storage.records.read(|connection| load_order(connection, freeze_order_id))?;
+            let is_active = freeze.kind == OrderKind::Freeze && freeze.sequence.is_some() && freeze.lifted_by.is_none();
+            require!(is_active, Conflict, "order {freeze_order_id} is not an active freeze");
+            Ok(())
+        };
+        if check_active().is_err() {
+            self.wait_for_synchronization().await?;
+            check_active()?;
+        }
         Ok(OrderAction::Unfreeze { freeze_order_id })
     }
 
@@ -259,7 +282,7 @@ impl Console {
             },
             details: IntakeDetails {
                 legal_basis: request.legal_basis.clone(),
-                served_ms: request.served_ms,
+                served_ms: request.served_ms.unwrap_or(now_ms),
                 deadline_ms: request.deadline_ms,
                 document_name: request.document_name.clone(),
                 excluded_row_count,
@@ -279,16 +302,12 @@ impl Console {
     /// Returns the other drafts of the same kind for the same case or document, of which `prepared` may be a correction.
     pub fn list_similar_drafts(&self, prepared: &PreparedOrder) -> Result<Vec<OrderRecord>> {
         let order = &prepared.get_proposal().order;
-        let (drafts, repeated_order) = self.storage.records.read(|connection| {
-            let sql = "SELECT * FROM order_states WHERE in_progress_until_ms >= ? AND status = 'draft'";
-            Ok((
-                query_rows(connection, sql, [get_time_ms() as i64], read_order)?,
-                find_repeated_order(connection, prepared)?,
-            ))
-        })?;
-        if repeated_order.is_some_and(|earlier_order| prepared.find_difference(&earlier_order).is_none()) {
+        if self.is_repeated_order(prepared)? {
             return Ok(Vec::new());
         }
+        let sql = "SELECT * FROM order_states WHERE in_progress_until_ms >= ? AND status = 'draft'";
+        let drafts =
+            self.storage.records.read(|connection| query_rows(connection, sql, [get_time_ms() as i64], read_order))?;
         let is_similar = |draft: &OrderRecord| {
             let has_same_case = draft.court == order.case.court && draft.case_number == order.case.case_number;
             draft.kind == order.get_kind() && (has_same_case || draft.document_hash == order.document_hash)
@@ -324,8 +343,7 @@ impl Console {
     ) -> Result<OrderRecord> {
         officer.check_permission(Permission::EnterOrders)?;
         prepared.check_rows(exclude_invalid_rows)?;
-        let PreparedOrder { preview: OrderPreview { invalid_rows, target_count, .. }, content, intake_hash, .. } =
-            prepared;
+        let PreparedOrder { preview: OrderPreview { invalid_rows, target_count, .. }, content, .. } = prepared;
         let order_id = content.order_id;
         let find_earlier_order = |connection: &Connection| find_repeated_order(connection, prepared);
         let is_new = self.storage.records.read(find_earlier_order)?.is_none()
@@ -346,10 +364,10 @@ impl Console {
             }
             require!(is_new, Conflict, "the order of this preview has ended; enter the order again");
             self.insert_proposal(connection, content, None)?;
-            let sql = "UPDATE orders SET is_draft = TRUE, maker = ?, intake_hash = ? WHERE order_id = ?";
-            connection.execute(sql, (&officer.username, intake_hash, order_id.to_string()))?;
+            let sql = "UPDATE orders SET is_draft = TRUE, maker = ? WHERE order_id = ?";
+            connection.execute(sql, (&officer.username, order_id.to_string()))?;
             let detail = format!("targets: {target_count}, excluded invalid rows: {}", invalid_rows.len());
-            self.log_action(connection, &officer.username, "enter_order", order_id, detail)?;
+            self.log_officer_action(connection, officer, "enter_order", order_id, detail)?;
             load_order(connection, order_id)
         })
     }

@@ -1,5 +1,6 @@
 //! Court orders: intake, the exchange of decisions with the other consoles, and submission to the ledger.
 
+mod bank_history;
 mod commit;
 mod court_keys;
 mod decisions;
@@ -13,10 +14,29 @@ mod queue;
 mod records;
 mod review;
 mod revocation;
+mod saved_inputs;
 mod search;
 mod submission;
 mod targets;
+mod void_approvals;
 
+use std::{collections::HashMap, sync::atomic::AtomicUsize};
+
+pub(super) use decisions::clear_open_reviews;
 pub(crate) use intake::PreparedOrder;
+use parking_lot::Mutex;
 pub(super) use records::load_order;
+use septet_crypto::OrderId;
+use septet_ledger::Rejection;
 pub use targets::parse_account;
+use tokio::sync::watch;
+
+/// What the console has learned about orders since it started.
+#[derive(Default)]
+pub(super) struct OrderState {
+    synchronization: watch::Sender<Option<commit::Synchronization>>,
+    /// Number of other consoles from which this one has read back all of its own statements.
+    recovered_peer_count: AtomicUsize,
+    /// The approved orders that the ledger refuses for a temporary cause.
+    deferrals: Mutex<HashMap<OrderId, Rejection>>,
+}

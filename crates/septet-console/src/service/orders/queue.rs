@@ -7,7 +7,9 @@ use septet_ledger::TargetLabel;
 use super::{load_order, records::read_order, targets::parse_target};
 use crate::{
     Result,
-    model::{BankParticipation, Decision, OrderDetail, OrderFilter, OrderRecord, OrderView, Page, PageQuery},
+    model::{
+        BankParticipation, Decision, OrderDetail, OrderFilter, OrderRecord, OrderStatus, OrderView, Page, PageQuery,
+    },
     service::{Console, Officer, Permission},
     storage::Search,
     time::get_time_ms,
@@ -20,7 +22,7 @@ pub(super) fn create_search(filter: &OrderFilter, now_ms: u64) -> Search {
     match filter.view {
         OrderView::NeedsMaker => search
             .add_filter(IN_PROGRESS, Some(now_ms))
-            .add_condition("own_decision IS NULL AND maker IS NULL AND status = 'pending'"),
+            .add_condition("own_decision IS NULL AND maker IS NULL AND status IN ('draft', 'pending')"),
         OrderView::NeedsChecker => {
             search.add_filter("sequence IS NULL AND approval_deadline_ms >= ?", Some(now_ms)).add_condition(
                 "own_decision IS NOT 'approved' AND maker NOTNULL AND status IN ('draft', 'pending', 'rejected')",
@@ -72,7 +74,10 @@ impl Console {
         officer.check_permission(Permission::ViewOrders)?;
         let live_progress = self.results.get_progress(order_id);
         let detail = self.storage.records.read(|connection| {
-            let order = load_order(connection, order_id)?;
+            let mut order = load_order(connection, order_id)?;
+            if order.status == OrderStatus::Approved {
+                order.ledger_rejection = self.orders.deferrals.lock().get(&order_id).map(ToString::to_string);
+            }
             let sql = "SELECT final_progress FROM orders WHERE order_id = ?";
             let final_progress: Option<String> =
                 connection.prepare_cached(sql)?.query_one([order_id.to_string()], |row| row.get(0))?;
@@ -81,9 +86,9 @@ impl Console {
             let progress = final_progress.or(live_progress);
             let banks = BankId::ALL.into_iter().map(|bank| {
                 let shares = progress.as_ref().map(|progress| progress.shares[bank.to_index()]);
-                Ok(BankParticipation { shares, ..self.read_participation(connection, order_id, bank)? })
+                Ok(BankParticipation { shares, ..self.read_participation(connection, &order, bank)? })
             });
-            Ok(OrderDetail { order, banks: banks.collect::<Result<_>>()?, progress })
+            Ok(OrderDetail { banks: banks.collect::<Result<_>>()?, order, progress })
         })?;
         self.log_view(officer, "view_order", order_id, "")?;
         Ok(detail)
@@ -92,10 +97,10 @@ impl Console {
     fn read_participation(
         &self,
         connection: &Connection,
-        order_id: OrderId,
+        order: &OrderRecord,
         bank: BankId,
     ) -> Result<BankParticipation> {
-        let key = (&order_id.to_string(), bank.get());
+        let key = (&order.order_id.to_string(), bank.get());
         let sql =
             "SELECT approval NOTNULL, rejection_reason, received_ms FROM statements WHERE order_id = ? AND bank = ?";
         let (decision, reason, decided_ms) =
@@ -107,8 +112,9 @@ impl Console {
         let mut find_blame =
             connection.prepare_cached("SELECT sequence FROM blames WHERE order_id = ? AND bank = ?")?;
         let blame_sequence = find_blame.query_one(key, |row| row.get(0)).optional()?;
-        let name = self.get_bank_name(bank).to_owned();
-        Ok(BankParticipation { bank, name, decision, reason, decided_ms, shares: None, blame_sequence })
+        let name = self.get_bank_name_at(bank, order.committed_ms.or(decided_ms)).to_owned();
+        let blamed_name = blame_sequence.map(|sequence| self.get_bank_name_at_entry(bank, sequence).to_owned());
+        Ok(BankParticipation { bank, name, decision, reason, decided_ms, shares: None, blame_sequence, blamed_name })
     }
 
     /// Lists the targets of an order that contain the search text.

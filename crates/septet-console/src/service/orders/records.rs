@@ -2,7 +2,7 @@
 
 use borsh::BorshDeserialize;
 use rusqlite::{Connection, OptionalExtension as _, Row, named_params};
-use septet_crypto::{Digest, OrderId, encode};
+use septet_crypto::{Digest, OrderId, encode, hash_value};
 use septet_ledger::{Order, OrderAction, TargetLabel};
 use septet_messages::console::{IntakeDetails, Proposal, SignedProposal};
 use tokio::task::block_in_place;
@@ -63,7 +63,22 @@ pub(super) struct OrderContent {
     pub order_id: OrderId,
     pub signed_proposal: SignedProposal,
     pub targets: Vec<TargetLabel>,
-    pub document: Vec<u8>,
+    /// `None` if the console already has the document of another order.
+    pub document: Option<Vec<u8>>,
+}
+
+/// Returns the hash that identifies an order when its proposer enters it again.
+pub(super) fn compute_intake_hash(Order { case, document_hash, action, .. }: &Order) -> String {
+    hash_value("septet/console/intake/v1", &(case, document_hash, action)).to_string()
+}
+
+/// If `lift_id` names a freeze that is lifted, ends the other lifts of that freeze, which the ledger would refuse.
+pub(super) fn end_redundant_lifts(connection: &Connection, lift_id: OrderId) -> Result<()> {
+    let sql = "UPDATE orders SET ledger_rejection = 'order ' || freeze.lifted_by || ' has already lifted the freeze'
+               FROM orders AS freeze
+               WHERE freeze.order_id = (SELECT lifts FROM orders WHERE order_id = ?) AND freeze.lifted_by NOTNULL
+                   AND orders.lifts = freeze.order_id AND orders.sequence IS NULL AND orders.withdrawal_reason IS NULL";
+    Ok(connection.prepare_cached(sql)?.execute([lift_id.to_string()]).map(drop)?)
 }
 
 impl Console {
@@ -120,7 +135,7 @@ impl Console {
         let mut statement = connection.prepare_cached(
             "UPDATE orders
              SET legal_basis = ?, served_ms = ?, deadline_ms = ?, document_name = ?, excluded_row_count = ?,
-                 target_error = ?, search_text = ?
+                 target_error = ?, search_text = ?, intake_hash = ?
              WHERE order_id = ?",
         )?;
         statement.execute((
@@ -131,21 +146,25 @@ impl Console {
             excluded_row_count,
             target_error,
             search_text,
+            (order.proposer == self.bank).then(|| compute_intake_hash(order)),
             content.order_id.to_string(),
         ))?;
-        Ok(())
+        end_redundant_lifts(connection, content.order_id)
     }
 
     /// Stores `content`. An existing proposal and target list are kept unless `must_replace` is set.
     pub(super) fn store_content(&self, content: &OrderContent, must_replace: bool) -> Result<()> {
         let (order_id, document_hash) =
             (content.order_id.to_string(), content.signed_proposal.proposal.order.document_hash);
-        let [document, proposal, targets] =
-            block_in_place(|| [encode(&content.document), encode(&content.signed_proposal), encode(&content.targets)]);
+        let (document, proposal, targets) = block_in_place(|| {
+            (content.document.as_ref().map(encode), encode(&content.signed_proposal), encode(&content.targets))
+        });
         self.storage.content.write(|connection| {
-            connection
-                .prepare_cached("INSERT OR IGNORE INTO documents VALUES (?, ?)")?
-                .execute((document_hash.to_string(), document))?;
+            if let Some(document) = document {
+                connection
+                    .prepare_cached("INSERT OR IGNORE INTO documents VALUES (?, ?)")?
+                    .execute((document_hash.to_string(), document))?;
+            }
             let sql = "INSERT INTO proposals VALUES (NULL, ?1, ?2, ?3)
                        ON CONFLICT DO UPDATE SET proposal = ?2, targets = ?3 WHERE ?4";
             connection.prepare_cached(sql)?.execute((&order_id, proposal, targets, must_replace))?;

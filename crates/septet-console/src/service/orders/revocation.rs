@@ -1,20 +1,34 @@
 //! Records the withdrawal of a published order on the ledger, after which no bank can commit the order.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use septet_crypto::{BankId, OrderId};
 use septet_ledger::{
     BankAction, Rejection, RuleVersion, compute_revocation_id,
-    view::{FindOperations, GetRules, OperationStatus},
+    view::{FindOperations, GetRules, MAX_QUERY_ITEMS, OperationStatus},
 };
-use septet_messages::worker::SubmitError;
+use septet_messages::{
+    console::{Statement, StatementKind},
+    worker::SubmitError,
+};
 
+use super::decisions::insert_statement;
 use crate::{
-    ErrorCode, Result,
-    service::{Console, operations::SUBMIT_TIMEOUT},
+    ConsoleError, ErrorCode, Result,
+    service::{Console, failures::FailureTracker, operations::SUBMIT_TIMEOUT},
+    storage::{RowExt as _, query_rows},
+    time::get_time_ms,
 };
 
-const RULES_POLL_INTERVAL: Duration = Duration::from_secs(10);
+const RULES_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Normally the proposer's feed announces a withdrawal much sooner, and with its reason.
+const REVOCATION_POLL_INTERVAL: Duration = Duration::from_secs(10);
+
+pub(super) fn create_late_withdrawal_error() -> ConsoleError {
+    ErrorCode::LedgerRejected.with_message(
+        "the ledger accepted the order with five approvals before the withdrawal, so the order takes effect",
+    )
+}
 
 impl Console {
     /// Returns whether the ledger has revocations and registered court keys.
@@ -31,14 +45,62 @@ impl Console {
         })
     }
 
+    /// Returns whether the ledger can revoke an order that has five approvals. Fails if it has accepted the order.
+    pub(super) async fn check_revocable(&self, order_id: OrderId) -> Result<bool> {
+        if self.is_order_accepted(order_id).await? {
+            return Err(create_late_withdrawal_error());
+        }
+        self.has_second_rule_version().await
+    }
+
+    /// Marks an order as withdrawn because the ledger has its revocation.
+    pub(super) fn record_revocation(&self, proposer: BankId, order_id: OrderId) -> Result<()> {
+        self.storage.records.write(|connection| {
+            let kind = StatementKind::Withdrawal("the ledger has its revocation".into());
+            insert_statement(connection, proposer, &Statement { order_id, kind })?;
+            self.tally_statements(connection, order_id).map(drop)
+        })
+    }
+
+    /// Finds the revocations whose statements no console can supply.
+    pub(in crate::service) async fn follow_revocations(self: Arc<Self>) {
+        let mut failures = FailureTracker::new("follow_revocations", "this bank's validator");
+        loop {
+            tokio::time::sleep(REVOCATION_POLL_INTERVAL).await;
+            failures.record_result(&self.read_revocations().await);
+        }
+    }
+
+    async fn read_revocations(&self) -> Result<()> {
+        let sql = "SELECT proposer, order_id FROM orders
+                   WHERE sequence IS NULL AND approval_deadline_ms >= ? AND unexpired_status IN ('draft', 'pending', 'rejected')";
+        let orders: Vec<(BankId, OrderId)> = self.storage.records.read(|connection| {
+            query_rows(connection, sql, [get_time_ms()], |row| {
+                Ok((row.get_bank("proposer")?, row.parse_column("order_id")?))
+            })
+        })?;
+        let ledger_id = self.genesis.get_ledger_id();
+        for chunk in orders.chunks(MAX_QUERY_ITEMS) {
+            let ids = chunk
+                .iter()
+                .map(|&(proposer, order_id)| compute_revocation_id(&ledger_id, proposer, order_id))
+                .collect();
+            for (status, &(proposer, order_id)) in self.query_ledger(FindOperations(ids)).await?.into_iter().zip(chunk)
+            {
+                if let OperationStatus::Committed(_) = status {
+                    self.record_revocation(proposer, order_id)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Succeeds if the ledger has the revocation, or if its rule version has no revocations.
     pub(super) async fn submit_revocation(&self, order_id: OrderId) -> Result<()> {
         let operation = self.sign_action(BankAction::RevokeOrder(order_id))?;
         match self.workers.submit_operation(operation, SUBMIT_TIMEOUT).await {
             Ok(_) | Err(SubmitError::Rejected(Rejection::InactiveRule)) => Ok(()),
-            Err(SubmitError::Rejected(Rejection::CommittedOrder)) => Err(ErrorCode::LedgerRejected.with_message(
-                "the ledger accepted the order with five approvals before the withdrawal, so the order takes effect",
-            )),
+            Err(SubmitError::Rejected(Rejection::CommittedOrder)) => Err(create_late_withdrawal_error()),
             Err(error) => Err(ErrorCode::Unavailable.with_message(format_args!(
                 "the withdrawal is stored, and is final once the ledger records it; the console keeps submitting it; \
                  {error}"

@@ -29,6 +29,13 @@ fn resembles_account(text: &str) -> bool {
         || (digit_count >= MIN_MISTYPED_ID_DIGITS && typo_count <= MAX_ID_TYPOS)
 }
 
+/// Returns whether `text` may be the start of an account id, with or without an ellipsis, as wallets and pages print it.
+fn resembles_id_prefix(text: &str) -> bool {
+    let text = text.trim_matches(|character: char| !character.is_alphanumeric());
+    let digits = text.replace(|character: char| character.is_whitespace() || matches!(character, '.' | '…'), "");
+    digits.len() >= MIN_ID_PREFIX_LENGTH && digits.bytes().all(|byte| byte.is_ascii_hexdigit())
+}
+
 impl Console {
     /// Like [`Self::list_orders`], but a search of the active freezes is answered from the current ledger.
     pub async fn search_orders(
@@ -90,6 +97,10 @@ impl Console {
         }
         match account {
             Err(cause) if resembles_account(text) => Err(ErrorCode::InvalidInput.with_message(cause)),
+            Err(_) if resembles_id_prefix(text) => Err(ErrorCode::InvalidInput.with_message(
+                "no case or order id matches; to find the freezes of an account, enter all 64 characters of its id, or \
+                 its address",
+            )),
             Ok(_) | Err(_) => Ok(page),
         }
     }
@@ -107,7 +118,10 @@ impl Console {
         if !order_ids.is_empty() {
             search.add_filter("order_id IN (SELECT value FROM json_each(?))", Some(serde_json::json!(order_ids)));
         } else if text.len() >= MIN_ID_PREFIX_LENGTH && text.bytes().all(|byte| byte.is_ascii_hexdigit()) {
-            search.add_filter("(instr(order_id, :text) = 1 OR instr(search_text, :text))", Some(text));
+            search.add_filter(
+                "(instr(order_id, :text) = 1 OR instr(search_text, :text) OR matches_search(search_text, :text))",
+                Some(text),
+            );
         } else {
             search.add_words(text)?;
         }

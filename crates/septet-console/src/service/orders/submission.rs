@@ -5,18 +5,16 @@ use std::{sync::Arc, time::Duration};
 use rusqlite::Connection;
 use septet_crypto::{OrderId, Signature};
 use septet_ledger::{
-    ApprovedOrder, Operation, Rejection,
-    view::{FindOperations, OperationStatus},
+    ApprovedOrder, Operation, OrderAction, Rejection,
+    view::{FindOperations, GetOrder, OperationStatus},
 };
 use septet_link::EncodedRequest;
-use septet_messages::{
-    console::{Statement, StatementKind},
-    worker::{WorkerRequest, WorkerResponse},
-};
+use septet_messages::worker::{WorkerRequest, WorkerResponse};
 
-use super::{decisions::insert_statement, load_order};
+use super::load_order;
 use crate::{
     ErrorCode, Result,
+    error::require,
     model::OrderStatus,
     service::{Console, jobs::Job},
     storage::{RowExt as _, query_rows},
@@ -28,6 +26,10 @@ const WORKER_HEDGE_DELAY: Duration = Duration::from_secs(1);
 const FIRST_BACKUP_DELAY: Duration = Duration::from_millis(100);
 /// Each further bank waits this much longer, because every bank verifies every copy of a submitted order.
 const BACKUP_INTERVAL: Duration = Duration::from_millis(500);
+/// The time until an order that the ledger refuses for a temporary cause is submitted again. It grows with the order's
+/// size, to about 35 s for the largest freeze.
+const MIN_DEFERRAL: Duration = Duration::from_secs(3);
+const DEFERRAL_PER_BYTE: Duration = Duration::from_micros(10);
 
 impl Console {
     /// Returns how long this bank leaves the submission of an approved order to the others.
@@ -41,26 +43,63 @@ impl Console {
 
     pub(super) fn schedule_submission(self: &Arc<Self>, order_id: OrderId, delay: Duration) {
         let console = self.clone();
-        tokio::spawn(async move {
+        self.spawn_task(async move {
             tokio::time::sleep(delay).await;
             console.start_job(Job::SubmitOrder(order_id));
         });
     }
 
-    /// Returns once the ledger has committed, queued or finally refused the order. A queued order cannot fail.
-    pub(in crate::service) async fn submit_order(&self, order_id: OrderId) -> Result<()> {
-        if self.query_ledger(FindOperations(vec![order_id.0])).await? != [OperationStatus::Absent] {
-            return Ok(());
+    /// Returns whether the ledger has committed or queued the order. A queued order cannot fail.
+    pub(super) async fn is_order_accepted(&self, order_id: OrderId) -> Result<bool> {
+        Ok(self.query_ledger(FindOperations(vec![order_id.0])).await? != [OperationStatus::Absent])
+    }
+
+    /// Returns once the ledger has accepted or refused the order. After a temporary refusal the job starts again later.
+    pub(in crate::service) async fn submit_order(self: &Arc<Self>, order_id: OrderId) -> Result<()> {
+        let mut deferral = None;
+        if !self.is_order_accepted(order_id).await? {
+            self.refresh_ledger_status().await?;
+            self.remove_void_approvals(Some(order_id)).await?;
+            if let Some(order) = self.assemble_order(order_id)? {
+                if let OrderAction::Unfreeze { freeze_order_id } = order.content.action {
+                    self.check_no_waiting_freeze(freeze_order_id).await?;
+                }
+                let delay = MIN_DEFERRAL + DEFERRAL_PER_BYTE * borsh::object_length(&order)? as u32;
+                deferral =
+                    self.send_order(order_id, order).await?.inspect(|_| self.schedule_submission(order_id, delay));
+            }
         }
-        // An approval under a key that this console has not seen yet would be removed as invalid.
-        self.refresh_ledger_status().await?;
-        if let Some(order) = self.assemble_order(order_id)? {
-            self.send_order(order_id, order).await?;
+        let mut deferrals = self.orders.deferrals.lock();
+        deferrals.remove(&order_id);
+        deferrals.extend(deferral.map(|rejection| (order_id, rejection)));
+        Ok(())
+    }
+
+    /// Fails while a freeze that shares an account with `lifted_id` has five approvals and has not reached the ledger.
+    /// That account would be free between the two orders.
+    async fn check_no_waiting_freeze(&self, lifted_id: OrderId) -> Result<()> {
+        let sql = "SELECT order_id FROM orders
+                   WHERE in_progress_until_ms = 0x7fffffffffffffff AND unexpired_status = 'approved' AND kind = 'freeze'";
+        let freeze_ids: Vec<OrderId> = self
+            .storage
+            .records
+            .read(|connection| query_rows(connection, sql, (), |row| row.parse_column("order_id")))?;
+        let lifted = self.query_ledger(GetOrder(lifted_id)).await?.map(|lifted| lifted.order.content.action);
+        let Some(OrderAction::Freeze { accounts: lifted_accounts }) = lifted else { return Ok(()) };
+        for freeze_id in freeze_ids {
+            if let OrderAction::Freeze { accounts } = self.load_proposal(freeze_id)?.proposal.order.action {
+                require!(
+                    accounts.is_disjoint(&lifted_accounts) || self.is_order_accepted(freeze_id).await?,
+                    Unavailable,
+                    "the lift waits for the approved freeze {freeze_id}, which names one of its accounts"
+                );
+            }
         }
         Ok(())
     }
 
-    async fn send_order(&self, order_id: OrderId, order: ApprovedOrder) -> Result<()> {
+    /// Returns the ledger's rejection if its cause is temporary.
+    async fn send_order(&self, order_id: OrderId, order: ApprovedOrder) -> Result<Option<Rejection>> {
         let proposer = order.content.proposer;
         let request = EncodedRequest::new(&WorkerRequest::SubmitOperation(Box::new(Operation::Order(order))));
         let request = request.map_err(anyhow::Error::from)?;
@@ -76,21 +115,19 @@ impl Console {
             Some(Err(rejection @ (Rejection::InsufficientApprovals | Rejection::KeyNotReady))) => {
                 Err(ErrorCode::Unavailable.with_message(rejection))
             }
-            Some(Err(Rejection::RevokedOrder)) => self.storage.records.write(|connection| {
-                let kind = StatementKind::Withdrawal("the ledger has its revocation".into());
-                insert_statement(connection, proposer, &Statement { order_id, kind })?;
-                self.tally_statements(connection, order_id).map(drop)
-            }),
+            Some(Err(rejection @ (Rejection::FreezeListFull | Rejection::UnknownCourtKey))) => {
+                return Ok(Some(rejection));
+            }
+            Some(Err(Rejection::RevokedOrder)) => self.record_revocation(proposer, order_id),
             Some(Err(rejection)) => self.storage.records.write(|connection| {
-                let sql = "UPDATE orders SET ledger_rejection = ? WHERE order_id = ? AND sequence IS NULL";
+                let sql = "UPDATE orders SET ledger_rejection = ? WHERE order_id = ? AND unexpired_status = 'approved'";
                 Ok(connection.execute(sql, (rejection.to_string(), order_id.to_string())).map(drop)?)
             }),
-        }
+        }?;
+        Ok(None)
     }
 
     /// Returns the order with its approvals, if it still waits for submission.
-    ///
-    /// Approvals under a replaced key are removed first, so that their banks can approve again.
     fn assemble_order(&self, order_id: OrderId) -> Result<Option<ApprovedOrder>> {
         let sql = "SELECT bank, approval FROM statements WHERE order_id = ? AND approval IS NOT NULL";
         let (status, approvals) = self.storage.records.read(|connection| {
@@ -101,18 +138,6 @@ impl Console {
         })?;
         if status != OrderStatus::Approved {
             return Ok(None);
-        }
-        if let Some((bank, _)) =
-            approvals.iter().find(|(bank, signature)| !self.is_valid_approval(*bank, order_id, signature))
-        {
-            self.storage.records.write(|connection| {
-                connection.execute(
-                    "UPDATE statements SET approval = NULL WHERE order_id = ? AND bank = ?",
-                    (order_id.to_string(), bank.get()),
-                )?;
-                self.tally_statements(connection, order_id)
-            })?;
-            return self.assemble_order(order_id);
         }
         Ok(Some(ApprovedOrder {
             content: self.load_proposal(order_id)?.proposal.order,

@@ -197,11 +197,21 @@ impl Console {
     pub(super) async fn check_targets(&self, request: &OrderRequest, targets: &mut TargetList) -> Result<()> {
         if request.kind != OrderKind::Freeze {
             // No other bank knows the targets of a draft.
-            let outcomes = resolve_targets(&PrivateLedger(self.get_validator()), &targets.labels).await;
-            targets.resolved_targets = targets.retain_valid(outcomes.map_err(to_draft_error)?);
+            let ledger = PrivateLedger(self.get_validator());
+            let mut outcomes = resolve_targets(&ledger, &targets.labels).await.map_err(to_draft_error)?;
+            if outcomes.iter().any(Result::is_err) {
+                self.confirm_current_ledger().await?;
+                outcomes = resolve_targets(&ledger, &targets.labels).await.map_err(to_draft_error)?;
+            }
+            targets.resolved_targets = targets.retain_valid(outcomes);
             return Ok(());
         }
-        let statuses = self.query_accounts(&select_accounts(&targets.labels).collect::<Vec<_>>()).await?;
+        let account_ids = Vec::from_iter(select_accounts(&targets.labels));
+        let mut statuses = self.query_accounts(&account_ids).await?;
+        if !request.allow_unregistered && statuses.iter().any(|status| !status.is_registered) {
+            self.confirm_current_ledger().await?;
+            statuses = self.query_accounts(&account_ids).await?;
+        }
         let outcomes = statuses.iter().map(|status| {
             let is_valid = status.is_registered || request.allow_unregistered;
             is_valid.then_some(status.is_registered).ok_or("no bank has registered this account")

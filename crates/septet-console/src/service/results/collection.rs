@@ -6,7 +6,7 @@ use commonware_runtime::Supervisor as _;
 use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId, OrderId, QUORUM};
 use septet_escrow::BadShareEvidence;
-use septet_evidence::{BankSummary, Collector, Event, Recipient, Summary};
+use septet_evidence::{BankSummary, Collector, Event, Recipient, Summary, check_sealed_bundle};
 use septet_ledger::BankAction;
 use tokio::task::block_in_place;
 
@@ -102,6 +102,13 @@ impl Console {
         if order.status != OrderStatus::Collecting {
             return Ok(());
         }
+        if !self.is_recipient(&order) {
+            let sql = "UPDATE orders SET is_recipient = FALSE WHERE order_id = ?";
+            return self
+                .storage
+                .records
+                .write(|connection| Ok(connection.execute(sql, [order_id.to_string()]).map(drop)?));
+        }
         let mut progress =
             CollectionProgress { row_count: 0, decrypted_ms: None, shares: [ShareStatus::Missing; BANK_COUNT] };
         let (mut chunks, mut result, mut blame_error) = (BTreeMap::new(), None, None);
@@ -169,6 +176,24 @@ impl Console {
             }
             Ok(())
         })
+    }
+
+    /// Collects a result again, after `error` showed that one of its files is damaged. It always returns an error.
+    pub(super) fn collect_damaged_result<T>(self: &Arc<Self>, order_id: OrderId, error: &anyhow::Error) -> Result<T> {
+        tracing::warn!(%order_id, error = format!("{error:#}"), "a stored result is damaged, and is collected again");
+        let path = self.storage.get_result_path(order_id, SHARES_EXTENSION);
+        let has_damaged_shares = path.exists() && block_in_place(|| check_sealed_bundle(&path)).is_err();
+        self.storage.records.write(|connection| {
+            let sql = "UPDATE orders SET final_progress = NULL WHERE order_id = ? AND final_progress NOTNULL";
+            // A concurrent request must not remove the file that the new collection is writing.
+            if connection.execute(sql, [order_id.to_string()])? > 0 && has_damaged_shares {
+                std::fs::remove_file(&path)?;
+            }
+            Ok(())
+        })?;
+        self.start_job(Job::CollectResult(order_id));
+        Err(ErrorCode::Unavailable
+            .with_message("the stored result was damaged, so its shares are being collected again"))
     }
 
     fn submit_blame(self: &Arc<Self>, order_id: OrderId, evidence: Box<BadShareEvidence>) -> Result<()> {

@@ -6,8 +6,8 @@ use std::{
     sync::Arc,
 };
 
-use septet_crypto::OrderId;
-use septet_evidence::open_bundle;
+use septet_crypto::{BankId, OrderId};
+use septet_evidence::{check_sealed_bundle, open_bundle};
 use septet_ledger::view::GetOrder;
 use septet_table::{Cell, write_csv, write_xlsx};
 use tokio::task::block_in_place;
@@ -56,6 +56,7 @@ impl Console {
             OrderFile::Csv | OrderFile::Xlsx | OrderFile::Evidence => self.check_result_access(officer, order_id)?,
             _ => self.storage.records.read(|connection| load_order(connection, order_id))?,
         };
+        let package_suffix;
         let (suffix, media_type, write_content) = match file {
             // Another bank chose these bytes, so the browser must not render them in the console's origin.
             OrderFile::Document => ("", BINARY_TYPE, wrap_bytes(self.load_document(order.document_hash)?)),
@@ -67,7 +68,10 @@ impl Console {
             OrderFile::Xlsx => ("result.xlsx", XLSX_TYPE, wrap_bytes(self.export_rows(&order, file)?)),
             OrderFile::Evidence => ("evidence.bin", BINARY_TYPE, self.export_evidence(&order)?),
             OrderFile::CourtPackage => {
-                ("court-package.bin", BINARY_TYPE, self.export_court_package(officer, &order).await?)
+                let (write_content, silent_banks) = self.export_court_package(officer, &order).await?;
+                let omissions: String = silent_banks.iter().map(|bank| format!("-without-bank-{bank}")).collect();
+                package_suffix = format!("court-package{omissions}.bin");
+                (package_suffix.as_str(), BINARY_TYPE, write_content)
             }
         };
         self.log_export(officer, "export_file", order_id, file)?;
@@ -89,32 +93,40 @@ impl Console {
         Ok(self.directory.committees.attach_changes(committed, epoch).to_bytes())
     }
 
-    fn export_rows(&self, order: &OrderRecord, file: OrderFile) -> Result<Vec<u8>> {
+    fn export_rows(self: &Arc<Self>, order: &OrderRecord, file: OrderFile) -> Result<Vec<u8>> {
         let result = self.load_result(order)?;
         let header = result.rows.first().map(ResultRow::list_column_names).unwrap_or_default();
         let rows = result.rows.iter().map(|row| row.to_cells(&self.genesis.currency));
         Ok(block_in_place(|| if file == OrderFile::Xlsx { write_xlsx(header, rows) } else { write_csv(header, rows) })?)
     }
 
-    fn export_evidence(&self, order: &OrderRecord) -> Result<WriteContent> {
+    fn export_evidence(self: &Arc<Self>, order: &OrderRecord) -> Result<WriteContent> {
         check_collected(order)?;
         let (committees, result_key) = (self.directory.committees.clone(), self.directory.secrets.read_result_key()?);
         let path = self.storage.get_result_path(order.order_id, SHARES_EXTENSION);
+        block_in_place(|| check_sealed_bundle(&path))
+            .or_else(|error| self.collect_damaged_result(order.order_id, &error))?;
         Ok(Box::new(move |mut output| open_bundle(&committees, &result_key, &path, &mut output).map(drop)))
     }
 
     /// Any bank can collect the shares for the court, so no two banks can withhold them.
     ///
     /// Each download collects anew, because only the court can tell whether it needs the shares of further banks.
-    async fn export_court_package(&self, officer: &Officer, order: &OrderRecord) -> Result<WriteContent> {
+    /// It also returns the banks that have not answered every chunk.
+    async fn export_court_package(
+        &self,
+        officer: &Officer,
+        order: &OrderRecord,
+    ) -> Result<(WriteContent, Vec<BankId>)> {
         officer.check_permission(Permission::ViewResults)?;
         require!(order.get_court_key().is_some(), NotFound, "the order names no court key");
         require!(order.sequence.is_some(), Conflict, "the order is not committed");
         let directory = self.storage.create_temporary_directory()?;
         let path = directory.path().join(SHARES_EXTENSION);
         self.collect_court_shares(order, &path).await?;
+        let silent_banks = block_in_place(|| check_sealed_bundle(&path))?;
         let mut package = File::open(path)?;
-        Ok(Box::new(move |output| Ok(io::copy(&mut package, output).map(drop)?)))
+        Ok((Box::new(move |output| Ok(io::copy(&mut package, output).map(drop)?)), silent_banks))
     }
 }
 

@@ -69,7 +69,7 @@ impl Console {
 
     /// Returns the result of an order, and logs that `officer` views the page `query` of it.
     pub fn view_result(
-        &self,
+        self: &Arc<Self>,
         officer: &Officer,
         order_id: OrderId,
         action: &str,
@@ -85,6 +85,7 @@ impl Console {
         let order = self.storage.records.read(|connection| load_order(connection, order_id))?;
         require!(order.recipients.is_some(), NotFound, "an order of kind {} has no result", order.kind);
         require!(order.has_recipient(self.bank), Forbidden, "this bank is not a recipient of the order's result");
+        require!(self.is_recipient(&order), Forbidden, "the order's recipient is a former operator of this bank");
         require!(
             order.sequence.is_some(),
             Conflict,
@@ -95,7 +96,7 @@ impl Console {
         Ok(order)
     }
 
-    fn load_result(&self, order: &OrderRecord) -> Result<Arc<ResultSet>> {
+    fn load_result(self: &Arc<Self>, order: &OrderRecord) -> Result<Arc<ResultSet>> {
         if let Some(result) = self.results.get_cached(order.order_id) {
             return Ok(result);
         }
@@ -104,7 +105,8 @@ impl Console {
             let sealed_rows =
                 septet_config::files::read_file(&self.storage.get_result_path(order.order_id, ROWS_EXTENSION))?;
             self.storage.key.open_value(&format_result_context(order.order_id), &sealed_rows)
-        })?;
+        });
+        let rows = rows.or_else(|error| self.collect_damaged_result(order.order_id, &error))?;
         Ok(self.results.insert_cached(order.order_id, ResultSet::new(rows)))
     }
 }

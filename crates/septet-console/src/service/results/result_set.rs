@@ -30,12 +30,27 @@ pub(crate) struct ResultSet {
     accounts: OnceLock<BTreeSet<AccountId>>,
 }
 
-fn matches_row(pattern: &SearchPattern, reference_prefix: &str, row: &ResultRow) -> bool {
+/// Returns `search` as the start of a printed payment reference, whatever its dash, spaces and surrounding punctuation.
+fn normalize_reference(search: &str) -> String {
+    let is_separator = |character: char| !character.is_alphanumeric();
+    let text = search.trim().trim_start_matches(is_separator).to_uppercase();
+    match text.split_once(is_separator) {
+        Some((sequence, checksum)) => format!("{sequence}-{}", checksum.replace(is_separator, "")),
+        None => text,
+    }
+}
+
+/// Returns whether `search` is an amount with separators or a currency, whose digits are not the start of an account.
+fn is_formatted_amount(pattern: &SearchPattern, search: &str) -> bool {
+    !pattern.get_amounts().is_empty() && !search.trim().bytes().all(|byte| byte.is_ascii_digit())
+}
+
+fn matches_row(pattern: &SearchPattern, reference_prefix: &str, is_amount: bool, row: &ResultRow) -> bool {
     match row {
         ResultRow::Payment { reference, sender, recipient, amount, withdrawal_amount, .. } => {
             pattern.get_amounts().contains(amount)
                 || (*withdrawal_amount > Amount::ZERO && pattern.get_amounts().contains(withdrawal_amount))
-                || [sender, recipient].into_iter().any(|account_id| pattern.matches_account(account_id))
+                || (!is_amount && [sender, recipient].into_iter().any(|account_id| pattern.matches_account(account_id)))
                 || (reference_prefix.starts_with('P') && reference.to_string().starts_with(reference_prefix))
         }
         ResultRow::Identity { account, record: Some(record), .. } => pattern.matches_identity(account, record),
@@ -79,9 +94,10 @@ impl ResultSet {
         if pattern.is_empty() {
             return query.select_page(&self.rows);
         }
-        let reference_prefix = query.search.trim().to_uppercase();
+        let (reference_prefix, is_amount) =
+            (normalize_reference(&query.search), is_formatted_amount(&pattern, &query.search));
         let rows: Vec<_> = block_in_place(|| {
-            self.rows.par_iter().filter(|row| matches_row(&pattern, &reference_prefix, row)).collect()
+            self.rows.par_iter().filter(|row| matches_row(&pattern, &reference_prefix, is_amount, row)).collect()
         });
         query.select_page(rows)
     }
@@ -123,10 +139,11 @@ impl ResultSet {
     /// Finds totals by the start of an account, or by an exact sum other than zero.
     pub fn search_totals(&self, query: &PageQuery, currency: &Currency) -> Page<CounterpartyTotal> {
         let pattern = SearchPattern::new(&query.search, currency);
+        let is_amount = is_formatted_amount(&pattern, &query.search);
         let is_match = |total: &&CounterpartyTotal| {
             let amounts = [total.sent_amount, total.received_amount, total.withdrawn_amount];
             pattern.is_empty()
-                || pattern.matches_account(&total.account_id)
+                || (!is_amount && pattern.matches_account(&total.account_id))
                 || pattern.get_amounts().iter().any(|&amount| amount > Amount::ZERO && amounts.contains(&amount.into()))
         };
         query.select_page(self.get_totals().iter().filter(is_match))
@@ -227,6 +244,9 @@ mod tests {
             ("030000", 2),
             (&create_account(2).to_string(), 4),
             ("p4-", 1),
+            ("P4\u{2011}0000000a,", 1),
+            ("(P4 – 0000000A)", 1),
+            ("0300.00", 0),
             ("5.00", 1),
             ("€0.70", 1),
             ("x", 0),

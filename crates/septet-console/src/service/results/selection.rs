@@ -3,13 +3,13 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use parking_lot::Mutex;
-use septet_crypto::{AccountId, Digest};
+use septet_crypto::{AccountId, Digest, hash_value};
 
 /// Beyond this many, the least recently changed selection is dropped.
 const MAX_SELECTIONS: usize = 256;
 
 /// A subset of the accounts of one result.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, borsh::BorshSerialize)]
 pub(crate) struct AccountSelection {
     /// Whether an account outside `exceptions` is selected.
     is_selected_by_default: bool,
@@ -30,11 +30,17 @@ impl AccountSelection {
         if self.is_selected_by_default { account_count - self.exceptions.len() } else { self.exceptions.len() }
     }
 
-    /// Inverts the state of `account_id`, which must be an account of the result.
-    pub fn toggle_account(&mut self, account_id: AccountId) {
-        if !self.exceptions.remove(&account_id) {
+    /// Sets the state of `account_id`, which must be an account of the result.
+    pub fn set_selected(&mut self, account_id: AccountId, is_selected: bool) {
+        if is_selected == self.is_selected_by_default {
+            self.exceptions.remove(&account_id);
+        } else {
             self.exceptions.insert(account_id);
         }
+    }
+
+    pub fn compute_hash(&self) -> Digest {
+        hash_value("septet/console/account-selection/v1", self)
     }
 }
 

@@ -13,6 +13,11 @@ function isInUse(region) {
   return hasSelectedText || region.querySelector(":focus-visible:not(a), input:checked, details[open]") !== null;
 }
 
+/** @param {HTMLInputElement} input */
+function isEdited(input) {
+  return input.value !== input.defaultValue;
+}
+
 /**
  * Replaces the content of `region` with that of `update`. A focused link keeps the focus.
  * @param {Element} region
@@ -32,6 +37,10 @@ async function refreshRegions(regions) {
   const headers = { "X-Background-Refresh": "true" };
   const response = await fetch(location.href, { headers, signal: AbortSignal.timeout(REFRESH_TIMEOUT_MS) });
   if (response.redirected) {
+    // The session has ended. Sending a form keeps its text through the sign-in, but leaving the page would lose it.
+    if ([...document.querySelectorAll("input")].some((input) => input.type === "text" && isEdited(input))) {
+      throw new Error("the session has ended");
+    }
     location.assign(response.url);
     return;
   }
@@ -92,22 +101,17 @@ function trackSelection(form) {
   /** @param {(checkbox: HTMLInputElement) => boolean} isCounted */
   const countAccounts = (isCounted) => new Set(checkboxes.filter(isCounted).map(({ value }) => value)).size;
   const otherPageCount = Number(form.selected_count.value) - countAccounts((checkbox) => checkbox.defaultChecked);
-  const hasUnstoredChange = () => checkboxes.some((checkbox) => checkbox.checked !== checkbox.defaultChecked);
-  // The stored states are the checkboxes' defaults. After a failure, the next submission of the form has the change.
+  let hasChanged = false;
+  // Each request has the state of the whole page, so it also makes up for any earlier one that failed.
   const storeSelection = async () => {
-    if (!hasUnstoredChange()) {
-      return;
-    }
-    const states = checkboxes.map((checkbox) => checkbox.checked);
     const body = new URLSearchParams([...new FormData(form)].map(([name, value]) => [name, String(value)]));
     const signal = AbortSignal.timeout(REFRESH_TIMEOUT_MS);
-    const response = await fetch(form.action, { method: "POST", body, redirect: "manual", signal });
-    if (response.type === "opaqueredirect") {
-      for (const [index, checkbox] of checkboxes.entries()) {
-        checkbox.defaultChecked = states[index];
-      }
-      form.selected_count.value = otherPageCount + countAccounts((checkbox) => checkbox.defaultChecked);
-    }
+    const response = await fetch(form.action, { method: "POST", body, redirect: "manual", signal }).catch(() => null);
+    const warning =
+      response?.status === 409
+        ? "The selection on other pages has changed. Reload this page to see it."
+        : "The selection is not saved yet. Choose Keep the selection.";
+    document.getElementById("selection-warning")?.replaceChildren(response?.type === "opaqueredirect" ? "" : warning);
   };
   /** @type {Promise<unknown>} */
   let lastRequest = Promise.resolve();
@@ -120,13 +124,17 @@ function trackSelection(form) {
   });
   // The listener is on the window, so that it runs after "Select all on this page" has been applied.
   addEventListener("change", ({ target }) => {
+    if (!(target instanceof HTMLInputElement) || target.form !== form) {
+      return;
+    }
     for (const checkbox of checkboxes) {
-      if (target instanceof HTMLInputElement && target.name === "account" && checkbox.value === target.value) {
+      if (target.name === "account" && checkbox.value === target.value) {
         checkbox.checked = target.checked;
       }
     }
     const selectedCount = otherPageCount + countAccounts((checkbox) => checkbox.checked);
     form.querySelector("output")?.replaceChildren(selectedCount.toLocaleString("en"));
+    hasChanged = true;
     pendingCount += 1;
     lastRequest = Promise.allSettled([lastRequest.then(storeSelection)]).then(() => {
       pendingCount -= 1;
@@ -137,7 +145,7 @@ function trackSelection(form) {
    * @param {string} url
    */
   const navigateThroughForm = (event, url) => {
-    if (pendingCount > 0 || hasUnstoredChange()) {
+    if (hasChanged) {
       event.preventDefault();
       form.next.value = new URL(url, location.href).href;
       form.requestSubmit();
@@ -145,7 +153,8 @@ function trackSelection(form) {
   };
   document.addEventListener("click", (event) => {
     const link = event.target instanceof Element ? event.target.closest("a") : null;
-    if (link && !link.hash && !link.pathname.includes("/files/")) {
+    const opensOtherWindow = event.ctrlKey || event.metaKey || event.shiftKey;
+    if (link && !opensOtherWindow && !link.hash && !link.pathname.includes("/files/")) {
       navigateThroughForm(event, link.href);
     }
   });

@@ -28,9 +28,10 @@ use super::{
 };
 use crate::{
     ErrorCode, Result,
+    error::require,
     http::{MAX_UPLOAD_BYTES, Path},
     model::has_result,
-    service::Permission,
+    service::{Console, Permission, orders::PreparedOrder},
 };
 
 /// A larger selection of a result's accounts enters the form as a file.
@@ -38,14 +39,14 @@ const MAX_PASTED_ACCOUNTS: usize = 1000;
 
 type Store = Extension<Arc<IntakeStore>>;
 
-pub(super) fn create_routes() -> Routes {
+pub(super) fn create_routes(console: Arc<Console>) -> Routes {
     Routes::new()
         .route("/orders/new", get(start_intake).post(check_intake).layer(DefaultBodyLimit::max(MAX_UPLOAD_BYTES)))
         .route("/orders/{order_id}/follow-up", post(start_follow_up))
         .route("/orders/new/{intake_id}", get(preview_page::show_preview).post(store_draft))
         .route("/orders/new/{intake_id}/edit", get(edit_intake))
         .route("/orders/new/{intake_id}/rows", get(preview_page::export_reported_rows))
-        .layer(Extension(Arc::new(IntakeStore::default())))
+        .layer(Extension(Arc::new(IntakeStore::open(console))))
 }
 
 /// Fills `intake` with the case and the recipients of an earlier order.
@@ -58,6 +59,10 @@ fn copy_case(session: &Session, intake: &mut Intake, order_id: OrderId) -> Resul
         intake.fields.0.extend(recipients.court_key.map(|key| ("court_key".into(), key.to_string())));
     }
     Ok(())
+}
+
+fn redirect_to_form(intake: &Intake) -> Redirect {
+    Redirect::to(&format!("/orders/new/{}/edit", intake.intake_id))
 }
 
 fn format_accounts(accounts: BTreeSet<AccountId>) -> String {
@@ -119,7 +124,7 @@ async fn start_follow_up(
     } else {
         intake.fields.set_text("targets", format_accounts(accounts));
     }
-    Ok(Redirect::to(&format!("/orders/new/{}/edit", store.insert_intake(&session.officer.username, intake).intake_id)))
+    store.insert_intake(&session.officer.username, intake).map(|intake| redirect_to_form(&intake))
 }
 
 /// Stores a submission, and redirects to its preview or its error. One with a ticket survives the end of its session.
@@ -139,7 +144,7 @@ async fn check_intake(Extension(store): Store, session: Result<Session>, request
     match session {
         Ok(session) if session.officer.username == username => {
             let request = upload::build_request(&intake);
-            match async { session.console.preview_order(&session.officer, &request?).await }.await {
+            match async { session.console.prepare_order(&session.officer, &request?).await }.await {
                 Ok(prepared) => intake.prepared = Some(prepared),
                 Err(error) => intake.error = Some(error),
             }
@@ -151,7 +156,7 @@ async fn check_intake(Extension(store): Store, session: Result<Session>, request
         }
     }
     intake.form_id = ticket.map_or_else(generate_id, |ticket| ticket.form_id);
-    let intake = store.insert_intake(&username, intake);
+    let intake = store.insert_intake(&username, intake)?;
     let suffix = if intake.error.is_some() { "/edit" } else { "" };
     Ok(Redirect::to(&format!("/orders/new/{}{suffix}", intake.intake_id)))
 }
@@ -161,26 +166,44 @@ async fn edit_intake(Extension(store): Store, session: Session, Path(intake_id):
     render_latest_form(&session, &store, &intake.form_id).unwrap_or_else(|| render_form(&session, &store, &intake))
 }
 
+/// Checks that the maker means to add `prepared` beside all existing orders, which may have changed since the preview.
+fn check_further_order(session: &Session, prepared: &PreparedOrder, fields: &Fields, has_drafts: bool) -> Result<()> {
+    if let Ok(draft_id) = fields.parse_field::<OrderId>("earlier_draft") {
+        let status = session.console.get_order(&session.officer, draft_id)?.order.status;
+        return Err(ErrorCode::Conflict.with_message(format_args!(
+            "nothing was stored, because order {draft_id} is no longer a draft: its status is {status}; a checker must \
+             withdraw a published order before you send its correction"
+        )));
+    }
+    let overlap_count = session.console.find_preview_overlaps(prepared)?.total_count;
+    require!(
+        fields.has_value("overlap_count", overlap_count) && (!has_drafts || fields.has_value("earlier_draft", "keep")),
+        Conflict,
+        "nothing was stored, because an overlapping order has been entered since this preview was shown; go back and \
+         reload the preview"
+    );
+    Ok(())
+}
+
 async fn store_draft(
     Extension(store): Store,
     Path(intake_id): Path<String>,
     Submission(session, fields): Submission,
 ) -> Result<Redirect> {
     let intake = store.get_intake(&session.officer, &intake_id)?;
-    let prepared = intake.get_prepared()?;
+    let Some(prepared) = &intake.prepared else { return Ok(redirect_to_form(&intake)) };
     let exclude_invalid_rows = fields.is_checked("exclude_invalid_rows");
     let drafts = session.console.list_similar_drafts(prepared)?;
     let order = match drafts.iter().find(|draft| fields.has_value("earlier_draft", draft.order_id)) {
         Some(draft) => {
             session.console.replace_draft(&session.officer, draft.order_id, prepared, exclude_invalid_rows).await?
         }
-        None if drafts.is_empty() && !fields.is_checked("earlier_draft")
-            || fields.has_value("earlier_draft", "keep") =>
-        {
+        None => {
+            if !session.console.is_repeated_order(prepared)? {
+                check_further_order(&session, prepared, &fields, !drafts.is_empty())?;
+            }
             session.console.store_draft(&session.officer, prepared, exclude_invalid_rows)?
         }
-        // The drafts have changed since the preview was shown, which now lists the current ones.
-        None => return Ok(Redirect::to(&format!("/orders/new/{intake_id}"))),
     };
     Ok(Redirect::to(&format!("/orders/{}", order.order_id)))
 }

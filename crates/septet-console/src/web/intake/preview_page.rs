@@ -1,6 +1,9 @@
 //! What an order would propose: its scope, its reported rows and its overlap with earlier orders.
 
-use axum::Extension;
+use axum::{
+    Extension,
+    response::{IntoResponse as _, Response},
+};
 use maud::{Markup, html};
 use septet_ledger::OrderKind;
 use septet_messages::console::Proposal;
@@ -76,7 +79,7 @@ fn render_proposal(session: &Session, intake: &Intake, proposal: &Proposal) -> R
                 dt { "Freeze to lift" } dd { (render_lifted_freeze(session, &intake.fields)?) }
             }
             @if let Some(disclosure) = order.get_disclosure() {
-                dt { "Result for" } dd { (render_recipients(&session.console, &disclosure.recipients)) }
+                dt { "Result for" } dd { (render_recipients(&session.console, &disclosure.recipients, None)) }
             }
         }
     })
@@ -96,10 +99,17 @@ fn render_draft_choice(drafts: &[OrderRecord]) -> Markup {
     } }
 }
 
-fn render_confirmation(session: &Session, intake: &Intake, preview: &OrderPreview, drafts: &[OrderRecord]) -> Markup {
+fn render_confirmation(
+    session: &Session,
+    intake: &Intake,
+    preview: &OrderPreview,
+    drafts: &[OrderRecord],
+    overlap_count: usize,
+) -> Markup {
     html! {
         form.card method="post" {
             (session.render_csrf_field())
+            input type="hidden" name="overlap_count" value=(overlap_count);
             @if preview.target_count > 0 && !preview.invalid_rows.is_empty() { p { label.inline {
                 input type="checkbox" name="exclude_invalid_rows" required;
                 "Leave out " (format_count(preview.invalid_rows.len(), "invalid row")) ". The audit log records this."
@@ -113,10 +123,16 @@ fn render_confirmation(session: &Session, intake: &Intake, preview: &OrderPrevie
     }
 }
 
-pub async fn show_preview(Extension(store): Store, session: Session, Path(intake_id): Path<String>) -> Result<Markup> {
+pub async fn show_preview(
+    Extension(store): Store,
+    session: Session,
+    Path(intake_id): Path<String>,
+) -> Result<Response> {
     let intake = store.get_intake(&session.officer, &intake_id)?;
-    let prepared = intake.get_prepared()?;
+    let Some(prepared) = &intake.prepared else { return Ok(super::redirect_to_form(&intake).into_response()) };
     let (preview, kind) = (&prepared.preview, intake.get_kind()?);
+    let overlaps = session.console.find_preview_overlaps(prepared)?;
+    let drafts = session.console.list_similar_drafts(prepared)?;
     let content = html! {
         @if preview.target_count == 0 {
             p.notice.error role="alert" { "The list has no valid " (get_target_noun(kind)) "." }
@@ -134,17 +150,18 @@ pub async fn show_preview(Extension(store): Store, session: Session, Path(intake
             @for (label, rows) in list_reports(preview) {
                 (render_statistic(&format!("{label} rows"), group_digits(rows.len())))
             }
-            (render_statistic("Overlapping orders", group_digits(preview.overlaps.total_count)))
+            (render_statistic("Overlapping orders", group_digits(overlaps.total_count)))
         } }
         (render_proposal(&session, &intake, prepared.get_proposal())?)
         @for (label, rows) in list_reports(preview) {
             @if !rows.is_empty() { (render_reported_rows(&intake, label, rows)) }
         }
-        @if preview.overlaps.total_count > 0 { h2 { "Overlap with earlier orders" } (render_overlaps(&session, &preview.overlaps)) }
+        @if overlaps.total_count > 0 { h2 { "Overlap with earlier orders" } (render_overlaps(&session, &overlaps)) }
         @if !preview.first_targets.is_empty() { (render_valid_rows(&intake, preview)) }
-        (render_confirmation(&session, &intake, preview, &session.console.list_similar_drafts(prepared)?))
+        (render_confirmation(&session, &intake, preview, &drafts, overlaps.total_count))
     };
-    Ok(render_page(&session, &format!("Preview: {}", describe_scope(kind, preview.target_count)), html! {}, content))
+    Ok(render_page(&session, &format!("Preview: {}", describe_scope(kind, preview.target_count)), html! {}, content)
+        .into_response())
 }
 
 pub async fn export_reported_rows(

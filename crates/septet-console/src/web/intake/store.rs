@@ -1,12 +1,9 @@
-//! Keeps a maker's input and uploaded files in memory between the form and the preview.
+//! Keeps a maker's input and uploaded files between the form and the preview.
 
-use std::{
-    collections::VecDeque,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::VecDeque, sync::Arc};
 
 use axum::body::Bytes;
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use septet_ledger::OrderKind;
 
@@ -14,23 +11,27 @@ use super::ticket::TicketKey;
 use crate::{
     ConsoleError, ErrorCode, Result,
     model::parse_text,
-    service::{Officer, orders::PreparedOrder},
+    service::{Console, Officer, orders::PreparedOrder},
+    time::get_time_ms,
     web::form::{Fields, to_field_error},
 };
 
-const LIFETIME: Duration = Duration::from_secs(2 * 60 * 60);
+const LIFETIME_MS: u64 = 2 * 3_600_000;
 const MAX_INTAKE_COUNT: usize = 256;
 /// The oldest intakes are dropped when all input together exceeds this size.
 const MAX_INPUT_BYTES: usize = 512 << 20;
 
-#[derive(Clone)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct UploadedFile {
     pub name: String,
     pub bytes: Bytes,
 }
 
 /// One submission of the form. It never changes, so a draft is exactly what its preview showed.
-#[derive(Default)]
+///
+/// Its encoding is stored, so a change needs a migration that empties the table `saved_inputs`.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[borsh(init = report_restart)]
 pub struct Intake {
     pub intake_id: String,
     /// Shared by all submissions of one form, so that the browser's Back button leads to the latest.
@@ -38,12 +39,19 @@ pub struct Intake {
     pub fields: Fields,
     pub document: Option<UploadedFile>,
     pub targets_file: Option<UploadedFile>,
+    #[borsh(skip)]
     pub prepared: Option<PreparedOrder>,
     /// Why the submission has no preview.
+    #[borsh(skip)]
     pub error: Option<ConsoleError>,
 }
 
 impl Intake {
+    fn report_restart(&mut self) {
+        let message = "the console has restarted; check the order and choose Preview again";
+        self.error = Some(ErrorCode::Conflict.with_message(message));
+    }
+
     pub fn get_kind(&self) -> Result<OrderKind> {
         parse_text(self.fields.get_text("kind")).map_err(|error| to_field_error("kind", error))
     }
@@ -60,13 +68,15 @@ impl Intake {
 
 struct Entry {
     username: String,
-    created: Instant,
+    expiry_ms: u64,
     intake: Arc<Intake>,
 }
 
-#[derive(Default)]
 pub struct IntakeStore {
+    console: Arc<Console>,
     entries: Mutex<VecDeque<Entry>>,
+    /// Orders the writes to the database, without blocking the readers of `entries`.
+    write_lock: Mutex<()>,
     pub ticket_key: TicketKey,
 }
 
@@ -75,23 +85,41 @@ pub fn generate_id() -> String {
 }
 
 impl IntakeStore {
+    /// Loads the submissions from before the console's restart.
+    pub fn open(console: Arc<Console>) -> Self {
+        let entries =
+            console.load_inputs().inspect_err(|error| tracing::warn!(%error, "cannot load the saved order forms"));
+        let to_entry = |(username, expiry_ms, intake)| Entry { username, expiry_ms, intake: Arc::new(intake) };
+        Self {
+            entries: Mutex::new(entries.unwrap_or_default().into_iter().map(to_entry).collect()),
+            console,
+            write_lock: Mutex::default(),
+            ticket_key: TicketKey::default(),
+        }
+    }
+
     /// Stores `intake` under a new id, for the officer with `username` alone.
-    pub fn insert_intake(&self, username: &str, intake: Intake) -> Arc<Intake> {
-        let intake = Arc::new(Intake { intake_id: generate_id(), ..intake });
+    pub fn insert_intake(&self, username: &str, intake: Intake) -> Result<Arc<Intake>> {
+        let (intake, now_ms) = (Arc::new(Intake { intake_id: generate_id(), ..intake }), get_time_ms());
+        let entry = Entry { username: username.to_owned(), expiry_ms: now_ms + LIFETIME_MS, intake: intake.clone() };
+        let _guard = tokio::task::block_in_place(|| self.write_lock.lock());
+        self.console.save_input(&intake.intake_id, &(username, entry.expiry_ms, &*intake))?;
         let mut entries = self.entries.lock();
         let mut byte_count = 0;
-        entries.push_front(Entry { username: username.to_owned(), created: Instant::now(), intake: intake.clone() });
+        entries.push_front(entry);
         entries.truncate(MAX_INTAKE_COUNT);
         entries.retain(|entry| {
             byte_count += entry.intake.count_input_bytes();
-            byte_count <= MAX_INPUT_BYTES && entry.created.elapsed() < LIFETIME
+            byte_count <= MAX_INPUT_BYTES && now_ms < entry.expiry_ms
         });
-        intake
+        let intake_ids = Vec::from_iter(entries.iter().map(|entry| entry.intake.intake_id.clone()));
+        drop(entries);
+        self.console.retain_inputs(&intake_ids).map(|()| intake)
     }
 
     /// Returns the officer's latest intake for which `is_match` holds.
     pub fn find_intake(&self, username: &str, is_match: impl Fn(&Intake) -> bool) -> Option<Arc<Intake>> {
-        let is_available = |entry: &&Entry| entry.username == username && entry.created.elapsed() < LIFETIME;
+        let is_available = |entry: &&Entry| entry.username == username && get_time_ms() < entry.expiry_ms;
         let entries = self.entries.lock();
         entries.iter().filter(is_available).find(|entry| is_match(&entry.intake)).map(|entry| entry.intake.clone())
     }

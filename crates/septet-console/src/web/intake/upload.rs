@@ -67,7 +67,7 @@ pub fn build_request(intake: &Intake) -> Result<OrderRequest> {
         court: fields.get_text("court").into(),
         case_number: fields.get_text("case_number").into(),
         legal_basis: fields.get_text("legal_basis").into(),
-        served_ms: parse_time(fields.get_text("served"))?,
+        served_ms: Some(parse_time(fields.get_text("served"))?),
         deadline_ms: parse_time(fields.get_text("deadline"))?,
         approval_deadline_ms: None,
         document_name: document.name.clone(),

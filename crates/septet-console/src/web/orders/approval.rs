@@ -50,7 +50,7 @@ pub async fn confirm_selection(Submission(session, fields): Submission) -> Resul
                         (render_excluded_rows(&order))
                         (render_warnings(&order, &review))
                         @if let Some(recipients) = &order.recipients {
-                            small { "Result for " (render_recipients(&session.console, recipients)) }
+                            small { "Result for " (render_recipients(&session.console, recipients, None)) }
                         }
                     }
                     td { (order.legal_basis) }
@@ -65,7 +65,8 @@ pub async fn confirm_selection(Submission(session, fields): Submission) -> Resul
 }
 
 pub async fn approve_orders(Submission(session, fields): Submission) -> Result<Response> {
-    let outcomes = session.console.approve_orders(&session.officer, &fields.parse_all::<_, Vec<_>>("order_id")?)?;
+    let outcomes =
+        session.console.approve_orders(&session.officer, &fields.parse_all::<_, Vec<_>>("order_id")?).await?;
     if let [outcome] = &outcomes[..] {
         let redirect = Redirect::to(&format!("/orders/{}", outcome.order_id));
         return outcome.error.clone().map_or(Ok(redirect.into_response()), Err);

@@ -78,7 +78,8 @@ pub fn render_decision_card(session: &Session, order: &OrderRecord) -> Markup {
         _ => None,
     };
     let can_approve = get_awaited_role(order) == Some(role);
-    let can_decide = order.is_open() && session.officer.has_permission(Permission::DecideOrders);
+    let is_withdrawable = is_proposer && order.status == OrderStatus::Approved;
+    let can_decide = (order.is_open() || is_withdrawable) && session.officer.has_permission(Permission::DecideOrders);
     html! {
         @if can_decide && (can_approve || refusal.is_some()) { section.card {
             h2 { "Your decision" }

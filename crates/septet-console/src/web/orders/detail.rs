@@ -45,6 +45,12 @@ fn describe_status(session: &Session, order: &OrderRecord) -> String {
         (OrderStatus::Pending, _) => {
             format!("The order needs the approval of {missing_approvals}. Until then it has no effect.")
         }
+        (OrderStatus::Approved, _) if order.ledger_rejection.is_some() => format!(
+            "Five banks have approved, but the order has no effect yet: {}. It is submitted again until {}, unless its \
+             proposer withdraws it.",
+            order.ledger_rejection.as_deref().unwrap_or_default(),
+            format_time(order.approval_deadline_ms)
+        ),
         (OrderStatus::Approved, OrderKind::Freeze) => {
             "Five banks have approved. The freeze is being entered in the ledger, which takes up to 24 seconds during \
              a run of other freezes."
@@ -66,7 +72,7 @@ fn describe_status(session: &Session, order: &OrderRecord) -> String {
             format!("The freeze was lifted at {time}. Accounts that another freeze covers stay frozen.")
         }
         (OrderStatus::Committed, OrderKind::Reveal | OrderKind::Identify) => {
-            if order.has_recipient(session.console.bank) {
+            if session.console.is_recipient(order) {
                 "Every row has been decrypted and verified.".into()
             } else {
                 "The order is in the ledger. This bank is not a recipient of its result.".into()
@@ -85,7 +91,7 @@ fn describe_status(session: &Session, order: &OrderRecord) -> String {
             "The approval period ended before five banks approved. Enter the order again.".into()
         }
         (OrderStatus::Failed, _) => {
-            format!("The ledger refused the order: {}.", order.ledger_rejection.as_deref().unwrap_or_default())
+            format!("The ledger cannot accept the order: {}.", order.ledger_rejection.as_deref().unwrap_or_default())
         }
     }
 }
@@ -98,11 +104,11 @@ pub fn render_blames(detail: &OrderDetail) -> Markup {
     html! {
         @for bank in detail.banks.iter().filter(|bank| has_sent_bad_shares(bank)) {
             p.notice.error {
-                strong { (bank.name) " sent false decryption shares." }
+                strong { (bank.blamed_name.as_ref().unwrap_or(&bank.name)) " sent false decryption shares." }
                 " They were detected and are not used, so they cannot change the result. "
                 @match bank.blame_sequence {
                     Some(sequence) => { "The evidence, signed by that bank, is in ledger entry " (sequence) "." }
-                    None => { "The evidence, signed by that bank, is being entered in the ledger." }
+                    None => { "The evidence, signed by that bank, is in the evidence bundle. The ledger has not recorded it." }
                 }
             }
         }
@@ -167,7 +173,7 @@ pub fn render_banks(session: &Session, detail: &OrderDetail) -> Markup {
                     Some(Decision::Rejected) => (render_badge("error", "Rejected")),
                     None => (render_badge("neutral", "No decision")),
                 }
-                @if let Some(time_ms) = bank.decided_ms { " " span.hint.nowrap { (format_time(time_ms)) } }
+                @if let Some(time_ms) = bank.decided_ms { " " span.hint.nowrap { "by " (format_time(time_ms)) } }
                 @if let Some(reason) = &bank.reason { small { (reason) } }
                 @if let Some(maker) = order.maker.as_ref().filter(|_| bank.bank == session.console.bank) {
                     small { "Reviewed by " (maker) }
@@ -209,9 +215,9 @@ pub fn render_particulars(session: &Session, order: &OrderRecord) -> Markup {
                 }
             }
             @if let Some(recipients) = &order.recipients {
-                dt { "Result for" } dd { (render_recipients(&session.console, recipients)) }
+                dt { "Result for" } dd { (render_recipients(&session.console, recipients, order.committed_ms)) }
             }
-            dt { "Proposed by" } dd { (session.console.get_bank_name(order.proposer)) }
+            dt { "Proposed by" } dd { (session.console.get_bank_name_at(order.proposer, order.committed_ms)) }
             @if order.document_name.is_some() {
                 dt { "Served" } dd { (format_time(order.served_ms)) }
                 dt { "Deadline" } dd { (format_time(order.deadline_ms)) }
@@ -233,9 +239,10 @@ pub async fn show_order(session: Session, Path(order_id): Path<OrderId>) -> Resu
     // The review reads every target, so it is outside the regions that refresh themselves.
     let review =
         if session.is_refresh { None } else { Some(session.console.review_order(&session.officer, order_id).await?) };
+    let stale_warning = render_stale_warning(&session).await?;
     let content = html! {
         p.lead { (order.case_number) " · " (order.court) }
-        div #status data-live aria-live="polite" { (render_stale_warning(&session)) (render_status_card(&session, &detail)) }
+        div #status data-live aria-live="polite" { (stale_warning) (render_status_card(&session, &detail)) }
         @if let Some(review) = &review { (render_warnings(order, review)) }
         .columns {
             section #particulars data-live { h2 { "Order" } (render_particulars(&session, order)) }

@@ -65,7 +65,7 @@ fn render_queue_cells(session: &Session, order: &OrderRecord) -> Markup {
         td { (render_case_link(order)) }
         td {
             (describe_scope(order.kind, order.target_count))
-            small { "From " (session.console.get_bank_name(order.proposer)) }
+            small { "From " (session.console.get_bank_name_at(order.proposer, order.committed_ms)) }
         }
         td.nowrap {
             (format_time(order.deadline_ms))
@@ -80,7 +80,7 @@ fn render_queue_cells(session: &Session, order: &OrderRecord) -> Markup {
     }
 }
 
-fn render_queue(session: &Session, query: &PageQuery, page: &Page<OrderRecord>) -> Markup {
+fn render_queue(session: &Session, query: &PageQuery, page: &Page<OrderRecord>, stale_warning: Markup) -> Markup {
     let is_selectable = |order: &OrderRecord| get_awaited_role(order) == Some(session.officer.role);
     let has_selection = page.items.iter().any(is_selectable);
     let render_cells = |order: &OrderRecord| {
@@ -96,7 +96,7 @@ fn render_queue(session: &Session, query: &PageQuery, page: &Page<OrderRecord>) 
     html! {
         form #queue method="post" action="/orders/selection" data-live {
             (session.render_csrf_field())
-            (render_stale_warning(session))
+            (stale_warning)
             (render_paged_table(session, (query, page), "There are no orders in this view.", headings, render_cells))
             @if has_selection { .actions.selection-bar {
                 label.inline { input type="checkbox" data-select-all; "Select all on this page" }
@@ -137,6 +137,7 @@ pub async fn show_queue(session: Session, Query(query): Query<PageQuery>) -> Res
     let filter: OrderFilter =
         serde_urlencoded::from_str(&parameters.to_query()).map_err(|error| to_field_error("filter", error))?;
     let page = search_orders(&session, &filter, &query).await?;
+    let stale_warning = render_stale_warning(&session).await?;
     let actions = html! {
         @if session.officer.has_permission(Permission::EnterOrders) {
             a.button.primary href="/orders/new" { "Enter an order" }
@@ -150,7 +151,7 @@ pub async fn show_queue(session: Session, Query(query): Query<PageQuery>) -> Res
             (render_filter("status", OrderStatus::ALL, filter.status))
         }))
         @match &page {
-            Ok(page) => { (render_partial_account_warning(&query, page)) (render_queue(&session, &query, page)) }
+            Ok(page) => { (render_partial_account_warning(&query, page)) (render_queue(&session, &query, page, stale_warning)) }
             Err(error) => (render_error(Some(error))),
         }
     };
@@ -160,6 +161,7 @@ pub async fn show_queue(session: Session, Query(query): Query<PageQuery>) -> Res
 pub async fn show_freezes(session: Session, Query(query): Query<PageQuery>) -> Result<Response> {
     let filter = OrderFilter { view: OrderView::ActiveFreezes, ..OrderFilter::default() };
     let page = search_orders(&session, &filter, &query).await?;
+    let stale_warning = render_stale_warning(&session).await?;
     let can_lift = session.officer.has_permission(Permission::EnterOrders);
     let render_cells = |order: &OrderRecord| {
         html! {
@@ -179,7 +181,7 @@ pub async fn show_freezes(session: Session, Query(query): Query<PageQuery>) -> R
         (render_search(&query, "Whole account id or address, case or court", html! {}))
         @match &page {
             Ok(page) => {
-                (render_stale_warning(&session))
+                (stale_warning)
                 (render_partial_account_warning(&query, page))
                 (render_paged_table(&session, (&query, page), "No freeze is in force.", headings, render_cells))
             }

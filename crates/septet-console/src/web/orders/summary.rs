@@ -1,9 +1,11 @@
 //! The short descriptions of an order that lists and headings use.
 
 use maud::{Markup, html};
+use septet_crypto::MAX_FAULTY_BANKS;
 use septet_ledger::OrderKind;
 
 use crate::{
+    Result,
     model::{Decision, OfficerRole, OrderRecord, OrderStatus},
     service::Console,
     web::{
@@ -31,8 +33,12 @@ pub fn describe_scope(kind: OrderKind, target_count: usize) -> String {
     format!("{verb} {}", format_count(target_count, get_target_noun(kind)))
 }
 
-pub fn render_recipients(console: &Console, recipients: &septet_ledger::Recipients) -> Markup {
-    let names = recipients.banks.iter().map(|&bank| console.get_bank_name(bank));
+pub fn render_recipients(
+    console: &Console,
+    recipients: &septet_ledger::Recipients,
+    committed_ms: Option<u64>,
+) -> Markup {
+    let names = recipients.banks.iter().map(|&bank| console.get_bank_name_at(bank, committed_ms));
     let names: Vec<_> = names.chain(recipients.court_key.map(|_| "the holder of this court key:")).collect();
     html! { (names.join(", ")) @if let Some(key) = recipients.court_key { br; code { (key) } } }
 }
@@ -42,13 +48,21 @@ pub fn render_excluded_rows(order: &OrderRecord) -> Markup {
     html! { @if count > 0 { small.urgent { "The proposer left out " (format_count(count, "invalid row")) "." } } }
 }
 
-pub fn render_stale_warning(session: &Session) -> Markup {
-    html! {
-        @if session.console.has_stale_orders() { p.notice.error {
-            "This bank's ledger is unreachable or behind, so recent freezes, lifts and other commits may be missing "
-            "here. Tell your operator."
-        } }
+pub async fn render_stale_warning(session: &Session) -> Result<Markup> {
+    if !session.console.has_stale_orders() {
+        return Ok(html! {});
     }
+    let banks = session.console.get_health().await?.banks;
+    let names = Vec::from_iter(banks.iter().filter(|bank| bank.validator.is_none()).map(|bank| bank.name.as_str()));
+    Ok(html! { p.notice.error {
+        @if names.len() > MAX_FAULTY_BANKS {
+            "The ledger needs five banks, and this console cannot reach the validators of " (names.join(", ")) ". "
+            "Orders wait for them. If only this bank is cut off, recent commits may be missing here. "
+        } @else {
+            "This bank's ledger shows no recent block, so recent freezes, lifts and other commits may be missing here. "
+        }
+        "Tell your operator."
+    } })
 }
 
 pub fn render_case_link(order: &OrderRecord) -> Markup {
@@ -75,7 +89,7 @@ pub fn render_status(session: &Session, order: &OrderRecord) -> Markup {
         OrderStatus::Collecting => ("information", "Decrypting"),
         OrderStatus::Committed if order.lifted_by.is_some() => ("neutral", "Lifted"),
         OrderStatus::Committed if order.kind == OrderKind::Freeze => ("success", "In force"),
-        OrderStatus::Committed if order.has_recipient(session.console.bank) => ("success", "Result ready"),
+        OrderStatus::Committed if session.console.is_recipient(order) => ("success", "Result ready"),
         OrderStatus::Committed => ("success", "Committed"),
         OrderStatus::Rejected => ("error", "Rejected"),
         OrderStatus::Withdrawn => ("neutral", "Withdrawn"),

@@ -50,9 +50,9 @@ fn render_statistics(session: &Session, result: &ResultSet) -> Markup {
             (render_statistic("Withdrawn", format_money(currency, withdrawn_amount)))
         }
         @if self_payment_count > 0 { p.hint {
-            "The totals leave out " (format_count(self_payment_count, "payment")) " of "
-            (format_money(currency, self_payment_amount)) " from an account to itself, with which a wallet merges, "
-            "splits or withdraws its own funds. With them, the rows add up to "
+            "The totals leave out " (format_count(self_payment_count, "payment")) " from an account to itself, with "
+            "which a wallet merges, splits or withdraws its own funds. Their sum is "
+            (format_money(currency, self_payment_amount)) ". With them, the rows add up to "
             (format_money(currency, paid_amount + self_payment_amount)) "."
         } }
     }

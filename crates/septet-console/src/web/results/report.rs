@@ -77,7 +77,7 @@ pub async fn show_report(session: Session, Path(order_id): Path<OrderId>) -> Res
         Conflict,
         "the report is available when the order has been executed"
     );
-    let has_result = order.has_recipient(console.bank) && session.officer.has_permission(Permission::ViewResults);
+    let has_result = console.is_recipient(order) && session.officer.has_permission(Permission::ViewResults);
     let (file, command) = if has_result { ("evidence bundle", "audit") } else { ("order's certificate", "order") };
     let content = html! {
         article.report {

@@ -37,6 +37,7 @@ pub fn find_selection(session: &Session, order_id: OrderId) -> Option<AccountSel
 pub fn render_checkbox(account_id: AccountId, label: &str, selection: &AccountSelection) -> Markup {
     html! {
         input type="hidden" name="listed_account" value=(account_id);
+        @if selection.contains(&account_id) { input type="hidden" name="initial_account" value=(account_id); }
         input type="checkbox" name="account" value=(account_id) checked[selection.contains(&account_id)]
             aria-label={ "Select " (label) };
     }
@@ -56,12 +57,15 @@ pub fn render_form(
         form #selection method="post" action="selection" autocomplete="off" {
             (session.render_csrf_field())
             input type="hidden" name="selected_count" value=(selected_count);
+            input type="hidden" name="selection_hash" value=(selection.compute_hash());
             input type="hidden" name="next" value=(session.uri);
             (table)
             .actions.selection-bar {
                 label.inline { input type="checkbox" data-select-all; "Select all on this page" }
                 strong { output { (group_digits(selected_count)) } " of " (group_digits(account_count)) " selected" }
-                noscript { button { "Keep the selection" } }
+                strong #selection-warning .urgent role="alert" {}
+                // The Enter key presses the first button.
+                button { "Keep the selection" }
                 button name="select" value="all" { "Select every account" }
                 button name="select" value="none" { "Clear" }
                 @if order.kind == OrderKind::Reveal {
@@ -81,17 +85,20 @@ fn count_values(fields: &Fields, name: &str) -> Result<BTreeMap<AccountId, usize
     Ok(counts)
 }
 
-/// Toggles each of `accounts` for which the officer has changed at least one checkbox.
-fn apply_checkboxes(selection: &mut AccountSelection, accounts: &BTreeSet<AccountId>, fields: &Fields) -> Result<()> {
-    let checked_counts = count_values(fields, "account")?;
-    for (account_id, checkbox_count) in count_values(fields, "listed_account")? {
+/// Gives each account of the submitted page its state on that page. Returns whether the rest of `selection` is as it
+/// was when the page was rendered.
+fn apply_checkboxes(selection: &mut AccountSelection, accounts: &BTreeSet<AccountId>, fields: &Fields) -> Result<bool> {
+    let (checked_counts, initial_counts) = (count_values(fields, "account")?, count_values(fields, "initial_account")?);
+    let mut initial_selection = selection.clone();
+    for account_id in count_values(fields, "listed_account")?.into_keys() {
         require!(accounts.contains(&account_id), InvalidInput, "the result has no account {account_id}");
-        let initial_count = if selection.contains(&account_id) { checkbox_count } else { 0 };
-        if checked_counts.get(&account_id).copied().unwrap_or(0) != initial_count {
-            selection.toggle_account(account_id);
-        }
+        // Without JavaScript, the officer changes only one of the account's checkboxes.
+        let initial_count = initial_counts.get(&account_id);
+        let has_changed = checked_counts.get(&account_id) != initial_count;
+        initial_selection.set_selected(account_id, initial_count.is_some());
+        selection.set_selected(account_id, initial_count.is_some() != has_changed);
     }
-    Ok(())
+    Ok(initial_selection.compute_hash().to_string() == fields.get_text("selection_hash"))
 }
 
 fn store_selection(
@@ -103,24 +110,19 @@ fn store_selection(
     session.officer.check_permission(Permission::EnterOrders)?;
     let key = derive_key(session, order_id);
     let accounts = result.get_accounts();
-    let selection = match fields.get_text("select") {
-        "all" => AccountSelection::select_all(),
-        "none" => AccountSelection::default(),
-        _ => {
-            let mut selection = session.console.get_selections().get_selection(key);
-            let stored_count = selection.count_accounts(accounts.len());
-            let displayed_count: usize = fields.parse_field("selected_count")?;
-            require!(
-                stored_count == displayed_count,
-                Conflict,
-                "the page showed {displayed_count} selected accounts, but the console has {stored_count}; another \
-                 window or a restart has changed the selection, so open the result again and check it"
-            );
-            apply_checkboxes(&mut selection, accounts, fields)?;
-            selection
-        }
-    };
+    let (mut selection, mut is_displayed) = (session.console.get_selections().get_selection(key), true);
+    match fields.get_text("select") {
+        "all" => selection = AccountSelection::select_all(),
+        "none" => selection = AccountSelection::default(),
+        _ => is_displayed = apply_checkboxes(&mut selection, accounts, fields)?,
+    }
     session.console.get_selections().set_selection(key, selection.clone());
+    require!(
+        is_displayed,
+        Conflict,
+        "another window, a restart or a new session has changed the selection on other pages; the accounts of this page \
+         are kept, so open the result again and check it"
+    );
     Ok(selection)
 }
 
@@ -158,7 +160,9 @@ mod tests {
         let submit_page = |selection: &mut AccountSelection, checked_accounts: &[AccountId]| {
             let listed_fields = [first, first, second].map(|id| ("listed_account".to_owned(), id.to_string()));
             let checked_fields = checked_accounts.iter().map(|id| ("account".to_owned(), id.to_string()));
-            let fields = Fields(listed_fields.into_iter().chain(checked_fields).collect());
+            let initial_accounts = [first, first, second].into_iter().filter(|id| selection.contains(id));
+            let initial_fields = initial_accounts.map(|id| ("initial_account".to_owned(), id.to_string()));
+            let fields = Fields(listed_fields.into_iter().chain(checked_fields).chain(initial_fields).collect());
             apply_checkboxes(selection, &accounts, &fields).unwrap();
             Vec::from_iter(accounts.iter().copied().filter(|id| selection.contains(id)))
         };

@@ -1,6 +1,6 @@
 //! `septet audit court-key`, `open` and `verify`: the court's offline steps.
 
-use super::{GenesisOption, format_banks};
+use super::{GenesisOption, describe_network, format_banks};
 use crate::output::{CodedError, Output};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -139,10 +139,11 @@ fn print_report(
 ) -> Result<()> {
     let (content, entry) = (&order.get_order().content, order.get_entry());
     let (ledger_id, order_id, row_count) = (genesis.get_ledger_id(), order.get_id(), content.count_targets());
+    let network_note = describe_network(genesis);
     let approving_banks = order.get_order().approvals.list_banks();
     let cheating_banks: Vec<_> = bad_share_evidence.keys().copied().collect();
     let text = format!(
-        "The evidence is valid: all {row_count} rows are the correct decryptions of the order's targets.\n\
+        "The evidence is valid: all {row_count} rows are the correct decryptions of the order's targets.{network_note}\n\
          Ledger:                {ledger_id}\n\
          Order:                 {order_id} ({})\n\
          Case:                  {:?} at {:?}\n\
@@ -167,6 +168,7 @@ fn print_report(
         "document_hash": content.document_hash,
         "sequence": entry.sequence,
         "time_ms": entry.time_ms,
+        "is_test_network": genesis.test_network.is_some(),
         "row_count": row_count,
         "approving_banks": approving_banks,
         "cheating_banks": cheating_banks,

@@ -1,6 +1,6 @@
 //! `septet audit certificate`.
 
-use super::{GenesisOption, format_banks};
+use super::{GenesisOption, describe_network, format_banks};
 use crate::output::{CodedError, Output};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -42,8 +42,9 @@ impl CertificateOptions {
             (committees.get_genesis().get_ledger_id(), certified_checkpoint.signatures.list_banks());
         let (reference, height) = (entry.to_reference(), certified_checkpoint.checkpoint.height);
         let epoch = certified_checkpoint.checkpoint.committee_epoch;
+        let network_note = describe_network(committees.get_genesis());
         let text = format!(
-            "The certificate is valid.\n\
+            "The certificate is valid.{network_note}\n\
              Ledger:          {ledger_id}\n\
              Sequence:        {} (reference {reference} if it is a payment)\n\
              Operation hash:  {}\n\
@@ -56,7 +57,7 @@ impl CertificateOptions {
         );
         let value = serde_json::json!({
             "ledger_id": ledger_id, "entry": entry, "reference": reference, "height": height, "signing_banks": signing_banks,
-            "committee_epoch": epoch,
+            "committee_epoch": epoch, "is_test_network": committees.get_genesis().test_network.is_some(),
         });
         output.print(&value, text)
     }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use septet_config::files;
 use septet_crypto::BankId;
-use septet_ledger::CommitteeChain;
+use septet_ledger::{CommitteeChain, Genesis};
 use septet_table::read_bounded_file;
 use std::path::{Path, PathBuf};
 
@@ -68,6 +68,11 @@ pub fn read_committees(genesis_path: &Path, changes_path: Option<&Path>) -> Resu
     let Some(path) = changes_path else { return Ok(CommitteeChain::new(genesis)) };
     CommitteeChain::from_bytes(genesis, &read_bounded_file(path, CommitteeChain::MAX_BYTES)?)
         .with_context(|| format!("{} is not a committee chain of this genesis", path.display()))
+}
+
+/// Returns the sentence that follows a verdict on a file of a test network, and nothing for any other ledger.
+pub fn describe_network(genesis: &Genesis) -> &'static str {
+    if genesis.test_network.is_some() { " This ledger is a test network." } else { "" }
 }
 
 fn format_banks(banks: &[BankId]) -> String {

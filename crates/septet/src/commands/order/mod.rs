@@ -59,7 +59,7 @@ enum Action {
     Approve(ApproveOptions),
     /// Reject another bank's order
     Reject(ReasonOptions),
-    /// Withdraw an order of this bank that has fewer than five approvals, and revoke it on the ledger
+    /// Withdraw an order of this bank that the ledger has not accepted, and revoke it on the ledger
     Withdraw(ReasonOptions),
     /// Print or export the result of a reveal or identify order
     Result(result::ResultOptions),
@@ -130,7 +130,15 @@ impl OrderCommand {
                 save_download(&output_path, output, async |file| {
                     client.download_order_file(order_id, content, file).await
                 })
-                .await
+                .await?;
+                if content == OrderFile::CourtPackage {
+                    for bank in septet_evidence::check_sealed_bundle(&output_path)? {
+                        output.print_notice(format_args!(
+                            "Bank {bank} did not answer. If other banks sent bad shares, the court needs a new download."
+                        ));
+                    }
+                }
+                Ok(())
             }
             Action::Verify(options) => options.verify_certificate(output),
         }

@@ -7,7 +7,7 @@ use clap::Args;
 use septet_console::{
     ConsoleClient, ErrorCode,
     model::{MAX_DOCUMENT_BYTES, ORDER_KINDS, OrderPreview, OrderRequest, OrderStatus, Overlap, RowReport},
-    time::{get_time_ms, parse_time},
+    time::parse_time,
 };
 use septet_crypto::BankId;
 use septet_ledger::OrderKind;
@@ -70,24 +70,9 @@ pub struct ProposeOptions {
 impl ProposeOptions {
     pub async fn propose_order(self, client: &ConsoleClient, output: Output) -> Result<()> {
         let is_dry_run = self.dry_run;
-        let has_time_of_service = self.served.is_some();
-        let mut request = self.read_request()?;
+        let request = self.read_request()?;
         let progress = output.start_progress("Checking the targets", None);
         let preview = client.preview_order(&request).await?;
-        let bank = client.get_profile().await?.bank;
-        // A repeated command keeps the default time of its first run.
-        let is_repetition = |overlap: &&Overlap| {
-            overlap.has_same_document
-                && overlap.order.proposer == bank
-                && overlap.order.case_number == request.case_number.trim()
-                && overlap.order.kind == request.kind
-                && overlap.order.deadline_ms == request.deadline_ms
-                && overlap.order.target_count == preview.target_count
-                && overlap.order.status != OrderStatus::Withdrawn
-        };
-        if let Some(overlap) = preview.overlaps.items.iter().find(is_repetition).filter(|_| !has_time_of_service) {
-            request.served_ms = overlap.order.served_ms;
-        }
         let is_valid = preview.target_count > 0 && (preview.invalid_rows.is_empty() || request.exclude_invalid_rows);
         let order = if is_valid && !is_dry_run { Some(client.propose_order(&request).await?) } else { None };
         progress.finish_and_clear();
@@ -122,7 +107,7 @@ impl ProposeOptions {
             court: self.court,
             case_number: self.case_number,
             legal_basis: self.legal_basis,
-            served_ms: self.served.unwrap_or_else(get_time_ms),
+            served_ms: self.served,
             deadline_ms: self.deadline,
             approval_deadline_ms: self.approval_deadline,
             document_name: self.document.file_name().unwrap_or_default().to_string_lossy().into_owned(),

@@ -12,7 +12,7 @@ use septet_crypto::BankId;
 use septet_ledger::{CommitteeChain, LedgerEntry, OrderKind, WithChanges, view::CommittedOrder};
 use septet_table::read_bounded_file;
 
-use crate::commands::audit::GenesisOption;
+use crate::commands::audit::{GenesisOption, describe_network};
 use crate::{
     commands::console_access::{format_page, format_table, sanitize_cell},
     output::Output,
@@ -92,7 +92,8 @@ pub fn format_detail(OrderDetail { order, banks, progress }: &OrderDetail) -> St
         ("Decrypted rows", format_optional(progress.as_ref().map(|progress| progress.row_count))),
     ]);
     let rows = banks.iter().map(|bank| {
-        let blame = bank.blame_sequence.map(|sequence| format!("named for bad shares in ledger entry {sequence}"));
+        let blame = bank.blame_sequence.zip(bank.blamed_name.as_ref());
+        let blame = blame.map(|(sequence, name)| format!("{name} is named for bad shares in ledger entry {sequence}"));
         let note = bank.reason.iter().cloned().chain(blame).collect::<Vec<_>>().join("; ");
         [bank.bank.to_string(), bank.name.clone(), format_optional(bank.decision), format_optional(bank.shares), note]
     });
@@ -164,9 +165,11 @@ impl VerifyOptions {
             (get_sequence_label(order.get_kind()), sequence.to_string()),
             ("Committed", format_time_with_seconds(time_ms)),
         ]);
+        let genesis = committees.get_genesis();
         let report = serde_json::json!({
             "order_id": order_id, "order": order, "approvers": approvers, "sequence": sequence, "time_ms": time_ms,
+            "is_test_network": genesis.test_network.is_some(),
         });
-        output.print(&report, format_args!("The certificate is valid.\n{fields}"))
+        output.print(&report, format_args!("The certificate is valid.{}\n{fields}", describe_network(genesis)))
     }
 }

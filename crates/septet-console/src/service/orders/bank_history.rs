@@ -1,0 +1,26 @@
+//! Who operated a bank when an order was committed. A successor has its predecessor's number, but not its past.
+
+use septet_crypto::BankId;
+use septet_evidence::has_successor_since;
+
+use crate::{model::OrderRecord, service::Console};
+
+impl Console {
+    /// Returns the name that `bank` had at `time_ms`, or its current name if that is `None`.
+    pub fn get_bank_name_at(&self, bank: BankId, time_ms: Option<u64>) -> &str {
+        &self.directory.committees.get_committee_at(time_ms.unwrap_or(u64::MAX)).get_bank(bank).name
+    }
+
+    /// Returns the name that `bank` had at the ledger entry `sequence`.
+    pub(super) fn get_bank_name_at_entry(&self, bank: BankId, sequence: u64) -> &str {
+        let committees = &self.directory.committees;
+        let epoch = committees.get_changes().partition_point(|change| change.certificate.entry.sequence.0 < sequence);
+        &committees.get_committees()[epoch].get_bank(bank).name
+    }
+
+    /// Returns whether this bank's current operator may read the result of `order`.
+    pub fn is_recipient(&self, order: &OrderRecord) -> bool {
+        let is_predecessors = |time_ms| has_successor_since(&self.directory.committees, self.bank, time_ms);
+        order.has_recipient(self.bank) && !order.committed_ms.is_some_and(is_predecessors)
+    }
+}

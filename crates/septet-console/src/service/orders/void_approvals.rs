@@ -1,0 +1,70 @@
+//! Removes the approvals that a replaced approval key has signed, so that their banks are asked to approve again.
+
+use rusqlite::Connection;
+use septet_crypto::{BankId, OrderId, Signature};
+
+use crate::{
+    Result,
+    service::Console,
+    storage::{RowExt as _, query_rows},
+    time::get_time_ms,
+};
+
+impl Console {
+    /// Removes the void approvals of `order_id`, or of all orders that can still commit.
+    pub(super) async fn remove_void_approvals(&self, order_id: Option<OrderId>) -> Result<()> {
+        let sql = "SELECT order_id, bank, approval FROM statements WHERE order_id = ?1 AND approval NOTNULL
+                   UNION ALL SELECT order_id, bank, approval FROM orders JOIN statements USING (order_id)
+                   WHERE ?1 IS NULL AND approval NOTNULL AND sequence IS NULL AND approval_deadline_ms >= ?2";
+        let is_void = |(order_id, bank, signature): &(OrderId, BankId, Signature)| {
+            !self.is_valid_approval(*bank, *order_id, signature)
+        };
+        let mut approvals = self.storage.records.read(|connection| {
+            query_rows(connection, sql, (order_id.map(|id| id.to_string()), get_time_ms()), |row| {
+                Ok((row.parse_column("order_id")?, row.get_bank("bank")?, Signature(row.get("approval")?)))
+            })
+        })?;
+        tokio::task::block_in_place(|| approvals.retain(is_void));
+        if approvals.is_empty() {
+            return Ok(());
+        }
+        // A ledger that is behind lacks the key of a valid approval, and no feed would repeat that approval.
+        self.wait_for_current_ledger().await?;
+        self.storage.records.write(|connection| {
+            for (order_id, bank, signature) in approvals.into_iter().filter(is_void) {
+                self.remove_approval(connection, order_id, bank, signature)?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Removes this bank's approval of `order_id` if the bank has replaced its key. The approval keys must be current.
+    pub(super) fn remove_own_void_approval(&self, connection: &Connection, order_id: OrderId) -> Result<()> {
+        let sql = "SELECT approval FROM statements WHERE order_id = ? AND bank = ? AND approval NOTNULL";
+        match query_rows(connection, sql, (order_id.to_string(), self.bank.get()), |row| row.get(0).map(Signature))?
+            .pop()
+        {
+            Some(signature) if !self.is_valid_approval(self.bank, order_id, &signature) => {
+                self.remove_approval(connection, order_id, self.bank, signature)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A committed order keeps its approvals, which were valid at its block.
+    fn remove_approval(
+        &self,
+        connection: &Connection,
+        order_id: OrderId,
+        bank: BankId,
+        signature: Signature,
+    ) -> Result<()> {
+        let sql = "UPDATE statements SET approval = NULL, rejection_reason = NULL
+                   WHERE order_id = ?1 AND bank = ?2 AND approval = ?3
+                       AND (SELECT sequence FROM orders WHERE order_id = ?1) IS NULL";
+        connection.prepare_cached(sql)?.execute((order_id.to_string(), bank.get(), signature.0))?;
+        self.tally_statements(connection, order_id)?;
+        let sql = "UPDATE orders SET checker = NULL WHERE order_id = ? AND own_decision IS NOT 'approved'";
+        Ok(connection.prepare_cached(sql)?.execute([order_id.to_string()]).map(drop)?)
+    }
+}

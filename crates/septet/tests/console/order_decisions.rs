@@ -1,0 +1,336 @@
+//! Decisions on orders keep their effect across restores, key replacements and temporary refusals.
+
+use std::{fs, process::Command};
+
+use commonware_runtime::Supervisor as _;
+use septet_config::BankDirectory;
+use septet_console::{ErrorCode, model::*, open_records};
+use septet_crypto::{AccountId, Digest, KeyEpoch, decode, encode, get_escrow_generator};
+use septet_escrow::{BadShareEvidence, ChunkHeader, ChunkTargets, ResultSecretKey};
+use septet_ledger::{BankAction, Operation, OrderKind, Rejection, Role, RuleVersion, SignedAction};
+use septet_link::{Client, TokioContext};
+use septet_messages::{
+    custodian::{CustodianProtocol, ShareRecipient, ShareRefusal, ShareRequest},
+    worker::{SubmitError, WorkerPool},
+};
+use serde_json::Value;
+
+use crate::{
+    commands::register_court_key,
+    common::{retry_until_ok, wait_until},
+    consoles::*,
+    orders::list_names,
+};
+
+fn run_command(consoles: &Consoles, directory: &str, arguments: &str) -> Value {
+    let mut command = Command::new(EXECUTABLE);
+    command.arg("--json").args(arguments.split(' ')).env("SEPTET_BANK_DIRECTORY", directory);
+    let output = command.current_dir(&consoles.devnet.path).output().unwrap();
+    assert!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+/// Proposes a resolution in the bank `directory`, and commits it with the approvals of banks 2 to 6.
+fn commit_resolution(consoles: &Consoles, directory: &str, arguments: &str) {
+    let proposal =
+        run_command(consoles, directory, &format!("resolution propose {arguments} --output resolution.json"));
+    for bank in 2..=6 {
+        let arguments =
+            format!("resolution approve resolution.json --expected-id {}", proposal["id"].as_str().unwrap());
+        run_command(consoles, &format!("bank-{bank}"), &arguments);
+    }
+    run_command(consoles, "bank-2", "resolution submit resolution.json");
+    fs::remove_file(consoles.devnet.path.join("resolution.json")).unwrap();
+}
+
+async fn wait_for_name(consoles: &Consoles, banks: impl IntoIterator<Item = u8>, name: &str) {
+    for bank in banks {
+        let has_name =
+            async || consoles.get_maker(bank).get_health().await.is_ok_and(|health| health.banks[0].name == name);
+        wait_until("the console is in the new epoch", has_name).await;
+    }
+}
+
+/// Restores the backup of bank 1, and waits until its console answers.
+async fn restore_console(consoles: &mut Consoles) {
+    consoles.kill_console(1);
+    run_command(consoles, "bank-1", "console restore backup");
+    consoles.start_console(1);
+    let is_serving =
+        async || get_error_code(consoles.get_maker(1).get_profile().await) == Some(ErrorCode::Unauthenticated);
+    wait_until("the restored console answers", is_serving).await;
+    consoles.devnet.banks[0] = BankDirectory::open(&consoles.devnet.banks[0].path).unwrap();
+    consoles.provision_officers(1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revokes_a_restored_draft_that_was_published() {
+    let mut consoles = Consoles::start().await;
+    let order_id = consoles.get_maker(1).propose_order(&create_freeze(1)).await.unwrap().order_id;
+    run_command(&consoles, "bank-1", "console backup --output backup");
+    consoles.approve_order(order_id, &[1, 2]).await;
+    (2..=7).for_each(|bank| consoles.kill_console(bank));
+    restore_console(&mut consoles).await;
+    consoles.wait_for_status(1, order_id, OrderStatus::Draft).await;
+    consoles.get_checker(1).withdraw_order(order_id, "Vacated").await.unwrap();
+    assert!(consoles.get_checker(1).get_order_review(order_id).await.unwrap().revocation_sequence.is_some());
+    consoles.start_console(2);
+    consoles.wait_for_status(2, order_id, OrderStatus::Withdrawn).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovers_orders_without_retracted_reviews_or_late_approval_times() {
+    let mut consoles = Consoles::start().await;
+    let rejected_id = consoles.propose_order(&create_freeze(1), &[2]).await;
+    consoles.wait_until(1, rejected_id, |_| true).await;
+    consoles.get_maker(1).approve_order(rejected_id).await.unwrap();
+    run_command(&consoles, "bank-1", "console backup --output backup");
+    consoles.get_maker(1).reject_order(rejected_id, "Wrong account").await.unwrap();
+    let request = create_freeze(2);
+    let committed_id = consoles.propose_order(&request, &[1, 2, 3, 4, 5]).await;
+    consoles.wait_for_status(1, committed_id, OrderStatus::Committed).await;
+    restore_console(&mut consoles).await;
+
+    let detail = consoles
+        .wait_until(1, committed_id, |detail| detail.order.sequence.is_some() && detail.order.document_name.is_some())
+        .await;
+    let has_late_approval = detail.banks.iter().any(|bank| bank.decided_ms > detail.order.committed_ms);
+    let approval_error = get_error_code(consoles.get_checker(1).approve_order(rejected_id).await);
+    let repeated_id = consoles.get_maker(1).propose_order(&request).await.ok().map(|order| order.order_id);
+    let withdrawal_error = get_error_code(consoles.get_checker(1).withdraw_order(committed_id, "Vacated").await);
+    assert_eq!(
+        (has_late_approval, approval_error, repeated_id, withdrawal_error),
+        (false, Some(ErrorCode::MakerReviewRequired), Some(committed_id), Some(ErrorCode::LedgerRejected))
+    );
+    let request = OrderRequest { served_ms: None, court: request.court.replace(' ', "\u{a0}"), ..request };
+    assert_eq!(consoles.get_maker(1).propose_order(&request).await.unwrap().order_id, committed_id);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn asks_again_for_an_approval_under_a_replaced_key() {
+    let mut consoles = Consoles::start().await;
+    consoles.kill_console(7);
+    let order_id = consoles.propose_order(&create_freeze(1), &[1, 2, 3, 4]).await;
+    consoles.wait_until(1, order_id, |detail| detail.order.approval_count == 4).await;
+    commit_resolution(&consoles, "bank-1", "member --keys console,approval --name Renamed");
+    consoles.start_console(7);
+    wait_for_name(&consoles, 1..=7, "Renamed").await;
+    for bank in [1, 2, 7] {
+        let is_void = |detail: &OrderDetail| detail.order.approval_count == 3 && detail.banks[0].decision.is_none();
+        consoles.wait_until(bank, order_id, is_void).await;
+    }
+    consoles.approve_order(order_id, &[7, 1]).await;
+    consoles.wait_for_status(7, order_id, OrderStatus::Committed).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovers_decisions_from_before_a_console_key_replacement_and_before_relays() {
+    let mut consoles = Consoles::start().await;
+    let rejected_id = consoles.propose_order(&create_freeze(1), &[2]).await;
+    consoles.wait_until(1, rejected_id, |_| true).await;
+    run_command(&consoles, "bank-1", "console backup --output backup");
+    (3..=7).for_each(|bank| consoles.kill_console(bank));
+    let published_id = consoles.propose_order(&create_freeze(2), &[1]).await;
+    consoles.wait_until(2, published_id, |_| true).await;
+    // Release 0.1.0 kept no copy of a statement to relay.
+    open_records(consoles.devnet.get_bank(to_bank(2))).unwrap().execute("DELETE FROM relayed_statements", ()).unwrap();
+    consoles.get_checker(1).reject_order(rejected_id, "Wrong account").await.unwrap();
+    consoles.wait_until(2, rejected_id, |detail| detail.order.rejection_count == 1).await;
+    commit_resolution(&consoles, "bank-1", "member --keys console --name Renamed");
+    wait_for_name(&consoles, 1..=2, "Renamed").await;
+    // Bank 2 has read the whole feed again when it has this order.
+    let later_id = retry_until_ok(async || consoles.get_maker(1).propose_order(&create_freeze(3)).await).await.order_id;
+    consoles.approve_order(later_id, &[1, 2]).await;
+
+    restore_console(&mut consoles).await;
+    consoles.wait_until(1, rejected_id, |detail| detail.order.own_decision == Some(Decision::Rejected)).await;
+    consoles.wait_for_status(1, published_id, OrderStatus::Pending).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gets_orders_that_their_connected_approver_has_lost() {
+    let mut consoles = Consoles::start().await;
+    consoles.kill_console(7);
+    let mut order_ids = Vec::new();
+    for number in 1..=3 {
+        let request = OrderRequest { document: vec![1; 1 << 20], ..create_freeze(number) };
+        order_ids.push(consoles.propose_order(&request, &[1]).await);
+        consoles.wait_until(2, order_ids[order_ids.len() - 1], |_| true).await;
+    }
+    // Like a console that is still recovering, bank 1 has two of its approvals, and none of the orders.
+    let sql = "DELETE FROM feed WHERE number = 3; DELETE FROM orders";
+    open_records(consoles.devnet.get_bank(to_bank(1))).unwrap().execute_batch(sql).unwrap();
+    consoles.start_console(7);
+    for order_id in order_ids {
+        consoles.wait_for_status(7, order_id, OrderStatus::Pending).await;
+    }
+    let sql = "SELECT byte_count FROM peer_usage WHERE bank = 1";
+    let charged_bytes: u64 =
+        open_records(consoles.devnet.get_bank(to_bank(2))).unwrap().query_one(sql, (), |row| row.get(0)).unwrap();
+    assert!(charged_bytes < 2 << 20, "one document of 1 MiB has used {charged_bytes} bytes of the quota");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commits_or_withdraws_an_order_after_a_temporary_refusal() {
+    let consoles = Consoles::start_with_options(|options| {
+        options.edit_genesis = Box::new(|genesis| genesis.format_version = RuleVersion::V1);
+    })
+    .await;
+    let (account_id, court_key) =
+        (consoles.register_customer(1).await, ResultSecretKey::from_seed(&[7; 32]).get_public_key());
+    let mut order_ids = Vec::new();
+    for case_number in ["I-1", "I-2"] {
+        let request = OrderRequest::new_sample(OrderKind::Identify, case_number, [account_id]);
+        let request = OrderRequest { court: "Court".into(), court_key: Some(court_key), ..request };
+        order_ids.push(consoles.propose_order(&request, &[1, 2, 3, 4]).await);
+    }
+    commit_resolution(&consoles, "bank-1", "rules --rule-version 2");
+    for &order_id in &order_ids {
+        consoles.approve_order(order_id, &[5]).await;
+        let detail = consoles.wait_until(1, order_id, |detail| detail.order.ledger_rejection.is_some()).await;
+        assert_eq!(detail.order.status, OrderStatus::Approved);
+    }
+    consoles.get_checker(1).withdraw_order(order_ids[0], "Vacated").await.unwrap();
+    register_court_key(&consoles, "Court", &court_key.to_string());
+    consoles.wait_for_status(7, order_ids[1], OrderStatus::Committed).await;
+    consoles.wait_for_status(7, order_ids[0], OrderStatus::Withdrawn).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn submits_a_lift_after_a_freeze_that_was_approved_with_it() {
+    let consoles = Consoles::start().await;
+    let first_id = consoles.propose_order(&create_freeze(1), &[1, 2, 3, 4, 5]).await;
+    consoles.wait_for_status(1, first_id, OrderStatus::Committed).await;
+    let accounts = (1..=20_000_u64).map(|number| AccountId(number.into()));
+    let wider_id =
+        consoles.propose_order(&OrderRequest::new_sample(OrderKind::Freeze, "F-2", accounts), &[1, 2, 3, 4]).await;
+    let lift_id =
+        consoles.propose_order(&OrderRequest::new_sample(OrderKind::Unfreeze, "U-1", [first_id]), &[1, 2, 3, 4]).await;
+    for order_id in [lift_id, wider_id] {
+        for bank in 1..=7 {
+            consoles.wait_until(bank, order_id, |detail| detail.order.approval_count == 4).await;
+        }
+    }
+    for client in [consoles.get_maker(5), consoles.get_checker(5)] {
+        client.approve_orders(&[lift_id, wider_id]).await.unwrap();
+    }
+    let lift = consoles.wait_for_status(1, lift_id, OrderStatus::Committed).await.order;
+    let wider = consoles.wait_for_status(1, wider_id, OrderStatus::Committed).await.order;
+    assert!(wider.sequence < lift.sequence, "the account was free between its two freezes");
+
+    let filter = OrderFilter { view: OrderView::ActiveFreezes, ..OrderFilter::default() };
+    let prefix = &AccountId(1.into()).to_string()[..12];
+    for search in [prefix.to_owned(), format!("{prefix}…")] {
+        let page = consoles.get_maker(1).list_orders(&filter, &PageQuery { search, ..PageQuery::default() }).await;
+        assert_eq!(get_error_code(page), Some(ErrorCode::InvalidInput));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn collects_damaged_results_again() {
+    let mut consoles = Consoles::start().await;
+    let request = OrderRequest::new_sample(OrderKind::Identify, "I-1", [consoles.register_customer(1).await]);
+    let order_id = consoles.propose_order(&request, &[1, 2, 3, 4, 5]).await;
+    for (bank, extension, file) in [(2, "rows", OrderFile::Csv), (3, "shares", OrderFile::Evidence)] {
+        assert_eq!(list_names(&consoles, bank, order_id).await, ["Customer 1"]);
+        let path = consoles.get_data_directory(bank).join(format!("results/{order_id}.{extension}"));
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[40] ^= 1;
+        fs::write(path, bytes).unwrap();
+        consoles.restart_console(bank).await;
+        let download_file =
+            async || consoles.get_maker(bank).download_order_file(order_id, file, &mut Vec::new()).await;
+        assert_eq!(get_error_code(download_file().await), Some(ErrorCode::Unavailable));
+        consoles.wait_for_status(bank, order_id, OrderStatus::Committed).await;
+        download_file().await.unwrap();
+    }
+    let mut evidence = Vec::new();
+    consoles.get_maker(3).download_order_file(order_id, OrderFile::Evidence, &mut evidence).await.unwrap();
+    fs::write(consoles.devnet.path.join("evidence"), evidence).unwrap();
+    let report = run_command(&consoles, "bank-3", "audit verify evidence --genesis genesis.json");
+    assert_eq!(report["is_test_network"], consoles.devnet.banks[0].genesis.test_network.is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_no_target_invalid_while_its_ledger_may_be_behind() {
+    let mut consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    consoles.cluster.kill_processes(|process| process.role == Role::Validator && process.bank != to_bank(1));
+    for kind in [OrderKind::Freeze, OrderKind::Identify] {
+        for (target, expected) in [(account_id, None), (AccountId(9.into()), Some(ErrorCode::Unavailable))] {
+            let request = OrderRequest { allow_unregistered: false, ..OrderRequest::new_sample(kind, "C-1", [target]) };
+            assert_eq!(get_error_code(consoles.get_maker(1).preview_order(&request).await), expected, "{kind}");
+        }
+    }
+}
+
+/// Submits evidence with a signature of zeros, which the ledger rejects and records.
+async fn submit_false_blame(consoles: &Consoles, context: TokioContext, request: &ShareRequest) {
+    let directory = consoles.devnet.get_bank(to_bank(7));
+    let (bank, ledger_id) = (to_bank(7), directory.genesis.get_ledger_id());
+    let ShareRequest { order_id, epoch, chunk_index, .. } = *request;
+    let header =
+        ChunkHeader { ledger_id, order_id, epoch, bank, chunk_index, chunk_digest: request.targets.compute_digest() };
+    let signed_chunk = decode(&encode(&(header, 0_u32, [0_u8; 128]))).unwrap();
+    let action = BankAction::Blame(BadShareEvidence { targets: request.targets.clone(), signed_chunk }.into());
+    let blame = SignedAction::sign(&ledger_id, bank, action, &directory.secrets.read_approval_key().unwrap());
+    let (key, worker_key) =
+        (directory.read_signing_key(Role::Console).unwrap(), directory.get_committee().get_bank(bank).worker_key);
+    let workers = WorkerPool::new(context, key, &directory.config.get_addresses(bank).workers, worker_key);
+    let result = workers.submit_operation(Operation::Bank(blame), TIMEOUT).await;
+    assert_eq!(result, Err(SubmitError::Rejected(Rejection::InvalidEvidence)));
+}
+
+#[test]
+fn gives_a_successor_neither_the_results_nor_the_decisions_of_its_predecessor() {
+    let runtime_directory = tempfile::tempdir().unwrap();
+    let run_test = async |context: TokioContext| {
+        let mut consoles = Consoles::start().await;
+        let request = OrderRequest::new_sample(OrderKind::Identify, "I-1", [consoles.register_customer(1).await]);
+        let order_id = consoles.propose_order(&request, &[1, 2, 3, 4, 5]).await;
+        consoles.wait_for_status(2, order_id, OrderStatus::Committed).await;
+        let targets = ChunkTargets::new(Digest::default(), vec![get_escrow_generator().try_into()?])?;
+        let request = ShareRequest {
+            order_id,
+            recipient: ShareRecipient::CallingBank,
+            epoch: KeyEpoch(0),
+            chunk_index: 0,
+            targets,
+        };
+        submit_false_blame(&consoles, context.child("workers"), &request).await;
+
+        consoles.cluster.kill_processes(|process| process.bank == to_bank(1));
+        let port = consoles.devnet.banks[0].config.validator.listen.port();
+        run_command(
+            &consoles,
+            "successor",
+            &format!("bank init --bank 1 --name Successor --host 127.0.0.1 --base-port {port}"),
+        );
+        let descriptors: String = (2..=7).map(|bank| format!(" bank-{bank}/descriptor.json")).collect();
+        run_command(
+            &consoles,
+            "successor",
+            &format!("bank join --successor --genesis genesis.json successor/descriptor.json{descriptors}"),
+        );
+        commit_resolution(&consoles, "successor", "successor");
+        wait_for_name(&consoles, [2], "Successor").await;
+
+        let [source, copy] = ["bank-2", "successor"].map(|name| consoles.devnet.path.join(name).join("committees.bin"));
+        fs::copy(source, copy)?;
+        let key = BankDirectory::open(&consoles.devnet.path.join("successor"))?.read_signing_key(Role::Console)?;
+        let directory = consoles.devnet.get_bank(to_bank(2));
+        let custodian_key = directory.get_committee().get_bank(to_bank(2)).custodian_key;
+        let custodian =
+            Client::<CustodianProtocol>::new(context, key, directory.config.custodian.listen, custodian_key);
+        let refusal = retry_until_ok(async || match custodian.call(request.clone(), TIMEOUT).await {
+            Ok(Err(refusal)) if refusal != ShareRefusal::LedgerUnavailable => Ok(refusal),
+            response => Err(format!("{response:?}")),
+        })
+        .await;
+        let name = consoles.get_maker(2).get_order(order_id).await?.banks.remove(0).name;
+        assert_eq!((refusal, name.as_str()), (ShareRefusal::NotRecipient, "Bank 1"));
+        assert_eq!(run_command(&consoles, "bank-2", "audit ledger")["orders"][0]["order_id"], order_id.to_string());
+        Ok(())
+    };
+    septet_link::run_process(runtime_directory.path(), 2, run_test).unwrap();
+}
