@@ -67,7 +67,7 @@ groups:
         for: 1h
         labels: { severity: warning }
         annotations:
-          summary: "The validator is still restoring {{ $value }} old blocks, and cannot serve their payments."
+          summary: "The validator is still restoring {{ $value }} old blocks, and cannot serve their payments. No other bank may replace its disk meanwhile."
       - alert: SeptetIndexRepaired
         expr: septet_store_index_repairs_total > 0
         for: 0s

@@ -121,6 +121,7 @@ impl From<QueryError> for ApiError {
             QueryError::StorageFailure
             | QueryError::HistoryUnavailable
             | QueryError::HistoryIncomplete { .. }
+            | QueryError::ArchiveUnavailable { .. }
             | QueryError::UnexpectedResult => ErrorCode::Unavailable,
         };
         Self::new(code, error)

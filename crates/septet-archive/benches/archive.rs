@@ -68,6 +68,10 @@ impl ObjectStorage for DelayedStorage {
         self.inner.write_object(name, bytes)
     }
 
+    fn list_objects(&self, directory: &str) -> io::Result<Vec<String>> {
+        self.inner.list_objects(directory)
+    }
+
     fn start_read(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Bytes>> {
         self.read_count.fetch_add(1, Ordering::Relaxed);
         let response = self.inner.start_read(name, range);

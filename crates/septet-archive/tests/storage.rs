@@ -92,3 +92,36 @@ fn stops_reading_an_endless_response() {
         assert!(server.join().unwrap().is_err());
     });
 }
+
+#[test]
+fn stops_reading_a_large_error_response() {
+    const BODY_SIZE: u64 = 1 << 26;
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let respond = || -> io::Result<u64> {
+        let mut stream = listener.accept()?.0;
+        assert!(stream.read(&mut [0; 4_096])? > 0);
+        write!(stream, "HTTP/1.1 403 Forbidden\r\nContent-Length: {BODY_SIZE}\r\n\r\n")?;
+        io::copy(&mut io::repeat(b'a').take(BODY_SIZE), &mut stream)
+    };
+    std::thread::scope(|scope| {
+        let server = scope.spawn(respond);
+        let message = read_first_byte(&listener).unwrap_err().to_string();
+        assert!(message.len() < 4_096 && message.contains("403"), "the message has {} bytes", message.len());
+        assert!(server.join().unwrap().is_err());
+    });
+}
+
+/// Resolving a path can block for as long as its volume hangs, so only a call with a timeout may do it.
+#[test]
+fn resolves_the_directory_only_within_a_call() {
+    let directory = tempfile::tempdir().unwrap();
+    let [link, old, new] = ["link", "old", "new"].map(|name| directory.path().join(name));
+    [&old, &new].into_iter().for_each(|path| fs::create_dir(path).unwrap());
+    std::os::unix::fs::symlink(&old, &link).unwrap();
+    let config = ArchiveConfig { directory: Some(link.clone()), ..ArchiveConfig::default() };
+    let storage = ArchiveStorage::open(&config, directory.path()).unwrap();
+    fs::remove_file(&link).unwrap();
+    std::os::unix::fs::symlink(&new, &link).unwrap();
+    storage.write_object(NAME, "object".into()).unwrap();
+    assert!(new.join(NAME).exists());
+}

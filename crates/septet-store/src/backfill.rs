@@ -1,10 +1,10 @@
 //! Fills a [`Gap`] by executing its blocks, beside the execution of new ones.
 
 use crate::{
-    ImportError, Preparer,
-    archive::run_with_access,
+    ArchiveError, ImportError, Preparer,
+    archive::{SegmentFinder, run_with_access},
     error::{Result, StoreError},
-    gap::Gap,
+    gap::{BlockProof, Gap},
     manifest::Snapshot,
     store::BlockSource,
     streams::{LOG_INDEX, Streams},
@@ -33,6 +33,7 @@ pub struct Backfill {
     executor: ExecutorSnapshot,
     batch: WriteBatch,
     is_complete: bool,
+    segment_finder: SegmentFinder,
 }
 
 impl Backfill {
@@ -44,11 +45,12 @@ impl Backfill {
             executor: gap.start.executor.clone(),
             batch: WriteBatch::new(gap.start.log_size),
             is_complete: false,
+            segment_finder: SegmentFinder::default(),
             tables,
             streams,
             gap,
         };
-        backfill.publish_progress()?;
+        backfill.publish_progress(None)?;
         Ok((!backfill.is_complete).then_some(backfill))
     }
 
@@ -72,12 +74,29 @@ impl Backfill {
     }
 
     /// Verifies a chunk from another bank, and makes its missing blocks readable.
-    pub fn import_chunk(&mut self, mut chunk: BlockChunk) -> Result<(), ImportError> {
+    pub fn import_chunk(&mut self, chunk: BlockChunk) -> Result<(), ImportError> {
         chunk.verify(&self.tables.committees.get_current(), &self.executor.state)?;
-        chunk.blocks.retain(|block| block.height <= self.gap.end.checkpoint.height);
+        Ok(self.write_chunk(chunk)?)
+    }
+
+    /// Imports the next missing blocks from a segment that an earlier store has left in this bank's archive.
+    pub fn import_archived_blocks(&mut self) -> Result<(), ArchiveError> {
+        let height = self.get_missing_heights().start;
+        let chunk = self.segment_finder.read_chunk(&self.tables, &self.executor.state);
+        Ok(self.write_chunk(chunk.map_err(|cause| ArchiveError::MissingBlock { height, cause })?)?)
+    }
+
+    /// Tries again to index the tags whose notes were unreadable, which ends a gap that lacks no block.
+    pub fn retry_indexing(&mut self) -> Result<()> {
+        self.publish_progress(None).inspect_err(|error| self.tables.record_failure(error))
+    }
+
+    fn write_chunk(&mut self, BlockChunk { certified_checkpoint, mut blocks, path }: BlockChunk) -> Result<()> {
+        let proof = blocks.last().map(|last| BlockProof { height: last.height, certified_checkpoint, path });
+        blocks.retain(|block| block.height <= self.gap.end.checkpoint.height);
         self.tables.check_failure()?;
-        let result = self.write_blocks(chunk.blocks).and_then(|()| self.publish_progress());
-        Ok(result.inspect_err(|error| self.tables.record_failure(error))?)
+        let result = self.write_blocks(blocks).and_then(|()| self.publish_progress(proof));
+        result.inspect_err(|error| self.tables.record_failure(error))
     }
 
     fn write_blocks(&mut self, blocks: Vec<Block>) -> Result<()> {
@@ -97,7 +116,9 @@ impl Backfill {
     }
 
     /// Lets queries read the written blocks, indexes their tags, and saves or removes the gap.
-    fn publish_progress(&mut self) -> Result<()> {
+    ///
+    /// `proof` is that of the last block, if any are new.
+    fn publish_progress(&mut self, proof: Option<BlockProof>) -> Result<()> {
         let checkpoint = self.executor.state.checkpoint;
         let log_size = self.batch.get_log_size();
         let has_all_blocks = checkpoint.height == self.gap.end.checkpoint.height;
@@ -108,6 +129,9 @@ impl Backfill {
         for (shared_file, (file, range)) in self.tables.list_files().zip(ranges) {
             shared_file.set_missing_range(file.get_size()..range.end);
         }
+        if has_all_blocks || proof.is_some() {
+            *self.tables.prefix_proof.lock() = proof.clone().filter(|_| !has_all_blocks);
+        }
         self.index_tags(checkpoint.note_count)?;
         metrics::gauge!("septet_store_missing_blocks").set((self.gap.end.checkpoint.height - checkpoint.height) as f64);
         if has_all_blocks && self.tables.tags.get_missing_values().is_empty() {
@@ -116,6 +140,7 @@ impl Backfill {
             self.is_complete = true;
         } else if !has_all_blocks && log_size >= self.gap.start.log_size + SAVE_INTERVAL_BYTES {
             self.gap.start = Snapshot { executor: self.executor.clone(), log_size };
+            proof.iter().try_for_each(|proof| proof.write_file(&self.tables.directory))?;
             self.gap.write_file(&self.tables.directory)?;
         }
         Ok(())
@@ -123,7 +148,7 @@ impl Backfill {
 
     /// Adds a run to the tag index for each complete group of missing notes below `note_count`.
     ///
-    /// The notes may be archived by now. If the archive is unreachable, a later call adds the run.
+    /// The notes may be archived by now. If the archive is unreachable or they await repair, a later call adds the run.
     fn index_tags(&self, note_count: u64) -> Result<()> {
         loop {
             let missing = self.tables.tags.get_missing_values();
@@ -132,7 +157,7 @@ impl Backfill {
                 return Ok(());
             }
             let entries = match run_with_access(|| self.tables.read_tag_entries([positions])) {
-                Err(StoreError::HistoryUnavailable { .. }) => return Ok(()),
+                Err(StoreError::HistoryUnavailable { .. } | StoreError::DamagedHistory { .. }) => return Ok(()),
                 entries => entries?,
             };
             let change = self.tables.tags.write_missing_values(entries)?;

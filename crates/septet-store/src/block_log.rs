@@ -11,7 +11,7 @@ use crate::{
 use borsh::BorshDeserialize;
 use septet_crypto::Digest;
 use septet_ledger::{
-    Operation,
+    Height, Operation,
     execution::{Block, BlockResult, OperationSource},
 };
 use std::ops::Range;
@@ -50,6 +50,16 @@ fn append_operation(buffer: &mut Vec<u8>, operation: &Operation) -> Range<usize>
     start..buffer.len()
 }
 
+/// Returns the blocks of consecutive `frames`, or `None` if one is damaged.
+pub(crate) fn decode_blocks(mut frames: &[u8]) -> Option<Vec<Block>> {
+    let mut blocks = Vec::new();
+    while !frames.is_empty() {
+        let frame = frames.split_off(..get_frame_size(frames.get(..HEADER_SIZE)?) as usize)?;
+        blocks.push(decode_frame::<LoggedBlock>(frame, "").ok()?.block);
+    }
+    Some(blocks)
+}
+
 pub(crate) struct BlockLog {
     pub file: SegmentedFile,
 }
@@ -59,18 +69,23 @@ impl BlockLog {
         Ok(Self { file: SegmentedFile::open(directory, "log")? })
     }
 
-    /// Reads the consecutive frames that occupy `byte_ranges`, in one read.
-    pub fn read_blocks(&self, byte_ranges: &[Range<u64>]) -> Result<Vec<Block>> {
+    /// Reads the consecutive frames from `first_height` that occupy `byte_ranges`, in one read.
+    pub fn read_blocks(&self, first_height: Height, byte_ranges: &[Range<u64>]) -> Result<Vec<Block>> {
         let Some((first, last)) = byte_ranges.first().zip(byte_ranges.last()) else { return Ok(Vec::new()) };
         let bytes = self.file.read_bytes(first.start, (last.end - first.start) as usize)?;
-        let decode_block = |range: &Range<u64>| {
+        let decode_block = |(range, height): (&Range<u64>, u64)| {
             let frame = &bytes[(range.start - first.start) as usize..(range.end - first.start) as usize];
             if !has_valid_checksum(frame) {
                 return Err(self.file.report_damage(range.clone(), "a frame fails its checksum"));
             }
-            Ok(decode_frame::<LoggedBlock>(frame, &self.file.get_path(range.start))?.block)
+            let block = decode_frame::<LoggedBlock>(frame, &self.file.get_path(range.start))?.block;
+            if block.height != Height(height) {
+                let cause = format!("a frame has block {}, expected {height}", block.height);
+                return Err(self.file.report_damage(range.clone(), cause));
+            }
+            Ok(block)
         };
-        byte_ranges.iter().map(decode_block).collect()
+        byte_ranges.iter().zip(first_height.0..).map(decode_block).collect()
     }
 
     /// Reads blocks from `offset` until they fill `minimum_size` bytes or the valid frames end. Returns the next offset.

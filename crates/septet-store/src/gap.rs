@@ -2,6 +2,10 @@
 //!
 //! Each stream has a hole for them. The key index has none, so execution does not depend on a gap.
 
+mod proof;
+
+pub(crate) use proof::BlockProof;
+
 use crate::{
     disk::Directory,
     error::Result,
@@ -55,7 +59,15 @@ impl Gap {
         directory.replace_file(FILE_NAME, &encode_frame(self))
     }
 
+    /// Returns the saved proof of a block before the gap. A crash can leave that of a block within it.
+    pub fn read_proof(&self, directory: &Directory) -> Option<BlockProof> {
+        BlockProof::read_file(directory).filter(|proof| proof.height <= self.start.get_checkpoint().height)
+    }
+
     pub fn remove_file(directory: &Directory) -> Result<()> {
+        if directory.open_file_if_exists(proof::FILE_NAME)?.is_some() {
+            directory.remove_file(proof::FILE_NAME)?;
+        }
         directory.remove_file(FILE_NAME)?;
         directory.sync_directory()
     }

@@ -4,7 +4,7 @@ use crate::{
     block_log::BlockLog,
     disk::{Directory, File},
     error::{Result, StoreError},
-    frame::{FIRST_FORMAT_VERSION, decode_payload, encode_frame, split_frame},
+    frame::{FIRST_FORMAT_VERSION, MANIFEST_VERSION, append_frame, append_value, decode_payload, split_frame},
     index::RunDescriptor,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -59,6 +59,11 @@ impl Manifest {
     /// Returns `None` if the store starts at height 0: it is new, or has the first format, whose note records lack the
     /// nullifiers. Replaying its log then derives all other files again.
     pub fn read_file(directory: &Directory, genesis: &Genesis) -> Result<Option<Self>> {
+        let content = Self::read_with_version(directory, genesis)?;
+        Ok(content.and_then(|(version, manifest)| (version != FIRST_FORMAT_VERSION).then_some(manifest)))
+    }
+
+    fn read_with_version(directory: &Directory, genesis: &Genesis) -> Result<Option<(u8, Self)>> {
         if !Self::exists(directory)? && BlockLog::open(directory)?.file.get_size() == 0 {
             return Ok(None);
         }
@@ -68,7 +73,12 @@ impl Manifest {
             let cause = format!("it is of ledger {actual}, but the genesis is of ledger {expected}");
             return Err(StoreError::Incompatible { file: directory.get_path(FILE_NAME), cause });
         }
-        Ok((version != FIRST_FORMAT_VERSION).then_some(manifest))
+        Ok(Some((version, manifest)))
+    }
+
+    /// Returns whether the store exists, and this release has written its manifest.
+    pub fn has_current_version(directory: &Directory, genesis: &Genesis) -> Result<bool> {
+        Ok(Self::read_with_version(directory, genesis)?.is_some_and(|(version, _)| version == MANIFEST_VERSION))
     }
 
     fn decode_file(file: &File) -> Result<(u8, Self)> {
@@ -82,6 +92,8 @@ impl Manifest {
     }
 
     pub fn write_file(&self, directory: &Directory) -> Result<()> {
-        directory.replace_file(FILE_NAME, &encode_frame(self))
+        let mut frame = Vec::new();
+        append_frame(&mut frame, MANIFEST_VERSION, |payload| append_value(payload, self));
+        directory.replace_file(FILE_NAME, &frame)
     }
 }

@@ -3,12 +3,12 @@
 use crate::record_array::Record;
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{
-    Operation, Sequence,
+    Operation, OutputNote, PaymentBody, Sequence,
     execution::{BlockResult, OperationSource},
     view::{BucketKey, NullifierPrefix, PaymentKey, TagPrefix},
 };
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct NoteRecord {
     pub tag_prefix: u32,
     pub sequence: Sequence,
@@ -29,14 +29,30 @@ impl NoteRecord {
             if let OperationSource::Block(index) = entry.source
                 && let Operation::Payment(body) = &result.recorded_block.operations[index]
             {
-                let PaymentKey { nullifier_prefix: NullifierPrefix([leading @ .., fourth, fifth]), tag_prefix } =
-                    body.into();
                 let offset = (entry.first_note_position - first_position) as usize;
-                records[offset].key_bytes = leading;
-                records[offset + 1].key_bytes = [fourth, fifth, tag_prefix.1];
+                records[offset..offset + 2].clone_from_slice(&Self::list_for_payment(entry.entry.sequence, body));
             }
         }
         records
+    }
+
+    /// Returns what [`Self::list_for_block`] does for one entry, whose `operation` has created `outputs`.
+    pub fn list_for_entry(sequence: Sequence, operation: &Operation, outputs: &[OutputNote]) -> Vec<Self> {
+        if let Operation::Payment(body) = operation {
+            return Self::list_for_payment(sequence, body).into();
+        }
+        let keys = outputs.iter().map(|output| BucketKey::for_account(&output.tag));
+        keys.map(|BucketKey(tag_prefix)| Self { tag_prefix, sequence, key_bytes: [0; 3] }).collect()
+    }
+
+    fn list_for_payment(sequence: Sequence, body: &PaymentBody) -> [Self; 2] {
+        let PaymentKey { nullifier_prefix: NullifierPrefix([leading @ .., fourth, fifth]), tag_prefix } = body.into();
+        let key_bytes = [leading, [fourth, fifth, tag_prefix.1]];
+        std::array::from_fn(|index| Self {
+            tag_prefix: BucketKey::for_payment(&body.outputs[index].tag).0,
+            sequence,
+            key_bytes: key_bytes[index],
+        })
     }
 
     /// Returns the key of the payment whose output 0 has this record, if `next` is that of its output 1.

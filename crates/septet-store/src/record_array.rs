@@ -4,7 +4,7 @@ use crate::{
     disk::Directory,
     error::{Result, StoreError},
     frame::{append_value, has_valid_checksum, write_checksum},
-    segmented_file::SegmentedFile,
+    segmented_file::{Mask, SegmentedFile},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{collections::BTreeMap, ops::Range};
@@ -24,7 +24,9 @@ impl<T: Record> RecordArray<T> {
     pub const STRIDE: usize = size_of::<u32>() + T::SIZE;
 
     pub fn open(directory: &Directory, name: &str) -> Result<Self> {
-        Ok(Self { file: SegmentedFile::open(directory, name)?, pinned_records: BTreeMap::new() })
+        let mut file = SegmentedFile::open(directory, name)?;
+        file.mask = Mask::read_file(directory, name)?;
+        Ok(Self { file, pinned_records: BTreeMap::new() })
     }
 
     /// Returns the offset of record `index` in the file.

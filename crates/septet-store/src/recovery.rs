@@ -11,7 +11,7 @@ const REPLAY_BATCH_SIZE: u64 = 8 << 20;
 impl Store {
     pub(crate) fn replay_log(&mut self) -> Result<()> {
         let (tables, reader) = (self.tables.clone(), self.get_reader());
-        let snapshot_height = self.get_checkpoint().height;
+        let (snapshot_height, snapshot_log_size) = (self.get_checkpoint().height, self.batch.get_log_size());
         let certified = reader.get_certified();
         let certified_height = certified.as_ref().map_or(Height::ZERO, |certified| certified.checkpoint.height);
         let (mut blocks, mut offset) = tables.log.recover_blocks(self.batch.get_log_size(), REPLAY_BATCH_SIZE)?;
@@ -37,7 +37,11 @@ impl Store {
         tables.log.file.truncate(log_size)?;
         // A killed process may have left complete frames that were never synced. After a failed sync, Linux keeps such
         // frames readable but never writes them, so they are written again.
-        let synced_size = tables.blocks.read_record(certified_height.max(snapshot_height).0)?.log_range.end;
+        let synced_size = match certified_height > snapshot_height {
+            true => tables.blocks.read_record(certified_height.0)?.log_range.end,
+            // The replay has not rewritten this block's record, which may await repair.
+            false => snapshot_log_size,
+        };
         tables.log.file.rewrite_tail(synced_size)?;
         reader.sync_blocks()?;
         tracing::info!(%height, replayed_block_count = height - snapshot_height, "opened the store");

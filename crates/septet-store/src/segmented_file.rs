@@ -1,5 +1,9 @@
 //! An append-only byte stream, split into files of a fixed size so that none reaches a file system's limit.
 
+mod mask;
+
+pub(crate) use mask::Mask;
+
 use crate::{
     archive::{Archive, Damage},
     disk::{BACKGROUND_SYNC_SIZE, Directory, File},
@@ -7,6 +11,7 @@ use crate::{
 };
 use parking_lot::RwLock;
 use std::{
+    borrow::Cow,
     ops::Range,
     sync::{
         Arc, OnceLock,
@@ -15,11 +20,14 @@ use std::{
 };
 
 const SEGMENT_SIZE: u64 = if cfg!(test) { 1_000 } else { 1 << 36 };
+/// A repair asks for aligned ranges of this size, so that other banks do not learn which entry a query has read.
+const REPAIR_SIZE: u64 = 1 << 20;
 
 /// One thread appends while others read and sync.
 pub(crate) struct SegmentedFile {
     directory: Directory,
     name: String,
+    pub mask: Mask,
     segments: RwLock<Vec<Arc<File>>>,
     size: AtomicU64,
     synced_size: AtomicU64,
@@ -43,6 +51,7 @@ impl SegmentedFile {
         Ok(Self {
             directory: directory.clone(),
             name: name.to_owned(),
+            mask: Mask::NONE,
             segments: RwLock::new(segments),
             size: size.into(),
             synced_size: 0.into(),
@@ -79,7 +88,15 @@ impl SegmentedFile {
             return self.report_corruption(range.start, cause);
         };
         let file = self.get_path(range.start);
-        archive.report_damage(Damage::Local(vec![(*stream_index, range)]));
+        let mut local_range = archive.get_deleted_size(*stream_index)..self.get_size();
+        match self.get_missing_range() {
+            missing if missing.is_empty() => {}
+            missing if range.start < missing.start => local_range.end = missing.start,
+            missing => local_range.start = missing.end,
+        }
+        let start = (range.start - range.start % REPAIR_SIZE).max(local_range.start).min(range.start);
+        let end = range.end.next_multiple_of(REPAIR_SIZE).min(local_range.end).max(range.end);
+        archive.report_damage(Damage::Local(vec![(*stream_index, start..end)]));
         StoreError::DamagedHistory { file, cause: cause.to_string() }
     }
 
@@ -135,7 +152,7 @@ impl SegmentedFile {
         while !bytes.is_empty() {
             let offset = self.get_size();
             let (part, remainder) = bytes.split_at(limit_to_segment(offset, bytes.len()));
-            self.get_or_create_segment(offset)?.write_at(offset % SEGMENT_SIZE, part)?;
+            self.get_or_create_segment(offset)?.write_at(offset % SEGMENT_SIZE, &self.mask_bytes(offset, part))?;
             self.size.store(offset + part.len() as u64, Ordering::Release);
             bytes = remainder;
         }
@@ -147,7 +164,7 @@ impl SegmentedFile {
         self.synced_size.fetch_min(offset, Ordering::AcqRel);
         while offset < self.get_size() {
             let size = limit_to_segment(offset, (self.get_size() - offset).min(BACKGROUND_SYNC_SIZE as u64) as usize);
-            self.get_segment(offset).write_at(offset % SEGMENT_SIZE, &self.read_bytes(offset, size)?)?;
+            self.overwrite(offset, &self.read_bytes(offset, size)?)?;
             offset += size as u64;
         }
         Ok(())
@@ -155,6 +172,7 @@ impl SegmentedFile {
 
     /// Replaces existing bytes. The next sync covers them.
     pub fn overwrite(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        let bytes = self.mask_bytes(offset, bytes);
         self.visit_parts(offset..offset + bytes.len() as u64, |segment, part| {
             segment.write_at(
                 part.start % SEGMENT_SIZE,
@@ -163,6 +181,14 @@ impl SegmentedFile {
         })?;
         self.synced_size.fetch_min(offset, Ordering::AcqRel);
         Ok(())
+    }
+
+    fn mask_bytes<'a>(&self, offset: u64, bytes: &'a [u8]) -> Cow<'a, [u8]> {
+        let mut bytes = Cow::Borrowed(bytes);
+        if offset + bytes.len() as u64 > self.mask.first_offset {
+            self.mask.apply_to(offset, bytes.to_mut());
+        }
+        bytes
     }
 
     /// Frees the local space of `range`.
@@ -205,6 +231,7 @@ impl SegmentedFile {
                     error => error,
                 })
         })?;
+        self.mask.apply_to(offset, &mut bytes);
         // This count includes the bytes that were deleted during the local read.
         let archived_part = &mut bytes[..count_archived_bytes()];
         if self

@@ -26,13 +26,19 @@ pub(crate) fn is_kept_locally(stream_index: usize) -> bool {
     stream_index > FIRST_TILES_INDEX
 }
 
-/// Returns how many bytes of a stream may be deleted once `archived_size` are archived. The last tile stays.
-pub(crate) fn count_deletable_bytes(stream_index: usize, archived_size: u64) -> u64 {
-    if is_kept_locally(stream_index) {
-        return 0;
+/// Every payment needs a worker's table of recent paths, which it computes from the last 2^14 notes.
+const LOCAL_NOTE_COUNT: usize = (1 << 14) + TILE_WIDTH;
+
+/// Returns how many bytes of a stream may be deleted once `archived_size` are archived. The last tiles stay.
+///
+/// An earlier release wrote `old_tiles_size` bytes of the lowest tiles, and may have deleted all but the last tile.
+pub(crate) fn count_deletable_bytes(stream_index: usize, archived_size: u64, old_tiles_size: u64) -> u64 {
+    let keep_nodes = |count: usize| archived_size.saturating_sub((count * RecordArray::<Digest>::STRIDE) as u64);
+    match stream_index {
+        FIRST_TILES_INDEX => keep_nodes(LOCAL_NOTE_COUNT).max(keep_nodes(TILE_WIDTH).min(old_tiles_size)),
+        _ if is_kept_locally(stream_index) => 0,
+        _ => archived_size,
     }
-    let kept_node_count = if stream_index == FIRST_TILES_INDEX { TILE_WIDTH } else { 0 };
-    archived_size.saturating_sub((kept_node_count * RecordArray::<Digest>::STRIDE) as u64)
 }
 
 #[derive(Clone, Copy)]
@@ -112,5 +118,19 @@ impl Streams {
             self.history_nodes.get_offset(count_nodes(height)),
         ];
         sizes.into_iter().chain(self.tiles.list_sizes(note_count))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_no_tile_locally_that_an_earlier_release_may_have_deleted() {
+        for (archived_count, old_count, expected) in
+            [(20_000, 0, 3_360), (20_000, 25_000, 19_744), (30_000, 25_000, 25_000), (50_000, 25_000, 33_360)]
+        {
+            assert_eq!(count_deletable_bytes(FIRST_TILES_INDEX, 36 * archived_count, 36 * old_count), 36 * expected);
+        }
     }
 }

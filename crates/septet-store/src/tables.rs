@@ -9,17 +9,18 @@ use crate::{
     disk::Directory,
     error::{Result, StoreError},
     frame::compute_checksum,
-    gap::Gap,
+    gap::{BlockProof, Gap},
     index::{Index, IndexEntry, KeyKind, RunChange},
     manifest::{Manifest, Snapshot},
     record_array::Record,
+    segmented_file::Mask,
     snapshot::{Catalog, open_manifest},
     streams::{MerkleLog, Streams},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use septet_crypto::Digest;
+use septet_crypto::{Digest, FieldElement};
 use septet_ledger::{
     Checkpoint, Genesis, Height, LedgerEntry, Operation, Sequence,
     execution::{BlockResult, IndexKey, KeyOrigin, LedgerIndex},
@@ -88,6 +89,8 @@ pub(crate) struct Tables {
     pub snapshots: Arc<Catalog>,
     /// The last block of the [`Gap`], until it is filled.
     pub gap_end_height: Mutex<Option<Height>>,
+    /// Proves the last block that the backfill has written, until the gap is filled.
+    pub prefix_proof: Mutex<Option<BlockProof>>,
     /// The set of runs changes only under this lock.
     manifest: Mutex<Manifest>,
     log_sync_lock: Mutex<()>,
@@ -114,7 +117,12 @@ impl Tables {
     ) -> Result<Self> {
         // A killed process may have left a manifest whose name is not durable, while the old one's runs get removed.
         directory.sync_directory()?;
+        let is_masked = Manifest::has_current_version(&directory, &genesis)?;
+        Mask::enable_all(&directory, is_masked)?;
         let manifest = open_manifest(&directory, &genesis)?;
+        if !is_masked {
+            manifest.write_file(&directory)?;
+        }
         let base = Base::open(&directory, &genesis)?;
         let checkpoint = *manifest.snapshot.get_checkpoint();
         let open_index = |name, key_kind, runs: &[_]| {
@@ -141,6 +149,7 @@ impl Tables {
             certificates: Certificates::open(&directory)?,
             committees: Arc::new(Committees::open(&directory, &genesis)?),
             snapshots: Arc::new(Catalog::open(&directory)?),
+            prefix_proof: Mutex::new(gap.as_ref().and_then(|gap| gap.read_proof(&directory))),
             gap_end_height: Mutex::new(gap.map(|gap| gap.end.checkpoint.height)),
             manifest: Mutex::new(manifest),
             log_sync_lock: Mutex::default(),
@@ -151,6 +160,11 @@ impl Tables {
             genesis,
             directory,
         })
+    }
+
+    /// Returns the proof of the last block before the gap, if `height` is at most that block's.
+    pub fn find_prefix_proof(&self, height: Height) -> Option<BlockProof> {
+        self.prefix_proof.lock().clone().filter(|proof| height <= proof.height)
     }
 
     /// Returns the snapshot in the manifest.
@@ -219,6 +233,11 @@ impl Tables {
                 .read_record(get_post_order_index(level, index))
                 .or_else(|error| self.archive.find_node(log, level, index).ok_or(error)),
         }
+    }
+
+    /// Returns the nodes at `indexes` of `tile_level`, including those of the base state.
+    pub fn read_tile_nodes(&self, tile_level: usize, indexes: &Range<u64>) -> Result<Vec<FieldElement>> {
+        Ok([self.base.tiles.read_nodes(tile_level, indexes)?, self.tiles.read_nodes(tile_level, indexes)?].concat())
     }
 
     /// Syncs the block log. Linux reports a write error to one sync only, so none may succeed during or after a failed one.

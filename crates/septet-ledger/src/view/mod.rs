@@ -56,6 +56,16 @@ pub enum QueryError {
         /// The newest missing entry.
         last_sequence: Sequence,
     },
+    /// A query that reads the history from its start has failed at a bank that has archived a part of it.
+    #[error(
+        "the validator cannot read this part of the history at present: its archive, which has the first {entry_count} entries and the blocks 1 to {last_height}, is unavailable, or damaged history awaits repair; its log has the cause"
+    )]
+    ArchiveUnavailable {
+        /// The number of archived entries.
+        entry_count: u64,
+        /// The last archived block.
+        last_height: crate::Height,
+    },
 }
 
 /// A query with the type of its result.

@@ -2,12 +2,15 @@
 
 use std::{
     convert::Infallible,
+    fs,
+    path::Path,
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use parking_lot::Mutex;
+use septet_config::{BankDirectory, files::write_private_file};
 use septet_crypto::BankId;
 use septet_link::Environment;
 use septet_store::{ArchiveError, ArchiveOptions, Archiver, HistoryRepair, HistoryScan, ObjectStorage, Reader};
@@ -45,6 +48,28 @@ struct ArchiveTask<E> {
     next_scan_time: SystemTime,
 }
 
+/// Requests a refill if the default archive was lost with the disk, so that a restored store regains its history.
+///
+/// The consensus log at `log_path` is then missing too. An unmounted volume leaves that log and its mount point.
+pub(super) fn refill_after_disk_loss(directory: &BankDirectory, log_path: &Path) -> Result<()> {
+    let archive = &directory.config.archive;
+    let path = archive.get_directory(&directory.path);
+    let request_refill = || -> Result<()> {
+        if archive.s3.is_some()
+            || archive.directory.is_some()
+            || fs::exists(log_path)?
+            || path.is_symlink()
+            || fs::exists(&path)?
+        {
+            return Ok(());
+        }
+        let ledger_path = path.join(directory.genesis.get_ledger_id().to_string());
+        fs::create_dir_all(&ledger_path)?;
+        write_private_file(&ledger_path.join("probe"), Archiver::REFILL_TEXT.as_bytes())
+    };
+    request_refill().with_context(|| format!("cannot create the archive {}", path.display()))
+}
+
 /// Runs the archive of the store of `reader`. A failure raises an alert, and the step is repeated.
 pub(super) async fn run_archive<E: Environment>(
     context: E,
@@ -70,11 +95,14 @@ pub(super) async fn run_archive<E: Environment>(
         let archive_result = task.archive_segment().await;
         let upload_result = task.run_step(Archiver::upload_snapshot_part).await;
         let scan_result = task.scan_segments().await;
-        let has_archived = archive_result.as_ref().is_ok_and(|&has_archived| has_archived);
+        let refill_result = task.run_step(Archiver::run_refill_step).await;
+        let has_next_step =
+            matches!(archive_result, Ok(true)) || repair_result.is_ok() && matches!(refill_result, Ok(true));
         let is_uploading = upload_result.as_ref().is_ok_and(|&is_uploading| is_uploading);
         let message = repair_result
             .and(archive_result.map_err(Into::into))
             .and(upload_result.map_err(Into::into))
+            .and(refill_result.map_err(Into::into))
             .and(scan_result)
             .err()
             .map(|error| format!("{error:#}"));
@@ -85,7 +113,7 @@ pub(super) async fn run_archive<E: Environment>(
             _ => {}
         }
         last_message = message;
-        if !has_archived {
+        if !has_next_step {
             task.context.sleep(if is_uploading { UPLOAD_STEP_INTERVAL } else { POLL_INTERVAL }).await;
         }
     }

@@ -9,10 +9,11 @@ use septet_crypto::BankId;
 use septet_ledger::{CommitteeEpoch, Role};
 use septet_link::{Environment, TokioContext, run_process, run_without_signals};
 use septet_messages::validator::{RestartConsent, RestartEpoch, View};
-use septet_store::{ArchiveOptions, LocalDisk, StoreOptions};
+use septet_store::{ArchiveOptions, Disk as _, LocalDisk, StoreOptions};
 
 use super::{
     ArchiveSettings, Hooks, ValidatorConfig,
+    archive::refill_after_disk_loss,
     background::run_with_low_priority,
     faults::HaltError,
     log::{LogStatus, LogWriter, VoteState},
@@ -101,12 +102,21 @@ pub fn get_store_directory(directory: &BankDirectory) -> PathBuf {
     get_data_directory(directory).join("ledger")
 }
 
+/// Locks the store's directory. It must precede the opening of the consensus log, whose absence shows a lost disk.
+fn open_disk(directory: &BankDirectory) -> Result<LocalDisk> {
+    let disk = LocalDisk::open(&get_store_directory(directory))?;
+    if !disk.list_files()?.is_empty() {
+        refill_after_disk_loss(directory, &get_data_directory(directory).join("consensus"))?;
+    }
+    Ok(disk)
+}
+
 /// Runs `task` on the validator's storage. Unlike `run_process`, it installs no signal handlers.
 fn run_offline<Fut: Future<Output = Result<()>>>(
     directory: &BankDirectory,
     task: impl FnOnce(TokioContext) -> Fut,
 ) -> Result<()> {
-    let _lock = LocalDisk::open(&get_store_directory(directory))?;
+    let _lock = open_disk(directory)?;
     run_without_signals(&get_data_directory(directory), 1, task)
 }
 
@@ -163,7 +173,7 @@ pub fn run_with_hooks(directory: &BankDirectory, hooks: Arc<dyn Hooks>) -> Resul
         archive: Some(ArchiveSettings { storage, options: archive_options }),
         hooks,
     };
-    let disk = Arc::new(LocalDisk::open(&get_store_directory(directory))?);
+    let disk = Arc::new(open_disk(directory)?);
     let thread_count = directory.config.get_thread_count(Role::Validator, 0).min(MAX_RUNTIME_THREAD_COUNT);
     run_process(&get_data_directory(directory), thread_count, |context| async {
         let Err(error) = super::start(context, config, disk, options).await;

@@ -3,8 +3,9 @@
 //! A query that needs archived history runs again under other permits and at a low priority, so that it delays neither
 //! another query nor a payment.
 
-use std::time::Duration;
+use std::{pin::pin, sync::Arc, time::Duration};
 
+use futures::future::{Either, select};
 use septet_crypto::{BANK_COUNT, BankId};
 use septet_ledger::view::{GetSnapshotPart, Query, QueryError, QueryResult};
 use septet_link::{Environment, run_blocking, run_with_timeout};
@@ -16,6 +17,8 @@ use super::{Services, background::run_in_background, transfer::answer_from_peers
 
 /// A query that has waited this long behind others for the archive fails, so that requests do not accumulate.
 const ARCHIVE_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The peers are asked too once the archive has taken this long, so that they answer within any caller's timeout.
+const PEER_HEDGE_DELAY: Duration = Duration::from_secs(2);
 
 type Answer = Result<QueryResult, QueryError>;
 
@@ -31,9 +34,9 @@ pub(super) struct QueryService<E> {
     peer_permits: [Semaphore; BANK_COUNT],
     /// A peer's install is served at a low priority, which must not delay its other queries.
     install_permits: [Semaphore; BANK_COUNT],
-    wallet_archive_permits: Semaphore,
-    own_bank_archive_permits: Semaphore,
-    peer_archive_permits: [Semaphore; BANK_COUNT],
+    wallet_archive_permits: Arc<Semaphore>,
+    own_bank_archive_permits: Arc<Semaphore>,
+    peer_archive_permits: [Arc<Semaphore>; BANK_COUNT],
 }
 
 impl<E: Environment> QueryService<E> {
@@ -48,9 +51,9 @@ impl<E: Environment> QueryService<E> {
             own_bank_permits: Semaphore::new(2),
             peer_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
             install_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
-            wallet_archive_permits: Semaphore::new(16),
-            own_bank_archive_permits: Semaphore::new(4),
-            peer_archive_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
+            wallet_archive_permits: Semaphore::new(16).into(),
+            own_bank_archive_permits: Semaphore::new(4).into(),
+            peer_archive_permits: std::array::from_fn(|_| Semaphore::new(1).into()),
         }
     }
 
@@ -63,30 +66,45 @@ impl<E: Environment> QueryService<E> {
         run_with_timeout(&self.context, ORDERS_POLL_TIMEOUT, wait).await;
     }
 
-    async fn answer_locally(&self, query: Query) -> Answer {
+    /// If `may_ask_peers` is true, the peers supply the entries that this bank cannot read, or reads slowly.
+    pub async fn answer_own_bank(&self, query: Query, may_ask_peers: bool) -> Answer {
         if matches!(query, Query::CheckPayments(_)) {
             return self.read_store(&self.admission_permits, |reader| reader.answer(query)).await;
         }
-        let archive_permits =
-            if query.is_public() { &self.wallet_archive_permits } else { &self.own_bank_archive_permits };
-        self.answer_with_archive(&self.own_bank_permits, archive_permits, query).await
-    }
-
-    /// If `may_ask_peers` is true, the peers supply the entries that this bank cannot read.
-    pub async fn answer_own_bank(&self, query: Query, may_ask_peers: bool) -> Answer {
-        let may_lack_history = self.reader.has_gap() || self.reader.has_archived_history();
-        let copy = (may_lack_history && !matches!(query, Query::CheckPayments(_))).then(|| query.clone());
-        let query = match (self.answer_locally(query).await, copy) {
+        let copy = (self.reader.has_gap() || self.reader.has_archived_history()).then(|| query.clone());
+        let query = match (self.read_store(&self.own_bank_permits, |reader| reader.answer(query)).await, copy) {
             (Err(QueryError::HistoryUnavailable), Some(query)) => query,
             (answer, _) => return answer,
         };
-        let reader = self.reader.clone();
-        if may_ask_peers
-            && let Some(result) = answer_from_peers(&self.context, &self.services, reader.clone(), query.clone()).await
-        {
-            return Ok(result);
+        let answer = self.answer_remotely(&query, may_ask_peers).await;
+        if !matches!(answer, Err(QueryError::HistoryUnavailable)) {
+            return answer;
         }
+        let reader = self.reader.clone();
         Err(run_blocking(&self.context, move || reader.diagnose_unavailable_history(&query)).await)
+    }
+
+    /// Returns the first answer of the archive or the peers.
+    async fn answer_remotely(&self, query: &Query, may_ask_peers: bool) -> Answer {
+        let permits = if query.is_public() { &self.wallet_archive_permits } else { &self.own_bank_archive_permits };
+        let mut archive_answer = pin!(self.answer_from_archive(permits, query.clone()));
+        if !may_ask_peers {
+            return archive_answer.await;
+        }
+        let peer_answer = pin!(async {
+            let result = answer_from_peers(&self.context, &self.services, self.reader.clone(), query.clone()).await;
+            result.ok_or(QueryError::HistoryUnavailable)
+        });
+        let delay = if self.reader.is_archive_unreachable() { Duration::ZERO } else { PEER_HEDGE_DELAY };
+        match run_with_timeout(&self.context, delay, &mut archive_answer).await {
+            Some(Err(QueryError::HistoryUnavailable)) => peer_answer.await,
+            Some(answer) => answer,
+            None => match select(archive_answer, peer_answer).await {
+                Either::Left((Err(QueryError::HistoryUnavailable), peer_answer)) => peer_answer.await,
+                Either::Right((Err(_), archive_answer)) => archive_answer.await,
+                Either::Left((answer, _)) | Either::Right((answer, _)) => answer,
+            },
+        }
     }
 
     pub async fn answer_peer(&self, bank: BankId, query: Query) -> Answer {
@@ -96,19 +114,27 @@ impl<E: Environment> QueryService<E> {
             let reader = self.reader.clone();
             return run_in_background(&self.context, move || reader.answer(query)).await;
         }
-        self.answer_with_archive(&self.peer_permits[index], &self.peer_archive_permits[index], query).await
+        let copy = query.clone();
+        match self.read_store(&self.peer_permits[index], |reader| reader.answer(copy)).await {
+            Err(QueryError::HistoryUnavailable) => {
+                self.answer_from_archive(&self.peer_archive_permits[index], query).await
+            }
+            answer => answer,
+        }
     }
 
-    async fn answer_with_archive(&self, permits: &Semaphore, archive_permits: &Semaphore, query: Query) -> Answer {
-        let copy = self.reader.has_archived_history().then(|| query.clone());
-        match (self.read_store(permits, |reader| reader.answer(query)).await, copy) {
-            (Err(QueryError::HistoryUnavailable), Some(query)) => {
-                let permit = run_with_timeout(&self.context, ARCHIVE_QUEUE_TIMEOUT, archive_permits.acquire()).await;
-                let (_permit, reader) = (permit.ok_or(QueryError::HistoryUnavailable)?, self.reader.clone());
-                run_in_background(&self.context, move || reader.answer_from_archive(query)).await
-            }
-            (answer, _) => answer,
+    async fn answer_from_archive(&self, permits: &Arc<Semaphore>, query: Query) -> Answer {
+        if !self.reader.has_archived_history() {
+            return Err(QueryError::HistoryUnavailable);
         }
+        let permit = run_with_timeout(&self.context, ARCHIVE_QUEUE_TIMEOUT, permits.clone().acquire_owned()).await;
+        let (permit, reader) = (permit.ok_or(QueryError::HistoryUnavailable)?, self.reader.clone());
+        // The thread continues after this future is dropped, so it holds the permit.
+        let answer_query = move || {
+            let _permit = permit;
+            reader.answer_from_archive(query)
+        };
+        run_in_background(&self.context, answer_query).await
     }
 
     /// The answers share one response, so none may wait for the archive. The worker repeats such a query by itself.

@@ -63,7 +63,7 @@ impl<E: Environment> Worker<E> {
             return Err(Rejection::WrongLedger.into());
         }
         let was_stalled = self.get_settling_view()?.is_stalled(self.get_time_ms());
-        let body_hash = payment.body.compute_hash();
+        let (body_hash, nullifier) = (payment.body.compute_hash(), payment.body.nullifiers[0]);
         if !hold.is_zero()
             && let Some(result) = self.submissions.find_result(&payment, body_hash)
         {
@@ -76,7 +76,7 @@ impl<E: Environment> Worker<E> {
         let mut timeout = pin!(self.context.sleep(timeout));
         let has_timed_out = tokio::select! {
             biased;
-            certificate = self.wait_for_peer_certificate(&body_hash, payment.body.nullifiers[0], hold) => match certificate {
+            certificate = self.wait_for_peer_certificate(&body_hash, nullifier, hold) => match certificate {
                 Some(certificate) => return Ok(certificate),
                 None => false,
             },
@@ -100,7 +100,17 @@ impl<E: Environment> Worker<E> {
             self.slowness.record_refusal(self.log.get_write_delay_ms(), view.execution_delay_ms, now_ms);
             return Err(if view.is_stalled(now_ms) { ErrorCode::Unavailable } else { ErrorCode::Overloaded }.into());
         };
-        if has_timed_out { Err(ErrorCode::Pending.into()) } else { wait_for_result(result, timeout).await }
+        if has_timed_out {
+            return Err(ErrorCode::Pending.into());
+        }
+        match wait_for_result(result, &mut timeout).await {
+            Err(error) if error.code == ErrorCode::Unavailable => tokio::select! {
+                biased;
+                result = self.find_archived_result(nullifier, body_hash) => result.unwrap_or(Err(error)),
+                () = timeout => Err(error),
+            },
+            result => result,
+        }
     }
 
     /// Returns the view of the ledger, or `unavailable` if another bank would settle a payment much sooner.

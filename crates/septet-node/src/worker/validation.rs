@@ -3,7 +3,11 @@
 use std::time::SystemTime;
 
 use septet_api::ErrorCode;
-use septet_ledger::view::{CheckPayments, PaymentCheck, PaymentProbe};
+use septet_crypto::{Digest, Nullifier};
+use septet_ledger::{
+    Rejection,
+    view::{CheckPayments, FindPayment, NullifierStatus, PaymentCheck, PaymentProbe},
+};
 use septet_link::Environment;
 use septet_proof::ProofHints;
 
@@ -61,6 +65,17 @@ impl<E: Environment> Worker<E> {
             PaymentCheck::Rejected(cause) => Some(Err(cause.into())),
         };
         submissions.iter().map(find_result).collect()
+    }
+
+    /// Returns the result of the payment with `body_hash` if its first `nullifier` is spent.
+    ///
+    /// The check of a group never waits for the archive, so it cannot tell which archived payment has spent a nullifier.
+    pub(super) async fn find_archived_result(&self, nullifier: Nullifier, body_hash: Digest) -> Option<PaymentResult> {
+        let NullifierStatus::Spent(spender) = self.answer_query(FindPayment(nullifier)).await.ok()? else {
+            return None;
+        };
+        let is_same_payment = spender.certificate.entry.operation_hash == body_hash;
+        Some(if is_same_payment { Ok(spender.certificate) } else { Err(Rejection::SpentNullifier.into()) })
     }
 
     /// Returns the hints of each payment's proof, or the reason why it has none.

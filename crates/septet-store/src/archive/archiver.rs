@@ -2,13 +2,15 @@
 
 use super::{
     ObjectStorage,
+    refill::RefillPass,
     segment::{Segment, hash_pages},
     snapshot::SnapshotUpload,
     verification::{VerifiedSegment, find_stable_checkpoint, plan_segment, read_segment},
 };
 use crate::{Reader, StoreError, tables::Tables};
 use bytes::Bytes;
-use std::{io, sync::Arc, time::Duration};
+use septet_ledger::Height;
+use std::{cell::Cell, io, sync::Arc, time::Duration};
 
 /// A file system frees only whole blocks, so a deletion starts at the block in which the previous one ended.
 const MAX_DISK_BLOCK_SIZE: u64 = 64 << 10;
@@ -28,6 +30,22 @@ pub enum ArchiveError {
     /// The storage is unreachable or full, or returns other bytes than were written.
     #[error("cannot store the object {name}: {cause}")]
     Storage { name: String, cause: io::Error },
+    /// The storage is unreachable.
+    #[error("cannot read the object {name}: {cause}")]
+    Read { name: String, cause: io::Error },
+    /// The storage has neither the archived segments nor a request for a refill in the object `name`.
+    #[error(
+        "the archive lacks its segments: mount it, or write `refill` to the object {name} to refill a lost archive"
+    )]
+    Unmounted { name: String },
+    /// The storage cannot supply a block that the store lacks.
+    #[error("cannot restore block {height} from the archive: {cause}")]
+    MissingBlock { height: Height, cause: io::Error },
+    /// A record of the catalog fails its checksum, and the storage does not supply it at present.
+    #[error(
+        "{file} is corrupt at record {index}, whose repair needs to list and read the archive; if both work, remove the store directory to download the ledger from the other banks"
+    )]
+    DamagedCatalog { file: String, index: u64 },
     /// Local history is damaged or cannot be deleted.
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -42,7 +60,8 @@ pub struct Archiver {
     discarded_sizes: super::PerStream<u64>,
     pub(super) snapshot_upload: Option<SnapshotUpload>,
     /// The entry count of the newest snapshot that the storage is known to have.
-    pub(super) snapshot_entry_count: u64,
+    pub(super) snapshot_entry_count: Cell<u64>,
+    pub(super) refill_pass: Option<RefillPass>,
 }
 
 impl Archiver {
@@ -55,32 +74,9 @@ impl Archiver {
             storage,
             discarded_sizes: Default::default(),
             snapshot_upload: None,
-            snapshot_entry_count: 0,
+            snapshot_entry_count: Cell::new(0),
+            refill_pass: None,
         }
-    }
-
-    /// Checks that the storage accepts an object and returns it.
-    pub fn probe_storage(&self) -> Result<(), ArchiveError> {
-        let ledger_id = self.reader.get_tables().archive.catalog.ledger_id;
-        self.store_object(self.format_probe_name(), ledger_id.to_string().into())
-    }
-
-    fn format_probe_name(&self) -> String {
-        format!("{}/probe", self.reader.get_tables().archive.catalog.ledger_id)
-    }
-
-    /// Fails unless the storage is the one that has the archived segments. A mount would hide objects written beneath it.
-    fn check_storage_identity(&self) -> io::Result<()> {
-        if self.reader.get_tables().archive.catalog.get_position().segment_count == 0 {
-            return Ok(());
-        }
-        let name = self.format_probe_name();
-        self.storage.read_range(&name, 0..1).map(drop).map_err(|error| match error.kind() {
-            io::ErrorKind::NotFound => io::Error::other(format!(
-                "the archive lacks {name}: mount it, or create that object with any text to refill a lost archive"
-            )),
-            _ => error,
-        })
     }
 
     /// Archives the next segment if it is complete and older than the retention period. Returns whether it was.
@@ -104,6 +100,7 @@ impl Archiver {
             self.probe_storage()?;
         }
         self.store_object(segment.format_name(&catalog.ledger_id), object.into())?;
+        self.store_proof(&tables, &segment)?;
         catalog.append_segment(summary, &hashes).inspect_err(|error| tables.record_failure(error))?;
         self.discard_archived_bytes(&tables)?;
         Ok(true)
@@ -121,8 +118,12 @@ impl Archiver {
 
     /// Writes an object, and reads it back.
     pub(super) fn store_object(&self, name: String, object: Bytes) -> Result<(), ArchiveError> {
+        self.check_storage_identity()?;
+        self.write_and_compare(name, object)
+    }
+
+    pub(super) fn write_and_compare(&self, name: String, object: Bytes) -> Result<(), ArchiveError> {
         let write_and_compare = || {
-            self.check_storage_identity()?;
             self.storage.write_object(&name, object.clone())?;
             if self.storage.read_range(&name, 0..object.len() as u64)? != object {
                 return Err(io::Error::other("it was read back with other bytes"));

@@ -10,6 +10,7 @@ use crate::{
     error::{Result, StoreError},
     frame::{encode_frame, read_frame_file},
     record_array::{Record, RecordArray},
+    segmented_file::Mask,
     streams::{MerkleLog, count_deletable_bytes},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -58,6 +59,34 @@ pub(super) struct SegmentSummary {
     pub control_entries: Vec<Sequence>,
 }
 
+/// An array that is derived from the archive. It remembers a damaged record until [`Self::take_damaged_index`].
+pub(super) struct CatalogArray<T> {
+    pub records: RecordArray<T>,
+    damaged_index: Mutex<Option<u64>>,
+}
+
+impl<T: Record> CatalogArray<T> {
+    fn open(directory: &Directory, name: &str) -> Result<Self> {
+        Ok(Self { records: RecordArray::open(directory, name)?, damaged_index: Mutex::default() })
+    }
+
+    pub fn read_record(&self, index: u64) -> Result<T> {
+        self.records.read_record(index).inspect_err(|_| self.mark_damaged(index))
+    }
+
+    fn read_records(&self, indexes: Range<u64>) -> Result<Vec<T>> {
+        self.records.read_records(indexes.clone()).or_else(|_| indexes.map(|index| self.read_record(index)).collect())
+    }
+
+    pub fn mark_damaged(&self, index: u64) {
+        *self.damaged_index.lock() = Some(index);
+    }
+
+    pub fn take_damaged_index(&self) -> Option<u64> {
+        self.damaged_index.lock().take()
+    }
+}
+
 pub(super) struct Catalog {
     directory: Directory,
     pub ledger_id: LedgerId,
@@ -66,13 +95,15 @@ pub(super) struct Catalog {
     /// A copy of the position's stream sizes, which every read loads.
     archived_sizes: PerStream<AtomicU64>,
     /// The end of each segment.
-    boundaries: RecordArray<Boundary>,
+    pub boundaries: CatalogArray<Boundary>,
     cached_boundaries: Mutex<LruCache<u64, Boundary>>,
     pub page_hashes: RecordArray<Digest>,
     /// By [`MerkleLog`], in post-order.
-    upper_nodes: [RecordArray<Digest>; 2],
+    pub upper_nodes: [CatalogArray<Digest>; 2],
     /// The entries that are no payments, in ascending order.
-    control_entries: RecordArray<Sequence>,
+    pub control_entries: CatalogArray<Sequence>,
+    /// See [`count_deletable_bytes`].
+    old_tiles_size: u64,
 }
 
 impl Record for Sequence {
@@ -82,8 +113,8 @@ impl Record for Sequence {
 impl Catalog {
     pub fn open(directory: &Directory, ledger_id: LedgerId) -> Result<Self> {
         let position = directory.open_file_if_exists(FILE_NAME)?.as_ref().map(read_frame_file).transpose()?;
-        let boundaries = RecordArray::open(directory, "archive-segments")?;
-        if position.is_none() && boundaries.len() > 0 {
+        let boundaries = CatalogArray::open(directory, "archive-segments")?;
+        if position.is_none() && boundaries.records.len() > 0 {
             return Err(StoreError::from_io(directory.get_path(FILE_NAME), io::ErrorKind::NotFound.into()));
         }
         let position = position.unwrap_or_else(|| Position {
@@ -101,17 +132,18 @@ impl Catalog {
             cached_boundaries: Mutex::new(LruCache::sparse(CACHE_BOUNDARY_COUNT)),
             page_hashes: RecordArray::open(directory, "archive-hashes")?,
             upper_nodes: [
-                RecordArray::open(directory, "archive-ledger-nodes")?,
-                RecordArray::open(directory, "archive-history-nodes")?,
+                CatalogArray::open(directory, "archive-ledger-nodes")?,
+                CatalogArray::open(directory, "archive-history-nodes")?,
             ],
-            control_entries: RecordArray::open(directory, "archive-control-entries")?,
+            control_entries: CatalogArray::open(directory, "archive-control-entries")?,
+            old_tiles_size: Mask::read_file(directory, "tiles-0")?.first_offset,
             position: RwLock::new(Arc::new(position.clone())),
         };
-        catalog.boundaries.truncate(position.segment_count)?;
+        catalog.boundaries.records.truncate(position.segment_count)?;
         catalog.page_hashes.truncate(position.boundary.page_count)?;
-        catalog.control_entries.truncate(position.control_entry_count)?;
+        catalog.control_entries.records.truncate(position.control_entry_count)?;
         for (array, frontier) in catalog.upper_nodes.iter().zip(&position.frontiers) {
-            array.truncate(count_nodes(frontier.get_leaf_count() >> MIN_UPPER_LEVEL))?;
+            array.records.truncate(count_nodes(frontier.get_leaf_count() >> MIN_UPPER_LEVEL))?;
         }
         Ok(catalog)
     }
@@ -121,26 +153,26 @@ impl Catalog {
     }
 
     pub fn get_deleted_size(&self, stream_index: usize) -> u64 {
-        count_deletable_bytes(stream_index, self.archived_sizes[stream_index].load(Ordering::SeqCst))
+        count_deletable_bytes(
+            stream_index,
+            self.archived_sizes[stream_index].load(Ordering::SeqCst),
+            self.old_tiles_size,
+        )
     }
 
     /// Durably adds the segment that has `summary` and the page `hashes`, and directs its reads to the archive.
     pub fn append_segment(&self, summary: SegmentSummary, hashes: &[Digest]) -> Result<()> {
         let SegmentSummary { position, upper_nodes, control_entries } = summary;
         // The file exists before any boundary, so that its loss is not taken for an empty archive.
-        if self.boundaries.len() == 0 {
+        if self.boundaries.records.len() == 0 {
             self.directory.replace_file(FILE_NAME, &encode_frame(&*self.get_position()))?;
         }
-        self.boundaries.append(&[position.boundary])?;
-        self.boundaries.file.sync_data()?;
-        self.control_entries.append(&control_entries)?;
-        self.control_entries.file.sync_data()?;
-        for (array, records) in
-            self.upper_nodes.iter().zip(upper_nodes.iter().map(Vec::as_slice)).chain([(&self.page_hashes, hashes)])
-        {
-            array.append(records)?;
-            array.file.sync_data()?;
+        append_durably(&self.boundaries.records, &[position.boundary])?;
+        append_durably(&self.control_entries.records, &control_entries)?;
+        for (array, nodes) in self.upper_nodes.iter().zip(&upper_nodes) {
+            append_durably(&array.records, nodes)?;
         }
+        append_durably(&self.page_hashes, hashes)?;
         self.directory.replace_file(FILE_NAME, &encode_frame(&position))?;
         let sizes = position.boundary.stream_sizes;
         *self.position.write() = Arc::new(position);
@@ -192,6 +224,11 @@ impl Catalog {
             self.upper_nodes[log as usize].read_record(upper_index).ok()
         })
     }
+}
+
+fn append_durably<T: Record>(array: &RecordArray<T>, records: &[T]) -> Result<()> {
+    array.append(records)?;
+    array.file.sync_data()
 }
 
 fn build_segment(index: u64, get_boundary: impl Fn(u64) -> Result<Boundary>) -> Result<Segment> {

@@ -6,8 +6,11 @@
 mod access;
 mod archiver;
 mod catalog;
+mod catalog_repair;
 mod reading;
+mod refill;
 mod repair;
+mod restore;
 mod scan;
 mod segment;
 mod snapshot;
@@ -16,6 +19,7 @@ mod verification;
 pub(crate) use access::{map_reads, run_with_access};
 pub use archiver::{ArchiveError, ArchiveOptions, Archiver};
 pub use repair::HistoryRepair;
+pub(crate) use restore::SegmentFinder;
 pub use scan::HistoryScan;
 pub use snapshot::ArchivedSnapshot;
 
@@ -29,11 +33,12 @@ use septet_crypto::LedgerId;
 use std::{
     collections::VecDeque,
     io,
+    mem::discriminant,
     ops::Range,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicBool},
 };
 
-/// Further reports are dropped. A later read or the scan repeats them.
+/// Further reports of one kind are dropped. A later read or the scan repeats them.
 const MAX_DAMAGE_COUNT: usize = 64;
 
 /// Named byte strings. Every request must fail after a timeout.
@@ -42,11 +47,18 @@ pub trait ObjectStorage: Send + Sync {
     fn write_object(&self, name: &str, bytes: Bytes) -> io::Result<()>;
     /// Starts a request for the bytes of an object in `range`, or fewer if it ends earlier. The future needs no runtime.
     fn start_read(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Bytes>>;
+    /// Returns the names of the objects whose names start with `directory` and a slash. It blocks.
+    fn list_objects(&self, directory: &str) -> io::Result<Vec<String>>;
 
     /// Blocks until the result of [`Self::start_read`].
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         block_on(self.start_read(name, range))
     }
+}
+
+/// Returns whether the storage works, but has no usable object. S3 answers 403 for it if the key may not list objects.
+fn is_missing_object(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidData)
 }
 
 /// History that a read could not use.
@@ -65,6 +77,9 @@ pub(crate) struct Archive {
     pages: PageCache,
     entries: EntryCache,
     damages: Mutex<VecDeque<Damage>>,
+    is_refilling: AtomicBool,
+    /// Whether the last probe has failed.
+    is_unreachable: AtomicBool,
 }
 
 impl Archive {
@@ -75,6 +90,8 @@ impl Archive {
             pages: PageCache::default(),
             entries: EntryCache::default(),
             damages: Mutex::default(),
+            is_refilling: false.into(),
+            is_unreachable: false.into(),
         })
     }
 
@@ -83,11 +100,22 @@ impl Archive {
         self.catalog.get_deleted_size(stream_index)
     }
 
-    /// Queues `damage` for [`Archiver::start_repair`].
+    /// Queues `damage` for [`Archiver::start_repair`]. Local damage comes first, since its repair needs no storage.
     pub fn report_damage(&self, damage: Damage) {
+        let is_local = matches!(damage, Damage::Local(_));
+        self.queue_damage(damage, if is_local { VecDeque::push_front } else { VecDeque::push_back });
+    }
+
+    /// Queues `damage` behind all other.
+    fn postpone_damage(&self, damage: Damage) {
+        self.queue_damage(damage, VecDeque::push_back);
+    }
+
+    fn queue_damage(&self, damage: Damage, push_damage: fn(&mut VecDeque<Damage>, Damage)) {
         let mut damages = self.damages.lock();
-        if damages.len() < MAX_DAMAGE_COUNT && !damages.contains(&damage) {
-            damages.push_back(damage);
+        let count = damages.iter().filter(|&other| discriminant(other) == discriminant(&damage)).count();
+        if count < MAX_DAMAGE_COUNT && !damages.contains(&damage) {
+            push_damage(&mut damages, damage);
         }
     }
 }

@@ -2,21 +2,24 @@
 
 use super::{
     Archive, Damage,
-    access::{has_access, read_range},
+    access::{has_access, map_reads, read_range},
     segment::{PAGE_SIZE, Segment, hash_pages},
 };
-use crate::streams::{ENTRIES_INDEX, LOG_INDEX, MerkleLog};
+use crate::{
+    Reader,
+    streams::{ENTRIES_INDEX, LOG_INDEX, MerkleLog},
+};
 use bytes::Bytes;
 use futures::executor::block_on;
 use lru::LruCache;
 use parking_lot::{Mutex, MutexGuard};
 use septet_crypto::Digest;
-use septet_ledger::Sequence;
+use septet_ledger::{Height, Sequence};
 use std::{
     io,
     num::NonZeroUsize,
     ops::Range,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::Ordering},
 };
 
 /// 32 MiB.
@@ -86,7 +89,24 @@ impl PageCache {
     }
 }
 
+impl Reader {
+    /// Returns whether the last probe of the archive has failed. It does not block.
+    pub fn is_archive_unreachable(&self) -> bool {
+        self.get_tables().archive.is_unreachable.load(Ordering::Relaxed)
+    }
+}
+
 impl Archive {
+    /// Returns the height of the last archived block.
+    pub fn get_height(&self) -> Height {
+        self.catalog.get_position().boundary.height
+    }
+
+    /// Returns the number of archived entries.
+    pub fn count_entries(&self) -> u64 {
+        self.catalog.get_position().frontiers[MerkleLog::Ledger as usize].get_leaf_count()
+    }
+
     /// Returns whether [`super::run_with_access`] can read more than other code.
     pub fn has_segments(&self) -> bool {
         self.storage.get().is_some() && self.catalog.get_position().segment_count > 0
@@ -121,19 +141,32 @@ impl Archive {
         Some(())
     }
 
-    fn read_segments(self: &Arc<Self>, mut range: StreamRange, mut buffer: &mut [u8]) -> Option<()> {
-        while !buffer.is_empty() {
-            let bytes = read_range(&range, || self.plan_read(range.clone()))?;
-            buffer.split_off_mut(..bytes.len())?.copy_from_slice(&bytes);
-            range.1.start += bytes.len() as u64;
+    /// The requests for different segments overlap.
+    fn read_segments(self: &Arc<Self>, (stream_index, range): StreamRange, buffer: &mut [u8]) -> Option<()> {
+        if buffer.is_empty() || !has_access() {
+            return buffer.is_empty().then_some(());
         }
-        Some(())
+        let (mut parts, mut start) = (Vec::new(), range.start);
+        while start < range.end {
+            let end = self.catalog.find_segment(stream_index, start).ok()?.1.get_range(stream_index).end.min(range.end);
+            parts.push((start < end).then_some(start..end)?);
+            start = end;
+        }
+        let read_part = |mut part: Range<u64>| {
+            while !part.is_empty() {
+                let remainder = (stream_index, part.start..range.end);
+                let bytes = read_range(&remainder, || self.plan_read(remainder.clone())).ok_or(())?;
+                buffer[(part.start - range.start) as usize..][..bytes.len()].copy_from_slice(&bytes);
+                part.start += bytes.len() as u64;
+            }
+            Ok::<_, ()>(())
+        };
+        map_reads(parts, read_part).ok().map(drop)
     }
 
     fn plan_read(self: &Arc<Self>, range: StreamRange) -> Option<SegmentRead> {
         let (stream_index, Range { start, end }) = range;
-        let log_error = |error: &_| tracing::warn!(%error, "cannot read the archive's catalog");
-        let (segment_index, segment) = self.catalog.find_segment(stream_index, start).inspect_err(log_error).ok()?;
+        let (segment_index, segment) = self.catalog.find_segment(stream_index, start).ok()?;
         let segment_range = segment.get_range(stream_index);
         let to_object_offset = |offset| segment.get_object_offset(stream_index) + offset - segment_range.start;
         let mut object_range = to_object_offset(start)..to_object_offset(end.min(segment_range.end));
@@ -161,8 +194,10 @@ impl Archive {
         metrics::counter!("septet_archive_reads_total").increment(1);
         let first_page = segment.start.page_count;
         let hashes = self.catalog.page_hashes.read_records(first_page + pages.start..first_page + pages.end);
+        let (segment, ledger_id) = (*segment, self.catalog.ledger_id);
         async move {
             let bytes = response.ok_or_else(|| io::Error::other("the store has no archive"))?.await?;
+            let bytes = if pages.start == 0 { segment.restore_header(&ledger_id, bytes) } else { bytes };
             if hash_pages(&bytes) != hashes.map_err(io::Error::other)? {
                 return Err(io::Error::other(format!("bytes {range:?} differ from those that were archived")));
             }

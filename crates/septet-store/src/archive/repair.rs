@@ -1,7 +1,7 @@
 //! Replaces damaged history with the bytes that other banks have at the same offsets.
 
 use super::{
-    ArchiveError, Archiver, Damage,
+    ArchiveError, Archiver, Damage, run_with_access,
     scan::fetch_object,
     segment::{Segment, hash_pages},
 };
@@ -50,10 +50,11 @@ impl HistoryRepair {
 }
 
 impl Archiver {
-    /// Returns the repair of the oldest reported damage, if there is any.
+    /// Returns the repair of the next reported damage that needs other banks, if there is any.
     pub fn start_repair(&self) -> Result<Option<HistoryRepair>, ArchiveError> {
         let tables = self.reader.get_tables();
         let catalog = &tables.archive.catalog;
+        let catalog_result = self.repair_catalog(&tables);
         let take_damage = || tables.archive.damages.lock().pop_front();
         while let Some(damage) = take_damage() {
             let mut repair = HistoryRepair {
@@ -67,8 +68,8 @@ impl Archiver {
                 Damage::Local(ref ranges) => ranges.clone(),
                 Damage::Archived { segment_index } => {
                     // A read also fails while the storage is unreachable, which no repair helps.
-                    self.probe_storage()?;
-                    let segment = catalog.read_segment(segment_index)?;
+                    let segment = self.probe_storage().and_then(|()| Ok(catalog.read_segment(segment_index)?));
+                    let segment = segment.inspect_err(|_| tables.archive.postpone_damage(repair.damage.clone()))?;
                     if fetch_object(&tables, &segment).is_some() {
                         continue;
                     }
@@ -86,12 +87,12 @@ impl Archiver {
             }
             return Ok(Some(repair));
         }
-        Ok(None)
+        catalog_result.map(|()| None)
     }
 
     /// Queues the damage of `repair` again, behind all other.
     pub fn postpone_repair(&self, repair: HistoryRepair) {
-        self.reader.get_tables().archive.report_damage(repair.damage);
+        self.reader.get_tables().archive.postpone_damage(repair.damage);
     }
 
     /// Writes the `answers` to the queries of `repair`. They must be authentic, or equal at three banks.
@@ -110,7 +111,9 @@ impl Archiver {
                 catalog.page_hashes.overwrite(segment.start.page_count, &hash_pages(&object))?;
                 catalog.page_hashes.file.sync_data().inspect_err(|error| tables.record_failure(error))?;
             }
-            self.store_object(segment.format_name(&catalog.ledger_id), object.into())?;
+            let result = self.store_object(segment.format_name(&catalog.ledger_id), object.into());
+            result.inspect_err(|_| tables.archive.postpone_damage(repair.damage.clone()))?;
+            run_with_access(|| self.check_proof(&tables, &segment))?;
         } else {
             for ((stream_index, range), answer) in repair.parts.iter().zip(answers) {
                 let file = tables.list_files().nth(*stream_index).expect("damage is reported by a stream");

@@ -3,7 +3,9 @@
 use super::{
     ArchiveError, Archiver, Damage,
     catalog::Position,
+    run_with_access,
     segment::Segment,
+    snapshot::SnapshotCheck,
     verification::{find_stable_checkpoint, plan_segment, read_segment},
 };
 use crate::{streams::is_kept_locally, tables::Tables};
@@ -20,6 +22,8 @@ pub struct HistoryScan {
     /// Taken modulo `segment_count`.
     segment_indexes: Range<u64>,
     segment_count: u64,
+    /// `None` once the archive's newest snapshot is checked.
+    snapshot_check: Option<SnapshotCheck>,
 }
 
 impl Archiver {
@@ -29,16 +33,21 @@ impl Archiver {
         let segment_count = position.segment_count;
         let first_index = seed.checked_rem(segment_count).unwrap_or(0);
         let segment_indexes = first_index..first_index + segment_count;
-        HistoryScan { local_position: Some(position), segment_indexes, segment_count }
+        HistoryScan {
+            local_position: Some(position),
+            segment_indexes,
+            segment_count,
+            snapshot_check: (segment_count > 0).then_some(SnapshotCheck::Start),
+        }
     }
 
-    /// Checks one local and one archived segment, and returns whether `scan` continues.
+    /// Checks one local segment, one archived segment and one object of a snapshot, and returns whether `scan` continues.
     ///
     /// After an error, the next step checks the same local segment again, which is then due for repair.
     pub fn run_scan_step(&self, scan: &mut HistoryScan) -> Result<bool, ArchiveError> {
         let tables = self.reader.get_tables();
         if let Some(index) = scan.segment_indexes.next() {
-            check_archived_segment(&tables, index % scan.segment_count)?;
+            check_archived_segment(self, &tables, index % scan.segment_count)?;
             if scan.local_position.is_none() && scan.segment_indexes.start.is_multiple_of(LOCAL_PASS_INTERVAL) {
                 scan.local_position = Some(tables.archive.catalog.get_position());
             }
@@ -46,7 +55,10 @@ impl Archiver {
         if let Some(position) = &scan.local_position {
             scan.local_position = self.check_local_segment(&tables, position)?.map(Arc::new);
         }
-        Ok(scan.local_position.is_some() || !scan.segment_indexes.is_empty())
+        if let Some(check) = scan.snapshot_check.take() {
+            scan.snapshot_check = self.check_snapshot_part(check)?;
+        }
+        Ok(scan.snapshot_check.is_some() || scan.local_position.is_some() || !scan.segment_indexes.is_empty())
     }
 
     /// Returns the position after the segment at `position`, unless the stable history ends there.
@@ -61,8 +73,8 @@ impl Archiver {
     }
 }
 
-/// Checks the object of a segment, and against it the streams that also stay local.
-fn check_archived_segment(tables: &Tables, segment_index: u64) -> Result<(), ArchiveError> {
+/// Checks the objects of a segment, and against them the streams that also stay local.
+fn check_archived_segment(archiver: &Archiver, tables: &Tables, segment_index: u64) -> Result<(), ArchiveError> {
     let segment = tables.archive.catalog.read_segment(segment_index)?;
     let Some(object) = fetch_object(tables, &segment) else {
         tables.archive.report_damage(Damage::Archived { segment_index });
@@ -74,7 +86,7 @@ fn check_archived_segment(tables: &Tables, segment_index: u64) -> Result<(), Arc
             tables.archive.report_damage(Damage::Local(vec![(index, range)]));
         }
     }
-    Ok(())
+    run_with_access(|| archiver.check_proof(tables, &segment))
 }
 
 /// Returns the object of `segment` if it can be read and has its local hashes.

@@ -3,14 +3,14 @@
 //! Two slots are overwritten in turn, and a slot's header is written last. Nothing here is trusted: an install verifies
 //! these answers as it does a peer's, and peers can replace every one of them.
 
-use super::{ArchiveError, Archiver, ObjectStorage};
+use super::{ArchiveError, Archiver, ObjectStorage, is_missing_object};
 use crate::{
     StoreError,
     frame::{decode_frame, encode_frame},
     index::{IndexEntry, Key},
     snapshot::{
         Description, PAGE_ENTRY_COUNT, decode_key_object, encode_key_object, encode_key_page, list_query_ranges,
-        read_key_entries,
+        read_key_entries, split_key_range,
     },
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -52,14 +52,23 @@ struct Slot {
 
 impl Slot {
     /// Returns both slots with their headers, the one that is empty or older first.
-    fn read_all(storage: &dyn ObjectStorage, ledger_id: &LedgerId) -> [(Self, Option<Header>); 2] {
+    ///
+    /// An error means that the slot may be complete.
+    fn read_all(
+        storage: &dyn ObjectStorage,
+        ledger_id: &LedgerId,
+    ) -> [(Self, Result<Option<Header>, ArchiveError>); 2] {
         let mut slots = [0, 1].map(|index| {
             let slot = Self { prefix: format!("{ledger_id}/snapshots/{index}") };
-            let header = slot.read_frame::<Header>(storage, "header", MAX_HEADER_SIZE).ok();
+            let header = slot.find_header(storage);
             (slot, header)
         });
-        slots.sort_by_key(|(_, header)| header.as_ref().map(|header| header.certified.id.checkpoint.height));
+        slots.sort_by_key(|(_, header)| Some(header.as_ref().ok()?.as_ref()?.certified.id.checkpoint.height));
         slots
+    }
+
+    fn find_header(&self, storage: &dyn ObjectStorage) -> Result<Option<Header>, ArchiveError> {
+        self.find_frame(storage, "header", MAX_HEADER_SIZE)
     }
 
     fn format_name(&self, name: &str) -> String {
@@ -70,9 +79,22 @@ impl Slot {
         storage.read_range(&self.format_name(name), 0..size.min(MAX_OBJECT_SIZE))
     }
 
-    fn read_frame<T: BorshDeserialize>(&self, storage: &dyn ObjectStorage, name: &str, size: u64) -> io::Result<T> {
-        decode_frame(&self.read_object(storage, name, size)?, name)
-            .map_err(|_| io::Error::other(format!("the object {} is damaged", self.format_name(name))))
+    /// Returns `None` if the object is missing.
+    fn find_object(&self, storage: &dyn ObjectStorage, name: &str, size: u64) -> Result<Option<Bytes>, ArchiveError> {
+        match self.read_object(storage, name, size) {
+            Err(cause) if is_missing_object(&cause) => Ok(None),
+            result => result.map(Some).map_err(|cause| ArchiveError::Read { name: self.format_name(name), cause }),
+        }
+    }
+
+    /// Returns `None` if the object is missing or damaged.
+    fn find_frame<T: BorshDeserialize>(
+        &self,
+        storage: &dyn ObjectStorage,
+        name: &str,
+        size: u64,
+    ) -> Result<Option<T>, ArchiveError> {
+        Ok(self.find_object(storage, name, size)?.and_then(|frame| decode_frame(&frame, name).ok()))
     }
 }
 
@@ -111,16 +133,14 @@ impl Archiver {
         let is_due = |archived_count: u64| checkpoint.entry_count > archived_count + archived_count / GROWTH_DIVISOR;
         // An install offers its snapshot before the store has its keys.
         let has_keys = checkpoint.height <= self.reader.get_executed_height();
-        if !tables.archive.has_segments() || !has_keys || !is_due(self.snapshot_entry_count) {
+        if !tables.archive.has_segments() || !has_keys || !is_due(self.snapshot_entry_count.get()) {
             return Ok(None);
         }
         // An unreachable storage must not look like two empty slots.
         self.probe_storage()?;
-        let [(slot, _), (_, newest)] = Slot::read_all(&*self.storage, &checkpoint.ledger_id);
-        if let Some(newest) = newest {
-            self.record_archived_snapshot(&newest);
-        }
-        if !is_due(self.snapshot_entry_count) {
+        let [(slot, oldest), (_, newest)] = Slot::read_all(&*self.storage, &checkpoint.ledger_id);
+        self.record_archived_snapshot(oldest.and(newest)?.as_ref());
+        if !is_due(self.snapshot_entry_count.get()) {
             return Ok(None);
         }
         // The next snapshot may have replaced the description.
@@ -156,15 +176,65 @@ impl Archiver {
         header.page_table_size = page_table.len() as u64;
         self.store_object(slot.format_name("pages"), page_table.into())?;
         self.store_object(slot.format_name("header"), encode_frame(header).into())?;
-        self.record_archived_snapshot(header);
+        self.record_archived_snapshot(Some(header));
         Ok(())
     }
 
-    fn record_archived_snapshot(&mut self, header: &Header) {
-        let checkpoint = &header.certified.id.checkpoint;
-        self.snapshot_entry_count = checkpoint.entry_count;
-        metrics::gauge!("septet_archive_snapshot_height").set(checkpoint.height.0 as f64);
+    fn record_archived_snapshot(&self, header: Option<&Header>) {
+        let checkpoint = header.map(|header| header.certified.id.checkpoint);
+        self.snapshot_entry_count.set(checkpoint.map_or(0, |checkpoint| checkpoint.entry_count));
+        let height = checkpoint.map_or(0, |checkpoint| checkpoint.height.0);
+        metrics::gauge!("septet_archive_snapshot_height").set(height as f64);
     }
+
+    /// Checks the next part of the newest copy, and returns the rest. A damaged copy loses its header, so a new one is due.
+    pub(super) fn check_snapshot_part(&self, check: SnapshotCheck) -> Result<Option<SnapshotCheck>, ArchiveError> {
+        let SnapshotCheck::Page(snapshot, index) = check else { return self.start_snapshot_check() };
+        let ArchivedSnapshot { slot, header, pages, .. } = &*snapshot;
+        let Some(page) = pages.get(index) else { return Ok(None) };
+        let last_key = pages.get(index + 1).map_or(Key::MAX, |next| next.first_key.saturating_sub(1));
+        let keys = split_key_range(page.first_key..=last_key).next().expect("there is at least one range");
+        if let Some(entries) = read_key_entries(&self.reader.get_tables().keys, keys, header.values.clone())? {
+            let object = slot.find_object(&*self.storage, &format_page_name(index), page.size.into())?;
+            if object.is_none_or(|object| object != encode_key_object(entries, &header.values)) {
+                return self.invalidate_copy(slot, header).map(|()| None);
+            }
+        }
+        Ok(Some(SnapshotCheck::Page(snapshot, index + 1)))
+    }
+
+    fn start_snapshot_check(&self) -> Result<Option<SnapshotCheck>, ArchiveError> {
+        let storage = self.storage.clone();
+        let [_, (slot, header)] = Slot::read_all(&*storage, &self.reader.get_tables().archive.catalog.ledger_id);
+        let has_keys = |header: &Header| header.certified.id.checkpoint.height <= self.reader.get_executed_height();
+        let Some(header) = header?.filter(has_keys) else { return Ok(None) };
+        let description = slot.find_object(&*storage, "description", header.certified.id.description_size)?;
+        let is_authentic =
+            description.is_some_and(|frame| Description::hash_frame(&frame) == header.certified.id.digest);
+        let Some(pages) = slot.find_frame(&*storage, "pages", header.page_table_size)?.filter(|_| is_authentic) else {
+            return self.invalidate_copy(&slot, &header).map(|()| None);
+        };
+        Ok(Some(SnapshotCheck::Page(Box::new(ArchivedSnapshot { storage, slot, header, pages }), 0)))
+    }
+
+    /// Overwrites `header`, unless a newer copy has replaced it.
+    fn invalidate_copy(&self, slot: &Slot, header: &Header) -> Result<(), ArchiveError> {
+        if slot.find_header(&*self.storage)?.is_some_and(|current| current.certified == header.certified) {
+            self.store_object(slot.format_name("header"), "damaged".into())?;
+            self.snapshot_entry_count.set(0);
+            metrics::counter!("septet_store_history_repairs_total").increment(1);
+            tracing::warn!(prefix = slot.prefix, "replacing a damaged snapshot in the archive");
+        }
+        Ok(())
+    }
+}
+
+/// The part of a copy that the scan checks next.
+pub(super) enum SnapshotCheck {
+    /// The description and the page table.
+    Start,
+    /// The page with this index.
+    Page(Box<ArchivedSnapshot>, usize),
 }
 
 /// The newest copy of a snapshot in an archive. Every call blocks on the storage, and no result is verified.
@@ -179,8 +249,8 @@ impl ArchivedSnapshot {
     /// Returns `None` if `storage` has no complete copy of a snapshot of that ledger, or is unreachable.
     pub fn open(storage: Arc<dyn ObjectStorage>, ledger_id: &LedgerId) -> Option<Self> {
         Slot::read_all(&*storage, ledger_id).into_iter().rev().find_map(|(slot, header)| {
-            let header = header?;
-            let pages = slot.read_frame(&*storage, "pages", header.page_table_size).ok()?;
+            let header = header.ok()??;
+            let pages = slot.find_frame(&*storage, "pages", header.page_table_size).ok()??;
             Some(Self { storage: storage.clone(), slot, header, pages })
         })
     }

@@ -12,12 +12,14 @@ use crate::{
     gap::Gap,
     note_record::NoteRecord,
     record_array::{Record, RecordArray},
-    streams::{BLOCKS_INDEX, ENTRIES_INDEX, FIRST_TILES_INDEX, LOG_INDEX, MerkleLog, NOTES_INDEX, STREAM_COUNT},
-    tables::{BlockRecord, EntryRecord, Tables},
+    streams::{BLOCKS_INDEX, ENTRIES_INDEX, FIRST_TILES_INDEX, LOG_INDEX, MerkleLog, NOTES_INDEX},
+    tables::{BlockRecord, EntryRecord, StoredEntry, Tables},
+    tiles::count_tile_nodes,
 };
-use septet_crypto::Digest;
+use septet_crypto::{Digest, FieldElement, NoteCommitment, NoteFrontier, TILE_LEVEL_COUNT, TILE_WIDTH};
 use septet_ledger::{
     Checkpoint, Height, Operation, Sequence,
+    execution::list_outputs,
     merkle_log::{Frontier, compute_path_root},
 };
 use std::ops::Range;
@@ -81,15 +83,16 @@ impl Verifier<'_> {
         let block_hashes = self.hash_blocks(start.block_hash)?;
         position.block_hash = block_hashes.last().copied().unwrap_or(start.block_hash);
         let [ledger, history] = &mut position.frontiers;
-        let (entry_hashes, control_entries) = self.hash_entries(ledger.get_leaf_count())?;
+        let entries = self.decode_entries(ledger.get_leaf_count())?;
+        let entry_hashes = Vec::from_iter(entries.iter().map(|stored| stored.entry.compute_hash()));
+        let control_entries = entries.iter().filter(|stored| !matches!(stored.operation, Operation::Payment(_)));
+        let control_entries = Vec::from_iter(control_entries.map(|stored| stored.entry.sequence));
         position.control_entry_count += control_entries.len() as u64;
         let upper_nodes = [
             self.verify_log(MerkleLog::Ledger, ledger, &entry_hashes, stable.entry_count, stable.ledger_root)?,
             self.verify_log(MerkleLog::History, history, &block_hashes, stable.height.0, stable.history_root)?,
         ];
-        // Notes and tiles follow from the bodies, and wallets verify them. They have only their checksums checked.
-        self.decode_records::<NoteRecord>(NOTES_INDEX)?;
-        (FIRST_TILES_INDEX..STREAM_COUNT).try_for_each(|index| self.decode_records::<Digest>(index).map(drop))?;
+        self.verify_notes(&entries)?;
         Ok(SegmentSummary { position, upper_nodes, control_entries })
     }
 
@@ -106,16 +109,45 @@ impl Verifier<'_> {
         records.into_iter().filter(|record| record.checkpoint.height > Height::ZERO).map(hash_block).collect()
     }
 
-    /// Returns the hashes of all entries, and those entries that are no payments.
-    fn hash_entries(&self, first_sequence: u64) -> Result<(Vec<Digest>, Vec<Sequence>)> {
-        let (mut hashes, mut control_entries) = (Vec::new(), Vec::new());
-        for (record, sequence) in self.decode_records::<EntryRecord>(ENTRIES_INDEX)?.iter().zip(first_sequence..) {
-            let body = self.get_log_bytes(record.get_body_range())?;
-            let stored = self.tables.decode_body(Sequence(sequence), record, body)?;
-            hashes.push(stored.entry.compute_hash());
-            control_entries.extend((!matches!(stored.operation, Operation::Payment(_))).then_some(Sequence(sequence)));
+    fn decode_entries(&self, first_sequence: u64) -> Result<Vec<StoredEntry>> {
+        let decode_entry = |(record, sequence): (EntryRecord, u64)| {
+            self.tables.decode_body(Sequence(sequence), &record, self.get_log_bytes(record.get_body_range())?)
+        };
+        self.decode_records(ENTRIES_INDEX)?.into_iter().zip(first_sequence..).map(decode_entry).collect()
+    }
+
+    /// Derives the notes, their positions and their tiles from the authenticated `entries`, and compares them.
+    fn verify_notes(&self, entries: &[StoredEntry]) -> Result<()> {
+        let preceding_count = self.segment.get_range(NOTES_INDEX).start / RecordArray::<NoteRecord>::STRIDE as u64;
+        let first_position = self.tables.base.get_note_count() + preceding_count;
+        let (mut notes, mut commitments) = (Vec::new(), Vec::new());
+        for StoredEntry { entry, operation, first_note_position } in entries {
+            self.require(*first_note_position == first_position + notes.len() as u64, "a note position is wrong")?;
+            let outputs = list_outputs(operation);
+            notes.extend(NoteRecord::list_for_entry(entry.sequence, operation, &outputs));
+            commitments.extend(outputs.iter().map(|output| output.commitment.0));
         }
-        Ok((hashes, control_entries))
+        self.require(self.decode_records::<NoteRecord>(NOTES_INDEX)? == notes, "a note differs from its entry")?;
+        for level in 0..TILE_LEVEL_COUNT {
+            let [start, end] = [0, notes.len() as u64].map(|count| count_tile_nodes(level, first_position + count));
+            let expected = match level.checked_sub(1) {
+                None => std::mem::take(&mut commitments),
+                Some(child_level) => {
+                    (start..end).map(|index| self.hash_tile(child_level, index)).collect::<Result<_>>()?
+                }
+            };
+            let nodes = self.decode_records::<FieldElement>(FIRST_TILES_INDEX + level)?;
+            self.require(nodes == expected, "a node of the note tree is wrong")?;
+        }
+        Ok(())
+    }
+
+    /// Returns the root of a complete tile, whose nodes this segment or an earlier one has verified.
+    fn hash_tile(&self, level: usize, index: u64) -> Result<FieldElement> {
+        let indexes = index * TILE_WIDTH as u64..(index + 1) * TILE_WIDTH as u64;
+        let leaves = Vec::from_iter(self.tables.read_tile_nodes(level, &indexes)?.into_iter().map(NoteCommitment));
+        let root = NoteFrontier::default().append(&leaves).get(1).map(|completed| completed.nodes[0]);
+        root.ok_or_else(|| self.create_error("a tile is incomplete"))
     }
 
     /// Appends `leaves` to `frontier`, checks them against the `root` of `leaf_count` leaves and the segment's

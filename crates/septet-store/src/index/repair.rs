@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     disk::File,
-    error::Result,
+    error::{Result, StoreError},
     frame::{encode_frame, has_valid_checksum},
 };
 use std::{
@@ -103,10 +103,19 @@ impl Index {
             !Arc::ptr_eq(run, &damaged.run) && overlaps(&run.descriptor.value_range, &damaged.get_values())
         };
         other_runs.0.values_mut().for_each(|runs| runs.retain(is_other));
-        let mut other_values = vec![None; entries.len()];
-        other_runs.find_values(&Vec::from_iter(entries.iter().map(|entry| entry.key)), &mut other_values)?;
-        let own_entries = entries.into_iter().zip(other_values).filter(|(_, other_value)| other_value.is_none());
-        damaged.rewrite_pages(page..page + 1, own_entries.map(|(entry, _)| entry))
+        let count_values = |values: &Range<u64>| values.end - values.start;
+        let mut is_own = vec![true; entries.len()];
+        for (index, run) in other_runs.probe_filters(&Vec::from_iter(entries.iter().map(|entry| entry.key))) {
+            let (IndexEntry { key, value }, values) = (entries[index], &run.descriptor.value_range);
+            is_own[index] &= !values.contains(&value)
+                || match run.find_value(key) {
+                    // A run that was merged across an install has none of the values of the narrower, installed run.
+                    Err(StoreError::DamagedIndex { .. }) => count_values(&damaged.get_values()) < count_values(values),
+                    result => result?.is_none(),
+                };
+        }
+        let own_entries = entries.into_iter().zip(is_own).filter_map(|(entry, is_own)| is_own.then_some(entry));
+        damaged.rewrite_pages(page..page + 1, own_entries)
     }
 
     /// Returns the values of a run of repeated keys. One that was merged across a gap does not have the gap's values.

@@ -3,7 +3,7 @@
 //! A page depends only on the ledger and on the query, not on what is archived, so banks can compare their answers.
 
 use super::view::{Answer, CertifiedView, ReadResult, require_certified};
-use crate::{archive::map_reads, tables::StoredEntry};
+use crate::{Reader, archive::map_reads, tables::StoredEntry};
 use septet_ledger::{
     BankAction, Operation, Sequence, SignedAction,
     view::{BankActionPage, CeremonyPage, ListBankActions, ListCeremonyEntries},
@@ -30,6 +30,15 @@ impl EntryRange {
     /// Returns a lower bound of the entries that are no payments, which is 0 only if there are none.
     fn bound_control_entries(&self) -> u64 {
         self.count_entries() - (self.positions.end - self.positions.start) / NOTES_PER_PAYMENT
+    }
+}
+
+impl Reader {
+    /// Returns the first archived entry from `first_sequence` on that is no payment, if there is one and it can be read.
+    pub(crate) fn find_control_entry(&self, first_sequence: u64) -> Option<Sequence> {
+        let view = self.get_view().ok()?;
+        let sequences = first_sequence..view.tables.archive.count_entries();
+        view.find_control_entries(sequences, 1).ok()?.first().copied()
     }
 }
 

@@ -34,15 +34,15 @@ impl Answer for FindOperations {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<Self::Output> {
         check_item_count(self.0.len())?;
         let origins = view.find_keys(self.0.iter().map(IndexKey::from_operation_id))?;
-        let statuses =
-            self.0.into_iter().zip(origins).map(|(id, origin)| match origin.and_then(KeyOrigin::to_sequence) {
+        map_reads(self.0.into_iter().zip(origins).collect(), |(id, origin)| {
+            match origin.and_then(KeyOrigin::to_sequence) {
                 Some(sequence) => {
                     Ok(OperationStatus::Committed(view.read_committed_operation(sequence)?.certificate.into()))
                 }
                 None if view.state.freezes.is_queued(&OrderId(id)) => Ok(OperationStatus::Queued),
                 None => Ok(OperationStatus::Absent),
-            });
-        statuses.collect()
+            }
+        })
     }
 }
 

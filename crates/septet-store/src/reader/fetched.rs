@@ -23,10 +23,18 @@ impl Reader {
 
     /// Returns the error for a `query` that has failed with [`QueryError::HistoryUnavailable`].
     ///
-    /// It names the gap, unless the query needs only entries outside it.
+    /// It names the gap, unless the query needs only entries outside it. For an audit or a ceremony, it else names the
+    /// archived history.
     pub fn diagnose_unavailable_history(&self, query: &Query) -> QueryError {
         let missing = self.get_tables().entries.get_missing_indexes();
         let is_outside_gap = |sequences: Vec<Sequence>| !sequences.iter().any(|sequence| missing.contains(&sequence.0));
+        if missing.is_empty() && self.has_archived_history() && reads_whole_history(query) {
+            let archive = &self.get_tables().archive;
+            return QueryError::ArchiveUnavailable {
+                entry_count: archive.count_entries(),
+                last_height: archive.get_height(),
+            };
+        }
         if missing.is_empty() || self.list_required_entries(query).ok().flatten().is_some_and(is_outside_gap) {
             return QueryError::HistoryUnavailable;
         }
@@ -46,6 +54,17 @@ impl Reader {
         let view = CertifiedView { fetched_entries, ..CertifiedView::clone(&*self.get_view()?) };
         view.answer_query(query).map_err(|error| self.convert_error(error))
     }
+}
+
+fn reads_whole_history(query: &Query) -> bool {
+    matches!(
+        query,
+        Query::GetBlocks(_)
+            | Query::ListCheckpoints(_)
+            | Query::ListEntries(_)
+            | Query::HashEntries(_)
+            | Query::ListCeremonyEntries(_)
+    )
 }
 
 impl CertifiedView {

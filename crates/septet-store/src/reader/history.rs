@@ -5,6 +5,7 @@ use super::view::{
 };
 use crate::{
     archive::map_reads,
+    gap::BlockProof,
     record_array::{Record, RecordArray},
     streams::MerkleLog,
     tables::{BlockRecord, EntryRecord, StoredEntry, Tables},
@@ -54,22 +55,9 @@ impl Answer for GetEntries {
 impl Answer for ListEntries {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<Self::Output> {
         let sequences = select_page(self.first_sequence.0, self.max_count, view.state.checkpoint.entry_count);
-        let mut records = view.tables.entries.read_records(sequences.clone())?;
-        truncate_to_result_size(&mut records, |record| record.body_size.into());
-        let mut sequences = sequences.map(Sequence);
-        let mut entries = Vec::with_capacity(records.len());
-        // The bodies of a block are mostly adjacent, and then take one read.
-        for adjacent in records.chunk_by(|left, right| left.get_body_range().end == right.body_offset) {
-            let size = adjacent.iter().map(|record| record.body_size as usize).sum();
-            let bytes = view.tables.log.file.read_bytes(adjacent[0].body_offset, size)?;
-            let mut remaining = bytes.as_slice();
-            for (record, sequence) in adjacent.iter().zip(&mut sequences) {
-                let body = remaining.split_off(..record.body_size as usize).expect("size covers every body");
-                let stored = view.tables.decode_body(sequence, record, body)?;
-                entries.push((stored.entry, stored.operation));
-            }
-        }
-        Ok(entries)
+        let records = view.tables.entries.read_records(sequences.clone())?;
+        let entries = view.read_bodies(sequences.map(Sequence).zip(records).collect())?;
+        Ok(entries.into_iter().map(|stored| (stored.entry, stored.operation)).collect())
     }
 }
 
@@ -97,14 +85,17 @@ impl Answer for GetBlocks {
 pub(super) fn read_block_chunk(tables: &Tables, GetBlocks { first_height }: GetBlocks) -> ReadResult<BlockChunk> {
     require_valid(first_height > Height::ZERO, || "first_height is 0, expected at least 1".into())?;
     let certified_checkpoint = tables.certificates.get_newest().ok_or(QueryError::NotCertified)?;
-    let height = certified_checkpoint.checkpoint.height.0;
-    let records = read_chunk_records(tables, select_page(first_height.0, u32::MAX, height + 1))?;
-    let mut get_node = create_node_reader(tables, MerkleLog::History);
-    let path_builder = Frontier::from_nodes(height, &mut get_node)?.to_path_builder();
-    let path =
-        records.last().map(|last| path_builder.build_path(last.checkpoint.height.0 - 1, get_node)).transpose()?;
-    let blocks = tables.log.read_blocks(&Vec::from_iter(records.into_iter().map(|record| record.log_range)))?;
-    Ok(BlockChunk { certified_checkpoint, blocks, path: path.unwrap_or_default() })
+    let is_current = |proof: &BlockProof| proof.certified_checkpoint.verify(&tables.committees.get_current()).is_ok();
+    let prefix_proof = tables.find_prefix_proof(first_height).filter(is_current);
+    let last_height = prefix_proof.as_ref().map_or(certified_checkpoint.checkpoint.height, |proof| proof.height);
+    let records = read_chunk_records(tables, select_page(first_height.0, u32::MAX, last_height.0 + 1))?;
+    let BlockProof { certified_checkpoint, path, .. } = match (records.last(), prefix_proof) {
+        (None, _) => return Ok(BlockChunk { certified_checkpoint, blocks: Vec::new(), path: Vec::new() }),
+        (Some(last), Some(proof)) => proof.derive_earlier(tables, last.checkpoint.height)?,
+        (Some(last), None) => BlockProof::build_for(tables, last.checkpoint.height, certified_checkpoint)?,
+    };
+    let log_ranges = Vec::from_iter(records.into_iter().map(|record| record.log_range));
+    Ok(BlockChunk { certified_checkpoint, blocks: tables.log.read_blocks(first_height, &log_ranges)?, path })
 }
 
 /// Returns the first records within `heights` whose frames reach [`RESULT_SIZE_TARGET`].

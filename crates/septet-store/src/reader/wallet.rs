@@ -43,8 +43,7 @@ impl Answer for GetTile {
         let first_index = index.saturating_mul(TILE_WIDTH as u64);
         let indexes = first_index..first_index.saturating_add(width.into());
         require_certified(indexes.end <= count_tile_nodes(level, view.state.checkpoint.note_count))?;
-        let base_nodes = view.tables.base.tiles.read_nodes(level, &indexes)?;
-        Ok([base_nodes, view.tables.tiles.read_nodes(level, &indexes)?].concat())
+        Ok(view.tables.read_tile_nodes(level, &indexes)?)
     }
 }
 

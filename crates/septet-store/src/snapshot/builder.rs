@@ -1,7 +1,7 @@
 //! Computes the description of a snapshot, on its caller's thread. No block waits for it.
 
 use super::{Description, key_digests::KeyHasher};
-use crate::{error::Result, manifest::Snapshot, tables::Tables};
+use crate::{archive::run_with_access, error::Result, manifest::Snapshot, tables::Tables};
 use septet_crypto::encode;
 use septet_ledger::{
     SnapshotId,
@@ -33,7 +33,7 @@ impl SnapshotBuilder {
         // Banks hash notes at different times, so only a tree without pending notes has one encoding.
         self.executor.take_tile_nodes();
         let checkpoint = self.executor.get_state().checkpoint;
-        let log_size = self.tables.blocks.read_record(checkpoint.height.0)?.log_range.end;
+        let log_size = run_with_access(|| self.tables.blocks.read_record(checkpoint.height.0))?.log_range.end;
         let state = encode(&Snapshot { executor: self.executor.to_snapshot(), log_size });
         let (digest, description_size) =
             Description { height: checkpoint.height, keys, state }.write_file(&self.tables.directory)?;

@@ -1,5 +1,8 @@
 //! Archiving, reading archived history, and the scan and repair of all history.
 
+mod damage;
+mod loss;
+
 use crate::{
     consortium::*,
     recovery::{create_history, read_all_tables, read_all_tables_with},
@@ -42,6 +45,8 @@ pub enum Fault {
 pub struct MemoryStorage {
     pub objects: Mutex<BTreeMap<String, Bytes>>,
     pub fault: Mutex<Option<Fault>>,
+    /// Reads of the objects whose names end with this time out.
+    pub unreadable_suffix: Mutex<Option<&'static str>>,
     pub read_count: Mutex<usize>,
     reading_threads: Mutex<HashSet<ThreadId>>,
     /// Each read holds a reference until its result is taken.
@@ -63,6 +68,10 @@ impl ObjectStorage for MemoryStorage {
         if fault == Some(Fault::LostResponse) { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
     }
 
+    fn list_objects(&self, directory: &str) -> io::Result<Vec<String>> {
+        Ok(self.objects.lock().keys().filter(|name| name.starts_with(&format!("{directory}/"))).cloned().collect())
+    }
+
     fn start_read(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Bytes>> {
         *self.read_count.lock() += 1;
         self.reading_threads.lock().insert(thread::current().id());
@@ -74,7 +83,8 @@ impl ObjectStorage for MemoryStorage {
 
 impl MemoryStorage {
     fn read_object(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        if *self.fault.lock() == Some(Fault::Unreachable) {
+        let is_unreadable = self.unreadable_suffix.lock().is_some_and(|suffix| name.ends_with(suffix));
+        if is_unreadable || *self.fault.lock() == Some(Fault::Unreachable) {
             return Err(io::ErrorKind::TimedOut.into());
         }
         let object = self.objects.lock().get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
@@ -201,9 +211,11 @@ fn reads_consecutive_bodies_with_one_request() {
 #[test]
 fn reads_adjacent_tiles_with_one_request() {
     let mut bank = TestBank::with_escrow_key();
-    bank.commit_block(1, bank.create_payments(0..1_300));
-    bank.commit_block(2_000, bank.create_payments(1_300..1_400));
+    bank.commit_block(1, bank.create_payments(0..9_620));
+    bank.commit_block(2_000, bank.create_payments(9_620..9_720));
     let (bank, storage) = create_archived_bank(&bank);
+    let read_locally = |index| bank.store.get_reader().run_query(GetTile(TileId { level: 0, index, width: 256 }));
+    assert!((0..10).all(|index| read_locally(index) == Err(QueryError::HistoryUnavailable)));
     let read_tile = |index| count_requests(&bank, &storage, GetTile(TileId { level: 0, index, width: 256 }));
     // They take six pages, in one extent or two.
     assert!((1..=2).contains(&(0..10).map(read_tile).sum::<usize>()));
@@ -222,6 +234,23 @@ fn overlaps_a_bounded_number_of_requests_on_the_calling_thread() {
     assert!(bank.store.get_reader().answer_from_archive(query.clone()) == reference.store.get_reader().answer(query));
     assert_eq!(*storage.reading_threads.lock(), [thread::current().id()].into());
     assert_eq!(storage.max_pending_count.load(Ordering::Relaxed), 256);
+}
+
+#[test]
+fn overlaps_the_requests_for_the_segments_of_one_chunk() {
+    let (bank, storage) = create_archived_bank(&create_history().1);
+    storage.max_pending_count.store(0, Ordering::Relaxed);
+    count_requests(&bank, &storage, GetBlocks { first_height: Height(1) });
+    assert_eq!(storage.max_pending_count.load(Ordering::Relaxed), storage.list_segments().len());
+}
+
+#[test]
+fn keeps_the_tiles_of_recent_notes_local() {
+    let mut bank = TestBank::with_escrow_key();
+    bank.commit_block(1, bank.create_payments(0..600));
+    bank.commit_block(2_000, bank.create_payments(600..620));
+    let query = GetTile(TileId { level: 0, index: 0, width: 256 });
+    assert_eq!(create_archived_bank(&bank).0.run_query(query), bank.run_query(query));
 }
 
 #[test]
@@ -271,10 +300,6 @@ fn certifies_new_payments_without_the_storage() {
         bank.store.get_reader().answer_from_archive(GetEntries { sequences, certified_checkpoint: None }.into());
     verify_entries(&GetEntries::extract_output(answer.unwrap()).unwrap());
     assert!(count_deleted_bytes(&bank) > 200_000);
-
-    let first_tile = Query::from(GetTile(TileId { level: 0, index: 0, width: 256 }));
-    assert_eq!(bank.store.get_reader().answer(first_tile.clone()), Err(QueryError::HistoryUnavailable));
-    assert!(bank.store.get_reader().answer_from_archive(first_tile).is_ok());
 
     let upper_tiles = read_file(&bank.disk, "tiles-1.000000");
     let peer = bank.restart_copy();

@@ -109,3 +109,32 @@ fn keeps_a_complete_copy_at_every_step_and_writes_one_only_after_growth() {
     assert_eq!(upload_snapshot(&mut archiver), 0);
     assert_eq!(upload_snapshot(&mut create_archiver(&bank, &storage)), 0);
 }
+
+#[test]
+fn overwrites_no_copy_whose_header_cannot_be_read() {
+    let (mut bank, _, storage) = create_archive();
+    let mut archiver = create_archiver(&bank, &storage);
+    archive_all(&mut archiver).unwrap();
+    grow_ledger(&mut bank, 40);
+    let objects = storage.objects.lock().clone();
+    *storage.unreadable_suffix.lock() = Some("0/header");
+    assert!(archiver.upload_snapshot_part().is_err() && *storage.objects.lock() == objects);
+}
+
+#[test]
+fn replaces_a_copy_of_which_any_object_is_lost_or_altered() {
+    let (peer, mut archiver, storage) = create_archive();
+    let objects = storage.objects.lock().clone();
+    for (name, object) in objects.iter().filter(|(name, _)| name.contains("/snapshots/")) {
+        for damaged in [None, Some(flip_bit(object, object.len() - 1))] {
+            *storage.objects.lock() = objects.clone();
+            storage.objects.lock().remove(name);
+            storage.objects.lock().extend(damaged.map(|damaged| (name.clone(), damaged)));
+            let mut scan = archiver.start_scan(0);
+            while archiver.run_scan_step(&mut scan).unwrap() {}
+            archiver.probe_storage().unwrap();
+            upload_snapshot(&mut archiver);
+            install_archived(TestBank::at_genesis(), &open_snapshot(&peer, &storage).expect(name)).expect(name);
+        }
+    }
+}

@@ -165,3 +165,17 @@ fn repairs_an_unreadable_sector_that_a_query_meets() {
     assert!(crate::archive::repair_history(&bank, &peer) > 0);
     assert!(read_all_tables(&bank) == read_all_tables(&peer));
 }
+
+#[test]
+fn repairs_runs_that_overlap_and_are_all_damaged() {
+    let (bank, peer) = create_banks();
+    let names = Vec::from_iter(list_runs(&bank.disk).into_iter().filter(|name| name.contains("keys")));
+    let expected = Vec::from_iter(names.iter().map(|name| read_file(&bank.disk, name)));
+    for (name, content) in names.iter().zip(&expected) {
+        (0..content.len() / 4_096).for_each(|page| flip_bit(&bank.disk, name, page * 4_096 + 5));
+    }
+    let mut check = bank.store.get_reader().start_index_check();
+    while check.run_step().unwrap() {}
+    repair_indexes(&bank.store.get_reader(), &peer);
+    assert!(names.iter().map(|name| read_file(&bank.disk, name)).eq(expected));
+}

@@ -1,26 +1,54 @@
-//! The store that release 0cf39a3 left when its bank crashed.
+//! The stores that releases 0cf39a3 and a4e529d left when their banks crashed.
 
-use crate::archive::{MemoryStorage, archive_all};
+use crate::{
+    archive::{MemoryStorage, archive_all},
+    consortium::certify_checkpoint,
+};
 use rayon::prelude::*;
 use septet_ledger::{
     Genesis, Height, Operation, Sequence,
+    execution::Block,
     view::{
         FindPayment, GetBlocks, GetBucket, GetPaymentKeys, ListEntries, PaymentKey, Query, QueryError, QueryResult,
         TypedQuery,
     },
 };
 use septet_store::{ArchiveOptions, Archiver, Disk, MemoryDisk, Store, StoreError, StoreOptions};
-use std::{fs, io, process::Command, sync::Arc, time::Duration};
+use std::{fs, io, path::Path, process::Command, sync::Arc, time::Duration};
+use tempfile::TempDir;
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/release-data/0cf39a3.tar.xz");
+const DATA_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/release-data");
+const BANK_PATH: &str = "./devnet/bank-1";
+const ARCHIVE_PATH: &str = "./devnet/bank-1/data/archive";
 const STORE_PATH: &str = "./devnet/bank-1/data/validator/ledger";
 const GENESIS_PATH: &str = "./devnet/genesis.json";
 
+fn extract_release(release: &str) -> io::Result<TempDir> {
+    let (directory, path) = (tempfile::tempdir()?, format!("{DATA_PATH}/{release}.tar.xz"));
+    assert!(
+        Command::new("tar").args(["-xf", &path, BANK_PATH, GENESIS_PATH]).current_dir(&directory).status()?.success()
+    );
+    Ok(directory)
+}
+
 fn read_released_store() -> io::Result<(MemoryDisk, Genesis)> {
-    let directory = tempfile::tempdir()?;
-    let status =
-        Command::new("tar").args(["-xf", ARCHIVE, STORE_PATH, GENESIS_PATH]).current_dir(&directory).status()?;
-    assert!(status.success());
+    read_store(&extract_release("0cf39a3")?)
+}
+
+/// Adds the files below `path` to `storage`, with names that start with `prefix`.
+fn read_objects(storage: &MemoryStorage, path: &Path, prefix: &str) -> io::Result<()> {
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        let name = format!("{prefix}{}", entry.file_name().display());
+        match entry.file_type()?.is_dir() {
+            true => read_objects(storage, &entry.path(), &format!("{name}/"))?,
+            false => drop(storage.objects.lock().insert(name, fs::read(entry.path())?.into())),
+        }
+    }
+    Ok(())
+}
+
+fn read_store(directory: &TempDir) -> io::Result<(MemoryDisk, Genesis)> {
     let disk = MemoryDisk::default();
     for entry in fs::read_dir(directory.path().join(STORE_PATH))? {
         let entry = entry?;
@@ -97,4 +125,41 @@ fn archives_the_history_of_the_released_store() {
     let local_answer = store.get_reader().run_query(GetBlocks { first_height: Height(1) });
     assert_eq!(local_answer, Err(QueryError::HistoryUnavailable));
     assert!(read_ledger(&store) == expected);
+}
+
+#[test]
+fn extends_and_archives_the_unmasked_store_after_a_crash_at_every_write_of_its_upgrade() {
+    let directory = extract_release("a4e529d").unwrap();
+    let (released_disk, genesis) = read_store(&directory).unwrap();
+    let open_with_archive = |disk: &MemoryDisk| {
+        let (store, storage) = (open_store(disk, &genesis).unwrap(), Arc::<MemoryStorage>::default());
+        // The snapshot of `open_store` can be above the saved certificate.
+        store.get_reader().record_certified(certify_checkpoint(store.get_checkpoint())).unwrap();
+        read_objects(&storage, &directory.path().join(ARCHIVE_PATH), "").unwrap();
+        let options = ArchiveOptions { retention: Duration::ZERO, segment_size: 4_096 };
+        (Archiver::new(store.get_reader(), storage, options), store)
+    };
+    let upgraded_disk = released_disk.copy_after_power_loss();
+    open_store(&upgraded_disk, &genesis).unwrap();
+    let write_counts = 0..upgraded_disk.get_write_count();
+    let (_, mut store) = open_with_archive(&upgraded_disk);
+    let expected = read_ledger(&store);
+    write_counts.into_par_iter().for_each(|write_count| {
+        let disk = released_disk.copy_after_power_loss();
+        disk.fail_writes_from(write_count, io::ErrorKind::StorageFull);
+        assert!(open_store(&disk, &genesis).is_err(), "write_count is {write_count}");
+        let (_, store) = open_with_archive(&disk.copy_after_torn_writes(write_count));
+        assert!(read_ledger(&store) == expected, "write_count is {write_count}");
+    });
+
+    let last = store.get_checkpoint();
+    let create_block = |index| Block { height: last.height + index, time_ms: last.time_ms + index, ..Block::default() };
+    store.execute_blocks((1..30).map(create_block).collect()).unwrap();
+    let (mut archiver, store) = open_with_archive(&upgraded_disk.copy_after_process_crash());
+    let expected = read_ledger(&store);
+    archive_all(&mut archiver).unwrap();
+    assert!(store.get_reader().get_checkpoint(last.height + 1).is_err() && read_ledger(&store) == expected);
+    let mut scan = archiver.start_scan(0);
+    while archiver.run_scan_step(&mut scan).unwrap() {}
+    assert!(archiver.start_repair().unwrap().is_none() && !store.get_reader().is_refilling_archive());
 }

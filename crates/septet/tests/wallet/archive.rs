@@ -3,10 +3,11 @@
 use crate::common::{EXECUTABLE, TIMEOUT, commit_order, retry_until_ok, wait_until};
 use crate::network::{HOME_BANK, Network, read_metric};
 use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text};
+use septet_api::ErrorCode;
 use septet_config::{BankDirectory, files::write_private_file};
 use septet_console::model::{OfficerRole, OrderRequest};
 use septet_crypto::{AccountId, BankId};
-use septet_ledger::{OrderKind, Role};
+use septet_ledger::{OrderKind, Payment, Role};
 use septet_node::validator::get_store_directory;
 use std::{ffi::OsStr, fs, net::TcpListener, os::unix::fs::FileExt, path::PathBuf};
 use tokio::process::Command;
@@ -88,6 +89,19 @@ async fn check_reveal(network: &Network, user: &User, reference: &str) {
     run_septet("audit verify", &[bundle, "--genesis".into(), bank_path.join("genesis.json")]).await.unwrap();
 }
 
+/// Submits the archived `payment` again, and then another payment with its nullifiers.
+async fn check_resubmission(network: &Network, mut payment: Payment) {
+    let client = &network.clients[HOME_BANK.to_index()];
+    let certificate = retry_until_ok(async || client.submit_payment(&payment).await).await;
+    assert_eq!(certificate.entry.operation_hash, payment.body.compute_hash());
+    payment.body.outputs.swap(0, 1);
+    let expected = Some(ErrorCode::SpentNullifier);
+    wait_until("the double spend is rejected", async || {
+        client.submit_payment(&payment).await.unwrap_err().get_code() == expected
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn serves_and_repairs_archived_history_and_pays_without_an_archive() {
     // At first, every bank's archive accepts connections and never responds.
@@ -97,10 +111,13 @@ async fn serves_and_repairs_archived_history_and_pays_without_an_archive() {
         Network::start_with_genesis(|_| {}, |devnet| devnet.banks.iter().for_each(use_silent_server)).await;
     let banks = network.devnet.banks.clone();
     let (payer, payee, filler) =
-        tokio::join!(User::create(&network, 10_000), User::create(&network, 0), User::create(&network, 0));
+        tokio::join!(User::create(&network, 10_000), User::create(&network, 0), User::create(&network, 100));
     let filler_account = filler.get_address().account_id;
     let request = payee.create_request("12.50", "archived").await;
     let reference = get_text(&payer.run_command(&["pay", &request]).await["reference"]);
+    let payment =
+        filler.intercept_payment(&["pay", &filler.get_address().to_string(), "--amount", "0.01"], 0).await.unwrap();
+    retry_until_ok(async || network.clients[0].submit_payment(&payment).await).await;
     for bank in &banks {
         wait_for_metric(bank, "septet_archive_failing", 1.0).await;
         assert!(!has_deleted_history(bank), "bank {} has deleted history without a copy", bank.get_bank());
@@ -121,6 +138,7 @@ async fn serves_and_repairs_archived_history_and_pays_without_an_archive() {
     payer.run_command(&["receipt", &reference, "--output", "receipt"]).await;
     assert_eq!(payer.run_command(&["verify-receipt", "receipt"]).await["amount"], "12.50");
     check_reveal(&network, &payer, &reference).await;
+    check_resubmission(&network, payment).await;
     audit_ledger(&banks[S3_BANK.to_index()]).await.unwrap();
 
     // A file in the place of its directory makes every call of the home bank's archive fail.
@@ -144,7 +162,7 @@ async fn serves_and_repairs_archived_history_and_pays_without_an_archive() {
     })
     .await;
 
-    // Two banks lose their disks with their archives, and a third loses an object.
+    // Two banks lose their disks with their archives, the last restores its store, and a third loses an object.
     let object_path = find_first_object(&network, &banks[1]);
     let object = fs::read(&object_path).unwrap();
     // The restart empties the bank's cache of pages.
@@ -154,7 +172,14 @@ async fn serves_and_repairs_archived_history_and_pays_without_an_archive() {
     network.cluster.wait_until_ready(TIMEOUT).await.unwrap();
     for bank in &BankId::ALL[5..] {
         network.cluster.kill_bank(*bank);
+        let directory = &banks[bank.to_index()];
+        let (store_path, copy_path) = (get_store_directory(directory), directory.path.join("store-copy"));
+        fs::rename(&store_path, &copy_path).unwrap();
         network.cluster.wipe_bank(*bank).unwrap();
+        if *bank == BankId::ALL[6] {
+            fs::create_dir_all(&store_path).unwrap();
+            fs::rename(&copy_path, &store_path).unwrap();
+        }
         network.cluster.start_bank(*bank).unwrap();
     }
     network.cluster.wait_until_ready(TIMEOUT).await.unwrap();

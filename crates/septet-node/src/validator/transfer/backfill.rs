@@ -3,9 +3,9 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result};
-use rayon::ThreadPoolBuilder;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use septet_link::{Environment, run_blocking};
-use septet_store::{ArchiveOptions, Backfill, ImportError, Reader};
+use septet_store::{ArchiveError, ArchiveOptions, Backfill, ImportError, Reader};
 
 use super::{RETRY_DELAY, downloads::ChunkDownloads};
 use crate::validator::{Services, background::run_in_background};
@@ -18,6 +18,18 @@ const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const MAX_DUE_SEGMENT_COUNT: u64 = 32;
 /// A segment ends with a whole block, which can exceed a small `segment_size` many times.
 const MIN_DUE_SIZE_LIMIT: u64 = 512 << 20;
+/// While neither the peers nor the archive have the next block, the archive is searched this often.
+const ARCHIVE_SEARCH_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Returns why the bank has no whole copy of the history, so that no other bank may discard its own.
+fn describe_missing_history(reader: &Reader) -> Option<String> {
+    let activity = match (reader.has_gap(), reader.is_refilling_archive()) {
+        (true, _) => "restoring its history",
+        (false, true) => "refilling its archive",
+        (false, false) => return None,
+    };
+    Some(format!("it settles payments, but is still {activity}; until then, replace no other bank's disk or archive"))
+}
 
 /// Fills each gap that an install leaves in the store of `reader`.
 pub(super) async fn fill_gaps<E: Environment>(
@@ -25,6 +37,8 @@ pub(super) async fn fill_gaps<E: Environment>(
     services: &Services<E>,
     reader: &Reader,
 ) -> Result<Infallible> {
+    let own_reader = reader.clone();
+    septet_config::set_readiness_check("history", move || describe_missing_history(&own_reader));
     loop {
         // Catching up comes first, since the bank counts as faulty until it has.
         if reader.has_gap() && services.progress.read().is_ready {
@@ -44,22 +58,40 @@ async fn fill_gap<E: Environment>(context: &E, services: &Services<E>, mut backf
     let build_pool = || ThreadPoolBuilder::new().num_threads(THREAD_COUNT).build();
     let pool = Arc::new(run_in_background(context, build_pool).await.context("cannot start the backfill's threads")?);
     let mut downloads = ChunkDownloads::new(context, services, HEDGE_DELAY);
+    let mut next_search_time = context.current();
     while let Some(query) = backfill.get_query() {
+        if backfill.get_missing_heights().is_empty() {
+            // Only tags remain to be indexed, and their notes are in an unreachable archive or await repair.
+            context.sleep(POLL_INTERVAL).await;
+            let result;
+            (result, backfill) = run_step(context, &pool, backfill, Backfill::retry_indexing).await;
+            result?;
+            continue;
+        }
         while services.config.archive.as_ref().is_some_and(|archive| must_wait_for_archive(&backfill, archive.options))
         {
             context.sleep(RETRY_DELAY).await;
         }
-        let Some((bank, chunk)) = downloads.take_chunk(query).await? else { continue };
-        if backfill.get_missing_heights().is_empty() {
-            // Only tags remain to be indexed, and their notes are in an unreachable archive.
-            context.sleep(POLL_INTERVAL).await;
-        } else if chunk.blocks.is_empty() {
-            context.sleep(RETRY_DELAY).await;
-        }
+        let Some((bank, chunk)) = downloads.take_chunk(query).await?.filter(|(_, chunk)| !chunk.blocks.is_empty())
+        else {
+            if context.current() < next_search_time {
+                context.sleep(RETRY_DELAY).await;
+                continue;
+            }
+            let result;
+            (result, backfill) = run_step(context, &pool, backfill, Backfill::import_archived_blocks).await;
+            match result {
+                Ok(()) => {}
+                Err(ArchiveError::Store(error)) => return Err(error.into()),
+                Err(error) => {
+                    tracing::warn!(%error, "no other bank supplies the next skipped block");
+                    next_search_time = context.current() + ARCHIVE_SEARCH_INTERVAL;
+                }
+            }
+            continue;
+        };
         let result;
-        let pool = pool.clone();
-        (result, backfill) =
-            run_in_background(context, move || pool.install(|| (backfill.import_chunk(chunk), backfill))).await;
+        (result, backfill) = run_step(context, &pool, backfill, |backfill| backfill.import_chunk(chunk)).await;
         match result {
             Ok(()) => {}
             Err(ImportError::Store(error)) => return Err(error.into()),
@@ -68,6 +100,16 @@ async fn fill_gap<E: Environment>(context: &E, services: &Services<E>, mut backf
     }
     tracing::info!("restored all skipped blocks");
     Ok(())
+}
+
+async fn run_step<T: Send + 'static>(
+    context: &impl Environment,
+    pool: &Arc<ThreadPool>,
+    mut backfill: Backfill,
+    step: impl FnOnce(&mut Backfill) -> T + Send + 'static,
+) -> (T, Backfill) {
+    let pool = pool.clone();
+    run_in_background(context, move || pool.install(|| (step(&mut backfill), backfill))).await
 }
 
 fn must_wait_for_archive(backfill: &Backfill, ArchiveOptions { retention, segment_size }: ArchiveOptions) -> bool {

@@ -53,14 +53,18 @@ async fn wait_for_snapshot(context: &impl Environment, reader: &Reader) {
     }
 }
 
-/// Returns `None` if it meets a damaged page, which is repaired before the next snapshot.
+/// Returns `None` if it meets damage, which is repaired before the next snapshot, or an unreachable archive.
 async fn hash_snapshot(context: &impl Environment, mut builder: SnapshotBuilder) -> Result<Option<SnapshotId>> {
     loop {
         let result;
         (result, builder) = run_blocking(context, move || (builder.run_step(), builder)).await;
         match result {
             Ok(None) => {}
-            Err(StoreError::DamagedIndex { .. }) => return Ok(None),
+            Err(
+                StoreError::DamagedIndex { .. }
+                | StoreError::DamagedHistory { .. }
+                | StoreError::HistoryUnavailable { .. },
+            ) => return Ok(None),
             result => return Ok(result?),
         }
     }

@@ -1,0 +1,113 @@
+//! Tells the bank's archive from an empty mount point, and refills one that has lost segments.
+//!
+//! The probe object holds the ledger id. Any other text requests a refill, so a refill resumes after a restart.
+
+use super::{ArchiveError, Archiver, Damage, is_missing_object};
+use crate::Reader;
+use futures::executor::block_on;
+use std::{io, ops::Range, sync::atomic::Ordering};
+
+/// One step checks this many segments. The queue of repairs has room for all of them.
+const SEGMENTS_PER_STEP: usize = 32;
+
+/// One pass over all segments, newest first. The refill ends with a pass that finds every object.
+pub(super) struct RefillPass {
+    segment_indexes: Range<u64>,
+    has_missing_object: bool,
+}
+
+impl Reader {
+    /// Returns whether the archive may lack segments that this store has deleted. It does not block.
+    pub fn is_refilling_archive(&self) -> bool {
+        self.get_tables().archive.is_refilling.load(Ordering::Relaxed)
+    }
+}
+
+impl Archiver {
+    /// A content of the object `LEDGER/probe` that requests a refill.
+    pub const REFILL_TEXT: &str = "refill";
+
+    /// Checks that the storage accepts an object and returns it.
+    pub fn probe_storage(&self) -> Result<(), ArchiveError> {
+        // The storage may have lost its snapshots since the last probe.
+        self.snapshot_entry_count.set(0);
+        let result = self.check_storage_identity().and_then(|()| self.write_probe(self.reader.is_refilling_archive()));
+        self.reader.get_tables().archive.is_unreachable.store(result.is_err(), Ordering::Relaxed);
+        result
+    }
+
+    fn write_probe(&self, is_refilling: bool) -> Result<(), ArchiveError> {
+        let ledger_id = self.reader.get_tables().archive.catalog.ledger_id;
+        let text = if is_refilling { Self::REFILL_TEXT.to_owned() } else { ledger_id.to_string() };
+        self.write_and_compare(format!("{ledger_id}/probe"), text.into())
+    }
+
+    /// Fails unless the storage has archived segments or is to be refilled. A mount would hide objects written beneath it.
+    pub(super) fn check_storage_identity(&self) -> Result<(), ArchiveError> {
+        let archive = &self.reader.get_tables().archive;
+        let Some(newest_index) = archive.catalog.get_position().segment_count.checked_sub(1) else { return Ok(()) };
+        let ledger_id = archive.catalog.ledger_id.to_string();
+        let name = format!("{ledger_id}/probe");
+        let is_requested = match self.storage.read_range(&name, 0..ledger_id.len() as u64) {
+            Ok(text) => text != ledger_id,
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Err(ArchiveError::Unmounted { name }),
+            Err(cause) => return Err(ArchiveError::Storage { name, cause }),
+        };
+        if !is_requested && block_on(self.find_object(newest_index)?)? {
+            return Ok(());
+        }
+        if !is_requested && !block_on(self.find_object(0)?)? {
+            return Err(ArchiveError::Unmounted { name });
+        }
+        archive.is_refilling.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Starts a request that tells whether the storage has the object of a segment.
+    fn find_object(
+        &self,
+        segment_index: u64,
+    ) -> Result<impl Future<Output = Result<bool, ArchiveError>> + use<>, ArchiveError> {
+        let catalog = &self.reader.get_tables().archive.catalog;
+        let name = catalog.read_segment(segment_index)?.format_name(&catalog.ledger_id);
+        let response = self.storage.start_read(&name, 0..1);
+        Ok(async move {
+            match response.await {
+                Err(cause) if is_missing_object(&cause) => Ok(false),
+                result => result.map(|_| true).map_err(|cause| ArchiveError::Read { name, cause }),
+            }
+        })
+    }
+
+    /// During a refill, reports the next missing segments to [`Self::start_repair`]. Returns whether the pass continues.
+    pub fn run_refill_step(&mut self) -> Result<bool, ArchiveError> {
+        if !self.reader.is_refilling_archive() {
+            return Ok(false);
+        }
+        let archive = &self.reader.get_tables().archive;
+        let start_pass = || RefillPass {
+            segment_indexes: 0..archive.catalog.get_position().segment_count,
+            has_missing_object: false,
+        };
+        if self.refill_pass.is_none() {
+            // The objects that it has written may be lost too.
+            self.snapshot_upload = None;
+        }
+        let mut pass = self.refill_pass.take().unwrap_or_else(start_pass);
+        let indexes = pass.segment_indexes.by_ref().rev().take(SEGMENTS_PER_STEP);
+        for (segment_index, request) in Vec::from_iter(indexes.map(|index| (index, self.find_object(index)))) {
+            if !request.and_then(block_on).unwrap_or(false) {
+                archive.report_damage(Damage::Archived { segment_index });
+                pass.has_missing_object = true;
+            }
+        }
+        let is_last_step = pass.segment_indexes.is_empty();
+        if is_last_step && !pass.has_missing_object {
+            self.write_probe(false)?;
+            archive.is_refilling.store(false, Ordering::Relaxed);
+        } else {
+            self.refill_pass = Some(if is_last_step { start_pass() } else { pass });
+        }
+        Ok(!is_last_step)
+    }
+}
