@@ -71,6 +71,11 @@ impl From<anyhow::Error> for WalletError {
 }
 
 impl WalletError {
+    /// Converts the failure of a submission, after which the payment may still commit.
+    pub(crate) fn into_pending(self) -> Self {
+        if let Self::Unavailable(cause) = self { Self::Pending(cause) } else { self }
+    }
+
     pub(crate) fn from_invalid_input(cause: impl ToString) -> Self {
         Self::InvalidInput(cause.to_string())
     }

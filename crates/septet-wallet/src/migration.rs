@@ -14,6 +14,7 @@ pub(crate) const OUTDATED_VERSIONS: [u8; 2] = [2, 3];
 /// The identity, and the fields of `State` up to `notes`.
 type LeadingFields = (Identity, Height, u64, Option<u64>, bool, BTreeMap<u64, Note>);
 type PreviousCohort = ([u32; 14], u64, Option<u64>, BTreeMap<u64, u8>, Option<u64>, Option<u64>, PartialNoteTree);
+type PreviousDelay = (bool, Option<u64>);
 type Plaintext = Zeroizing<Vec<u8>>;
 
 /// Converts `plaintext` from format `version` to the current one.
@@ -55,11 +56,14 @@ fn upgrade_version_2(plaintext: &[u8]) -> io::Result<Plaintext> {
     Ok(Zeroizing::new([&upgraded[..upgraded.len() - state_bytes.len()], &Zeroizing::new(encode(&state))].concat()))
 }
 
-/// Drops the time until which syncs looked for the payments of other copies, which every sync now does.
+/// Drops the time until which syncs looked for the payments of other copies, which every sync now does. Resets the
+/// state of the delays, and the size of the cohort, which one bank could have reduced.
 fn upgrade_version_3(plaintext: &[u8]) -> io::Result<Plaintext> {
     let mut remainder = plaintext;
-    <(LeadingFields, Paths, Cohort, Option<PublicParameters>)>::deserialize(&mut remainder)?;
+    <(LeadingFields, Paths)>::deserialize(&mut remainder)?;
     let leading_bytes = &plaintext[..plaintext.len() - remainder.len()];
-    u64::deserialize(&mut remainder)?;
-    Ok(Zeroizing::new([leading_bytes, remainder, &encode_added_fields()].concat()))
+    let (_, parameters, _, _) = <(Cohort, Option<PublicParameters>, u64, PreviousDelay)>::deserialize(&mut remainder)?;
+    let State { cohort, payment_delay, .. } = State::default();
+    let new_fields = encode(&(cohort, parameters, payment_delay));
+    Ok(Zeroizing::new([leading_bytes, &new_fields, remainder, &encode_added_fields()].concat()))
 }

@@ -1,33 +1,81 @@
-//! Keeps a payment from following the wallet's other reads at a fixed interval.
-//!
-//! Banks can attribute some of those reads to an account: a first sync, or the download of the proving key after it.
+//! Keeps a session from following the wallet's previous one at an interval that banks can predict.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
 
 /// At 3,000 payments/s, 13,500 other payments start within this time.
 const MAX_DELAY_MS: u64 = 4_500;
-/// Covers the time that one command takes to end and the next to open the wallet.
-const RECENT_READ_MS: u64 = 5_000;
+/// A quiet ledger gains fewer entries within [`MAX_DELAY_MS`], which is 730 per second.
+const MIN_BUSY_ENTRY_COUNT: u64 = 3_285;
+/// Covers the time between two commands of a script, and the pauses of a shop.
+const RECENT_SESSION_MS: u64 = 30_000;
+/// Banks may learn whether a sync has found anything, so each covers at least this time. It exceeds
+/// [`MAX_DELAY_MS`], so that reading a note does not postpone a monitor's next sync.
+const MIN_SYNC_INTERVAL_MS: u64 = 5_000;
+
+/// The size of the ledger at one checkpoint.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct LedgerSample {
+    time_ms: u64,
+    entry_count: u64,
+}
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PaymentDelay {
-    /// A delay hides a payment only if it is true.
-    pub is_ledger_busy: bool,
-    /// The local Unix time at which the last read ended, unless a delay has followed it.
-    read_time_ms: Option<u64>,
+    /// False only if the ledger is known to have been quiet before the newest checkpoint. A delay would then hide little.
+    is_ledger_busy: bool,
+    /// Two checkpoints that are at least [`MAX_DELAY_MS`] apart, oldest first.
+    samples: [LedgerSample; 2],
+    /// The local Unix time at which the last session was open.
+    session_time_ms: u64,
+    /// The local Unix time at which the last sync received its anchor.
+    sync_time_ms: u64,
 }
 
 impl PaymentDelay {
-    pub fn record_read(&mut self, time_ms: u64) {
-        self.read_time_ms = Some(time_ms);
+    pub fn is_ledger_busy(&self) -> bool {
+        self.is_ledger_busy
     }
 
-    /// Returns the delay of a payment that is ready at `time_ms`. The time since the read does not count toward it,
-    /// because banks can predict that time.
-    pub fn take_delay(&mut self, time_ms: u64) -> Option<Duration> {
-        let is_recent = time_ms.abs_diff(self.read_time_ms.take()?) < RECENT_READ_MS;
-        (is_recent && self.is_ledger_busy).then(|| Duration::from_millis(rand::random_range(0..MAX_DELAY_MS)))
+    /// All entries since the older sample may be recent, so their mean rate proves nothing.
+    pub fn record_checkpoint(&mut self, time_ms: u64, entry_count: u64) {
+        if time_ms >= self.samples[1].time_ms + MAX_DELAY_MS {
+            self.samples = [self.samples[1], LedgerSample { time_ms, entry_count }];
+        }
+        self.is_ledger_busy = entry_count >= self.samples[0].entry_count + MIN_BUSY_ENTRY_COUNT;
+    }
+
+    pub fn record_session(&mut self, clock_time_ms: u64) {
+        self.session_time_ms = clock_time_ms;
+    }
+
+    pub fn record_sync(&mut self, clock_time_ms: u64) {
+        self.sync_time_ms = clock_time_ms;
+    }
+
+    pub fn draw_delay(&self) -> Duration {
+        Duration::from_millis(if self.is_ledger_busy { rand::random_range(0..MAX_DELAY_MS) } else { 0 })
+    }
+
+    /// Returns the delay of a session that is ready at `clock_time_ms`. The time since the previous one does not count
+    /// toward it, because banks can predict that time.
+    pub fn draw_session_delay(&self, clock_time_ms: u64) -> Duration {
+        if clock_time_ms.abs_diff(self.session_time_ms) < RECENT_SESSION_MS {
+            self.draw_delay()
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// Returns the delay of a sync. Even a first one has it, because it often follows a public deposit at once.
+    pub fn draw_sync_delay(&self, clock_time_ms: u64) -> Duration {
+        self.get_sync_wait(clock_time_ms) + self.draw_delay()
+    }
+
+    /// Returns what remains at `clock_time_ms` of the interval between two syncs.
+    pub fn get_sync_wait(&self, clock_time_ms: u64) -> Duration {
+        let interval_ms = if self.is_ledger_busy { MIN_SYNC_INTERVAL_MS } else { 0 };
+        Duration::from_millis(interval_ms.saturating_sub(clock_time_ms.abs_diff(self.sync_time_ms)))
     }
 }
 
@@ -36,16 +84,37 @@ mod tests {
     use super::*;
 
     #[test]
-    fn draws_from_the_whole_range_once_after_a_recent_read() {
-        let draw_delay = |is_ledger_busy, time_ms| {
+    fn is_busy_unless_the_last_seconds_are_known_to_be_quiet() {
+        const DAY_MS: u64 = 86_400_000;
+        let mut payment_delay = PaymentDelay::default();
+        let checkpoints = [
+            (DAY_MS, 3_000, false),
+            // The mean rate of this day is 0.1 per second.
+            (2 * DAY_MS, 12_000, true),
+            (2 * DAY_MS + 4_000, 12_000, true),
+            (2 * DAY_MS + 5_000, 12_100, false),
+            (2 * DAY_MS + 7_000, 18_000, true),
+        ];
+        for (time_ms, entry_count, expected) in checkpoints {
+            payment_delay.record_checkpoint(time_ms, entry_count);
+            assert_eq!(payment_delay.is_ledger_busy(), expected, "at {time_ms} ms");
+        }
+    }
+
+    #[test]
+    fn draws_from_the_whole_range_after_a_recent_session() {
+        let get_range_seconds = |is_ledger_busy, draw_delay: fn(&PaymentDelay, u64) -> Duration, time_ms| {
             let mut payment_delay = PaymentDelay { is_ledger_busy, ..PaymentDelay::default() };
-            payment_delay.record_read(10_000);
-            let delay = payment_delay.take_delay(time_ms);
-            assert_eq!(payment_delay.take_delay(time_ms), None);
-            delay
+            payment_delay.record_session(100_000);
+            payment_delay.record_sync(100_000);
+            let delays: Vec<_> = (0..1_000).map(|_| draw_delay(&payment_delay, time_ms).as_secs()).collect();
+            (*delays.iter().min().unwrap(), *delays.iter().max().unwrap())
         };
-        assert_eq!([draw_delay(false, 10_000), draw_delay(true, 15_000)], [None; 2]);
-        let delays: Vec<_> = (0..1_000).map(|_| draw_delay(true, 14_999).unwrap().as_secs()).collect();
-        assert_eq!((delays.iter().min(), delays.iter().max()), (Some(&0), Some(&4)));
+        for (is_ledger_busy, time_ms, expected) in
+            [(false, 100_000, [(0, 0); 2]), (true, 102_000, [(0, 4), (3, 7)]), (true, 130_000, [(0, 0), (0, 4)])]
+        {
+            let functions = [PaymentDelay::draw_session_delay, PaymentDelay::draw_sync_delay];
+            assert_eq!(functions.map(|draw_delay| get_range_seconds(is_ledger_busy, draw_delay, time_ms)), expected);
+        }
     }
 }

@@ -29,6 +29,10 @@ struct Assignment {
     share_indexes: BTreeMap<BankId, usize>,
     /// The banks whose latest attempt failed.
     failed_banks: BTreeSet<BankId>,
+    /// The banks of which any attempt has failed. An honest bank that lacks the table fails each time.
+    unreliable_banks: BTreeSet<BankId>,
+    /// The banks that have answered, even if another one with their share was faster.
+    answering_banks: BTreeSet<BankId>,
     /// The first response to each share, in order of arrival.
     responses: Vec<(usize, BankId, ReadResponse)>,
 }
@@ -38,26 +42,30 @@ impl Assignment {
         (0..SHARE_COUNT).filter(|index| !self.responses.iter().any(|response| response.0 == *index))
     }
 
-    fn count_holders(&self, share_index: usize) -> usize {
-        self.share_indexes.values().filter(|&&index| index == share_index).count()
+    /// Counts the banks that have the share with `share_index`, and are not among `excluded_banks`.
+    fn count_holders(&self, share_index: usize, excluded_banks: &BTreeSet<BankId>) -> usize {
+        self.share_indexes
+            .iter()
+            .filter(|&(bank, &index)| index == share_index && !excluded_banks.contains(bank))
+            .count()
     }
 
-    fn count_active_holders(&self, share_index: usize) -> usize {
-        let has_share = |bank: &&BankId| self.share_indexes[bank] == share_index;
-        self.count_holders(share_index) - self.failed_banks.iter().filter(has_share).count()
+    fn record_failure(&mut self, bank: BankId) {
+        self.failed_banks.insert(bank);
+        self.unreliable_banks.insert(bank);
     }
 
     /// Returns the share of `bank`, unless it is answered. A new bank gets the missing one with the fewest active holders.
     fn assign_share(&mut self, bank: BankId) -> Option<usize> {
         self.failed_banks.remove(&bank);
-        let scarcest = self.list_missing_shares().min_by_key(|&index| self.count_active_holders(index))?;
+        let scarcest = self.list_missing_shares().min_by_key(|&index| self.count_holders(index, &self.failed_banks))?;
         let share_index = *self.share_indexes.entry(bank).or_insert(scarcest);
         self.list_missing_shares().find(|&index| index == share_index)
     }
 
-    /// Returns whether only faulty banks may hold a missing share.
+    /// Returns whether only faulty and failing banks may hold a missing share.
     fn may_be_stuck(&self) -> bool {
-        self.list_missing_shares().any(|index| self.count_holders(index) < AGREEMENT_COUNT)
+        self.list_missing_shares().any(|index| self.count_holders(index, &self.unreliable_banks) < AGREEMENT_COUNT)
     }
 }
 
@@ -187,20 +195,24 @@ impl Banks {
                     Ok::<_, ClientError>(response)
                 };
                 let response = send_share.await.inspect_err(|_| {
-                    assignment.lock().failed_banks.insert(bank);
+                    assignment.lock().record_failure(bank);
                     failure.notify_one();
                 });
                 return Ok(Some((index, response?)));
             }
             sleep_until(restart_time).await;
-            if !assignment.lock().may_be_stuck() {
-                std::future::pending::<()>().await;
+            while !assignment.lock().may_be_stuck() {
+                sleep(RETRY_DELAY).await;
             }
             Ok(None)
         };
         let decide = |bank, answer: Option<(usize, ReadResponse)>| {
-            let Some((share_index, response)) = answer else { return Some(None) };
             let mut assignment = assignment.lock();
+            let Some((share_index, response)) = answer else {
+                self.preference.lock().sort_by_key(|bank| !assignment.answering_banks.contains(bank));
+                return Some(None);
+            };
+            assignment.answering_banks.insert(bank);
             if assignment.list_missing_shares().any(|index| index == share_index) {
                 assignment.responses.push((share_index, bank, response));
             }
@@ -258,6 +270,20 @@ mod tests {
         assert_eq!([first, second, third].map(|bank| assignment.assign_share(bank)), [0, 1, 2].map(Some));
         assignment.failed_banks.insert(third);
         assert_eq!(assignment.assign_share(fourth), Some(2));
+    }
+
+    #[test]
+    fn restarts_when_a_holder_lacks_the_table() {
+        let mut assignment = Assignment::default();
+        for (share_index, &bank) in BankId::ALL[..2].iter().enumerate() {
+            assignment.assign_share(bank);
+            assignment.responses.push((share_index, bank, ReadResponse { context: None, tables: Vec::new() }));
+        }
+        assert!(BankId::ALL[2..5].iter().all(|&bank| assignment.assign_share(bank) == Some(2)));
+        assert!(!assignment.may_be_stuck());
+        assignment.record_failure(BankId::ALL[2]);
+        assignment.assign_share(BankId::ALL[2]);
+        assert!(assignment.may_be_stuck(), "the other two holders may be faulty");
     }
 
     #[test]

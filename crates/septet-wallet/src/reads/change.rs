@@ -25,7 +25,7 @@ pub struct Change {
 }
 
 /// Returns whether a ledger that gains `note_count` notes in `interval_ms` is busy.
-pub(crate) fn is_busy(note_count: u64, interval_ms: u64) -> bool {
+fn is_busy(note_count: u64, interval_ms: u64) -> bool {
     note_count * MAX_SUBTREE_INTERVAL_MS >= CHANGE_SUBTREE_SIZE * interval_ms.max(MIN_ANCHOR_INTERVAL_MS)
 }
 

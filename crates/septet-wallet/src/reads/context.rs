@@ -3,7 +3,7 @@
 use super::list_context_answers;
 use super::notes::create_tree;
 use crate::banks::reject_response;
-use crate::{Banks, Result};
+use crate::{Banks, Result, WalletError};
 use parking_lot::Mutex;
 use septet_api::ClientError;
 use septet_api::reads::{
@@ -12,7 +12,7 @@ use septet_api::reads::{
 };
 use septet_crypto::PartialNoteTree;
 use septet_ledger::{CertifiedCheckpoint, Checkpoint, Height};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// What a wallet needs of the newest anchor.
 #[derive(Clone, Debug, Default)]
@@ -75,6 +75,27 @@ impl Banks {
                 return Ok(context);
             }
         }
+    }
+
+    /// Returns a context whose anchor has at least `note_count` notes. Banks do not learn that count, which would link
+    /// the session to the one from which the wallet has it.
+    pub(crate) async fn wait_for_context(&self, row: PathRow, min_height: Height, note_count: u64) -> Result<Context> {
+        let (mut query, start) = (ContextQuery { row, min_height, min_note_count: 0 }, Instant::now());
+        loop {
+            let context = self.fetch_context(&query).await?;
+            let anchor_count = context.certified_checkpoint.checkpoint.anchor.note_count;
+            if anchor_count >= note_count {
+                return Ok(context);
+            }
+            self.require_progress(start)?;
+            query.min_note_count = anchor_count + 1;
+        }
+    }
+
+    /// Fails if a wait for the ledger that began at `start` has exceeded the timeout.
+    pub(crate) fn require_progress(&self, start: Instant) -> Result<()> {
+        let has_time = start.elapsed() <= self.get_timeout();
+        if has_time { Ok(()) } else { Err(WalletError::Unavailable("the ledger does not advance".to_owned())) }
     }
 
     /// Returns `None` after it has set `pinned` for the first time. Later calls replace it, for the next attempt.

@@ -7,15 +7,16 @@ mod context;
 mod keys;
 mod lookup_key;
 mod notes;
+mod request_poll;
 mod status;
 
 pub use change::Change;
-pub(crate) use change::is_busy;
 pub use cohort::Cohort;
 pub use context::{Context, ContextQuery};
 pub use keys::round_start;
 pub use lookup_key::{KeyMatch, LookupKey};
 pub use notes::Notes;
+pub(crate) use notes::PublicRows;
 pub use status::{StatusQuery, StatusUpdate};
 
 use crate::banks::reject_response;

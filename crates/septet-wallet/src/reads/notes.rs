@@ -16,8 +16,47 @@ use std::{ops::Range, time::Duration};
 const WINDOW_ROW_ALLOWANCE: Duration = Duration::from_micros(10);
 /// The time that a bank may need to load one note of a cohort, with its own tiles.
 const PUBLIC_ROW_ALLOWANCE: Duration = Duration::from_micros(500);
-/// The time that one output takes at 1 MB/s.
-const OUTPUT_ALLOWANCE: Duration = Duration::from_micros(250);
+/// The time that one output takes at 2 Mbit/s.
+const OUTPUT_ALLOWANCE: Duration = Duration::from_micros(1_200);
+/// A response has about 1 MB of outputs, so that asking another bank for it wastes little.
+const MAX_OUTPUTS_PER_READ: u64 = 4_096;
+/// The rows that every member of a cohort reads from one page. A bank chooses how many notes an account has there.
+const MAX_COMMON_ROWS: usize = 8;
+
+/// The rows to read from one page of a cohort's registrations and deposits.
+pub(crate) struct PublicRows {
+    bucket: GetBucket,
+    /// The position of each row of the page.
+    positions: Vec<u64>,
+    row_indexes: Vec<usize>,
+}
+
+impl PublicRows {
+    /// Selects the notes with `key` from position `start` in `page`, a nonempty part of the directory of `bucket`.
+    ///
+    /// The first result has the same size for every member, and so other accounts' notes too. The second has the
+    /// notes beyond [`MAX_COMMON_ROWS`], and points to the account.
+    pub fn select_notes(
+        bucket: &GetBucket,
+        page: &[(BucketKey, u64)],
+        key: BucketKey,
+        start: u64,
+    ) -> (Self, Option<Self>) {
+        let create_rows = |row_indexes| Self {
+            bucket: GetBucket { positions: page[0].1..page[page.len() - 1].1 + 1, ..*bucket },
+            positions: page.iter().map(|&(_, position)| position).collect(),
+            row_indexes,
+        };
+        let mut counts = BTreeMap::new();
+        page.iter().for_each(|(key, _)| *counts.entry(key).or_default() += 1);
+        let common_count = counts.into_values().fold(0, usize::max).min(MAX_COMMON_ROWS);
+        let mut row_indexes: Vec<_> =
+            (0..page.len()).filter(|&index| page[index].0 == key && page[index].1 >= start).collect();
+        let excess_indexes = row_indexes.split_off(common_count.min(row_indexes.len()));
+        row_indexes.resize(common_count, 0);
+        (create_rows(row_indexes), (!excess_indexes.is_empty()).then(|| create_rows(excess_indexes)))
+    }
+}
 
 /// Verified notes.
 #[derive(Debug, Default)]
@@ -71,25 +110,18 @@ impl Banks {
         self.read_notes(anchor, tree, &selections, |range, row_index| range.start + row_index as u64).await
     }
 
-    /// Returns the notes with `key` among `page`, which is a nonempty part of the directory of the cohort's `bucket`.
-    ///
-    /// Every member reads as many rows as the member with the most notes, so the result has other accounts' notes too.
-    pub async fn fetch_public_notes(
+    /// Returns the notes of `rows` under `anchor`, whose frontier `tree` holds.
+    pub(crate) async fn fetch_public_notes(
         &self,
         anchor: &Anchor,
         tree: &PartialNoteTree,
-        bucket: &GetBucket,
-        page: &[(BucketKey, u64)],
-        key: BucketKey,
+        rows: &PublicRows,
     ) -> Result<Notes> {
-        let mut counts = BTreeMap::new();
-        page.iter().for_each(|(key, _)| *counts.entry(key).or_default() += 1);
-        let mut row_indexes: Vec<_> = (0..page.len()).filter(|&index| page[index].0 == key).collect();
-        row_indexes.resize(counts.into_values().max().unwrap_or_default(), 0);
-        let bucket = GetBucket { positions: page[0].1..page[page.len() - 1].1 + 1, ..*bucket };
-        let table = Table::Notes { bucket, note_count: anchor.note_count };
-        let selections = Selection::for_rows(table, page.len(), &row_indexes, PUBLIC_ROW_ALLOWANCE * page.len() as u32);
-        self.read_notes(anchor, tree, &selections, |_, row_index| page[row_index].1).await
+        let PublicRows { bucket, positions, row_indexes } = rows;
+        let table = Table::Notes { bucket: bucket.clone(), note_count: anchor.note_count };
+        let allowance = PUBLIC_ROW_ALLOWANCE * positions.len() as u32;
+        let selections = Selection::for_rows(table, positions.len(), row_indexes, allowance);
+        self.read_notes(anchor, tree, &selections, |_, row_index| positions[row_index]).await
     }
 
     async fn read_notes(
@@ -125,7 +157,13 @@ impl Banks {
 
     /// Returns the entries at `positions`, which are at most one window.
     pub async fn fetch_outputs(&self, positions: Range<u64>) -> Result<Vec<BucketEntry>> {
-        let allowance = OUTPUT_ALLOWANCE * (positions.end - positions.start) as u32;
-        self.read_single_row(Table::Outputs { positions }, allowance).await
+        let mut entries = Vec::new();
+        for start in positions.clone().step_by(MAX_OUTPUTS_PER_READ as usize) {
+            let end = positions.end.min(start + MAX_OUTPUTS_PER_READ);
+            let (table, allowance) =
+                (Table::Outputs { positions: start..end }, OUTPUT_ALLOWANCE * (end - start) as u32);
+            entries.extend(self.read_single_row::<Vec<BucketEntry>>(table, allowance).await?);
+        }
+        Ok(entries)
     }
 }

@@ -2,13 +2,13 @@
 
 use super::lookup::Scope;
 use super::{SettledPayment, Wallet};
+use crate::Result;
 use crate::reads::Change;
 use crate::state::Watch;
-use crate::{PaymentId, Result};
 use septet_api::ErrorCode;
 use septet_ledger::Checkpoint;
 use septet_ledger::view::BucketEntry;
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -16,22 +16,21 @@ pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const CHANGE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Wallet {
-    /// Like [`Self::submit_pending_payments`], and then asks the banks that settled a single payment for its change.
-    pub(super) async fn complete_pending_payments(&mut self) -> Result<BTreeMap<PaymentId, SettledPayment>> {
-        let settled = self.submit_pending_payments().await?;
-        if let [pending] = self.state.pending.as_slice()
-            && let Some(payment) = settled.get(&pending.instruction.transfer.id)
+    /// Applies the outputs of `payment`, which the open session has submitted. After a failure, a lookup finds them.
+    pub(super) async fn fetch_change(&mut self, input_position: u64, payment: &SettledPayment) {
+        if let Some(anchor) = self.last_anchor.filter(|anchor| anchor.root == payment.body.anchor)
+            && let read = self.banks.fetch_change(&payment.certificate, &anchor)
+            && let Ok(Ok(change)) = timeout(CHANGE_LOOKUP_TIMEOUT, read).await
         {
-            timeout(CHANGE_LOOKUP_TIMEOUT, self.fetch_change(pending.inputs.0, payment)).await.ok();
+            self.apply_payment_outputs(input_position, payment, change);
+            self.account.prune_paths();
         }
-        Ok(settled)
     }
 
-    /// Applies the outputs of `payment`, whose input 0 is at `input_position`, if this process knows its anchor.
-    async fn fetch_change(&mut self, input_position: u64, payment: &SettledPayment) -> Result<()> {
-        let anchor = self.last_anchor.filter(|anchor| anchor.root == payment.body.anchor);
-        let (Some(anchor), Some(escrow_key)) = (anchor, self.get_escrow_key()) else { return Ok(()) };
-        let Change { position, nodes, note_count } = self.banks.fetch_change(&payment.certificate, &anchor).await?;
+    /// Applies the outputs of `payment`, whose input 0 is at `input_position`.
+    pub(super) fn apply_payment_outputs(&mut self, input_position: u64, payment: &SettledPayment, change: Change) {
+        let Change { position, nodes, note_count } = change;
+        let escrow_key = self.get_escrow_key().expect("the payment has an escrow");
         self.merge_paths(nodes, note_count);
         let [change, output] = [0, 1].map(|index| BucketEntry {
             position: position + index as u64,
@@ -43,8 +42,6 @@ impl Wallet {
         if self.state.expected_positions.contains(&output.position) {
             self.account.apply_expected_entries(&[output]);
         }
-        self.account.prune_paths();
-        self.save_state()
     }
 
     /// Makes every known note spendable: finds the change of committed payments, and finishes a restore or a sync.
@@ -60,12 +57,7 @@ impl Wallet {
                 state.watches.insert(Watch::Change(pending.inputs.0), anchor.note_count);
             }
         }
-        self.run_lookups(Scope::PendingChange).await?;
-        // Without an anchor, the payments whose windows banks have just seen are of an earlier command.
-        if self.last_anchor.is_none() {
-            self.delay_next_payment();
-        }
-        Ok(())
+        self.run_lookups(Scope::PendingChange).await
     }
 
     /// Drops the payments that the ledger shows as committed, superseded or expired, and proves the stale ones again.

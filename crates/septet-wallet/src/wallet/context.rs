@@ -1,10 +1,12 @@
 //! Brings the paths and the freeze gap up to the newest anchor, in the session of a sync or of a round of payments.
 
 use super::Wallet;
-use crate::banks::{Banks, is_outdated};
+use super::change::POLL_INTERVAL;
+use super::session::SessionState;
+use crate::Result;
+use crate::banks::is_outdated;
 use crate::freeze::FreezeView;
-use crate::reads::{Context, ContextQuery, StatusQuery, StatusUpdate, is_busy};
-use crate::{Result, WalletError};
+use crate::reads::{Context, ContextQuery, StatusQuery, StatusUpdate};
 use septet_api::reads::PathRow;
 use septet_crypto::{EscrowPoint, PartialNoteTree};
 use septet_ledger::view::LedgerStatus;
@@ -15,6 +17,17 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 const STATUS_LIFETIME: Duration = Duration::from_secs(1);
 /// How long a sync waits for an anchor over the newest notes, before it ends at the previous anchor.
 const ANCHOR_TIMEOUT: Duration = Duration::from_secs(4);
+/// A round starts again after each kind of other read. Further starts wait for the ledger, and have a timeout.
+const MAX_IMMEDIATE_STARTS: usize = 6;
+
+/// What all banks answered after a checkpoint was far from the local clock.
+#[derive(Clone, Copy)]
+pub(super) struct ClockCheck {
+    /// The local time minus that of the newest checkpoint.
+    offset_ms: i64,
+    /// Whether five banks answered.
+    has_quorum: bool,
+}
 
 /// The part of the ledger that one sync covers.
 #[derive(Clone, Copy)]
@@ -29,37 +42,35 @@ pub(super) fn get_clock_time_ms() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
-fn require_progress(start: Instant, banks: &Banks) -> Result<()> {
-    let has_time = start.elapsed() <= banks.get_timeout();
-    if has_time { Ok(()) } else { Err(WalletError::Unavailable("the ledger does not advance".to_owned())) }
-}
-
 impl Wallet {
     /// Waits up to `timeout` for the ledger to have notes that no sync has covered. Returns whether it has.
     pub async fn wait_for_notes(&mut self, timeout: Duration) -> Result<bool> {
-        let (banks, mut query) = (self.sync_banks.clone(), self.create_status_query());
+        let mut query = self.create_status_query();
         let wait = async {
+            self.open_sync_session().await;
             loop {
-                let checkpoint = banks.fetch_status_update(&query).await?.status.certified_checkpoint.checkpoint;
+                let checkpoint = self.banks.fetch_status_update(&query).await?.status.certified_checkpoint.checkpoint;
                 if checkpoint.note_count > self.state.synced_note_count {
                     return Ok(true);
                 }
                 query.min_note_count = checkpoint.note_count + 1;
             }
         };
-        tokio::time::timeout(timeout, wait).await.unwrap_or(Ok(false))
+        let result = tokio::time::timeout(timeout, wait).await;
+        self.close_session();
+        result.unwrap_or(Ok(false))
     }
 
-    /// Updates the context to an anchor that covers all that had committed at the call.
+    /// Updates the context, in the open session, to an anchor that covers all that had committed at the call.
     pub(super) async fn start_sync(&mut self) -> Result<Horizon> {
-        let (banks, start) = (self.sync_banks.clone(), Instant::now());
         let first = self.update_status(0).await?;
-        let mut checkpoint = self.update_paths(&banks, first.note_count).await?.checkpoint;
+        let start = Instant::now();
+        let mut checkpoint = self.update_paths(first.note_count).await?.checkpoint;
         while checkpoint.anchor.note_count < self.state.paths.note_count
             || (checkpoint.anchor.note_count < first.note_count && start.elapsed() < ANCHOR_TIMEOUT)
         {
-            require_progress(start, &banks)?;
-            checkpoint = self.update_paths(&banks, checkpoint.note_count).await?.checkpoint;
+            self.banks.require_progress(start)?;
+            checkpoint = self.update_paths(checkpoint.note_count).await?.checkpoint;
         }
         let anchor = checkpoint.anchor;
         let time_ms =
@@ -67,63 +78,40 @@ impl Wallet {
         Ok(Horizon { anchor, time_ms })
     }
 
-    /// Records whether the ledger was busy up to `horizon`, which a sync has yet to record as its end.
-    pub(super) fn estimate_traffic(&mut self, horizon: &Horizon) {
-        let previous_sync = self.state.synced_time_ms.map(|time_ms| (self.state.synced_note_count, time_ms));
-        let newest_time_ms = self.list_history().next_back().map(|entry| entry.time_ms);
-        let newest_note = self.state.notes.keys().next_back().copied().zip(newest_time_ms);
-        let was_busy_since = |(note_count, time_ms)| {
-            is_busy(horizon.anchor.note_count.saturating_sub(note_count), horizon.time_ms.saturating_sub(time_ms))
-        };
-        self.account.state.payment_delay.is_ledger_busy =
-            previous_sync.into_iter().chain(newest_note).any(was_busy_since);
-    }
-
-    /// Call it after the last request of a sync or a download.
-    pub(super) fn delay_next_payment(&mut self) {
-        self.account.state.payment_delay.record_read(get_clock_time_ms());
-    }
-
-    /// Call it before a request that banks must not link to the previous reads by its time.
-    pub(super) async fn wait_after_reads(&mut self) {
-        if let Some(delay) = self.account.state.payment_delay.take_delay(get_clock_time_ms()) {
-            tokio::time::sleep(delay).await;
-        }
-    }
-
-    /// Opens new sessions, and reads the context in the one that will carry the round's payments.
+    /// Opens the session of a payment, and reads the context in it.
     ///
-    /// That session has no other read before them. Whatever else this wallet needs, it reads in the other session. If
-    /// it needs another context afterwards, it starts again.
+    /// If the wallet needs any other read, which would mark the payment, it starts again afterwards.
     pub(super) async fn start_round(&mut self) -> Result<LedgerStatus> {
-        let mut wait_start = None;
+        let (mut start_count, mut wait_start) = (0, None);
         loop {
+            start_count += 1;
+            if start_count > MAX_IMMEDIATE_STARTS {
+                self.close_session();
+                self.banks.require_progress(*wait_start.get_or_insert_with(Instant::now))?;
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
             self.recover_missing_paths().await?;
-            self.wait_after_reads().await;
-            self.banks = self.banks.isolate_connections();
-            self.sync_banks = self.banks.isolate_connections();
+            self.open_session().await;
             let cached_key = self.read_proving_key();
-            let certified_checkpoint = self.update_paths(&self.banks.clone(), 0).await?;
+            let certified_checkpoint = self.update_paths(0).await?;
             let (checkpoint, arrival_time) = (certified_checkpoint.checkpoint, Instant::now());
-            if self.has_newer_checkpoint(&checkpoint).await? || self.list_notes_without_path().next().is_some() {
+            self.proving_key = cached_key.await.filter(|key| self.is_current_key(key));
+            if self.check_clock(&checkpoint).await? || self.list_notes_without_path().next().is_some() {
                 continue;
             }
             if self.state.notes.range(checkpoint.anchor.note_count..).next().is_some() {
-                require_progress(*wait_start.get_or_insert(arrival_time), &self.banks)?;
                 self.update_status(checkpoint.note_count).await?;
                 continue;
             }
-            let has_parameters =
-                self.state.parameters.as_ref().is_some_and(|known| known.compute_hash() == checkpoint.parameters_hash);
-            if !has_parameters || self.state.freeze_view.as_ref().is_none_or(|view| view.root != checkpoint.freeze_root)
-            {
+            if !self.has_status(&checkpoint) {
                 self.update_status(0).await?;
+                continue;
             }
-            self.proving_key = cached_key.await.filter(|key| self.is_current_key(key));
             if self.proving_key.is_some() {
                 let parameters = self.state.parameters.clone().expect("the status is updated");
                 let status = LedgerStatus { certified_checkpoint, parameters };
                 self.round_status = Some((status.clone(), arrival_time));
+                self.session_state = SessionState::ReadyToPay;
                 return Ok(status);
             }
             // A payment in a session that spans the download would be recognizable as a new wallet's.
@@ -137,6 +125,12 @@ impl Wallet {
             self.start_round().await?;
         }
         Ok(self.round_status.take().expect("a round has started").0)
+    }
+
+    /// Returns whether the wallet has the parameters and the freeze list of `checkpoint`.
+    pub(super) fn has_status(&self, checkpoint: &Checkpoint) -> bool {
+        self.state.parameters.as_ref().is_some_and(|known| known.compute_hash() == checkpoint.parameters_hash)
+            && self.state.freeze_view.as_ref().is_some_and(|view| view.root == checkpoint.freeze_root)
     }
 
     pub(super) fn get_escrow_key(&self) -> Option<EscrowPoint> {
@@ -159,56 +153,75 @@ impl Wallet {
         }
     }
 
-    /// Updates the parameters and the freeze gap in the session of syncs. Banks wait briefly for `min_note_count` notes.
-    async fn update_status(&mut self, min_note_count: u64) -> Result<Checkpoint> {
-        loop {
-            let query = StatusQuery { min_note_count, ..self.create_status_query() };
-            let StatusUpdate { status, freeze_update } = self.sync_banks.fetch_status_update(&query).await?;
-            let checkpoint = status.certified_checkpoint.checkpoint;
-            self.account.state.height = checkpoint.height;
-            if self.has_newer_checkpoint(&checkpoint).await? {
-                continue;
-            }
-            if let Some(update) = freeze_update {
-                let (account_id, previous) = (&self.keys.address.account_id, self.state.freeze_view.as_ref());
-                self.account.state.freeze_view =
-                    Some(FreezeView::apply_update(&self.sync_banks, account_id, previous, update).await?);
-            }
-            self.account.state.parameters = Some(status.parameters);
-            return Ok(checkpoint);
+    /// Updates the parameters and the freeze gap in the open session. Banks wait briefly for `min_note_count` notes.
+    pub(super) async fn update_status(&mut self, min_note_count: u64) -> Result<Checkpoint> {
+        let mut query = StatusQuery { min_note_count, ..self.create_status_query() };
+        let mut update = self.banks.fetch_status_update(&query).await?;
+        if self.check_clock(&update.status.certified_checkpoint.checkpoint).await? {
+            query.min_height = self.state.height;
+            update = self.banks.fetch_status_update(&query).await?;
         }
+        let StatusUpdate { status, freeze_update } = update;
+        let checkpoint = status.certified_checkpoint.checkpoint;
+        self.record_checkpoint(&checkpoint);
+        if let Some(update) = freeze_update {
+            let (account_id, previous) = (&self.keys.address.account_id, self.state.freeze_view.as_ref());
+            self.account.state.freeze_view =
+                Some(FreezeView::apply_update(&self.banks, account_id, previous, update).await?);
+        }
+        self.account.state.parameters = Some(status.parameters);
+        Ok(checkpoint)
     }
 
     /// Extends the paths to the newest anchor, unless the wallet's newest note is beyond the reach of a context.
-    async fn update_paths(&mut self, banks: &Banks, min_note_count: u64) -> Result<CertifiedCheckpoint> {
-        self.round_status = None;
+    async fn update_paths(&mut self, min_note_count: u64) -> Result<CertifiedCheckpoint> {
+        let context = self.banks.fetch_context(&self.create_context_query(min_note_count)).await?;
+        Ok(self.apply_context(context))
+    }
+
+    pub(super) fn create_context_query(&self, min_note_count: u64) -> ContextQuery {
         let newest_position = self.state.notes.keys().next_back();
         let row = newest_position
             .map_or_else(PathRow::default, |&position| PathRow::for_note(&self.state.paths.tree, position));
-        let query = ContextQuery { row, min_height: self.state.height, min_note_count };
-        let Context { certified_checkpoint, nodes } = banks.fetch_context(&query).await?;
-        self.account.state.height = self.state.height.max(certified_checkpoint.checkpoint.height);
+        ContextQuery { row, min_height: self.state.height, min_note_count }
+    }
+
+    pub(super) fn apply_context(&mut self, Context { certified_checkpoint, nodes }: Context) -> CertifiedCheckpoint {
+        self.record_checkpoint(&certified_checkpoint.checkpoint);
         self.merge_paths(nodes, certified_checkpoint.checkpoint.anchor.note_count);
-        Ok(certified_checkpoint)
+        certified_checkpoint
+    }
+
+    pub(super) fn record_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        let state = &mut self.account.state;
+        if checkpoint.height >= state.height {
+            state.height = checkpoint.height;
+            state.payment_delay.record_checkpoint(checkpoint.time_ms, checkpoint.entry_count);
+        }
     }
 
     /// If `checkpoint` is outdated by the local clock, asks all banks whether the ledger is far beyond it, and raises the
-    /// lowest acceptable height if it is.
-    async fn has_newer_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<bool> {
+    /// lowest acceptable height if it is. Returns whether it has asked, in which case the caller repeats its read.
+    ///
+    /// Later checkpoints are judged by the clock's offset from that answer, so a wrong clock causes one repetition.
+    async fn check_clock(&mut self, checkpoint: &Checkpoint) -> Result<bool> {
         if !is_outdated(checkpoint.time_ms) {
+            self.clock_check = None;
             return Ok(false);
         }
         // A restore that ended at an outdated checkpoint would count the notes that were spent since as unspent.
-        let newest = self
-            .sync_banks
-            .fetch_status(checkpoint.height, self.state.is_restoring)
-            .await?
-            .certified_checkpoint
-            .checkpoint;
-        let is_newer = newest.time_ms > checkpoint.time_ms + ANCHOR_TIMEOUT.as_millis() as u64;
-        if is_newer {
-            self.account.state.height = newest.height;
+        let requires_quorum = self.state.is_restoring;
+        if let Some(ClockCheck { offset_ms, has_quorum }) = self.clock_check
+            && (has_quorum || !requires_quorum)
+            && !is_outdated(checkpoint.time_ms.saturating_add_signed(offset_ms))
+        {
+            return Ok(false);
         }
-        Ok(is_newer)
+        let newest = self.banks.fetch_status(checkpoint.height, requires_quorum).await?.certified_checkpoint.checkpoint;
+        let is_newer = newest.time_ms > checkpoint.time_ms + ANCHOR_TIMEOUT.as_millis() as u64;
+        self.record_checkpoint(if is_newer { &newest } else { checkpoint });
+        let offset_ms = get_clock_time_ms().wrapping_sub(newest.time_ms).cast_signed();
+        self.clock_check = Some(ClockCheck { offset_ms, has_quorum: requires_quorum });
+        Ok(true)
     }
 }

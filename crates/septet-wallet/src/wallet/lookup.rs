@@ -2,12 +2,14 @@
 
 use crate::reads::{KeyMatch, LookupKey, round_start};
 use crate::state::{State, Watch};
-use septet_api::reads::{MAX_TABLES, WINDOW_SIZE, get_window};
+use septet_api::reads::{MAX_TABLES, get_window, list_directories};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// A first sync covers at least this many positions, which is 47 minutes at 3,000 payments/s.
 const MIN_FIRST_SYNC_POSITIONS: u64 = 1 << 24;
+/// The notes of one step are read concurrently, so their delays overlap.
+const MAX_WINDOWS_PER_STEP: usize = 64;
 
 /// The tags that one operation looks up. A restore looks up all of them.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -73,7 +75,7 @@ impl State {
 
     /// Removes the `matches` of `lookup` that the wallet reads next, and returns them.
     ///
-    /// They are in at most [`MAX_TABLES`] windows, so that an interruption loses little. Given time, a bank can find
+    /// They are in at most [`MAX_WINDOWS_PER_STEP`] windows, so that an interruption loses little. Given time, a bank can find
     /// another nullifier with a payment's prefix, so the wallet reads no match that repeats the prefix of a true one.
     pub(super) fn take_next_matches(
         &self,
@@ -89,7 +91,7 @@ impl State {
         let next_matches = matches.extract_if(.., |&mut KeyMatch { position, key, nullifier_prefix }| {
             taken_payments.insert((key, nullifier_prefix)) && {
                 window_starts.insert(get_window(position, note_count).start);
-                window_starts.len() <= MAX_TABLES
+                window_starts.len() <= MAX_WINDOWS_PER_STEP
             }
         });
         next_matches.collect()
@@ -105,8 +107,8 @@ impl State {
     /// Returns the start that banks may learn of a lookup at `positions`.
     fn round_watch_start(&self, scope: Scope, Range { start, end }: Range<u64>) -> u64 {
         if self.is_restoring {
-            // A restore has just read the window of the note from which it continues.
-            round_start(start..end).start.max(start / WINDOW_SIZE * WINDOW_SIZE)
+            // A restore continues from one of the wallet's notes, whose window must not show.
+            list_directories(start..end).next().map_or(start, |directory| directory.start)
         } else if scope == Scope::Sync {
             // A watch that is newer than the previous sync starts at one of the wallet's payments, which must not show.
             round_start(start.min(self.get_sync_start(end))..end).start
@@ -133,7 +135,7 @@ impl State {
 mod tests {
     use super::*;
     use proptest::prelude::*;
-    use septet_api::reads::list_directories;
+    use septet_api::reads::WINDOW_SIZE;
 
     use crate::RequestTag;
     use septet_ledger::view::NullifierPrefix;
@@ -167,9 +169,9 @@ mod tests {
             key: keys[0],
             nullifier_prefix: NullifierPrefix([index; 5]),
         };
-        let mut matches = (0..20).map(create_match).collect();
+        let mut matches = (0..132).map(create_match).collect();
         let counts = [(); 3].map(|()| state.take_next_matches(&lookup, &mut matches, note_count).len());
-        assert_eq!(counts, [16, 4, 0]);
+        assert_eq!(counts, [128, 4, 0]);
     }
 
     proptest! {

@@ -3,10 +3,12 @@
 mod change;
 mod context;
 mod lookup;
+mod parallel_round;
 mod payment;
 mod proving;
 mod receiving;
 mod recording;
+mod session;
 mod shop;
 mod submission;
 mod sync;
@@ -20,12 +22,14 @@ use crate::banks::Banks;
 use crate::state::{Identity, State, Watch};
 use crate::storage::Storage;
 use crate::{Account, ConnectionSettings, DelayHandler, Mnemonic, PaymentId, Prover, Result};
+use context::ClockCheck;
 use septet_api::transport::seed_tls_generator;
 use septet_config::files;
 use septet_crypto::{BankId, Digest};
 use septet_ledger::view::LedgerStatus;
 use septet_ledger::{Anchor, CommitteeChain, NetworkFile};
 use septet_proof::{ProvingKey, circuit::Circuit};
+use session::SessionState;
 use std::{collections::BTreeMap, time::Instant};
 use std::{ops::Deref, path::Path, sync::Arc};
 
@@ -50,10 +54,12 @@ pub type ProgressHandler = Box<dyn Fn(Progress) + Send + Sync>;
 pub struct Wallet {
     account: Account,
     storage: Storage,
-    /// The session of the latest round of payments.
+    /// The current session. It must get no request while `session_state` is `Closed`.
     banks: Banks,
-    /// The session of the syncs since that round. It shows the cohort, so it must carry no payment.
-    sync_banks: Banks,
+    session_state: SessionState,
+    clock_check: Option<ClockCheck>,
+    /// The certificates that [`Self::submit_pending_payments`] has yet to return.
+    settled_payments: BTreeMap<PaymentId, SettledPayment>,
     /// The status with which the round began, and the time of its arrival, until its payments are assembled.
     round_status: Option<(LedgerStatus, Instant)>,
     /// The anchor of the latest attempts.
@@ -143,8 +149,7 @@ impl Wallet {
 
     /// Sets the function that is told about slow requests.
     pub fn set_delay_handler(&mut self, handler: DelayHandler) {
-        self.banks.delay_handler = handler.clone();
-        self.sync_banks.delay_handler = handler;
+        self.banks.delay_handler = handler;
     }
 
     /// Declares that the caller sends each payee its receipt, which allows paying a bare address on a ledger of any size.
@@ -167,8 +172,10 @@ impl Wallet {
         Self {
             account,
             storage,
-            sync_banks: banks.isolate_connections(),
             banks,
+            session_state: SessionState::Closed,
+            clock_check: None,
+            settled_payments: BTreeMap::new(),
             round_status: None,
             last_anchor: None,
             recent_payments: BTreeMap::new(),

@@ -163,7 +163,7 @@ impl Wallet {
     async fn run_rounds(&mut self, instructions: &[Instruction]) -> Result<()> {
         let mut completed = 0;
         loop {
-            let settled = self.complete_pending_payments().await?;
+            let settled = self.submit_pending_payments().await?;
             completed += settled.len() as u64;
             self.recent_payments.extend(settled.into_iter().filter(|(id, _)| self.account.find_payment(id).is_some()));
             if self.list_unpaid_indexes(instructions)?.is_empty() {
@@ -191,7 +191,7 @@ impl Wallet {
 
     /// Takes the pending payments to their end, after which every note is spendable.
     pub(super) async fn finish_pending_payments(&mut self) -> Result<()> {
-        self.complete_pending_payments().await?;
+        self.submit_pending_payments().await?;
         self.wait_for_change().await
     }
 
@@ -326,7 +326,7 @@ impl Wallet {
 
     /// Fetches a committed payment with a new certificate.
     pub(super) async fn fetch_payment(&mut self, reference: PaymentReference) -> Result<SettledPayment> {
-        self.wait_after_reads().await;
+        self.open_session().await;
         let banks = &self.banks;
         let request = |client: ApiClient| async move {
             match client.send_query(&GetWalletOperation(reference.sequence)).await? {
@@ -340,6 +340,8 @@ impl Wallet {
                 _ => Err(reject_response("the entry is not the requested payment")),
             }
         };
-        banks.isolate_connections().request_verified(request).await
+        let payment = banks.request_verified(request).await;
+        self.close_session();
+        payment
     }
 }

@@ -6,18 +6,13 @@ use crate::banks::reject_response;
 use crate::freeze::FreezeView;
 use crate::state::PendingPayment;
 use crate::{Instruction, Result, WalletError};
-use futures::{StreamExt, TryStreamExt, stream};
-use rayon::prelude::*;
 use septet_api::ApiClient;
 use septet_config::files;
 use septet_crypto::{Digest, encode};
-use septet_ledger::CircuitParameters;
+use septet_ledger::{Anchor, CircuitParameters};
 use septet_proof::ProvingKey;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{path::PathBuf, sync::Arc};
-
-/// Each proof uses all cores, so a few at once suffice to fill its serial phases.
-const MAX_CONCURRENT_PROOFS: usize = 8;
 
 /// An instruction with the positions of its inputs.
 pub(super) type FundedInstruction = (Instruction, (u64, Option<u64>));
@@ -28,6 +23,8 @@ async fn run_blocking<T: Send + 'static>(task: impl FnOnce() -> T + Send + 'stat
 
 impl Wallet {
     /// Proves `instructions` and saves them as pending, in place of earlier attempts with the same inputs.
+    ///
+    /// If there are several, it also submits each as soon as it is saved, and can omit any but the first.
     pub(super) async fn prove_payments(&mut self, instructions: Vec<FundedInstruction>) -> Result<()> {
         self.prove_with_progress(instructions, None).await
     }
@@ -35,51 +32,61 @@ impl Wallet {
     /// Like [`Self::prove_payments`], and advances `progress` by one step for each proof.
     pub(super) async fn prove_with_progress(
         &mut self,
-        instructions: Vec<FundedInstruction>,
-        mut progress: Option<Progress>,
+        mut instructions: Vec<FundedInstruction>,
+        progress: Option<Progress>,
     ) -> Result<()> {
-        let (payments, key) = self.prepare_attempts(instructions).await?;
-        let prover = self.prover;
-        let prove = move |payment: UnprovedPayment| {
-            let key = key.clone();
-            run_blocking(move || payment.prove(prover, &key))
-        };
-        let (mut proofs, mut proved) = (stream::iter(payments).map(prove).buffered(MAX_CONCURRENT_PROOFS), Vec::new());
-        while let Some(payment) = proofs.try_next().await? {
-            proved.push(payment);
-            if let Some(Progress { activity, completed, total }) = &mut progress {
-                *completed += 1;
-                self.report_progress(activity, *completed, (*total).max(*completed));
-            }
+        let first = instructions.remove(0);
+        if !instructions.is_empty() {
+            return Box::pin(self.run_parallel_round(first, instructions, progress)).await;
         }
-        self.save_attempts(proved)
+        let (payment, _) = self.prepare_attempt(first).await?;
+        let attempt = self.prove_attempt(payment).await?;
+        if let Some(Progress { activity, completed, total }) = progress {
+            self.report_progress(activity, completed + 1, total.max(completed + 1));
+        }
+        self.save_attempt(attempt)
     }
 
-    /// Assembles `instructions` against the anchor of the current round, or of a new one.
-    pub(super) async fn prepare_attempts(
-        &mut self,
-        instructions: Vec<FundedInstruction>,
-    ) -> Result<(Vec<UnprovedPayment>, Arc<ProvingKey>)> {
+    /// Assembles `funded` against the anchor of the current round, or of a new one.
+    pub(super) async fn prepare_attempt(&mut self, funded: FundedInstruction) -> Result<(UnprovedPayment, Anchor)> {
         let status = self.take_round_status().await?;
-        let Some(FreezeView { root, gap: Some(gap), .. }) = self.state.freeze_view.clone() else {
+        let anchor = *self.last_anchor.insert(status.certified_checkpoint.checkpoint.anchor);
+        if self.is_frozen() {
+            self.close_session();
             self.save_state()?;
+        }
+        Ok((self.assemble_attempt(anchor, funded)?, anchor))
+    }
+
+    /// Assembles a payment with the parameters and the freeze gap of the current round.
+    pub(super) fn assemble_attempt(
+        &self,
+        anchor: Anchor,
+        (instruction, inputs): FundedInstruction,
+    ) -> Result<UnprovedPayment> {
+        let Some(FreezeView { root, gap: Some(gap), .. }) = self.state.freeze_view.clone() else {
             return Err(WalletError::Frozen);
         };
-        let anchor = *self.last_anchor.insert(status.certified_checkpoint.checkpoint.anchor);
-        let escrow_key =
-            status.parameters.escrow_key.expect("a registration is under the anchor, so the escrow key exists");
+        let escrow_key = self.get_escrow_key().expect("a registration is under the anchor, so the escrow key exists");
         let circuit_version = self.select_circuit()?.circuit_version;
         let context = PaymentContext { circuit_version, anchor, escrow_key, freeze_root: root, gap };
-        let assemble = |(instruction, inputs)| self.assemble_payment(&context, instruction, inputs);
-        let payments = instructions.into_par_iter().map(assemble).collect::<Result<Vec<_>>>()?;
-        Ok((payments, self.load_proving_key().await?))
+        self.assemble_payment(&context, instruction, inputs)
     }
 
-    /// Saves `attempts` as pending, in place of earlier attempts with the same inputs.
-    pub(super) fn save_attempts(&mut self, attempts: Vec<PendingPayment>) -> Result<()> {
+    /// Proves `payment` with the key of the current round, without borrowing the wallet.
+    pub(super) fn prove_attempt(
+        &self,
+        payment: UnprovedPayment,
+    ) -> impl Future<Output = Result<PendingPayment>> + use<> {
+        let (prover, key) = (self.prover, self.proving_key.clone().expect("a round has started"));
+        run_blocking(move || payment.prove(prover, &key))
+    }
+
+    /// Saves `attempt` as pending, in place of an earlier attempt with the same inputs.
+    pub(super) fn save_attempt(&mut self, attempt: PendingPayment) -> Result<()> {
         let pending = &mut self.account.state.pending;
-        pending.retain(|previous| !attempts.iter().any(|attempt| attempt.has_input(previous.inputs.0)));
-        pending.extend(attempts);
+        pending.retain(|previous| !attempt.has_input(previous.inputs.0));
+        pending.push(attempt);
         self.save_state()
     }
 
@@ -101,9 +108,10 @@ impl Wallet {
         let key = match self.read_proving_key().await {
             Some(key) => key,
             None => {
-                let key = self.download_proving_key(&hash).await?;
-                self.delay_next_payment();
-                Arc::new(key)
+                self.open_session().await;
+                let key = self.download_proving_key(&hash).await;
+                self.close_session();
+                Arc::new(key?)
             }
         };
         if !self.is_current_key(&key) {
@@ -145,7 +153,7 @@ impl Wallet {
             let bytes = client.download_proving_key(hash, report_progress).await?;
             Ok((ProvingKey::from_bytes(&bytes, hash).map_err(reject_response)?, bytes))
         };
-        let (key, bytes) = self.banks.isolate_connections().download_verified(download).await?;
+        let (key, bytes) = self.banks.download_verified(download).await?;
         files::write_public_file(&self.get_proving_key_path(), &bytes)?;
         Ok(key)
     }

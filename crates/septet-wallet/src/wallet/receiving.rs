@@ -71,7 +71,10 @@ impl Wallet {
         let time_ms = match check_issue_time(clock_time_ms, self.get_ledger_time_ms(), lifetime) {
             Some(time_ms) => time_ms,
             None => {
-                self.sync_banks.fetch_status(self.state.height, false).await?.certified_checkpoint.checkpoint.time_ms
+                self.open_session().await;
+                let status = self.banks.fetch_status(self.state.height, false).await;
+                self.close_session();
+                status?.certified_checkpoint.checkpoint.time_ms
             }
         };
         let request = self.account.issue_request(index, amount, memo, time_ms, lifetime);
@@ -101,7 +104,7 @@ impl Wallet {
     ///
     /// The future needs no open wallet, and has no timeout. The next sync adds the payment to the balance.
     pub fn wait_for_payment(&self, request: &PaymentRequest) -> Result<impl Future<Output = HistoryEntry> + use<>> {
-        let (banks, tag) = (self.banks.isolate_connections(), request.tag);
+        let (session, tag, start) = (self.open_concurrent_session(), request.tag, self.state.paths.note_count);
         let (keys, min_amount) =
             (Keys::derive(&self.identity.seed, self.identity.home_bank), request.amount.unwrap_or(Amount(1)));
         let request = request.clone();
@@ -109,13 +112,16 @@ impl Wallet {
             let open_output = |output: &_| {
                 decrypt_request_payment(&keys, output, &request).filter(|(note, _)| note.amount >= min_amount)
             };
-            let (payment, (note, memo)) = banks.wait_for_tag(RequestTag(tag), open_output).await;
-            let entry = payment.certificate.entry;
-            HistoryEntry {
-                reference: entry.to_reference(),
-                time_ms: entry.time_ms,
-                event: Event::Received { amount: note.amount, memo, tag },
-            }
+            let banks = session.await;
+            let (reference, time_ms, (note, memo)) = tokio::select! {
+                (payment, content) = banks.wait_for_tag(RequestTag(tag), open_output) => {
+                    (payment.certificate.entry.to_reference(), payment.certificate.entry.time_ms, content)
+                }
+                (entry, content) = banks.poll_directories(RequestTag(tag), start, open_output) => {
+                    (entry.reference, entry.time_ms, content)
+                }
+            };
+            HistoryEntry { reference, time_ms, event: Event::Received { amount: note.amount, memo, tag } }
         })
     }
 
@@ -135,7 +141,9 @@ impl Wallet {
             None => self.fetch_payment(reference).await?,
         };
         if self.state.parameters.is_none() {
-            self.start_sync().await?;
+            self.open_session().await;
+            self.update_status(0).await?;
+            self.close_session();
         }
         let (sent, escrow_key) = (&self.state.sent[&id], self.get_escrow_key());
         let (Some(change_position), Some(escrow_key)) = (sent.change_position, escrow_key) else {
@@ -160,14 +168,13 @@ impl Wallet {
         let (checkpoint, reference) =
             (&receipt.certificate.certified_checkpoint.checkpoint, receipt.certificate.entry.to_reference());
         self.account.state.height = self.state.height.max(checkpoint.height);
-        let horizon = self.start_sync().await?;
-        let (anchor, position) = (horizon.anchor, receipt.position);
+        self.open_session().await;
+        let (anchor, position) = (self.start_sync().await?.anchor, receipt.position);
+        self.close_session();
         if position < checkpoint.note_count && position >= anchor.note_count {
             return Err(WalletError::Unavailable("the ledger does not advance".to_owned()));
         }
         let entries = self.fetch_notes(&anchor, (position < anchor.note_count).then_some(position)).await?;
-        self.estimate_traffic(&horizon);
-        self.delay_next_payment();
         let entry = entries.iter().find(|entry| {
             (entry.position, entry.reference, entry.output) == (position, reference, receipt.body.outputs[1])
         });

@@ -164,14 +164,13 @@ impl Wallet {
     }
 
     /// Makes one round of parallel payments to the wallet itself, which has at least one payment. Repeated rounds
-    /// leave one note. The round has no delay after a sync, because a shop syncs continuously.
+    /// leave one note.
     pub async fn merge_notes(&mut self) -> Result<()> {
         let max_count = (2 * rayon::current_num_threads()).min(MAX_PARALLEL_MERGES);
         self.run_merges(|notes| plan_merges(notes, max_count)).await
     }
 
     async fn run_merges(&mut self, plan_round: impl FnOnce(Vec<SpendableNote>) -> Vec<Merge>) -> Result<()> {
-        self.account.state.payment_delay.is_ledger_busy = false;
         self.finish_pending_payments().await?;
         let to_instruction = |Merge { inputs, is_split }| {
             (
@@ -194,7 +193,10 @@ impl Wallet {
         let State { height, synced_note_count, synced_time_ms, ref requests, .. } = self.state;
         let watches = requests.deadlines_ms.keys().map(|&index| (Watch::Request(index), synced_note_count)).collect();
         let requests = Requests { deadlines_ms: requests.deadlines_ms.clone(), ..*requests };
-        let state = State { height, synced_note_count, synced_time_ms, requests, watches, ..State::default() };
+        // Without it, the monitor would download shards of a long freeze list, which show bits of the account id.
+        let freeze_view = self.state.freeze_view.clone();
+        let state =
+            State { height, synced_note_count, synced_time_ms, requests, watches, freeze_view, ..State::default() };
         let account = Account::new((*self.network).clone(), (identity, state))?;
         let directory = &self.storage.directory;
         let wallet = Self::from_parts(account, Storage::create_volatile(directory), self.banks.isolate_connections());
@@ -229,7 +231,9 @@ impl RequestMonitor {
 
     /// Returns the payments since the last call in ledger order, and the ledger time up to which they are complete.
     pub async fn fetch_payments(&mut self) -> Result<(Vec<FingerprintedEntry>, u64)> {
-        self.wallet.update_notes(SyncOptions { max_scan_count: Some(0) }).await?;
+        let result = self.wallet.update_notes(SyncOptions { max_scan_count: Some(0) }).await;
+        // The connections may have broken silently.
+        result.inspect_err(|_| drop(self.wallet.take_session()))?;
         let time_ms = self.wallet.get_ledger_time_ms();
         let entries = self.wallet.list_history().map(|entry| self.wallet.attach_fingerprint(entry)).collect();
         let state = &mut self.wallet.account.state;

@@ -1,23 +1,30 @@
 //! Finds the wallet's outputs by their tags, with transfers that barely depend on other people's payments.
 
 use super::Wallet;
+use super::context::{Horizon, get_clock_time_ms};
 use super::lookup::{Lookup, Scope};
 use crate::banks::is_outdated;
-use crate::reads::{KeyMatch, round_start};
+use crate::reads::{KeyMatch, Notes, PublicRows, round_start};
 use crate::state::{PAGE_SIZE, SCANNED_PREFIX_LENGTH, Watch};
-use crate::{HistoryEntry, Result, Transfer};
-use septet_api::reads::{MAX_PUBLIC_ROWS, WINDOW_SIZE, get_window};
+use crate::{Banks, HistoryEntry, Result, Transfer};
+use futures::future::try_join_all;
+use septet_api::reads::{MAX_PUBLIC_ROWS, PathRow, WINDOW_SIZE, get_window};
 use septet_crypto::EscrowPoint;
 use septet_ledger::view::{BucketEntry, BucketKey};
 use septet_ledger::{Anchor, Sequence};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
+use tokio::sync::Semaphore;
 
 /// Longest time whose progress an interrupted sync loses.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 const DEFAULT_MAX_SCAN_COUNT: u64 = 1024;
 /// Downloading this many outputs takes three times the bytes of one private read of a note, and far less computation.
 const OUTPUTS_PER_PRIVATE_READ: u64 = 128;
+/// Bounds the connections of the sessions that read notes.
+const MAX_NOTE_SESSIONS: usize = 32;
+/// On a quiet ledger their times link the reads anyway, so further notes share this many sessions.
+const QUIET_NOTE_SESSIONS: usize = 8;
 
 /// The extent of a sync.
 #[derive(Clone, Copy, Debug, Default)]
@@ -101,16 +108,13 @@ impl Wallet {
 
     /// Looks up all tags, and scans as far as `options` allows.
     pub(super) async fn update_notes(&mut self, options: SyncOptions) -> Result<()> {
-        // Few syncs look for change, and banks know which payments ended without reading theirs.
+        // Banks know which payments ended without reading their change, so this lookup must not show the cohort.
         if !self.state.pending.is_empty() && !self.state.is_restoring {
             self.find_outputs(Scope::PendingChange).await?;
-            self.delay_next_payment();
-            self.wait_after_reads().await;
-            self.sync_banks = self.sync_banks.isolate_connections();
         }
         let anchor = self.find_outputs(Scope::Sync).await?;
         self.scan_outputs(anchor.note_count, options).await?;
-        self.complete_paths(Scope::Sync, &anchor).await
+        self.complete_paths(&anchor).await
     }
 
     /// Syncs if a note lacks its path: after an interrupted sync, from an older file format, or beyond a context's reach.
@@ -122,26 +126,50 @@ impl Wallet {
     /// Looks up the tags of `scope`.
     pub(super) async fn run_lookups(&mut self, scope: Scope) -> Result<()> {
         let anchor = self.find_outputs(scope).await?;
-        self.complete_paths(scope, &anchor).await
+        self.complete_paths(&anchor).await
+    }
+
+    /// Opens the session for the lookups of `scope`, and returns their end.
+    async fn start_lookups(&mut self, scope: Scope) -> Result<Horizon> {
+        if !self.state.is_in_scope(scope, Watch::Account) {
+            self.open_session().await;
+            return self.start_sync().await;
+        }
+        loop {
+            let has_delay = self.state.payment_delay.is_ledger_busy();
+            self.open_sync_session().await;
+            let horizon = self.start_sync().await?;
+            if has_delay || !self.state.payment_delay.is_ledger_busy() {
+                self.account.state.payment_delay.record_sync(get_clock_time_ms());
+                return Ok(horizon);
+            }
+        }
     }
 
     /// Looks up the tags of `scope`, including those that the results lead to. Returns the anchor that it reached.
     async fn find_outputs(&mut self, scope: Scope) -> Result<Anchor> {
-        let (mut horizon, mut was_restoring) = (self.start_sync().await?, self.state.is_restoring);
+        let (mut horizon, mut was_restoring) = (self.start_lookups(scope).await?, self.state.is_restoring);
         // No registration or payment precedes the escrow key.
         let Some(escrow_key) = self.get_escrow_key() else { return Ok(horizon.anchor) };
         self.fetch_missing_paths(&horizon.anchor).await?;
         self.account.rewind_account_watch();
         let (mut completed, mut last_save, mut previous_end) = (0, Instant::now(), None);
+        let mut excess_rows = Vec::new();
         loop {
-            if self.state.is_in_scope(scope, Watch::Account) {
-                self.find_public_notes(&horizon.anchor, &mut last_save).await?;
+            if self.state.is_in_scope(scope, Watch::Account) && excess_rows.is_empty() {
+                excess_rows = self.find_public_notes(&horizon.anchor, &mut last_save).await?;
             }
             if scope == Scope::Sync && self.needs_paths && !self.state.is_restoring {
                 self.account.watch_next_requests(horizon.anchor.note_count);
             }
             let (note_count, derive_key) = (horizon.anchor.note_count, |watch| self.derive_lookup_key(watch));
-            let Some(lookup) = self.state.plan_lookup(scope, note_count, previous_end, derive_key) else { break };
+            let Some(lookup) = self.state.plan_lookup(scope, note_count, previous_end, derive_key) else {
+                if excess_rows.is_empty() {
+                    break;
+                }
+                self.read_excess_rows(std::mem::take(&mut excess_rows), &horizon.anchor, &mut last_save).await?;
+                continue;
+            };
             previous_end = Some(self.apply_lookup(&lookup, &horizon.anchor, &escrow_key, &mut last_save).await?);
             self.save_periodically(&mut last_save)?;
             completed += 1;
@@ -150,16 +178,12 @@ impl Wallet {
             }
             // A result can start a restore, which accepts an outdated checkpoint only after five answers.
             if self.state.is_restoring && !was_restoring && is_outdated(horizon.time_ms) {
+                self.resume_session().await;
                 horizon = self.start_sync().await?;
             }
             was_restoring = self.state.is_restoring;
         }
         self.find_expected_notes(&horizon.anchor).await?;
-        if self.state.is_in_scope(scope, Watch::Account) {
-            self.estimate_traffic(&horizon);
-            // Any scope can end a restore here.
-            self.delay_next_payment();
-        }
         let state = &mut self.account.state;
         if scope == Scope::Sync || state.is_restoring {
             state.synced_time_ms = Some(horizon.time_ms);
@@ -170,26 +194,82 @@ impl Wallet {
     }
 
     /// Finds the registration and the deposits, with the same requests as every other account of the cohort.
-    async fn find_public_notes(&mut self, anchor: &Anchor, last_save: &mut Instant) -> Result<()> {
+    ///
+    /// Returns the rows that those requests could not hold, each with the position to which it advances the watch.
+    async fn find_public_notes(&mut self, anchor: &Anchor, last_save: &mut Instant) -> Result<Vec<(PublicRows, u64)>> {
+        let mut excess_rows = Vec::new();
         let Some(&start) = self.state.watches.get(&Watch::Account).filter(|&&start| start < anchor.note_count) else {
-            return Ok(());
+            return Ok(excess_rows);
         };
         let tag = self.derive_account_tag();
-        self.account.state.cohort.update_size(&self.sync_banks, anchor.note_count).await?;
+        self.resume_session().await;
+        self.account.state.cohort.update_size(&self.banks, anchor.note_count).await?;
         let bucket = self.state.cohort.select_bucket(&tag, start..anchor.note_count);
-        let directory = self.sync_banks.fetch_public_keys(bucket.clone()).await?;
+        let directory = self.banks.fetch_public_keys(bucket.clone()).await?;
         for page in directory.chunks(MAX_PUBLIC_ROWS) {
-            let key = BucketKey::for_account(&tag);
-            let notes = self.sync_banks.fetch_public_notes(anchor, &self.state.paths.tree, &bucket, page, key).await?;
-            self.account.state.paths.tree.merge_nodes(notes.nodes);
-            for entry in notes.entries.iter().filter(|entry| entry.output.tag == tag) {
-                self.account.apply_public_entry(entry);
+            let (common_rows, other_rows) =
+                PublicRows::select_notes(&bucket, page, BucketKey::for_account(&tag), start);
+            let notes = self.banks.fetch_public_notes(anchor, &self.state.paths.tree, &common_rows).await?;
+            self.apply_public_notes(notes);
+            let end = start.max(page[page.len() - 1].1 + 1);
+            excess_rows.extend(other_rows.map(|rows| (rows, end)));
+            if excess_rows.is_empty() {
+                self.account.state.watches.insert(Watch::Account, end);
             }
-            self.account.state.watches.insert(Watch::Account, start.max(page[page.len() - 1].1 + 1));
             self.save_periodically(last_save)?;
         }
-        self.account.state.watches.insert(Watch::Account, anchor.note_count);
+        match excess_rows.last_mut() {
+            Some((_, end)) => *end = anchor.note_count,
+            None => drop(self.account.state.watches.insert(Watch::Account, anchor.note_count)),
+        }
+        Ok(excess_rows)
+    }
+
+    /// Reads the result of [`Self::find_public_notes`], which points to the account, with another session and anchor.
+    async fn read_excess_rows(
+        &mut self,
+        pages: Vec<(PublicRows, u64)>,
+        anchor: &Anchor,
+        last_save: &mut Instant,
+    ) -> Result<()> {
+        self.open_session().await;
+        let context = self.banks.wait_for_context(PathRow::default(), self.state.height, anchor.note_count).await?;
+        let anchor = context.certified_checkpoint.checkpoint.anchor;
+        for (rows, end) in pages {
+            let notes = self.banks.fetch_public_notes(&anchor, &context.nodes, &rows).await?;
+            self.apply_public_notes(notes);
+            self.account.state.watches.insert(Watch::Account, end);
+            self.save_periodically(last_save)?;
+        }
+        self.close_session();
         Ok(())
+    }
+
+    fn apply_public_notes(&mut self, notes: Notes) {
+        let tag = self.derive_account_tag();
+        self.account.state.paths.tree.merge_nodes(notes.nodes);
+        for entry in notes.entries.iter().filter(|entry| entry.output.tag == tag) {
+            self.account.apply_public_entry(entry);
+        }
+    }
+
+    /// Returns the new matches of `lookup`, and the end of its directories.
+    ///
+    /// Only a restore stops before `note_count`. A sync that paused to read a note would show in which directory it is.
+    async fn find_matches(&mut self, lookup: &Lookup, note_count: u64) -> Result<(Vec<KeyMatch>, u64)> {
+        self.resume_session().await;
+        let (mut starts, mut matches, mut step_count) = (lookup.rounded_starts.clone(), Vec::new(), 0);
+        loop {
+            let (new_matches, end) = self.banks.look_up_keys(&starts, note_count, lookup.max_directory_count).await?;
+            let is_new = |key_match: &KeyMatch| key_match.position >= lookup.exact_starts[&key_match.key];
+            matches.extend(new_matches.into_iter().filter(is_new));
+            if end == note_count || self.state.is_restoring {
+                return Ok((matches, end));
+            }
+            starts.values_mut().for_each(|start| *start = end.max(*start));
+            step_count += 1;
+            self.report_progress("Syncing", step_count, step_count + 1);
+        }
     }
 
     /// Applies the notes that `lookup` finds, and returns the end of its directories.
@@ -200,10 +280,7 @@ impl Wallet {
         escrow_key: &EscrowPoint,
         last_save: &mut Instant,
     ) -> Result<u64> {
-        let Lookup { rounded_starts, max_directory_count, .. } = lookup;
-        let (mut matches, end) =
-            self.sync_banks.look_up_keys(rounded_starts, anchor.note_count, *max_directory_count).await?;
-        matches.retain(|key_match| key_match.position >= lookup.exact_starts[&key_match.key]);
+        let (mut matches, end) = self.find_matches(lookup, anchor.note_count).await?;
         while let next_matches = self.state.take_next_matches(lookup, &mut matches, anchor.note_count)
             && !next_matches.is_empty()
         {
@@ -236,10 +313,11 @@ impl Wallet {
     ) -> Result<Vec<BucketEntry>> {
         let start = lookup.rounded_starts.values().copied().fold(anchor.note_count, u64::min);
         let max_output_count = WINDOW_SIZE.min(OUTPUTS_PER_PRIVATE_READ * positions.len() as u64);
-        if self.needs_paths || anchor.note_count - start > max_output_count {
+        if self.needs_paths || self.state.payment_delay.is_ledger_busy() || anchor.note_count - start > max_output_count
+        {
             return self.fetch_notes(anchor, positions).await;
         }
-        let mut entries = self.sync_banks.fetch_outputs(start..anchor.note_count).await?;
+        let mut entries = self.banks.fetch_outputs(start..anchor.note_count).await?;
         entries.retain(|entry| positions.binary_search(&entry.position).is_ok());
         Ok(entries)
     }
@@ -252,7 +330,9 @@ impl Wallet {
         while let Some(page) = self.state.expected_pages.first() {
             // A request for the page alone would show more than any other read does.
             let window = get_window(page * PAGE_SIZE, anchor.note_count);
-            let mut entries = self.sync_banks.fetch_outputs(window.clone()).await?;
+            self.open_session().await;
+            let mut entries = self.banks.fetch_outputs(window.clone()).await?;
+            self.close_session();
             entries.retain(|entry| self.state.expected_pages.contains(&(entry.position / PAGE_SIZE)));
             self.account.apply_expected_entries(&entries);
             self.account.state.expected_pages.pop_first();
@@ -261,16 +341,45 @@ impl Wallet {
         Ok(())
     }
 
-    /// Returns the entries at the ascending `positions`, and keeps their paths.
+    /// Returns the entries at the ascending `positions`, and keeps their paths under `anchor`.
+    ///
+    /// The payer of a request chooses windows that its issuer reads. So that they mark no other read, each note has its
+    /// own session, delay and anchor.
     pub(super) async fn fetch_notes(
         &mut self,
         anchor: &Anchor,
         positions: impl IntoIterator<Item = u64>,
     ) -> Result<Vec<BucketEntry>> {
         let positions = Vec::from_iter(positions);
-        let notes = self.sync_banks.fetch_notes(anchor, &self.state.paths.tree, &positions).await?;
-        self.account.state.paths.tree.merge_nodes(notes.nodes);
-        Ok(notes.entries)
+        if positions.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.close_session();
+        let (permits, min_height) = (&Semaphore::new(MAX_NOTE_SESSIONS), self.state.height);
+        let mut reads = Vec::new();
+        let session_count =
+            if self.state.payment_delay.is_ledger_busy() { positions.len() } else { QUIET_NOTE_SESSIONS };
+        for group in positions.chunks(positions.len().div_ceil(session_count)) {
+            let session = self.open_concurrent_session();
+            let read_notes = move |banks: Banks| async move {
+                let context = banks.wait_for_context(PathRow::default(), min_height, anchor.note_count).await?;
+                let checkpoint = context.certified_checkpoint.checkpoint;
+                banks.fetch_notes(&checkpoint.anchor, &context.nodes, group).await.map(|notes| (checkpoint, notes))
+            };
+            reads.push(async move {
+                let banks = session.await;
+                let _permit = permits.acquire().await;
+                Box::pin(read_notes(banks)).await
+            });
+        }
+        let (results, mut entries) = (try_join_all(reads).await, Vec::new());
+        self.record_session();
+        for (checkpoint, notes) in results? {
+            self.record_checkpoint(&checkpoint);
+            self.account.state.paths.tree.merge_nodes(notes.nodes);
+            entries.extend(notes.entries);
+        }
+        Ok(entries)
     }
 
     /// Fetches the paths that payments' outputs lack, because they came without one or the context did not reach them.
@@ -287,12 +396,10 @@ impl Wallet {
     }
 
     /// Fetches the missing paths, and saves the result of the sync.
-    async fn complete_paths(&mut self, scope: Scope, anchor: &Anchor) -> Result<()> {
+    async fn complete_paths(&mut self, anchor: &Anchor) -> Result<()> {
         self.fetch_missing_paths(anchor).await?;
         self.account.prune_paths();
-        if self.state.is_in_scope(scope, Watch::Account) {
-            self.delay_next_payment();
-        }
+        self.close_session();
         self.save_state()
     }
 
@@ -310,7 +417,8 @@ impl Wallet {
         {
             let start = round_start(scanned_count..note_count).start.max(scanned_count / WINDOW_SIZE * WINDOW_SIZE);
             let end = note_count.min((start / WINDOW_SIZE + 1) * WINDOW_SIZE);
-            let entries = self.sync_banks.fetch_outputs(start..end).await?;
+            self.resume_session().await;
+            let entries = self.banks.fetch_outputs(start..end).await?;
             self.account
                 .apply_scanned_entries(&entries[entries.partition_point(|entry| entry.position < scanned_count)..]);
             self.account.state.scanned_note_count = end;

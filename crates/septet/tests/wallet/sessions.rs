@@ -1,0 +1,233 @@
+//! Which requests share a connection, and when it closes.
+
+use crate::common::{TIMEOUT, wait_until};
+use crate::gateway::{Behavior, Exchange};
+use crate::network::{HOME_BANK, Network};
+use crate::proxy::{Usernames, relay_connection};
+use crate::traffic::create_output;
+use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text, select_after};
+use futures::{StreamExt as _, stream};
+use septet_api::endpoint::PAYMENTS;
+use septet_api::reads::{DirectoryLayout, Table, TableRead};
+use septet_crypto::{AccountId, Amount};
+use septet_wallet::{Banks, ConnectionSettings, Instruction, Memo, PaymentId, SyncOptions};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use tokio::net::TcpListener;
+
+const WITHDRAW: [&str; 5] = ["withdraw", "--amount", "1", "--beneficiary", "IBAN 1"];
+
+/// The requests of one connection.
+#[derive(Debug, Default)]
+struct Connection {
+    has_context: bool,
+    payments: BTreeSet<Vec<u8>>,
+    reads: Vec<TableRead>,
+}
+
+impl Connection {
+    fn has_table(&self, is_selected: impl Fn(&Table) -> bool) -> bool {
+        self.reads.iter().any(|read| is_selected(&read.table))
+    }
+
+    fn has_cohort(&self) -> bool {
+        self.has_table(|table| matches!(table, Table::Keys(_)))
+    }
+}
+
+fn is_window(table: &Table) -> bool {
+    matches!(table, Table::Notes { bucket, .. } if bucket.prefix_bits == 0)
+}
+
+impl User {
+    fn take_connections(&self) -> Vec<Connection> {
+        let mut connections = BTreeMap::<_, Connection>::new();
+        for exchange in self.gateways.take_exchanges() {
+            let connection = connections.entry((exchange.bank, exchange.peer)).or_default();
+            connection.has_context |= exchange.is_context();
+            connection.payments.extend(exchange.is_submission().then(|| exchange.body.to_vec()));
+            connection.reads.extend(exchange.to_reads().unwrap_or_default().tables);
+        }
+        connections.into_values().collect()
+    }
+
+    async fn fetch_account_id(&self) -> AccountId {
+        get_text(&self.run_command(&["show"]).await["account_id"]).parse().unwrap()
+    }
+}
+
+impl Network {
+    /// Pays 1.00 to one request of `user`, `payment_count` times.
+    async fn pay_one_request(&self, user: &User, payment_count: usize) {
+        let request = user.create_request("1", "").await.parse().unwrap();
+        self.commit_outputs(&vec![Some(create_output(&request, 100, 100)); payment_count]).await;
+        self.wait_for_anchor().await;
+    }
+}
+
+/// A payment's connection reads only its change, and that of a window only one row of it.
+fn assert_single_purposes(connections: &[Connection]) {
+    for connection in connections {
+        let Connection { payments, reads, .. } = connection;
+        let tables = Vec::from_iter(reads.iter().map(|read| (&read.table, read.shares.len())));
+        if !payments.is_empty() {
+            let has_other_read = connection.has_table(|table| !matches!(table, Table::Change { .. }));
+            assert!(payments.len() == 1 && !has_other_read, "{} payments and {tables:?}", payments.len());
+        }
+        if connection.has_table(is_window) {
+            assert!(tables.iter().all(|&read| read == (tables[0].0, 1)), "a window has other reads: {tables:?}");
+        }
+    }
+    assert!(connections.iter().any(|connection| connection.has_table(is_window)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_each_note_in_a_session_of_its_own() {
+    let network = Network::start_with_notes(100_000).await;
+    let user = User::create(&network, 1_000).await;
+    network.pay_one_request(&user, 3).await;
+    assert_eq!(user.sync_balance().await, "13.00");
+    assert_single_purposes(&user.take_connections());
+
+    // The second withdrawal completes the first, looks up its change, and syncs to find the deposit.
+    assert!(user.interrupt_command(&WITHDRAW, select_after(0, PAYMENTS.path)).await);
+    network.make_deposit(user.fetch_account_id().await, 1_000).await;
+    network.wait_for_anchor().await;
+    user.run_command(&["withdraw", "--amount", "20", "--beneficiary", "IBAN 2"]).await;
+    assert_single_purposes(&user.take_connections());
+
+    network.wait_for_anchor().await;
+    user.delete_wallet().await;
+    assert_eq!(user.run_command(&RESTORE_WITHOUT_SCAN).await["balance"]["available"], "2.00");
+    let connections = user.take_connections();
+    assert_single_purposes(&connections);
+    let shows_window = |table: &Table| matches!(table, Table::Directory(DirectoryLayout { positions, .. }) if !positions.start.is_multiple_of(1 << 16));
+    assert!(!connections.iter().any(|connection| connection.has_table(shows_window)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gives_each_merge_its_own_context() {
+    let network = Network::start().await;
+    let user = User::create(&network, 0).await;
+    network.pay_one_request(&user, 8).await;
+    user.run_command(&["withdraw", "--amount", "8", "--beneficiary", "IBAN 1"]).await;
+    let connections = user.take_connections();
+    let list_payments = |requires_context: bool| {
+        let connections = connections.iter().filter(|connection| connection.has_context || !requires_context);
+        connections.flat_map(|connection| &connection.payments).collect::<BTreeSet<_>>()
+    };
+    assert!(list_payments(false).len() >= 8);
+    assert_eq!(list_payments(true).len(), list_payments(false).len(), "a payment has the anchor of another session");
+    assert_single_purposes(&connections);
+}
+
+/// A connection that stayed open would close at the end of the next delay.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn closes_each_session_after_its_last_request() {
+    let network = Network::start().await;
+    let user = User::create(&network, 1_000).await;
+    let (listener, usernames) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Usernames::default());
+    let proxy_address = Some(listener.local_addr().unwrap().to_string());
+    user.set_connection(proxy_address.clone(), TIMEOUT.as_secs() as u32);
+    // Each open connection holds one more reference.
+    let references = Arc::downgrade(&usernames);
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            tokio::spawn(relay_connection(socket, usernames.clone(), true));
+        }
+    });
+    let mut wallet = user.open_wallet();
+    wallet.sync(SyncOptions::default()).await.unwrap();
+    wait_until("the sync has closed its connections", async || references.strong_count() == 1).await;
+    let withdrawal = Instruction::for_withdrawal(HOME_BANK, Amount(1), Memo::default(), PaymentId::generate());
+    wallet.pay(&withdrawal).await.unwrap();
+    wait_until("the payment has closed its connections", async || references.strong_count() == 1).await;
+    assert!(references.upgrade().unwrap().lock().len() >= 6, "the wallet bypassed the proxy");
+
+    // A monitor keeps its connections, unless they may be the cause of a failure.
+    drop(wallet);
+    user.set_connection(proxy_address, 1);
+    user.gateways.set_policy(|_| Behavior::DropRequest);
+    let mut monitor = user.open_wallet().create_monitor().unwrap();
+    monitor.fetch_payments().await.unwrap_err();
+    wait_until("the monitor has closed its connections", async || references.strong_count() == 1).await;
+}
+
+/// The previous command saw a quiet ledger, so the first session has had no delay and must not show the cohort.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restarts_a_sync_when_the_ledger_has_become_busy() {
+    let network = Network::start().await;
+    let user = User::create(&network, 0).await;
+    network.commit_outputs(&vec![None; 3_300]).await;
+    let (sender, receiver) = std::sync::mpsc::channel();
+    user.gateways.set_policy(move |exchange| {
+        sender.send(exchange.clone()).ok();
+        Behavior::Forward
+    });
+    user.sync_balance().await;
+    let exchanges = Vec::from_iter(receiver.try_iter());
+    let is_in_first_session = |exchange: &&Exchange| {
+        exchanges[..3].iter().any(|first| (first.bank, first.peer) == (exchange.bank, exchange.peer))
+    };
+    let tables = Vec::from_iter(exchanges.iter().filter(is_in_first_session).flat_map(Exchange::list_tables));
+    assert!(tables.iter().all(|table| matches!(table, Table::FreezeUpdate { .. })), "{tables:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn submits_nothing_while_frozen() {
+    let network = Network::start().await;
+    let user = User::create(&network, 1_000).await;
+    let is_submission = Exchange::is_submission;
+    let rejection = septet_api::ErrorCode::InvalidProof;
+    user.gateways.set_policy(
+        move |exchange| if is_submission(exchange) { Behavior::Reject(rejection) } else { Behavior::Forward },
+    );
+    user.try_command(&WITHDRAW).await.unwrap_err();
+    network.freeze_accounts([user.fetch_account_id().await]).await;
+    user.gateways.take_exchanges();
+    // The first command does not know of the freeze yet.
+    user.try_command(&WITHDRAW).await.unwrap_err();
+    let report = user.try_command(&["sync"]).await;
+    assert!(!user.gateways.take_exchanges().iter().any(is_submission), "the frozen wallet has submitted a payment");
+    assert_eq!(report.unwrap()["balance"]["pending"], "1.00");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bounds_the_reads_of_a_cohort_whatever_one_account_receives() {
+    let network = Network::start().await;
+    let users: [User; 2] = tokio::join!(User::create(&network, 0), User::create(&network, 0)).into();
+    let account_id = users[1].fetch_account_id().await;
+    stream::iter(0..40).for_each_concurrent(8, |_| network.make_deposit(account_id, 100)).await;
+    network.make_deposit(account_id, 5_000).await;
+    network.wait_for_anchor().await;
+    for (user, expected) in users.iter().zip(["0.00", "90.00"]) {
+        assert_eq!(user.sync_balance().await, expected);
+        let reads =
+            user.take_connections().into_iter().filter(Connection::has_cohort).flat_map(|session| session.reads);
+        assert_eq!(reads.map(|read| read.shares.len()).max(), Some(8));
+    }
+    users[1].run_command(&["withdraw", "--amount", "50", "--beneficiary", "IBAN 1"]).await;
+}
+
+/// The size of the cohorts follows from these counts, without the two largest.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn counts_the_registrations_of_each_bank() {
+    let network = Network::start().await;
+    User::create(&network, 100).await;
+    network.register_other_accounts(8).await;
+    let banks = Banks::new(network.devnet.network.clone().into(), ConnectionSettings::default()).unwrap();
+    assert_eq!(banks.count_registrations((0..10).collect()).await.unwrap(), [2, 1, 2, 1, 1, 1, 1]);
+}
+
+/// Few wallets read an old window at any time, so the times of these reads link them across sessions.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the restore names the window of a payment")]
+async fn known_issue_restore_names_no_window() {
+    let network = Network::start_with_notes(100_000).await;
+    let user = User::create(&network, 0).await;
+    network.pay_one_request(&user, 1).await;
+    user.delete_wallet().await;
+    assert_eq!(user.run_command(&RESTORE_WITHOUT_SCAN).await["balance"]["available"], "1.00");
+    let names_window = user.take_connections().iter().any(|connection| connection.has_table(is_window));
+    assert!(!names_window, "the restore names the window of a payment");
+}
