@@ -1,6 +1,6 @@
 //! Which requests share a connection, and when it closes.
 
-use crate::common::{TIMEOUT, wait_until};
+use crate::common::{TIMEOUT, commit_order, wait_until};
 use crate::gateway::{Behavior, Exchange};
 use crate::network::{HOME_BANK, Network};
 use crate::proxy::{Usernames, relay_connection};
@@ -8,8 +8,10 @@ use crate::traffic::create_output;
 use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text, select_after};
 use futures::{StreamExt as _, stream};
 use septet_api::endpoint::PAYMENTS;
-use septet_api::reads::{DirectoryLayout, Table, TableRead};
+use septet_api::reads::{DirectoryLayout, Table, TableRead, get_window};
+use septet_console::model::OrderRequest;
 use septet_crypto::{AccountId, Amount};
+use septet_ledger::{OrderKind, Payment};
 use septet_wallet::{Banks, ConnectionSettings, Instruction, Memo, PaymentId, SyncOptions};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -230,4 +232,34 @@ async fn known_issue_restore_names_no_window() {
     assert_eq!(user.run_command(&RESTORE_WITHOUT_SCAN).await["balance"]["available"], "1.00");
     let names_window = user.take_connections().iter().any(|connection| connection.has_table(is_window));
     assert!(!names_window, "the restore names the window of a payment");
+}
+
+/// Banks have seen the nullifier in a rejected attempt that no new proof followed, so they can guess its account.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the payment has the nullifier of the frozen attempt")]
+async fn known_issue_exposed_nullifier_is_not_paid_after_an_unfreeze() {
+    let network = Network::start().await;
+    let user = User::create(&network, 1_000).await;
+    let mut wallet = user.open_wallet();
+    let withdrawal = Instruction::for_withdrawal(HOME_BANK, Amount(1), Memo::default(), PaymentId::generate());
+    wallet.prepare_payment(&withdrawal).await.unwrap();
+    let freeze = OrderRequest::new_sample(OrderKind::Freeze, "F-1", [wallet.get_address().account_id]);
+    let order_id = commit_order(&network.devnet, &freeze).await;
+    network.wait_for_all_banks().await;
+    wallet.pay(&withdrawal).await.unwrap_err();
+    let submissions = user.gateways.take_exchanges().into_iter().filter(Exchange::is_submission);
+    let exposed =
+        Vec::from_iter(submissions.map(|exchange| Payment::from_bytes(&exchange.body).unwrap().body.nullifiers[0]));
+    commit_order(&network.devnet, &OrderRequest::new_sample(OrderKind::Unfreeze, "U-1", [order_id])).await;
+    network.wait_for_all_banks().await;
+    let nullifier = wallet.pay(&withdrawal).await.unwrap().body.nullifiers[0];
+    assert!(!exposed.contains(&nullifier), "the payment has the nullifier of the frozen attempt");
+}
+
+/// Two banks can fill the ledger from 3,000 payments/s up to its peak rate of 8,000.
+#[test]
+#[should_panic(expected = "a window has 3840 payments of others")]
+fn known_issue_window_has_enough_payments_of_others() {
+    let payment_count = get_window(0, 1 << 30).count() / 2 * 3_000 / 8_000;
+    assert!(payment_count >= 10_000, "a window has {payment_count} payments of others");
 }
