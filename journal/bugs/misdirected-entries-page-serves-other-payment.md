@@ -12,8 +12,10 @@ rejected: archives and repairs rely on all banks having equal bytes, whichever r
 Merkle log would not have covered notes and tiles.
 
 Cost: the manifest has version 6, which 0.2.0 refuses, and each eight bytes of an array take two multiplications. The upgrade
-rewrites nothing, so records of earlier releases stay unmasked until they are archived. Only the scan and the check before
-archiving find those misplaced.
+rewrites nothing, so records of earlier releases stay unmasked until they are archived. Their entries are compared with
+their Merkle leaves instead, at one more read each. In the other arrays, only the scan and the check before archiving find
+those misplaced.
 
 Tests: `refuses_and_repairs_misplaced_records_of_every_array`, `refuses_and_repairs_a_misplaced_frame_of_the_log`, and for the
-upgrade `extends_and_archives_the_unmasked_store_after_a_crash_at_every_write_of_its_upgrade`.
+upgrade `extends_and_archives_the_unmasked_store_after_a_crash_at_every_write_of_its_upgrade` and
+`serves_no_other_entry_from_a_misplaced_record_that_is_not_masked`.

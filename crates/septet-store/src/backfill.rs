@@ -7,14 +7,14 @@ use crate::{
     gap::{BlockProof, Gap},
     manifest::Snapshot,
     store::BlockSource,
-    streams::{LOG_INDEX, Streams},
+    streams::{LOG_INDEX, Streams, count_recent_tile_bytes},
     tables::Tables,
     write_batch::WriteBatch,
 };
 use septet_ledger::{
     Height,
     execution::{Block, ExecutorSnapshot, Verification},
-    view::{BlockChunk, GetBlocks},
+    view::{BlockChunk, GetBlocks, GetSnapshotPart},
 };
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -22,6 +22,8 @@ use std::{ops::Range, sync::Arc, time::Duration};
 const SAVE_INTERVAL_BYTES: u64 = 64 << 20;
 /// Number of notes in one run of the tag index. Sorting them takes 128 MiB.
 const NOTES_PER_TAG_RUN: u64 = 1 << 23;
+/// Every peer answers a query for tiles, so it is small.
+const TILE_QUERY_SIZE: u64 = 1 << 20;
 
 /// Restores the history that an installed snapshot has skipped. Every call blocks.
 pub struct Backfill {
@@ -62,6 +64,33 @@ impl Backfill {
     /// Returns the query whose answer, from any bank, [`Self::import_chunk`] needs next, unless no block is missing.
     pub fn get_query(&self) -> Option<GetBlocks> {
         (!self.is_complete).then(|| GetBlocks { first_height: self.get_missing_heights().start })
+    }
+
+    /// Returns the query for the next missing tiles at the gap's end, without which the bank serves no payment's context.
+    pub fn get_tile_query(&self) -> Option<GetSnapshotPart> {
+        let (stream_index, range) = self.find_missing_tiles()?;
+        Some(GetSnapshotPart::History { stream_index: stream_index as u8, range })
+    }
+
+    /// Makes the `answer` to [`Self::get_tile_query`] readable until the next restart. Three banks must have given it.
+    pub fn import_tiles(&mut self, answer: &[u8]) -> Result<()> {
+        let missing = self.find_missing_tiles().filter(|(_, range)| range.end - range.start == answer.len() as u64);
+        let (stream_index, range) =
+            missing.ok_or_else(|| StoreError::InvalidInput(format!("no missing tiles have {} bytes", answer.len())))?;
+        let file = self.tables.list_files().nth(stream_index).expect("the index is that of a stream");
+        file.overwrite(range.start, answer)?;
+        file.set_missing_range(file.get_missing_range().start..range.start);
+        Ok(())
+    }
+
+    fn find_missing_tiles(&self) -> Option<(usize, Range<u64>)> {
+        let streams = self.tables.list_files().zip(self.gap.list_ranges(&self.streams));
+        streams.enumerate().find_map(|(stream_index, (file, gap_range))| {
+            let Range { start, end } = file.get_missing_range();
+            let recent_start = gap_range.end.saturating_sub(count_recent_tile_bytes(stream_index));
+            let start = start.max(recent_start).max(end.saturating_sub(TILE_QUERY_SIZE));
+            (start < end).then_some((stream_index, start..end))
+        })
     }
 
     /// Returns whether the written blocks are older than `retention`, and over `max_size` bytes of them are not archived.
@@ -125,9 +154,8 @@ impl Backfill {
         if has_all_blocks && (checkpoint, log_size) != (self.gap.end.checkpoint, self.gap.end.log_size) {
             return Err(StoreError::ConflictingCheckpoint { height: checkpoint.height });
         }
-        let ranges = self.streams.list_files().zip(self.gap.list_ranges(&self.streams));
-        for (shared_file, (file, range)) in self.tables.list_files().zip(ranges) {
-            shared_file.set_missing_range(file.get_size()..range.end);
+        for (shared_file, file) in self.tables.list_files().zip(self.streams.list_files()) {
+            shared_file.set_missing_range(file.get_size()..shared_file.get_missing_range().end);
         }
         if has_all_blocks || proof.is_some() {
             *self.tables.prefix_proof.lock() = proof.clone().filter(|_| !has_all_blocks);

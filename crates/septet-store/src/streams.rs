@@ -28,6 +28,18 @@ pub(crate) fn is_kept_locally(stream_index: usize) -> bool {
 
 /// Every payment needs a worker's table of recent paths, which it computes from the last 2^14 notes.
 const LOCAL_NOTE_COUNT: usize = (1 << 14) + TILE_WIDTH;
+/// That table also has the upper nodes of the last 2^28 notes.
+const RECENT_UPPER_NODE_COUNT: usize = (1 << 20) + TILE_WIDTH;
+
+/// Returns how many of a stream's last bytes a worker needs for its table of recent paths.
+pub(crate) fn count_recent_tile_bytes(stream_index: usize) -> u64 {
+    let node_count = match stream_index {
+        ..FIRST_TILES_INDEX => 0,
+        FIRST_TILES_INDEX => LOCAL_NOTE_COUNT,
+        _ => RECENT_UPPER_NODE_COUNT,
+    };
+    (node_count * RecordArray::<Digest>::STRIDE) as u64
+}
 
 /// Returns how many bytes of a stream may be deleted once `archived_size` are archived. The last tiles stay.
 ///

@@ -211,6 +211,7 @@ impl Tables {
         match septet_crypto::decode::<Operation>(body) {
             Ok(operation) if compute_checksum(body) == record.body_checksum => {
                 let entry = LedgerEntry { sequence, time_ms: record.time_ms, operation_hash: operation.compute_hash() };
+                self.check_unmasked_entry(&entry)?;
                 Ok(StoredEntry { entry, operation, first_note_position: record.first_note_position })
             }
             _ => Err(self
@@ -218,6 +219,22 @@ impl Tables {
                 .file
                 .report_damage(record.get_body_range(), format!("entry {sequence} fails its checksum"))),
         }
+    }
+
+    /// A local record of an earlier release passes its checksum at any index, so its entry is compared with its leaf.
+    fn check_unmasked_entry(&self, entry: &LedgerEntry) -> Result<()> {
+        let Sequence(index) = entry.sequence;
+        let is_unmasked = self.entries.get_offset(index) < self.entries.file.mask.first_offset;
+        if !is_unmasked
+            || index < self.archive.count_entries()
+            || self.read_node(MerkleLog::Ledger, 0, index)? == entry.compute_hash()
+        {
+            return Ok(());
+        }
+        let cause = format!("entry {index} differs from its Merkle leaf");
+        let (nodes, node_index) = (&self.ledger_nodes, get_post_order_index(0, index));
+        nodes.file.report_damage(nodes.get_offset(node_index)..nodes.get_offset(node_index + 1), &cause);
+        Err(self.entries.file.report_damage(self.entries.get_offset(index)..self.entries.get_offset(index + 1), cause))
     }
 
     /// Reads a complete node. The path of a leaf that is not archived never needs the archive's storage.

@@ -163,3 +163,20 @@ fn extends_and_archives_the_unmasked_store_after_a_crash_at_every_write_of_its_u
     while archiver.run_scan_step(&mut scan).unwrap() {}
     assert!(archiver.start_repair().unwrap().is_none() && !store.get_reader().is_refilling_archive());
 }
+
+#[test]
+fn serves_no_other_entry_from_a_misplaced_record_that_is_not_masked() {
+    let (disk, genesis) = read_released_store().unwrap();
+    let store = open_store(&disk, &genesis).unwrap();
+    let (file, mut record) = (disk.open_file("entries.000000").unwrap(), [0; 36]);
+    file.read_at(0, &mut record).unwrap();
+    file.write_at(record.len() as u64, &record).unwrap();
+    let answer = store.get_reader().run_query(ListEntries { first_sequence: Sequence(1), max_count: 1 });
+    assert!(answer == Err(QueryError::HistoryUnavailable));
+    let archiver = Archiver::new(
+        store.get_reader(),
+        Arc::<MemoryStorage>::default(),
+        ArchiveOptions { retention: Duration::ZERO, segment_size: 4_096 },
+    );
+    assert!(archiver.start_repair().unwrap().is_some());
+}

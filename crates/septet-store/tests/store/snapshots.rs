@@ -8,7 +8,7 @@ use crate::{
     test_bank::*,
 };
 use rayon::prelude::*;
-use septet_crypto::{Digest, Nullifier};
+use septet_crypto::{Digest, Nullifier, TileId};
 use septet_ledger::{
     CertifiedSnapshot, Height, Operation, PaymentReference, Rejection, Sequence, SnapshotId,
     execution::{Block, Outcome, PaymentProbe},
@@ -368,4 +368,26 @@ fn installs_a_description_and_a_bucket_of_several_pages_and_restores_the_tag_ind
     let (mut restored, query_count) = install_archived(TestBank::at_genesis(), &snapshot).unwrap();
     assert_eq!(*storage.read_count.lock(), 1 + query_count);
     restored.assert_rejected(&create_payment(134_999), Rejection::SpentNullifier);
+}
+
+#[test]
+fn serves_the_recent_tiles_before_the_blocks_of_the_gap() {
+    let mut peer = TestBank::with_escrow_key();
+    peer.commit_block(1, peer.create_payments(0..300));
+    let certified = certify_snapshot(&peer);
+    peer.commit_block(1, peer.create_payments(300..303));
+    let read_tiles = |bank: &TestBank| {
+        [(0, 0, 256), (0, 2, 94), (1, 0, 2)]
+            .map(|(level, index, width)| bank.run_query(GetTile(TileId { level, index, width })))
+    };
+    let bank = catch_up(TestBank::at_genesis(), &peer, &certified).unwrap();
+    let mut backfill = bank.store.get_reader().start_backfill().unwrap().unwrap();
+    while let Some(query) = backfill.get_tile_query() {
+        backfill.import_tiles(&peer.run_query(query)).unwrap();
+    }
+    for source in [&TestBank::with_escrow_key(), &peer] {
+        assert!(bank.store.get_reader().has_gap() && read_tiles(&bank) == read_tiles(&peer));
+        backfill.import_chunk(source.run_query(backfill.get_query().unwrap())).unwrap();
+    }
+    assert!(!bank.store.get_reader().has_gap() && read_streams(&bank.disk) == read_streams(&peer.disk));
 }

@@ -7,9 +7,10 @@ use septet_api::ErrorCode;
 use septet_config::{BankDirectory, files::write_private_file};
 use septet_console::model::{OfficerRole, OrderRequest};
 use septet_crypto::{AccountId, BankId};
-use septet_ledger::{OrderKind, Payment, Role};
+use septet_ledger::{OrderKind, Payment, Role, Sequence, view::GetEntries};
 use septet_node::validator::get_store_directory;
-use std::{ffi::OsStr, fs, net::TcpListener, os::unix::fs::FileExt, path::PathBuf};
+use septet_process::BankConnection;
+use std::{ffi::OsStr, fs, net::TcpListener, os::unix::fs::FileExt, path::PathBuf, thread, time::Duration};
 use tokio::process::Command;
 
 /// It archives to the server of `scripts/with-s3-server` if that runs, and else to a directory like the others.
@@ -102,6 +103,19 @@ async fn check_resubmission(network: &Network, mut payment: Payment) {
     .await;
 }
 
+/// The peers supply an archived entry within a worker's timeout, which is half that of the archive.
+async fn check_hung_archive(network: &mut Network, bank: &BankDirectory, silent_server: &TcpListener) {
+    network.cluster.kill_bank(bank.get_bank());
+    configure_archive(bank, Some(silent_server));
+    network.cluster.start_bank(bank.get_bank()).unwrap();
+    let read_entry = async |connection: BankConnection| {
+        let query = GetEntries { sequences: vec![Sequence(0)], certified_checkpoint: None };
+        Ok(retry_until_ok(async || connection.validator.run_query(query.clone(), Duration::from_secs(5)).await).await)
+    };
+    let proven = thread::scope(|scope| scope.spawn(|| BankConnection::run(bank, Role::Console, read_entry)).join());
+    assert_eq!(proven.unwrap().unwrap().entries[0].entry.sequence, Sequence(0));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn serves_and_repairs_archived_history_and_pays_without_an_archive() {
     // At first, every bank's archive accepts connections and never responds.
@@ -192,5 +206,6 @@ async fn serves_and_repairs_archived_history_and_pays_without_an_archive() {
     for bank in [&banks[1], home_bank] {
         wait_for_metric(bank, "septet_store_history_repairs_total", 1.0).await;
     }
+    check_hung_archive(&mut network, &banks[3], &silent_server).await;
     network.cluster.check_alive().unwrap();
 }
