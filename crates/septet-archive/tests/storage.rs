@@ -31,8 +31,8 @@ fn check_contract(storage: &ArchiveStorage) {
     assert!(storage.read_range(NAME, 100..200).is_err());
     assert_eq!(storage.list_objects("contract/0").unwrap(), [NAME]);
     assert!(storage.list_objects("contract/1").unwrap().is_empty());
-    storage.write_object(NAME, Bytes::new()).unwrap();
-    assert_eq!(storage.read_range(NAME, 0..100).unwrap(), "");
+    storage.write_object("contract/empty", Bytes::new()).unwrap();
+    assert_eq!(storage.read_range("contract/empty", 0..100).unwrap(), "");
 }
 
 fn open_bucket(s3: S3Config, directory: &Path) -> ArchiveStorage {

@@ -42,10 +42,10 @@ impl BlockProof {
         let leaf_count = (self.certified_checkpoint.checkpoint.height.0 - first_index).min(1 << level);
         let own_leaf = tables.read_node(MerkleLog::History, 0, own_index)?;
         let split_path = |length| {
-            let (lower, upper) = self.path.split_at(length);
+            let (lower, upper) = (&self.path[..length], &self.path[length + 1..]);
             Some([&[compute_path_root(own_leaf, own_index - first_index, leaf_count, lower)?], upper].concat())
         };
-        path.extend((0..=self.path.len()).find_map(split_path).expect("a verified path leads through each subtree"));
+        path.extend((0..self.path.len()).find_map(split_path).expect("a verified path leads through each subtree"));
         Ok(Self { height, path, ..self })
     }
 

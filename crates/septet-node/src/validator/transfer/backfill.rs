@@ -151,7 +151,9 @@ mod tests {
         let open_store = || Store::open_on(Arc::new(MemoryDisk::default()), create_genesis(None), options);
         let (mut peer_store, mut store) = (open_store()?, open_store()?);
         let (peer, reader) = (peer_store.get_reader(), store.get_reader());
-        for (height, operations) in [(1, create_initial_dealings(peer_store.get_state())), (2, Vec::new())] {
+        for (height, operations) in
+            [(1, create_initial_dealings(peer_store.get_state())), (2, vec![]), (3, vec![]), (4, vec![])]
+        {
             peer_store.execute_blocks(vec![Block {
                 height: Height(height),
                 time_ms: height,
