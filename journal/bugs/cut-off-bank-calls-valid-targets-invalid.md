@@ -10,3 +10,5 @@ again, before it reports a target, a court key or a freeze as absent. Without th
 list whose targets are all present still needs no quorum. The cost: a list with an absent target is looked up twice.
 
 Test: `calls_no_target_invalid_while_its_ledger_may_be_behind` (tests/console/order_decisions.rs).
+
+A review that finds unregistered accounts needs the same confirmation, and reports a ledger error without it.

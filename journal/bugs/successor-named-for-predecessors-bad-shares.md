@@ -9,3 +9,5 @@ and a blame has the name at its own entry. The report also no longer says that e
 after the ledger had refused it.
 
 Test: `gives_a_successor_neither_the_results_nor_the_decisions_of_its_predecessor` (tests/console/order_decisions.rs).
+
+The consortium page had the same mistake, and now counts only the blames of a bank's current operator.

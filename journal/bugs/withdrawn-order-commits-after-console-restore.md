@@ -12,3 +12,5 @@ simpler, but would always show the other banks that a draft existed. The cost: w
 draft needs the ledger and leaves its id there.
 
 Test: `revokes_a_restored_draft_that_was_published` (tests/console/order_decisions.rs).
+
+A maker may discard a draft, so in that window a maker can revoke an order that only a checker could otherwise withdraw.

@@ -1,6 +1,7 @@
 //! The part of the bank's past that another operator, or a result key that is now lost, has made.
 
 use rusqlite::Connection;
+use septet_crypto::BankId;
 use septet_ledger::NewKeys;
 
 use super::Console;
@@ -10,23 +11,29 @@ use crate::{Result, model::UNKNOWN_TEXT};
 pub(super) const FORMER_OPERATOR: &str = "(former operator)";
 
 impl Console {
-    /// Lists the first sequence number after each replacement of this bank's keys that `is_selected`, newest first.
-    fn list_key_changes(&self, is_selected: fn(&NewKeys) -> bool) -> impl Iterator<Item = u64> {
+    /// Lists the first sequence number after each replacement of keys of `bank` that `is_selected`, newest first.
+    fn list_key_changes(&self, bank: BankId, is_selected: fn(&NewKeys) -> bool) -> impl Iterator<Item = u64> {
         self.directory.committees.get_changes().iter().rev().filter_map(move |change| {
             let replacement = change.get_replacement()?;
-            (replacement.bank == self.bank && is_selected(&replacement.keys))
-                .then(|| change.get_checkpoint().entry_count)
+            (replacement.bank == bank && is_selected(&replacement.keys)).then(|| change.get_checkpoint().entry_count)
         })
     }
 
     /// Returns the sequence number from which this operator runs the bank. Only a successor brings an encryption key.
     pub(super) fn get_takeover_sequence(&self) -> u64 {
-        self.list_key_changes(|keys| keys.encryption_key.is_some()).next().unwrap_or(0)
+        self.get_takeover_sequence_of(self.bank)
+    }
+
+    /// Like [`Self::get_takeover_sequence`], for the current operator of any `bank`.
+    pub(super) fn get_takeover_sequence_of(&self, bank: BankId) -> u64 {
+        self.list_key_changes(bank, |keys| keys.encryption_key.is_some()).next().unwrap_or(0)
     }
 
     /// Returns the sequence number from which the ids of deposits derive from this console's hashing key.
     pub(super) fn get_hashing_key_sequence(&self) -> u64 {
-        self.list_key_changes(|keys| keys.result_key.is_some()).nth(self.storage.key.count_former_keys()).unwrap_or(0)
+        self.list_key_changes(self.bank, |keys| keys.result_key.is_some())
+            .nth(self.storage.key.count_former_keys())
+            .unwrap_or(0)
     }
 
     /// Counts the open payouts of a former operator as paid, because this operator's accounts cannot show them.

@@ -73,7 +73,8 @@ impl Console {
     pub async fn get_health(&self) -> Result<ConsortiumHealth> {
         let probes = join_all(BankId::ALL.map(|bank| join(self.probe_validator(bank), self.probe_workers(bank)))).await;
         let banks = self.storage.records.read(|connection| {
-            let mut count_blames = connection.prepare("SELECT count(*) FROM blames WHERE bank = ?")?;
+            let mut count_blames =
+                connection.prepare("SELECT count(*) FROM blames WHERE bank = ? AND sequence >= ?")?;
             let describe_bank = |(bank, (validator, workers)): (BankId, (_, Option<_>))| {
                 Ok(BankHealth {
                     bank,
@@ -82,7 +83,8 @@ impl Console {
                     is_custodian_reachable: self.custodians[bank.to_index()].is_connected(),
                     workers,
                     validator,
-                    blame_count: count_blames.query_one([bank.get()], |row| row.get(0))?,
+                    blame_count: count_blames
+                        .query_one((bank.get(), self.get_takeover_sequence_of(bank)), |row| row.get(0))?,
                 })
             };
             BankId::ALL.into_iter().zip(probes).map(describe_bank).collect()

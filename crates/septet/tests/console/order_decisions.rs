@@ -262,6 +262,8 @@ async fn calls_no_target_invalid_while_its_ledger_may_be_behind() {
             assert_eq!(get_error_code(consoles.get_maker(1).preview_order(&request).await), expected, "{kind}");
         }
     }
+    let order_id = consoles.get_maker(1).propose_order(&create_freeze(9)).await.unwrap().order_id;
+    assert!(consoles.get_maker(1).get_order_review(order_id).await.unwrap().ledger_error.is_some());
 }
 
 /// Submits evidence with a signature of zeros, which the ledger rejects and records.
@@ -299,6 +301,10 @@ fn gives_a_successor_neither_the_results_nor_the_decisions_of_its_predecessor() 
         };
         submit_false_blame(&consoles, context.child("workers"), &request).await;
 
+        let sql = "INSERT INTO blames VALUES (?, 1, 0)";
+        open_records(consoles.devnet.get_bank(to_bank(2)))?.execute(sql, [order_id.to_string()])?;
+        assert_eq!(consoles.get_maker(2).get_health().await?.banks[0].blame_count, 1);
+
         consoles.cluster.kill_processes(|process| process.bank == to_bank(1));
         let port = consoles.devnet.banks[0].config.validator.listen.port();
         run_command(
@@ -329,6 +335,8 @@ fn gives_a_successor_neither_the_results_nor_the_decisions_of_its_predecessor() 
         .await;
         let name = consoles.get_maker(2).get_order(order_id).await?.banks.remove(0).name;
         assert_eq!((refusal, name.as_str()), (ShareRefusal::NotRecipient, "Bank 1"));
+        assert_eq!(consoles.get_maker(2).get_order(order_id).await?.banks[0].blamed_name.as_deref(), Some("Bank 1"));
+        assert_eq!(consoles.get_maker(2).get_health().await?.banks[0].blame_count, 0);
         assert_eq!(run_command(&consoles, "bank-2", "audit ledger")["orders"][0]["order_id"], order_id.to_string());
         Ok(())
     };
