@@ -173,6 +173,21 @@ def test_refusal_names_officer_who_was_told_to_pay(consoles: Consoles, network: 
     expect(checker.get_by_role("main")).not_to_contain_text("told to pay")
 
 
+def test_second_enter_sends_no_second_form(consoles: Consoles) -> None:
+    page = consoles.open_page(6, "maker", "/payouts")
+    fill_form(page, {"Claim": "none"})
+    # Both submissions are in one task, so the second always precedes the response to the first.
+    script = """form => {
+        const isCancelled = [];
+        addEventListener("submit", event => isCancelled.push(event.defaultPrevented));
+        form.requestSubmit(form.querySelector("button"));
+        form.requestSubmit(form.querySelector("button"));
+        return isCancelled;
+    }"""
+    assert page.locator("form.card").evaluate(script) == [False, True]
+    expect_text(page, "Invalid claim")
+
+
 def test_registration_deposit_and_payout(consoles: Consoles, network: Network) -> None:
     wallet = network.run_wallet_command(WALLET, "init", "--home-bank", BANK)
     page = consoles.open_page(BANK, "maker", "/customers")

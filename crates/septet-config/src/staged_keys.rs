@@ -53,6 +53,15 @@ impl SecretStore {
 
     /// Installs the approval key whose public key is `expected`, if it is staged.
     pub fn install_approval_key(&self, expected: &PublicKey) -> Result<()> {
+        // `resolution propose approval-key` of releases 0.1.0 and 0.2.0 staged the key under this name.
+        let release_path =
+            self.get_path(SecretName::Approval).with_file_name(format!("approval-{expected:.16}.pending"));
+        if let Ok(seed) = Self::read_seed_file(&release_path) {
+            match fs::rename(&release_path, self.get_staged_path(SecretName::Approval, &seed)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                result => result.with_context(|| format!("cannot rename {}", release_path.display()))?,
+            }
+        }
         let mut seeds = self.list_seeds(SecretName::Approval)?.into_iter();
         let seed = seeds.find(|seed| SigningKey::from_seed(seed).get_public_key() == *expected);
         seed.map_or(Ok(()), |seed| self.install_seed(SecretName::Approval, &seed))

@@ -51,7 +51,10 @@ fn check_process_files(directory: &BankDirectory, process: ProcessId) -> Result<
             "{} has no decryption key; `septet key restore` restores it",
             directory.path.display()
         ),
-        Role::Console => _ = directory.secrets.list_seeds(SecretName::Result)?,
+        Role::Console => {
+            directory.secrets.list_seeds(SecretName::Result)?;
+            directory.secrets.list_seeds(SecretName::Approval)?;
+        }
     }
     if let Some(tls) = directory.config.get_tls_config(role, worker_index) {
         files::check_private_file(&tls.private_key)?;

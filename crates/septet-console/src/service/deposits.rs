@@ -165,6 +165,11 @@ impl Console {
         Ok(DepositRecord { reference: transfer.reference.clone(), is_repeat, ..record })
     }
 
+    async fn query_available_issuance(&self) -> Result<u128> {
+        let issuance = &self.query_ledger(GetIssuance).await?[self.bank.to_index()];
+        Ok((u128::from(issuance.limit) + issuance.withdrawn).saturating_sub(issuance.deposited))
+    }
+
     /// Refuses a deposit that the ledger would reject, before it is signed and becomes irrevocable.
     async fn check_deposit(&self, account_id: AccountId, amount: Amount) -> Result<()> {
         require!(amount > Amount::ZERO, InvalidInput, "the amount is zero");
@@ -173,8 +178,12 @@ impl Console {
             Conflict,
             "the registration of account {account_id} is not committed"
         );
-        let issuance = &self.query_ledger(GetIssuance).await?[self.bank.to_index()];
-        let available_amount = (u128::from(issuance.limit) + issuance.withdrawn).saturating_sub(issuance.deposited);
+        let mut available_amount = self.query_available_issuance().await?;
+        if available_amount < u128::from(amount) {
+            // The refusal is final, and a ledger that is behind may lack a withdrawal or a higher limit.
+            self.confirm_current_ledger().await?;
+            available_amount = self.query_available_issuance().await?;
+        }
         let available_text = self.genesis.currency.format_amount(available_amount);
         require!(
             u128::from(amount) <= available_amount,

@@ -133,6 +133,10 @@ impl Console {
         self.spawn_task(self.clone().sample_checkpoints());
         self.spawn_task(self.clone().export_order_metrics());
         failures::register_metrics();
+        let console = Arc::downgrade(self);
+        septet_config::set_readiness_check("approval_key", move || {
+            Some(console.upgrade()?.read_approval_key().err()?.message)
+        });
         self.follow_feeds();
         self.spawn_task(self.clone().run_anchor_loop(anchor_delay));
         self.spawn_task(self.clone().follow_revocations());

@@ -8,7 +8,7 @@ use clap::{Args, Subcommand};
 use jiff::Timestamp;
 use septet_config::{BankDirectory, SecretName, SecretStore, files};
 use septet_console::is_control_character;
-use septet_crypto::{BankId, Digest, PublicKey, QUORUM, Signature, SigningKey, hash_value};
+use septet_crypto::{BankId, Digest, QUORUM, Signature, SigningKey, hash_value};
 use septet_escrow::ResultPublicKey;
 use septet_ledger::{
     Approvable, Approved, ApprovedResolution, BankSignatures, CommitteeChain, CourtKeys, Height, MAX_CASE_TEXT_BYTES,
@@ -317,10 +317,6 @@ impl ProposalOptions {
     }
 }
 
-fn get_pending_key_path(directory: &BankDirectory, approval_key: &PublicKey) -> PathBuf {
-    directory.secrets.get_role_directory(Role::Console).join(format!("approval-{approval_key:.16}.pending"))
-}
-
 impl Proposal {
     fn run(&self, output: Output) -> Result<()> {
         let (Self::Reshare(options)
@@ -359,7 +355,7 @@ impl Proposal {
             Self::ApprovalKey(_) => {
                 let seed = SecretStore::generate_seed(&mut rand::rng());
                 let approval_key = SigningKey::from_seed(&seed).get_public_key();
-                SecretStore::write_seed_file(&get_pending_key_path(&directory, &approval_key), &seed)?;
+                directory.secrets.stage_seed(SecretName::Approval, &seed)?;
                 ResolutionAction::ReplaceApprovalKey { bank: directory.get_bank(), approval_key }
             }
         };
@@ -381,17 +377,12 @@ async fn fetch_parameters(directory: &BankDirectory, connection: &BankConnection
     Ok(status.parameters)
 }
 
-/// Installs this bank's pending approval key if the ledger now lists it, and returns whether it did.
+/// Installs the approval key that the ledger lists, as the console does too, and returns whether this machine has it.
 async fn install_approval_key(directory: &BankDirectory, connection: &BankConnection) -> Result<bool> {
     let parameters = fetch_parameters(directory, connection).await?;
-    let path = get_pending_key_path(directory, &parameters.approval_keys[directory.get_bank().to_index()]);
-    let is_pending = path.exists();
-    if is_pending {
-        let seed = SecretStore::read_seed_file(&path)?;
-        SecretStore::write_seed_file(&directory.secrets.get_path(SecretName::Approval), &seed)?;
-        std::fs::remove_file(path)?;
-    }
-    Ok(is_pending)
+    let expected = parameters.approval_keys[directory.get_bank().to_index()];
+    directory.secrets.install_approval_key(&expected)?;
+    Ok(directory.secrets.read_approval_key().is_ok_and(|key| key.get_public_key() == expected))
 }
 
 fn submit_resolution(options: &FileOptions, other_files: &[PathBuf], output: Output) -> Result<()> {
@@ -435,7 +426,7 @@ fn submit_resolution(options: &FileOptions, other_files: &[PathBuf], output: Out
             }
             result = wait_for_change(&directory, &content), if changes_committee => result?,
         };
-        let is_key_installed = !changes_committee && install_approval_key(&directory, &connection).await?;
+        let is_key_installed = replaces_own_key && install_approval_key(&directory, &connection).await?;
         let note = if is_key_installed { " The new approval key is installed; run `septet key backup`." } else { "" };
         output.print(
             &json!({ "sequence": sequence, "is_approval_key_installed": is_key_installed }),

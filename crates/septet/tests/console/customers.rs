@@ -72,10 +72,13 @@ async fn stores_no_second_account_without_current_ledger() {
     let consoles = Consoles::start().await;
     let maker = consoles.get_maker(1);
     let fields = ["Anna Weiss", "1985-03-04", "T22 000129"];
-    maker.register_customer(&create_customer(1, fields)).await.unwrap();
+    let account_id = maker.register_customer(&create_customer(1, fields)).await.unwrap().account_id;
     [5, 6, 7].into_iter().for_each(|bank| consoles.cluster.pause_bank(to_bank(bank)));
-    let result = maker.register_customer(&create_customer(2, fields)).await;
-    assert_eq!(get_error_code(result), Some(ErrorCode::Unavailable));
+    let registration = create_customer(2, fields);
+    // Nor can it exclude a higher issuance limit.
+    let deposit = DepositRequest { reference: "D-1".into(), account_id, amount: septet_crypto::Amount::MAX };
+    let results = tokio::join!(maker.register_customer(&registration), maker.make_deposit(&deposit));
+    assert_eq!([get_error_code(results.0), get_error_code(results.1)], [Some(ErrorCode::Unavailable); 2]);
     assert_eq!(maker.find_customers(&PageQuery::default()).await.unwrap().total_count, 1);
 }
 

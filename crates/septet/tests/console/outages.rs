@@ -96,13 +96,18 @@ async fn reports_overlaps_and_stopped_processes() {
 #[tokio::test(flavor = "multi_thread")]
 async fn stops_without_panic() {
     let mut consoles = Consoles::start().await;
-    for _ in 0..4 {
+    for _ in 0..10 {
         let mut processes = consoles.cluster.list_pids();
         processes.retain(|(process, _)| process.role == septet_ledger::Role::Console);
-        for (process, pid) in processes {
-            let command = format!("kill {pid}");
-            assert!(std::process::Command::new("sh").args(["-c", &command]).status().unwrap().success());
-            crate::common::wait_until("the console exits", async || !consoles.cluster.reap_exited().is_empty()).await;
+        let pids: String = processes.iter().map(|(_, pid)| format!(" {pid}")).collect();
+        assert!(std::process::Command::new("sh").arg("-c").arg(format!("kill{pids}")).status().unwrap().success());
+        let mut exit_count = 0;
+        let have_exited = async || {
+            exit_count += consoles.cluster.reap_exited().len();
+            exit_count == processes.len()
+        };
+        crate::common::wait_until("the consoles exit", have_exited).await;
+        for (process, _) in processes {
             let log = std::fs::read_to_string(consoles.cluster.get_log_path(process)).unwrap();
             assert!(!log.contains("panicked"), "{log}");
             consoles.cluster.start_process(process).unwrap();

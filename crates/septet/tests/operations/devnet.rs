@@ -88,9 +88,15 @@ fn keeps_state_and_resolutions_across_a_restart() {
     fs::copy(devnet.get_path().join("key.json"), devnet.get_path().join("unapproved.json")).unwrap();
     let submit_unapproved = format!("resolution submit unapproved.json {BANK}");
     devnet.approve_resolution("key.json", &[1, 4, 5, 6, 7]);
-    devnet.run("resolution submit key.json --directory .septet/devnet/bank-7");
+    let key_path = devnet.get_path().join(BANK.trim_start_matches("--directory ")).join("secrets/console/approval.key");
+    let read_approval_key = || fs::read(&key_path).unwrap();
+    let old_key = read_approval_key();
+    let result = devnet.run("resolution submit key.json --directory .septet/devnet/bank-7");
+    assert_eq!(result["is_approval_key_installed"], false);
     assert_eq!(devnet.run(&submit_unapproved)["is_approval_key_installed"], true);
-    assert_eq!(devnet.run(&format!("resolution submit key.json {BANK}"))["is_approval_key_installed"], false);
+    let new_key = read_approval_key();
+    assert_eq!(devnet.run(&format!("resolution submit key.json {BANK}"))["is_approval_key_installed"], true);
+    assert!(new_key != old_key && read_approval_key() == new_key);
     devnet.run(&format!("resolution propose approval-key --output uncommitted.json {BANK}"));
     assert_fails(devnet.get_path(), &format!("resolution submit uncommitted.json {BANK}"), "is not committed: ");
 

@@ -91,7 +91,7 @@ impl Console {
     }
 
     /// Fails quickly unless this bank's ledger is current. Call it before an officer is told that the ledger lacks something.
-    pub(super) async fn confirm_current_ledger(&self) -> Result<Checkpoint> {
+    pub(in crate::service) async fn confirm_current_ledger(&self) -> Result<Checkpoint> {
         tokio::time::timeout(INTERACTIVE_QUERY_TIMEOUT, self.wait_for_current_ledger()).await.map_err(|_| {
             ErrorCode::Unavailable.with_message(format_args!(
                 "five banks have not confirmed within {INTERACTIVE_QUERY_TIMEOUT:?} that this bank's ledger is current, so \

@@ -2,6 +2,8 @@
 
 const REFRESH_INTERVAL_MS = 2000;
 const REFRESH_TIMEOUT_MS = 10000;
+// No event tells that the officer has stopped a request, so its form works again after this time.
+const RESUBMISSION_DELAY_MS = 10000;
 
 /**
  * Returns whether replacing `region` would discard the officer's input, focus or text selection.
@@ -169,15 +171,31 @@ if (selectionForm instanceof HTMLFormElement) {
   trackSelection(selectionForm);
 }
 
-// Shows that a slow request, such as a large upload, is in progress.
-document.addEventListener("submit", ({ submitter }) => submitter?.setAttribute("aria-busy", "true"));
-// A double click would send a form twice, and the officer would see only the refusal of the second request.
+/** @type {Map<HTMLFormElement, number>} */
+const submissionTimes = new Map();
+// A second click or Enter would cancel the first request, and the officer would see only the refusal of the second.
+document.addEventListener("submit", (event) => {
+  const form = event.target;
+  if (form instanceof HTMLFormElement && form.method === "post" && !event.defaultPrevented) {
+    if (event.timeStamp - (submissionTimes.get(form) ?? -Infinity) < RESUBMISSION_DELAY_MS) {
+      event.preventDefault();
+      return;
+    }
+    submissionTimes.set(form, event.timeStamp);
+  }
+  // Shows that a slow request, such as a large upload, is in progress.
+  event.submitter?.setAttribute("aria-busy", "true");
+});
+// The second click of a double click can also reach a button of the next page.
 document.addEventListener("click", (event) => {
   if (event.detail > 1 && event.target instanceof HTMLButtonElement) {
     event.preventDefault();
   }
 });
-addEventListener("pageshow", () => document.querySelector("[aria-busy]")?.removeAttribute("aria-busy"));
+addEventListener("pageshow", () => {
+  submissionTimes.clear();
+  document.querySelector("[aria-busy]")?.removeAttribute("aria-busy");
+});
 
 document.querySelector("[data-print]")?.addEventListener("click", () => print());
 

@@ -120,3 +120,21 @@ async fn restores_backup_under_staged_result_key() {
     restore_backup(&mut consoles, "backup").await;
     assert_eq!(list_customer_names(&consoles).await, ["Customer 1"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn installs_restored_approval_key_and_is_unready_without_it() {
+    let consoles = Consoles::start().await;
+    let directory = &consoles.devnet.banks[0];
+    let old_seed = directory.secrets.read_seed(SecretName::Approval).unwrap();
+    // Bank 2 submits it, so the new key stays staged as in a key backup from before the commit.
+    commit_resolution(&consoles, "approval-key");
+    crate::common::retry_until_ok(async || consoles.get_maker(1).register_customer(&create_registration(1)).await)
+        .await;
+
+    septet_config::SecretStore::write_seed_file(&directory.secrets.get_path(SecretName::Approval), &old_seed).unwrap();
+    let address = directory.config.get_metrics_address(septet_ledger::Role::Console, 0);
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let response = client.get(format!("http://{address}/ready")).send().await.unwrap();
+    assert_eq!(response.status(), 503);
+    assert!(response.text().await.unwrap().contains("approval key"));
+}
