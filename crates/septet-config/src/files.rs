@@ -10,7 +10,7 @@ use std::{
 };
 use zeroize::Zeroizing;
 
-fn replace_file(path: &Path, content: &[u8], mode: u32) -> Result<()> {
+pub(crate) fn replace_file(path: &Path, content: &[u8], mode: u32) -> Result<()> {
     let write_and_rename = || -> io::Result<()> {
         let absolute_path = std::path::absolute(path)?;
         let parent = absolute_path.parent().ok_or(io::ErrorKind::IsADirectory)?;

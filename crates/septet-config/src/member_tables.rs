@@ -8,6 +8,7 @@ use crate::{
 };
 use anyhow::{Context, Result};
 use septet_address::PeerAddress;
+use std::os::unix::fs::MetadataExt as _;
 use toml_edit::{DocumentMut, ser::to_document};
 
 impl BankDirectory {
@@ -33,7 +34,7 @@ impl BankDirectory {
                 document["member"][member.bank.to_index()][key] = value.clone();
             }
         }
-        files::write_public_file(&path, document.to_string().as_bytes())
+        files::replace_file(&path, document.to_string().as_bytes(), path.metadata()?.mode())
             .context("until the published addresses are saved, they override the [[member]] tables")
     }
 }

@@ -10,7 +10,11 @@ use anyhow::{Context as _, Result, ensure};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::{Connection, ErrorCode, Transaction, TransactionBehavior, config::DbConfig};
 
-use crate::{copy::checkpoint_log, log_frames::check_frames, open_encrypted};
+use crate::{
+    copy::checkpoint_log,
+    log_frames::{check_frames, iter_first_pages},
+    open_encrypted,
+};
 
 fn read_generation(connection: &Connection) -> rusqlite::Result<i32> {
     connection.pragma_query_value(None, "application_id", |row| row.get(0))
@@ -23,7 +27,22 @@ fn write_generation(connection: &Connection, generation: i32) -> rusqlite::Resul
 /// Returns the generation of the file at `path` without its log, which SQLite ignores for an immutable file.
 fn read_file_generation(path: &Path, key: &[u8; 32]) -> rusqlite::Result<i32> {
     let uri = format!("file:{}?immutable=1", percent_encode(path.as_os_str().as_bytes(), NON_ALPHANUMERIC));
-    read_generation(&open_encrypted(uri.as_ref(), key)?)
+    let connection = open_encrypted(uri.as_ref(), key)?;
+    // Otherwise SQLite refuses a file with fewer pages than its first page states.
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA, true)?;
+    read_generation(&connection)
+}
+
+/// Returns the generation of the first copy of the first page in `log_file` that `key` authenticates.
+fn read_damaged_log_generation(log_file: &File, key: &[u8; 32]) -> Result<Option<i32>> {
+    let page_path = tempfile::NamedTempFile::new()?.into_temp_path();
+    for page in iter_first_pages(log_file) {
+        std::fs::write(&page_path, page)?;
+        if let Ok(generation) = read_file_generation(&page_path, key) {
+            return Ok(Some(generation));
+        }
+    }
+    Ok(None)
 }
 
 /// Returns the only connection to a checked database, or `None` if a connection that has checked it is still open.
@@ -45,16 +64,20 @@ fn open_exclusively(path: &Path, key: &[u8; 32]) -> Result<Option<Connection>> {
     log_path.push("-wal");
     if std::fs::exists(&log_path)? {
         let log_file = File::options().read(true).write(true).open(&log_path)?;
-        check_frames(&log_file).with_context(|| format!("cannot use {}", log_path.display()))?;
+        let frame_check = check_frames(&log_file).with_context(|| format!("cannot use {}", log_path.display()));
         // A crash during a checkpoint can tear the file's first page, which the log then replaces.
-        let file_generation = read_file_generation(path, key).ok();
-        let is_foreign = file_generation.is_some_and(|generation| log_generation.as_ref() != Ok(&generation));
+        let is_foreign = match read_file_generation(path, key) {
+            Ok(generation) if frame_check.is_ok() => log_generation.as_ref() != Ok(&generation),
+            Ok(generation) => read_damaged_log_generation(&log_file, key)?.is_some_and(|other| other != generation),
+            Err(_) => false,
+        };
         if is_foreign && log_file.metadata()?.len() > 0 {
             tracing::warn!("discarding {}, which belongs to another state of the database", log_path.display());
             log_file.set_len(0).and_then(|()| log_file.sync_all())?;
             drop(connection);
             return open_exclusively(path, key);
         }
+        frame_check?;
     }
     Ok(log_generation.map(|_| Some(connection))?)
 }
@@ -89,7 +112,8 @@ pub fn run_transaction<T, E: From<rusqlite::Error>>(
     let generation = read_generation(&transaction)?;
     write_generation(&transaction, generation)?;
     transaction.commit()?;
-    // Damage to a log's last transaction looks like a torn write, so a confirmed one is never the last.
-    write_generation(connection, generation)?;
+    // Damage to a log's last transaction looks like a torn write, so a confirmed one is never the last. The next
+    // frame starts in the sector in which this transaction ends, so only the one after it survives that sector's loss.
+    (0..2).try_for_each(|_| write_generation(connection, generation))?;
     Ok(output)
 }

@@ -5,6 +5,7 @@
 use std::{
     fs::File,
     io::{BufReader, Read as _},
+    os::unix::fs::FileExt as _,
 };
 
 use anyhow::{Result, ensure};
@@ -60,4 +61,14 @@ pub(crate) fn check_frames(file: &File) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Returns the copies of the database's first page in the log, whatever their checksums.
+pub(crate) fn iter_first_pages(file: &File) -> impl Iterator<Item = Vec<u8>> {
+    let read_frame = |offset| {
+        let mut frame = [0; FRAME_HEADER_SIZE + PAGE_SIZE];
+        file.read_exact_at(&mut frame, offset).ok().map(|()| frame)
+    };
+    let frames = (HEADER_SIZE as u64..).step_by(FRAME_HEADER_SIZE + PAGE_SIZE).map_while(read_frame);
+    frames.filter(|frame| read_words(frame) == [1]).map(|frame| frame[FRAME_HEADER_SIZE..].to_vec())
 }

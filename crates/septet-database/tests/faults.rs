@@ -48,6 +48,35 @@ fn close_without_checkpoint(connection: Connection) {
 }
 
 #[test]
+fn loses_no_transaction_to_a_zeroed_sector_without_an_error() {
+    let (_directory, path, log_path) = create_paths();
+    close_without_checkpoint(insert_rows(&path, 3));
+    let (file_bytes, log_bytes) = (fs::read(&path).unwrap(), fs::read(&log_path).unwrap());
+    for sector_size in [512, 4096] {
+        for offset in (0..log_bytes.len()).step_by(sector_size) {
+            let mut damaged_bytes = log_bytes.clone();
+            damaged_bytes[offset..log_bytes.len().min(offset + sector_size)].fill(0);
+            fs::write(&path, &file_bytes).and_then(|()| fs::write(&log_path, &damaged_bytes)).unwrap();
+            assert_eq!(count_rows(&path).unwrap_or(3), 3, "{sector_size} bytes at {offset}");
+        }
+    }
+}
+
+#[test]
+fn discards_a_damaged_log_of_another_state() {
+    let (_directory, path, log_path) = create_paths();
+    close_database(insert_rows(&path, 1)).unwrap();
+    let copy_bytes = fs::read(&path).unwrap();
+    for offset in [9, 1000, HEADER_SIZE + 2 * FRAME_SIZE + 1000] {
+        close_without_checkpoint(insert_rows(&path, 2));
+        let mut log_bytes = fs::read(&log_path).unwrap();
+        log_bytes[offset] ^= 1;
+        fs::write(&path, &copy_bytes).and_then(|()| fs::write(&log_path, log_bytes)).unwrap();
+        assert_eq!(count_rows(&path).unwrap(), 1, "offset {offset}");
+    }
+}
+
+#[test]
 fn loses_no_transaction_to_a_damaged_log_without_an_error() {
     let (_directory, path, log_path) = create_paths();
     close_without_checkpoint(insert_rows(&path, 3));
@@ -73,7 +102,7 @@ fn recovers_from_a_torn_last_transaction() {
     let (_directory, path, log_path) = create_paths();
     close_without_checkpoint(insert_rows(&path, 3));
     let (file_bytes, mut log_bytes) = (fs::read(&path).unwrap(), fs::read(&log_path).unwrap());
-    log_bytes.truncate(log_bytes.len() - FRAME_SIZE);
+    log_bytes.truncate(log_bytes.len() - 2 * FRAME_SIZE);
     for offset in (log_bytes.len() - 2 * FRAME_SIZE..log_bytes.len() - 512).step_by(512) {
         let mut torn_bytes = log_bytes.clone();
         torn_bytes[offset..offset + 512].fill(0);

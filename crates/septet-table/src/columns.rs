@@ -105,10 +105,9 @@ fn find_first_exclusion(row: Row<'_>) -> Option<Exclusion> {
     row.iter_excluded_cells().map(|(_, _, exclusion)| exclusion).min()
 }
 
-/// Returns whether `text` is empty, or could be a currency's symbol or code.
-fn could_be_unit(text: &str) -> bool {
-    text.chars().all(|character| character == '$' || !character.is_ascii())
-        || text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_alphabetic())
+/// Returns whether `text` could follow the digits of an amount. A date or an ordinal number is a memo.
+fn could_end_amount(text: &str) -> bool {
+    !text.contains(char::is_numeric) && !["st", "nd", "rd", "th", "e", "er", "º", "ª"].contains(&text)
 }
 
 /// Returns whether a comma between `left` and `right` could be a decimal or thousands separator.
@@ -121,19 +120,22 @@ fn could_be_one_number(left: &str, right: &str) -> bool {
         && count_digits(left) > 0
         && !has_decimals
         && (1..=3).contains(&count_digits(right))
-        && could_be_unit(
+        && could_end_amount(
             first_word.trim_start_matches(|character: char| character.is_ascii_digit() || character == '.'),
         )
 }
 
 /// Refuses an unquoted `1,234.50` whose second part fills an empty or omitted column. A row as wide as the header is
-/// taken as written, unless the second part is in one of `column_indexes`.
+/// taken as written, unless the second part is in one of `column_indexes` or is three digits with decimals.
 fn check_split_numbers(row: Row<'_>, header: Row<'_>, column_indexes: &[Option<u32>]) -> Result<(), TableError> {
     for &index in column_indexes.iter().flatten() {
         let (left, right) = (row.get_cell(index), row.get_cell(index.saturating_add(1)));
+        let is_group = left.matches(char::is_numeric).count() <= 3 && right.find('.') == Some(3);
         if row.get_comma_count() > 0
             && could_be_one_number(left, right)
-            && (row.get_comma_count() != header.get_comma_count() || column_indexes.contains(&Some(index + 1)))
+            && (is_group
+                || row.get_comma_count() != header.get_comma_count()
+                || column_indexes.contains(&Some(index + 1)))
         {
             return Err(TableError::AmbiguousNumber { location: row.get_location(), text: format!("{left},{right}") });
         }

@@ -100,6 +100,8 @@ struct StoredCell {
     column_index: u32,
     text: Range<u32>,
     exclusion: Option<Exclusion>,
+    /// Whether the text had one before it was trimmed.
+    has_line_break: bool,
 }
 
 struct StoredRow {
@@ -183,7 +185,12 @@ impl Table {
         let text_start = self.text.len() as u32;
         let cell_index = self.cells.len() as u32;
         self.text.push_str(text);
-        self.cells.push(StoredCell { column_index, text: text_start..self.text.len() as u32, exclusion });
+        self.cells.push(StoredCell {
+            column_index,
+            text: text_start..self.text.len() as u32,
+            exclusion,
+            has_line_break: field.text.contains('\n'),
+        });
         self.numbers.extend(field.number.map(|number| (cell_index, number)));
         let sheet_index = self.sheet_names.len().saturating_sub(1) as u32;
         match self.rows.last_mut() {
@@ -271,6 +278,13 @@ impl<'a> Row<'a> {
 
     pub fn get_cell(self, column_index: u32) -> &'a str {
         self.iter_cells().find(|&(index, _)| index == column_index).map_or("", |(_, text)| text)
+    }
+
+    pub fn has_line_break(self, column_index: u32) -> bool {
+        let cells = &self.table.cells[self.stored.cells.start as usize..self.stored.cells.end as usize];
+        cells
+            .binary_search_by_key(&column_index, |cell| cell.column_index)
+            .is_ok_and(|index| cells[index].has_line_break)
     }
 
     pub fn get_field(self, column_index: u32) -> Field<'a> {

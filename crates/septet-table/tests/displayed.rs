@@ -163,3 +163,13 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn refuses_a_number_whose_format_has_a_condition_and_an_empty_section() {
+    let mut workbook = Workbook::new();
+    let sheet = workbook.add_worksheet().write(0, 0, "amount").unwrap();
+    sheet.write_with_format(1, 0, 700, &Format::new().set_num_format("[<100]0.00;")).unwrap();
+    let table = Table::read(&workbook.save_to_buffer().unwrap()).unwrap();
+    let selection = table.select_columns(&[Column { name: "amount", aliases: &[], is_required: true }]).unwrap();
+    assert_eq!(selection.records[0].fields[0].text, "700 in an unsupported format");
+}

@@ -71,11 +71,29 @@ fn refuses_ambiguous_records() {
 
 #[test]
 fn refuses_number_split_by_unquoted_comma() {
-    for rows in ["memo\nA,1,234.50,", "memo\nA,12,50", "memo\nA,1.234,50 EUR", "note\nA,12,50,", "note,team\nA,12,50"] {
+    for rows in [
+        "memo\nA,1,234.50,",
+        "memo\nA,12,50",
+        "memo\nA,1.234,50 EUR",
+        "note\nA,12,50,",
+        "note\nA,1,234.50",
+        "note,team\nA,12,50",
+    ] {
         let result = read_records(format!("payee,amount,{rows}"));
         assert!(matches!(result, Err(TableError::AmbiguousNumber { .. })), "{rows:?}: {result:?}");
     }
-    for amount in ["€1,234.50", "EUR 1,234.50", "$12,50", "12,50€", "12,50eur", "1\u{a0}234,50\u{a0}€"] {
+    for amount in [
+        "€1,234.50",
+        "EUR 1,234.50",
+        "$12,50",
+        "12,50€",
+        "12,50eur",
+        "12,50Euro",
+        "1,250.--",
+        "1,250/-",
+        "1,5k",
+        "1\u{a0}234,50\u{a0}€",
+    ] {
         let result = read_records(format!("payee,amount,memo\nA,{amount}"));
         assert!(matches!(result, Err(TableError::AmbiguousNumber { .. })), "{amount:?}: {result:?}");
     }
@@ -133,6 +151,7 @@ fn reports_invalid_cell_beside_valid_items() {
         ("Item,Note\n#1,refund of #9\n#2\n#3", &[1, 2, 3], &["refund of #9"]),
         ("Item,Other\n#1,#2 (joint)\n#3,#4x", &[1, 3], &["#2 (joint)", "#4x"]),
         ("Item,Note\n#1,a\n#2,\"from\n#9\"", &[1, 2], &["from\n#9"]),
+        ("■ #1\n□ #2\n○ #3", &[1], &["□ #2", "○ #3"]),
         ("#1\n✗ #2\n? #3", &[1], &["✗ #2", "? #3"]),
         ("Annex\n#1, #2x\n#3", &[1, 3], &["#2x"]),
         ("#1, #2 and #3\n#4, #5 and #6", &[1, 4], &["#2 and #3", "#5 and #6"]),
@@ -161,6 +180,15 @@ fn refuses_a_name_that_denotes_two_columns() {
     }
     assert_eq!(get_items(&extract_list("B,A\n#1,#2", Some("B (A)")).unwrap()), [2]);
     assert_eq!(get_items(&extract_list("Item,Item,Item\n#1,#2,#3", Some("A, C")).unwrap()), [1, 3]);
+}
+
+#[test]
+fn reports_rows_that_ditto_marks_have_merged() {
+    for delimiter in [",", "\t"] {
+        let text = "Item|Court\n#1|Berlin\n#2|\"\n#3|\"\n".replace('|', delimiter);
+        let list = extract_list(text, Some("Item")).unwrap();
+        assert_eq!((get_items(&list), list.invalid_rows.len()), (vec![1, 2], 1), "{delimiter:?}");
+    }
 }
 
 #[test]

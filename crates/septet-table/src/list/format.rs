@@ -22,11 +22,10 @@ pub(super) fn split_words(text: &str) -> impl Iterator<Item = &str> {
     text.split(|character: char| character.is_whitespace() || ",;|".contains(character)).filter(|word| !word.is_empty())
 }
 
-/// A cross, a question mark or a comment sign is no bullet, since it can mean that the item does not count.
+/// A cross, an empty box, a question mark or a comment sign is no bullet: it can mean that the item does not count.
 fn is_bullet(character: char) -> bool {
-    // The last range has the bullets of the fonts Symbol and Wingdings.
-    "-*o·•‣⁃∙→⇒❖➔➢➤".contains(character)
-        || matches!(character, '\u{2010}'..='\u{2015}' | '\u{25a0}'..='\u{25ff}' | '\u{f06c}'..='\u{f0d8}')
+    // The last three are the bullets of the fonts Symbol and Wingdings.
+    "-*o·•‣⁃∙●◦▪■◆►▸→⇒❖➔➢➤\u{f0a7}\u{f0b7}\u{f0d8}".contains(character) || matches!(character, '\u{2010}'..='\u{2015}')
 }
 
 /// Returns whether `word` is a bullet, or a list number such as `1.`, `1.1`, `a)` or `(iv)`.
@@ -82,9 +81,8 @@ impl<T> ListFormat<T> {
     }
 
     /// Two ditto marks in consecutive rows of a CSV file form one quoted cell, which contains the second row.
-    pub(super) fn check_merged_rows(&self, text: &str) -> Option<String> {
-        let could_be_rows = text.contains('\n') || text.ends_with([',', ';', '|']);
-        (could_be_rows && split_words(text).any(|word| (self.parse_item)(word).is_ok()))
+    pub(super) fn check_merged_rows(&self, row: Row<'_>, column_index: u32, text: &str) -> Option<String> {
+        (row.has_line_break(column_index) && (self.contains_item)(text))
             .then(|| format!("a multi-line cell in another column contains {}", self.item_name))
     }
 

@@ -145,7 +145,7 @@ impl Table {
                     let has_heading = header.is_some_and(|header| !header.get_cell(column_index).is_empty());
                     // A user who names a column has decided against those with other headings.
                     let is_deselected = has_named_column && has_heading;
-                    let cause = format.check_merged_rows(text).or_else(|| {
+                    let cause = format.check_merged_rows(row, column_index, text).or_else(|| {
                         format.check_other_cell(row, text, has_heading, cell_counts[&key]).filter(|_| !is_deselected)
                     });
                     if cause.is_none() && format.resembles_cell(text) {

@@ -43,7 +43,14 @@ impl Format {
             code.replace_range(index..index + "general".len(), "0.##########");
         }
         let format = (code.len() <= MAX_FORMAT_BYTES).then(|| NumberFormat::parse(&code).ok());
-        format.flatten().map_or(Self::Unknown, Self::Parsed)
+        // The library displays a number for which a condition selects an empty section.
+        let has_empty_section = code
+            .split(';')
+            .any(|section| section.is_empty() || section.ends_with(']') && !section.contains(['0', '#']));
+        let is_supported = |format: &NumberFormat| {
+            !has_empty_section || format.sections().iter().all(|section| section.condition.is_none())
+        };
+        format.flatten().filter(is_supported).map_or(Self::Unknown, Self::Parsed)
     }
 }
 

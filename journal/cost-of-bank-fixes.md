@@ -1,0 +1,16 @@
+# What the fixes to the banks cost the main job
+
+The fixes to the consensus log, block time, batch availability, anchors and the store's checks are all on the payment path. We ran
+`septet-bench run workloads/main-job.toml --preload-scale 0.01 --duration-scale 0.4` alternately on `a4e529d` and `470ba12`, with simulated proofs, on an
+otherwise idle AMD EPYC with 32 cores and without AVX-512 IFMA.
+
+| Three runs each | `a4e529d` | `470ba12` |
+|---|---|---|
+| p50 in ms | 501, 369, 418 | 442, 394, 486 |
+| p99 in ms | 1,453, 1,112, 1,167 | 1,211, 1,501, 1,512 |
+| Longest commit gap in ms | 553, 407, 454 | 798, 627, 404 |
+| CPU of all workers per payment in µs | 2,791, 2,702, 2,774 | 2,779, 2,740, 2,778 |
+| CPU of all validators per payment in µs | 518, 503, 497 | 505, 501, 500 |
+
+Every payment was acknowledged, without a violation. CPU is unchanged. The median p99 is 29% higher, and the ranges overlap. Without IFMA this machine is
+nearly saturated at 8,000 payments/s, so its latency is mostly queueing, and cannot be compared with the published figures.
