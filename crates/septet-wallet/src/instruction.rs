@@ -102,9 +102,18 @@ impl PaymentId {
 pub struct PaymentGroup([u8; 8]);
 
 impl PaymentGroup {
+    /// Tells a derived group from the random salt of a payment without one.
+    const MARKER: [u8; 2] = [0x67, 0x01];
+
     /// Derives a group from the caller's own name for it.
     pub fn derive(key: &(impl BorshSerialize + ?Sized)) -> Self {
-        Self(hash_value("septet/payment-group/v1", key).0.as_chunks().0[0])
+        let mut bytes: [u8; 8] = hash_value("septet/payment-group/v1", key).0.as_chunks().0[0];
+        bytes[..Self::MARKER.len()].copy_from_slice(&Self::MARKER);
+        Self(bytes)
+    }
+
+    pub(crate) fn is_derived(&self) -> bool {
+        self.0.starts_with(&Self::MARKER)
     }
 
     /// A change record has no free byte, so the first half of its salt holds the group.
@@ -226,11 +235,6 @@ impl Instruction {
     /// Puts the payment in `group`, which [`Account::get_payment_group`](crate::Account::get_payment_group) returns.
     pub fn with_group(self, group: PaymentGroup) -> Self {
         Self { group: Some(group), ..self }
-    }
-
-    /// Returns whether it pays a request.
-    pub fn has_request(&self) -> bool {
-        self.request.is_some()
     }
 
     /// Returns whether it pays a request, and has an id from [`Self::with_id`].

@@ -30,7 +30,9 @@ pub(crate) fn upgrade_content(version: u8, plaintext: Plaintext) -> io::Result<P
 fn encode_added_fields() -> Vec<u8> {
     let state = State::default();
     let added_fields = (
-        state.last_converted_sequence,
+        state.is_converting,
+        state.converted_ids,
+        state.due_receipts,
         state.issued_fingerprints,
         state.received_fingerprints,
         state.id_aliases,
@@ -52,7 +54,9 @@ fn upgrade_version_2(plaintext: &[u8]) -> io::Result<Plaintext> {
     let mut state_bytes = upgraded.as_slice();
     Identity::deserialize(&mut state_bytes)?;
     let mut state = State::try_from_slice(state_bytes)?;
-    state.last_converted_sequence = state.history.keys().next_back().map(|&(sequence, _)| sequence);
+    let pending_ids = state.pending.iter().map(|pending| pending.instruction.transfer.id);
+    state.converted_ids = state.sent.keys().copied().chain(pending_ids).collect();
+    state.is_converting = true;
     Ok(Zeroizing::new([&upgraded[..upgraded.len() - state_bytes.len()], &Zeroizing::new(encode(&state))].concat()))
 }
 

@@ -152,8 +152,12 @@ pub(crate) struct State {
     pub unrecorded_positions: BTreeSet<u64>,
     /// The note count at which the restore from the seed ended: 0 for a new seed, and `u64::MAX` until it ends.
     pub restored_note_count: u64,
-    /// The sequence of the last history entry when the file was converted from format version 2.
-    pub last_converted_sequence: Option<Sequence>,
+    /// Whether the file was converted from format version 2, and has not synced since.
+    pub is_converting: bool,
+    /// The payments that version 0.1.0 may have made: those of the converted file, and those that its first sync found.
+    pub converted_ids: BTreeSet<PaymentId>,
+    /// The committed payments to bare addresses whose receipts no command has offered yet.
+    pub due_receipts: BTreeSet<PaymentId>,
     /// The fingerprint of each request that this copy of the wallet has issued, by index.
     pub issued_fingerprints: BTreeMap<u32, RequestFingerprint>,
     /// The fingerprint in each received payment that has one.

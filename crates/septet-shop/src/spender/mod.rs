@@ -171,8 +171,9 @@ impl Spender {
                 continue;
             };
             self.sent_entries.insert(transfer.id.get_caller_key(), entry.clone());
-            let group = self.wallet.get_payment_group(&transfer.id).expect("the payment has committed");
-            self.shop.committed_refunds.lock().add_payment(group, transfer.id, transfer.amount.0);
+            if let Some(group) = self.wallet.get_payment_group(&transfer.id) {
+                self.shop.committed_refunds.lock().add_payment(group, transfer.id, transfer.amount.0);
+            }
         }
     }
 

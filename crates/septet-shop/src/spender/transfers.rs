@@ -6,7 +6,10 @@ use septet_wallet::{Destination, Event, HistoryEntry, Instruction, PaymentReques
 use super::{Result, Spender};
 use crate::{
     model::{Failure, Transfer, TransferStatus},
-    records::transfers::{finish_transfer, list_failed_transfers, list_pending_transfers},
+    records::{
+        requests::load_request,
+        transfers::{finish_transfer, list_failed_transfers, list_pending_transfers},
+    },
     state::Topic,
 };
 
@@ -93,16 +96,16 @@ impl Spender {
             Err(failure) => Some(failure),
         };
         self.release_requests();
-        Ok(self.find_result(&transfer).or_else(|| error.is_some().then_some(Transfer { error, ..transfer })))
+        Ok(self.find_result(&transfer).await?.or_else(|| error.is_some().then_some(Transfer { error, ..transfer })))
     }
 
     /// Returns the final state of `transfer` if the wallet has paid its id.
-    fn find_result(&self, transfer: &Transfer) -> Option<Transfer> {
+    async fn find_result(&self, transfer: &Transfer) -> Result<Option<Transfer>> {
         let id = transfer.get_kind().derive_payment_id(&transfer.id);
-        let entry @ HistoryEntry { reference, event: Event::Sent(sent), .. } =
-            self.sent_entries.get(&id.get_caller_key())?
+        let Some(entry @ HistoryEntry { reference, event: Event::Sent(sent), .. }) =
+            self.sent_entries.get(&id.get_caller_key())
         else {
-            return None;
+            return Ok(None);
         };
         let (payee, has_same_payee) = match &sent.destination {
             Destination::Withdrawal { beneficiary, .. } => (beneficiary.to_string(), true),
@@ -110,21 +113,28 @@ impl Spender {
                 Ok(request) if request.address.account_id == *recipient => (transfer.payee.clone(), true),
                 _ => (recipient.to_string(), false),
             },
-            _ => return None,
+            _ => return Ok(None),
         };
-        // Another copy may have repeated a failed transfer with any terms.
-        if transfer.status == TransferStatus::Pending && !(has_same_payee && sent.amount.0 == transfer.minor_units) {
-            let failure = create_failure(ID_CONFLICT_CODE, format!("{reference} has paid this id with other terms"));
-            return Some(Transfer { error: Some(failure), ..transfer.clone() });
+        let mut has_same_sale = true;
+        if let Some((request_id, group)) = transfer.request_id.clone().zip(self.wallet.get_payment_group(&sent.id)) {
+            let sale =
+                self.shop.database.run_operation(move |connection| load_request(connection, &request_id, 0)).await?;
+            has_same_sale = group == sale.derive_refund_group();
         }
-        Some(Transfer {
+        let conflict = Some(create_failure(ID_CONFLICT_CODE, format!("{reference} has paid this id with other terms")));
+        // Another copy may have repeated a transfer with any terms, if it had failed before the id was paid.
+        let has_fixed_terms = transfer.status == TransferStatus::Pending || transfer.error == conflict;
+        if !has_same_sale || has_fixed_terms && !(has_same_payee && sent.amount.0 == transfer.minor_units) {
+            return Ok((transfer.error != conflict).then(|| Transfer { error: conflict, ..transfer.clone() }));
+        }
+        Ok(Some(Transfer {
             minor_units: sent.amount.0,
             payee,
             reference: Some(reference.to_string()),
             claim: self.wallet.get_withdrawal_claim(entry).map(|claim| claim.to_string()),
             error: None,
             ..transfer.clone()
-        })
+        }))
     }
 
     /// Stores the result of each transfer whose id the wallet has paid, in whichever operation it learned of that.
@@ -132,14 +142,11 @@ impl Spender {
         self.index_history();
         let mut transfers = self.shop.database.run_operation(list_pending_transfers).await?;
         if !self.is_reconciled {
-            let failed_transfers = self.shop.database.run_operation(list_failed_transfers).await?.into_iter();
-            let is_conflict =
-                |transfer: &Transfer| transfer.error.as_ref().is_some_and(|error| error.code == ID_CONFLICT_CODE);
-            transfers.extend(failed_transfers.filter(|transfer| !is_conflict(transfer)));
+            transfers.extend(self.shop.database.run_operation(list_failed_transfers).await?);
             self.is_reconciled = !self.wallet.is_restoring();
         }
         for transfer in transfers {
-            if let Some(result) = self.find_result(&transfer) {
+            if let Some(result) = self.find_result(&transfer).await? {
                 self.store_result(result).await?;
             }
         }

@@ -7,7 +7,8 @@ use crate::reads::LookupKey;
 use crate::request::get_ledger_prefix;
 use crate::state::{PAGE_SIZE, PendingPayment, SCANNED_PREFIX_LENGTH, SentPayment, Watch};
 use crate::{
-    Destination, Event, HistoryEntry, MAX_REQUEST_LIFETIME, Memo, PaymentGroup, PaymentRequest, RequestTag, Transfer,
+    Destination, Event, HistoryEntry, Instruction, MAX_REQUEST_LIFETIME, Memo, PaymentGroup, PaymentId, PaymentRequest,
+    RequestTag, Transfer,
 };
 use rayon::prelude::*;
 use septet_crypto::{Amount, EscrowKeystream, EscrowPoint, Note, derive_account_tag};
@@ -190,6 +191,7 @@ impl Account {
             if !self.state.pending.iter().any(is_own_attempt) {
                 self.watch_unknown_requests();
             }
+            self.add_due_receipt(record.transfer.id);
             self.spend_note(input_position);
             self.apply_change(entry, record, change, escrow_key);
         }
@@ -305,6 +307,21 @@ impl Account {
         self.record_sent_payment(record.transfer, record.salt, (entry.reference, entry.time_ms), Some(entry.position));
     }
 
+    pub(crate) fn pays_bare_address(&self, instruction: &Instruction) -> bool {
+        let Instruction { request, encryption_key, .. } = instruction;
+        request.is_none() && encryption_key.is_some_and(|key| key != self.keys.address.encryption_key)
+    }
+
+    /// Call it before the pending payment with `id` is first recorded as committed.
+    fn add_due_receipt(&mut self, id: PaymentId) {
+        let mut instructions = self.state.pending.iter().map(|pending| &pending.instruction);
+        if !self.state.sent.contains_key(&id)
+            && instructions.any(|instruction| instruction.transfer.id == id && self.pays_bare_address(instruction))
+        {
+            self.state.due_receipts.insert(id);
+        }
+    }
+
     pub(crate) fn record_sent_payment(
         &mut self,
         transfer: Transfer,
@@ -313,6 +330,8 @@ impl Account {
         change_position: Option<u64>,
     ) {
         if transfer.is_outgoing() {
+            self.add_due_receipt(transfer.id);
+            self.state.converted_ids.extend(self.state.is_converting.then_some(transfer.id));
             self.state.sent.insert(transfer.id, SentPayment { sequence: reference.sequence, salt, change_position });
             self.state
                 .history
@@ -327,6 +346,7 @@ impl Account {
         let state = &mut self.state;
         let lifetime_ms = self.network.genesis.anchor_lifetime_ms;
         state.is_restoring = false;
+        state.is_converting &= state.synced_time_ms != Some(time_ms);
         state.restored_note_count = state.restored_note_count.min(note_count);
         let deadlines_ms = &mut state.requests.deadlines_ms;
         for deadline_ms in deadlines_ms.values_mut().filter(|deadline_ms| **deadline_ms == u64::MAX) {

@@ -11,9 +11,16 @@ impl Account {
         self.state.history.get(&(sent.sequence, false))
     }
 
-    /// Returns the group of the committed payment with exactly `id`. It is random unless the instruction had one.
+    /// Returns the committed or pending transfer that pays the request of `instruction`, under any caller key.
+    pub fn find_request_transfer(&self, instruction: &Instruction) -> Option<&Transfer> {
+        let id = instruction.request.as_ref().map(|_| instruction.transfer.id)?;
+        self.find_transfer(&id)
+            .or_else(|| self.list_pending().find(|transfer| id.to_request_range().contains(&transfer.id)))
+    }
+
+    /// Returns the group of the committed payment with exactly `id`. One in 65,536 without a group has a random one.
     pub fn get_payment_group(&self, id: &PaymentId) -> Option<PaymentGroup> {
-        Some(PaymentGroup::from_salt(&self.state.sent.get(id)?.salt))
+        Some(PaymentGroup::from_salt(&self.state.sent.get(id)?.salt)).filter(PaymentGroup::is_derived)
     }
 
     /// Returns the committed and the pending transfers by [`PaymentId::get_caller_key`], including aliases.
@@ -49,14 +56,15 @@ impl Account {
         instructions.iter().map(resolve_id).collect()
     }
 
-    /// Keeps the caller keys of the `instructions` whose requests were paid under other ids, so that they count as paid
+    /// Keeps the caller keys of the `instructions` whose requests are paid or pending under other ids, so that they count as paid
     /// with any request. Returns whether one is new.
     pub(crate) fn add_id_aliases(&mut self, instructions: &[Instruction]) -> bool {
         let previous_count = self.state.id_aliases.len();
         for instruction in instructions {
             let id = instruction.transfer.id;
-            if !self.state.sent.contains_key(&id) && self.find_payment(&id).is_some() && instruction.is_named_request()
-            {
+            let is_alias =
+                |transfer: &Transfer| transfer.id != id && instruction.transfer == Transfer { id, ..transfer.clone() };
+            if self.find_request_transfer(instruction).is_some_and(is_alias) && instruction.is_named_request() {
                 self.state.id_aliases.entry(id).or_insert(false);
             }
         }
@@ -66,23 +74,22 @@ impl Account {
     /// Version 0.1.0 identified the payment of a request by the request alone. Fails if an instruction at `indexes` may
     /// repeat such a payment with another request, because that is the latest payment with its terms.
     pub(crate) fn check_converted_payments(&self, instructions: &[Instruction], indexes: &[usize]) -> Result<()> {
-        let Some(last_converted_sequence) = self.state.last_converted_sequence.filter(|_| !self.are_payments_confirmed)
-        else {
+        if self.are_payments_confirmed || self.state.converted_ids.is_empty() {
             return Ok(());
-        };
+        }
         let get_terms = |transfer: &Transfer| match &transfer.destination {
             Destination::Account { recipient, memo } => Some((*recipient, transfer.amount.0, memo.clone())),
             _ => None,
         };
         let sent_terms = self.list_history().filter_map(|entry| match &entry.event {
-            Event::Sent(transfer) => Some((get_terms(transfer)?, entry.reference)),
+            Event::Sent(transfer) => Some((get_terms(transfer)?, (transfer.id, entry.reference))),
             _ => None,
         });
         let latest_references: HashMap<_, _> = sent_terms.collect();
         for &index in indexes {
             if let Some(terms) = get_terms(&instructions[index].transfer)
-                && let Some(&reference) = latest_references.get(&terms)
-                && reference.sequence <= last_converted_sequence
+                && let Some(&(id, reference)) = latest_references.get(&terms)
+                && self.state.converted_ids.contains(&id)
                 && instructions[index].is_named_request()
             {
                 return Err(WalletError::PossibleDuplicate { index, reference });

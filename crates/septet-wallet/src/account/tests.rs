@@ -81,3 +81,18 @@ async fn asks_for_the_ledger_time_a_day_after_an_unacknowledged_payment() {
         assert_eq!(result.err().map(|error| error.get_code()), expected);
     }
 }
+
+#[tokio::test]
+async fn suspects_the_payments_that_the_first_sync_of_a_converted_file_finds() {
+    for has_synced in [false, true] {
+        let (mut account, _directory) = create_account();
+        let [paid, reissued] =
+            [0, 1].map(|index| Instruction::for_request(&issue_request(&mut account, index), None).unwrap());
+        account.state.is_converting = true;
+        account.state.synced_time_ms = has_synced.then_some(1);
+        account.finish_sync(0, 1);
+        record_payment(&mut account, &paid, 0);
+        let result = account.check_converted_payments(&[reissued.with_id(PaymentId::derive("row"))], &[0]);
+        assert_eq!(result.is_ok(), has_synced);
+    }
+}

@@ -8,12 +8,13 @@ use crate::banks::reject_response;
 use crate::planner::{Action, Round, Step, plan_round};
 use crate::request::get_ledger_prefix;
 use crate::state::SCANNED_PREFIX_LENGTH;
-use crate::{Destination, Instruction, PaymentId, Result, Transfer, WalletError};
+use crate::{Account, Destination, Instruction, PaymentId, Result, Transfer, WalletError};
 use septet_api::ApiClient;
 use septet_crypto::Amount;
 use septet_ledger::view::{CommittedOperation, GetWalletOperation};
 use septet_ledger::{Checkpoint, CommitCertificate, Operation, Payment, PaymentBody, PaymentReference};
 use std::collections::BTreeSet;
+use std::mem::replace;
 use std::time::{Duration, Instant};
 
 /// The ledger time after its commit for which an equal instruction counts as a repetition of an unacknowledged payment.
@@ -21,6 +22,8 @@ const REPETITION_PERIOD: Duration = Duration::from_hours(24);
 
 /// The number of other people's outputs that may precede a payment to a bare address after its check.
 const CONCURRENT_OUTPUT_ALLOWANCE: u64 = 16_384;
+
+type InstructionGenerator<'a> = dyn Fn(&Account) -> Vec<Instruction> + Sync + 'a;
 
 /// A committed payment with its verified certificate.
 #[derive(Clone, Debug)]
@@ -41,7 +44,7 @@ impl Wallet {
     /// It first completes the pending payments, and merges notes if two do not cover the amount.
     pub async fn pay(&mut self, instruction: &Instruction) -> Result<SettledPayment> {
         let instructions = std::slice::from_ref(instruction);
-        self.settle_instructions(instructions).await?;
+        self.settle_instructions(&|_| instructions.to_vec()).await?;
         let id = &self.resolve_ids(instructions)[0].transfer.id;
         if let Some(settled) = self.recent_payments.get(id) {
             return Ok(settled.clone());
@@ -58,7 +61,13 @@ impl Wallet {
     ///
     /// Returns the number of instructions that had not been paid before.
     pub async fn pay_batch(&mut self, instructions: &[Instruction]) -> Result<usize> {
-        self.settle_instructions(instructions).await?;
+        self.pay_generated_batch(&|_| instructions.to_vec()).await
+    }
+
+    /// Like [`Self::pay_batch`], for instructions whose ids depend on the account's payments. It calls
+    /// `generate_instructions` again whenever it learns of another copy's payments.
+    pub async fn pay_generated_batch(&mut self, generate_instructions: &InstructionGenerator<'_>) -> Result<usize> {
+        let instructions = &self.settle_instructions(generate_instructions).await?;
         let is_new = |instruction: &&Instruction| self.is_newly_paid(&instruction.transfer.id);
         Ok(self.resolve_ids(instructions).iter().filter(is_new).count())
     }
@@ -90,8 +99,23 @@ impl Wallet {
 
     /// Returns whether the payee of the committed `instruction` may need the receipt to find the payment.
     pub fn needs_receipt(&self, instruction: &Instruction) -> bool {
+        self.pays_bare_address(instruction) && self.follows_scanned_prefix(&instruction.transfer.id)
+    }
+
+    /// Returns the payments since [`Self::clear_due_receipts`] whose payees need the receipt, whichever call completed them.
+    pub fn list_due_receipts(&self) -> Vec<PaymentReference> {
+        let ids = self.state.due_receipts.iter().filter(|id| self.follows_scanned_prefix(id));
+        ids.filter_map(|id| Some(self.find_payment(id)?.reference)).collect()
+    }
+
+    /// Records that the user has the receipts of [`Self::list_due_receipts`].
+    pub fn clear_due_receipts(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.account.state.due_receipts).is_empty() { Ok(()) } else { self.save_state() }
+    }
+
+    fn follows_scanned_prefix(&self, id: &PaymentId) -> bool {
         let estimated_position = self.state.paths.note_count + CONCURRENT_OUTPUT_ALLOWANCE;
-        let sent = self.state.sent.get(&instruction.transfer.id).filter(|_| self.pays_bare_address(instruction));
+        let sent = self.state.sent.get(id);
         sent.is_some_and(|sent| sent.change_position.unwrap_or(estimated_position) + 1 >= SCANNED_PREFIX_LENGTH)
     }
 
@@ -142,12 +166,29 @@ impl Wallet {
         if removed_count > 0 { self.save_state() } else { Ok(()) }
     }
 
-    /// Runs rounds until all `instructions` are paid, and keeps the new certificates in `recent_payments`.
-    async fn settle_instructions(&mut self, instructions: &[Instruction]) -> Result<()> {
-        self.list_unpaid_indexes(instructions)?;
+    /// Runs rounds until all instructions are paid, and returns those. It keeps the new certificates in `recent_payments`.
+    async fn settle_instructions(
+        &mut self,
+        generate_instructions: &InstructionGenerator<'_>,
+    ) -> Result<Vec<Instruction>> {
         self.recent_payments.clear();
-        let Err(error) = self.run_rounds(instructions).await else { return Ok(()) };
-        let ids: Vec<_> = self.resolve_ids(instructions).iter().map(|instruction| instruction.transfer.id).collect();
+        let mut instructions = generate_instructions(self);
+        let result = self.run_rounds(&mut instructions, generate_instructions).await;
+        // An error also tells the user which instructions are paid.
+        let alias_result = if self.account.add_id_aliases(&instructions) { self.save_state() } else { Ok(()) };
+        let can_pay = result
+            .as_ref()
+            .err()
+            .is_none_or(|error| error.is_refusal() || matches!(error, WalletError::IdConflict { .. }));
+        if can_pay
+            && self.list_pending().next().is_none()
+            && self.state.id_aliases.values().any(|is_recorded| !is_recorded)
+        {
+            // A sync repeats this after a failure.
+            self.record_untagged_notes().await.ok();
+        }
+        let Err(error) = result.and(alias_result) else { return Ok(instructions) };
+        let ids: Vec<_> = self.resolve_ids(&instructions).iter().map(|instruction| instruction.transfer.id).collect();
         let is_pending = self.list_pending().any(|transfer| ids.contains(&transfer.id));
         Err(match error {
             WalletError::Frozen if is_pending => WalletError::FrozenWhilePending,
@@ -160,16 +201,36 @@ impl Wallet {
         })
     }
 
-    async fn run_rounds(&mut self, instructions: &[Instruction]) -> Result<()> {
-        let mut completed = 0;
+    async fn run_rounds(
+        &mut self,
+        instructions: &mut Vec<Instruction>,
+        generate_instructions: &InstructionGenerator<'_>,
+    ) -> Result<()> {
+        self.list_unpaid_indexes(instructions)?;
+        let get_restore_state = |account: &Account| (account.get_restore_count(), account.is_restoring());
+        let (mut completed, mut restore_state) = (0, get_restore_state(self));
+        let mut update_instructions = |account: &Account, instructions: &mut Vec<Instruction>| {
+            replace(&mut restore_state, get_restore_state(account)) != restore_state
+                && replace(instructions, generate_instructions(account)) != *instructions
+        };
         loop {
-            let settled = self.submit_pending_payments().await?;
+            let submission = self.submit_pending_payments().await;
+            update_instructions(self, instructions);
+            let settled = match submission {
+                // The freeze holds up only another command's payment.
+                Err(WalletError::Frozen) if self.list_unpaid_indexes(instructions)?.is_empty() => return Ok(()),
+                submission => submission?,
+            };
             completed += settled.len() as u64;
             self.recent_payments.extend(settled.into_iter().filter(|(id, _)| self.account.find_payment(id).is_some()));
             if self.list_unpaid_indexes(instructions)?.is_empty() {
                 break;
             }
-            let (funded, remaining_count) = self.plan_payments(instructions).await?;
+            let plan = self.plan_payments(instructions).await;
+            if update_instructions(self, instructions) {
+                continue;
+            }
+            let (funded, remaining_count) = plan?;
             let progress = Progress { activity: "Paying", completed, total: completed + remaining_count as u64 };
             (self.progress_handler)(progress);
             if !funded.is_empty() {
@@ -179,13 +240,6 @@ impl Wallet {
         }
         // Left to the next payment, this lookup would delay it.
         tokio::time::timeout(CHANGE_LOOKUP_TIMEOUT, self.locate_change()).await.ok();
-        if self.account.add_id_aliases(instructions) {
-            self.save_state()?;
-        }
-        if self.state.id_aliases.values().any(|is_recorded| !is_recorded) {
-            // All is paid, and a sync repeats this after a failure.
-            self.record_untagged_notes().await.ok();
-        }
         Ok(())
     }
 
@@ -283,11 +337,6 @@ impl Wallet {
         let round =
             plan_round(self.list_spendable_notes(), &amounts).ok_or_else(|| self.explain_shortfall(&amounts))?;
         Ok(Some((round, indexes)))
-    }
-
-    fn pays_bare_address(&self, instruction: &Instruction) -> bool {
-        let Instruction { request, encryption_key, .. } = instruction;
-        request.is_none() && encryption_key.is_some_and(|key| key != self.keys.address.encryption_key)
     }
 
     /// Fails unless the payees of the instructions at `indexes` would find payments that follow `checkpoint`.

@@ -257,3 +257,42 @@ async fn pays_an_address_row_that_follows_a_paid_request() {
     assert_eq!(payer.pay_batch("first").await, 0);
     assert_eq!(payer.sync_balance().await, "380.00");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keeps_the_paid_rows_of_a_refused_batch() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 50_000), User::create(&network, 0));
+    let (request, address) = (payee.create_request("120", "").await, payee.get_address().to_string());
+    payer.run_command(&["pay", &request]).await;
+    payer.write_batch([(request.as_str(), 120), (&address, 900)]);
+    assert_eq!(payer.get_error_code(&["pay", "--batch", "batch.csv", "--id", "first"]).await, "insufficient_funds");
+    network.wait_for_anchor().await;
+    payer.restore_from_seed().await;
+    payer.write_batch([(payee.create_request("120", "").await.as_str(), 120), (&address, 90)]);
+    assert_eq!(payer.pay_batch("first").await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gives_no_paid_id_to_a_row_with_its_own_payment() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 50_000), User::create(&network, 0));
+    payer.write_batch([(payee.create_request("120", "").await.as_str(), 120)]);
+    payer.pay_batch("first").await;
+    let request = payee.create_request("120", "").await;
+    payer.run_command(&["pay", &request]).await;
+    payer.write_batch([(request.as_str(), 120), (&payee.create_request("120", "").await, 120)]);
+    assert_eq!(payer.pay_batch("first").await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn matches_rows_again_after_an_old_copy_finds_their_payments() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 50_000), User::create(&network, 0));
+    let backup = payer.create_backup();
+    // The request has the second id, and is paid first.
+    payer.write_batch([(payee.get_address().to_string().as_str(), 30), (&payee.create_request("120", "").await, 120)]);
+    payer.intercept_payment(&["pay", "--batch", "batch.csv", "--id", "first"], 1).await.unwrap();
+    payer.restore_backup(&backup);
+    payer.write_batch([(payee.create_request("120", "").await.as_str(), 120)]);
+    assert_eq!(payer.pay_batch("first").await, 0);
+}

@@ -55,7 +55,8 @@ async fn writes_the_receipt_that_a_delayed_payment_needs() {
     payer.intercept_payment(&arguments, 0).await.unwrap();
     let backup = payer.create_backup();
     network.commit_outputs(&vec![None; 8_300]).await;
-    for arguments in [&arguments[..], &["sync"]] {
+    payer.write_batch([(payer.get_address().to_string().as_str(), 1)]);
+    for arguments in [&arguments[..], &["sync"], &["pay", "--batch", "batch.csv", "--id", "first"]] {
         payer.restore_backup(&backup);
         let receipt = payer.get_path(&get_text(&payer.run_command(arguments).await["required_receipts"][0]));
         assert_eq!(payee.run_command(&["receive", receipt.to_str().unwrap()]).await["balance"]["available"], "40.00");
@@ -87,4 +88,15 @@ async fn issues_requests_after_the_restore_of_a_frozen_account() {
     network.wait_for_anchor().await;
     assert_eq!(payee.sync_balance().await, "7.00");
     assert_eq!(payee.restore_from_seed().await["balance"]["available"], "7.00");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_a_paid_id_while_a_freeze_holds_another_payment() {
+    let network = Network::start().await;
+    let user = User::create(&network, 10_000).await;
+    let create_arguments = |id| ["withdraw", "--amount", "1", "--beneficiary", "IBAN 1", "--id", id];
+    user.run_command(&create_arguments("first")).await;
+    user.intercept_payment(&create_arguments("second"), 0).await.unwrap();
+    network.freeze_accounts([user.get_address().account_id]).await;
+    assert_eq!(user.run_command(&create_arguments("first")).await["was_already_paid"], true);
 }

@@ -125,11 +125,10 @@ async fn pay_instruction(
     receipt_directory: Option<&Path>,
 ) -> Result<()> {
     let progress = context.show_progress(&mut wallet, "Paying");
-    let mut instructions: Vec<_> = wallet.list_pending_instructions().cloned().collect();
     let payment = wallet.pay(instruction).await?;
     drop(progress);
-    instructions.extend(wallet.resolve_ids(std::slice::from_ref(instruction)));
-    let id = &instructions[instructions.len() - 1].transfer().id;
+    let instructions = wallet.resolve_ids(std::slice::from_ref(instruction));
+    let id = &instructions[0].transfer().id;
     let was_already_paid = payment.was_already_paid;
     let receipts = receipt::write_receipts(context, &mut wallet, receipt_directory, &instructions).await;
     let receipts = receipts.map_err(|error| receipt::create_receipt_error("everything is paid", &error))?;
@@ -155,5 +154,6 @@ async fn pay_instruction(
     value["required_receipts"] = json!(receipts);
     let describe_failure = || format!("{} is paid, but its result cannot be printed", payment.reference);
     context.output.print_checked(&value, text).with_context(describe_failure)?;
+    wallet.clear_due_receipts()?;
     Ok(wallet.acknowledge_payment(id)?)
 }

@@ -41,8 +41,8 @@ impl fmt::Display for RequiredReceipts {
     }
 }
 
-/// Writes the receipts of the committed `instructions`, whose ids are resolved, into `directory`. Without one it writes
-/// only those that payees need, into the wallet's directory: the ledger can grow while a payment is pending.
+/// Writes the receipts of the committed `instructions`, whose ids are resolved, and all that are due into `directory`.
+/// Without one it writes only those that payees need, into the wallet's directory.
 pub(super) async fn write_receipts(
     context: &Context,
     wallet: &mut Wallet,
@@ -54,7 +54,8 @@ pub(super) async fn write_receipts(
         let is_requested = directory.is_some() && matches!(transfer.destination, Destination::Account { .. });
         (is_required || is_requested).then_some((wallet.find_payment(&transfer.id)?.reference, is_required))
     };
-    let payments: BTreeMap<_, _> = instructions.iter().filter_map(select_payment).collect();
+    let due_payments = wallet.list_due_receipts().into_iter().map(|reference| (reference, true));
+    let payments: BTreeMap<_, _> = instructions.iter().filter_map(select_payment).chain(due_payments).collect();
     let directory = directory.map_or_else(|| context.directory.join("receipts"), Path::to_owned);
     let progress = context.output.start_progress("Writing receipts", Some(payments.len() as u64));
     let mut required_paths = Vec::new();

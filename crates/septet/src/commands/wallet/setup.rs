@@ -112,7 +112,7 @@ impl Restore {
                 derive_home_bank(&mnemonic)
             );
         }
-        sync::finish_sync(context, &mut wallet, report, &[]).await.context(incomplete_message)
+        sync::finish_sync(context, &mut wallet, report).await.context(incomplete_message)
     }
 }
 

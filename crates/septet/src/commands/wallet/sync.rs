@@ -4,7 +4,7 @@ use super::Context;
 use super::receipt::{RequiredReceipts, create_receipt_error, write_receipts};
 use super::report::{BalanceReport, HistoryRow};
 use anyhow::Result;
-use septet_wallet::{Instruction, SyncOptions, SyncReport, Wallet, WalletError};
+use septet_wallet::{SyncOptions, SyncReport, Wallet, WalletError};
 use serde_json::json;
 use std::fmt::Write;
 
@@ -33,9 +33,8 @@ impl SyncCommand {
         if self.full {
             wallet.request_full_sync();
         }
-        let pending_instructions: Vec<_> = wallet.list_pending_instructions().cloned().collect();
         let report = sync_wallet(context, &mut wallet, self.scan).await?;
-        finish_sync(context, &mut wallet, report, &pending_instructions).await
+        finish_sync(context, &mut wallet, report).await
     }
 }
 
@@ -45,13 +44,8 @@ pub(super) async fn sync_wallet(context: &Context, wallet: &mut Wallet, options:
     Ok(wallet.sync_unacknowledged(SyncOptions { max_scan_count }).await?)
 }
 
-/// Submits the pending payments, and prints `report` even if one fails. `pending_instructions` are those from before the sync.
-pub(super) async fn finish_sync(
-    context: &Context,
-    wallet: &mut Wallet,
-    mut report: SyncReport,
-    pending_instructions: &[Instruction],
-) -> Result<()> {
+/// Submits the pending payments, and prints `report` even if one fails.
+pub(super) async fn finish_sync(context: &Context, wallet: &mut Wallet, mut report: SyncReport) -> Result<()> {
     let progress = context.show_progress(wallet, "Syncing");
     let instructions: Vec<_> = wallet.list_pending_instructions().cloned().collect();
     let submission = match wallet.submit_pending_payments().await {
@@ -62,10 +56,11 @@ pub(super) async fn finish_sync(
 
     let entries = instructions.iter().filter_map(|instruction| wallet.find_payment(&instruction.transfer().id));
     report.new_entries.extend(entries.cloned());
-    let receipts = write_receipts(context, wallet, None, pending_instructions).await;
+    let receipts = write_receipts(context, wallet, None, &[]).await;
     print_report(context, wallet, &report, receipts.as_ref().unwrap_or(&RequiredReceipts::default()))?;
     wallet.acknowledge_report(&report)?;
     receipts.map_err(|error| create_receipt_error("a pending payment has committed", &error))?;
+    wallet.clear_due_receipts()?;
     match submission {
         // The balance has reported why the account cannot pay.
         Ok(()) | Err(WalletError::Frozen | WalletError::NotRegistered(_)) => Ok(()),

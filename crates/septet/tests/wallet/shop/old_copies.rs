@@ -208,3 +208,37 @@ async fn known_issue_stops_watching_the_pool_of_a_killed_server() {
     let sizes = measure_wallet_sizes(Signal::KILL).await;
     assert!(sizes[1] < sizes[0] * 3 / 2, "the wallet file grows with each start: {sizes:?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn attributes_a_later_refund_to_its_own_id_and_sale() {
+    let network = Network::start().await;
+    let (merchant, customer) = tokio::join!(User::create(&network, 5_000), User::create(&network, 10_000));
+    let paid_payee = customer.create_request("1", "").await;
+    merchant.run_command(&["pay", &paid_payee]).await;
+    let create_terms = async |id: &str| json!({ "request_id": id, "payee": customer.create_request("1", "").await, "minor_units": 100 });
+    let shop = Shop::start(&merchant).await;
+    for id in ["first", "second"] {
+        shop.complete_sale(id, 1_000, &customer).await;
+    }
+    let terms = json!({ "request_id": "first", "payee": paid_payee, "minor_units": 100 });
+    assert_eq!(get_failure_code(&shop.run_transfer("refunds/1", &terms).await), Some("id_conflict"));
+    shop.kill_process().await;
+    let backup = merchant.create_backup();
+    let shop = Shop::start(&merchant).await;
+    for path in ["refunds/1", "refunds/2"] {
+        assert_eq!(shop.run_transfer(path, &create_terms("first").await).await["status"], "paid");
+    }
+    shop.kill_process().await;
+
+    merchant.restore_backup(&backup);
+    let shop = Shop::start(&merchant).await;
+    shop.wait_for_pool().await;
+    assert_eq!(shop.get_object("refunds/1").await["status"], "paid");
+    assert_eq!(
+        get_failure_code(&shop.run_transfer("refunds/2", &create_terms("second").await).await),
+        Some("id_conflict")
+    );
+    for (path, expected) in [("requests/first", 200), ("requests/second", 0)] {
+        assert_eq!(shop.get_object(path).await["refunded_minor_units"], expected);
+    }
+}

@@ -12,25 +12,9 @@ use super::{Context, create_input_error, receipt};
 use crate::output::CodedError;
 use anyhow::Result;
 use septet_table::{RowLocation, Table};
-use septet_wallet::{Instruction, Wallet, WalletError};
-
-/// Pays `rows`, and returns them with their resolved ids beside the number of new payments.
-async fn pay_rows(
-    wallet: &mut Wallet,
-    rows: &[Instruction],
-    batch_name: &str,
-) -> (Vec<Instruction>, Result<usize, WalletError>) {
-    loop {
-        let (mut instructions, restore_state) = (rows.to_vec(), (wallet.get_restore_count(), wallet.is_restoring()));
-        row_ids::match_paid_rows(wallet, &mut instructions, batch_name);
-        let result = wallet.pay_batch(&instructions).await;
-        // An old copy of the wallet may just have learned of paid rows.
-        let has_restored = restore_state != (wallet.get_restore_count(), wallet.is_restoring());
-        if !(has_restored && matches!(result, Err(WalletError::IdConflict { .. }))) {
-            return (wallet.resolve_ids(&instructions), result);
-        }
-    }
-}
+use septet_wallet::{Account, WalletError};
+use serde_json::json;
+use std::path::Path;
 
 /// Adds the row and `summary` to `error`. Once the command `has_paid` a row, no code may mean that nothing was started.
 fn describe_error(error: WalletError, locations: &[RowLocation], summary: String, has_paid: bool) -> anyhow::Error {
@@ -49,8 +33,6 @@ fn describe_error(error: WalletError, locations: &[RowLocation], summary: String
     }
     anyhow::Error::new(error).context(description)
 }
-use serde_json::json;
-use std::path::Path;
 
 pub(super) async fn pay_file(
     context: &Context,
@@ -69,7 +51,13 @@ pub(super) async fn pay_file(
     }
     wallet.set_receipt_delivery(receipt_directory.is_some());
     let progress = context.show_progress(&mut wallet, "Paying");
-    let (instructions, result) = pay_rows(&mut wallet, &instructions, batch_name).await;
+    let generate_instructions = |account: &Account| {
+        let mut instructions = instructions.clone();
+        row_ids::match_paid_rows(account, &mut instructions, batch_name);
+        instructions
+    };
+    let result = wallet.pay_generated_batch(&generate_instructions).await;
+    let instructions = wallet.resolve_ids(&generate_instructions(&wallet));
     drop(progress);
     let entries: Vec<_> =
         instructions.iter().filter_map(|row| wallet.find_payment(&row.transfer().id)).cloned().collect();
@@ -98,5 +86,6 @@ pub(super) async fn pay_file(
     let skipped_rows: Vec<_> = (skipped_rows.iter())
         .map(|row| json!({ "location": row.location.to_string(), "text": row.text, "cause": row.cause }))
         .collect();
-    context.output.print(&json!({ "paid_count": paid_count, "already_paid_count": previous_count, "payments": rows, "skipped_rows": skipped_rows, "balance": balance, "required_receipts": receipts }), text)
+    context.output.print(&json!({ "paid_count": paid_count, "already_paid_count": previous_count, "payments": rows, "skipped_rows": skipped_rows, "balance": balance, "required_receipts": receipts }), text)?;
+    Ok(wallet.clear_due_receipts()?)
 }
