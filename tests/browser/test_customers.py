@@ -157,7 +157,7 @@ def test_refusal_names_officer_who_was_told_to_pay(consoles: Consoles, network: 
     execute_script(network, INTERRUPT_PAYOUTS, bank=6)
     checker = consoles.open_page(6, "checker", "/transfer-requests")
     click_button(checker, f"Approve request {request_number}")
-    expect_text(checker, "The request was not completed")
+    expect_text(checker, "The request may have taken effect")
     execute_script(network, "DROP TRIGGER failure", bank=6)
 
     maker = consoles.open_page(6, "maker", "/payouts/open")

@@ -42,7 +42,7 @@ define_text_enum! {
         Throttled,
         /// A process that the request needs is unreachable, or the result is not ready. A retry may succeed.
         Unavailable,
-        /// The console's storage has failed.
+        /// The console's storage has failed. The request may have taken effect.
         Internal,
     }
 }
@@ -101,7 +101,10 @@ macro_rules! convert_internal_errors {
         impl From<$source> for ConsoleError {
             fn from(error: $source) -> Self {
                 tracing::error!("internal error: {error:#}");
-                ErrorCode::Internal.with_message(format_args!("internal error: {error:#}"))
+                // An earlier transaction of the request may have committed, and so may one whose commit failed.
+                ErrorCode::Internal.with_message(format_args!(
+                    "internal error: {error:#}; the outcome is unknown, so repeat the request unchanged to learn it"
+                ))
             }
         }
     )*};

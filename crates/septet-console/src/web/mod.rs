@@ -110,6 +110,7 @@ async fn render_error_page(State(console): ConsoleState, request: Request, next:
     let title = match error.code {
         ErrorCode::Forbidden => "Not permitted".to_owned(),
         ErrorCode::AlreadyPaidOut => "The payout is already recorded".to_owned(),
+        ErrorCode::Internal => "The request may have taken effect".to_owned(),
         ErrorCode::Unavailable => "Temporarily unavailable".to_owned(),
         ErrorCode::NotFound | ErrorCode::TooLarge => capitalize(error.code),
         _ => "The request was not completed".to_owned(),

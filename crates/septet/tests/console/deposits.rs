@@ -110,3 +110,18 @@ async fn refuses_reference_with_other_separators() {
         assert_eq!(get_error_code(consoles.get_maker(1).make_deposit(&request).await), expected, "{reference}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_unknown_outcome_after_failed_write() {
+    let consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    let request = DepositRequest { reference: "D-1".into(), account_id, amount: Amount(5) };
+    let database = septet_console::open_records(&consoles.devnet.banks[0]).unwrap();
+    let sql = "CREATE TRIGGER failure BEFORE UPDATE ON operations BEGIN SELECT RAISE(ABORT, 'failure'); END";
+    database.execute_batch(sql).unwrap();
+    let error = consoles.get_maker(1).make_deposit(&request).await.unwrap_err();
+    assert!(error.code == ErrorCode::Internal && error.message.contains("the outcome is unknown"), "{error}");
+    database.execute_batch("DROP TRIGGER failure").unwrap();
+    assert!(consoles.get_maker(1).make_deposit(&request).await.unwrap().is_repeat);
+    assert_eq!(get_deposited_amount(&consoles, account_id).await, 5);
+}
