@@ -1,27 +1,50 @@
-//! Log priorities for the systemd journal.
+//! The log's output, with priorities for the systemd journal.
 
-use std::io::{self, StderrLock, Write};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use std::{
+    io::{self, StderrLock, Write},
+    os::fd::AsFd,
+    sync::atomic::{AtomicBool, Ordering},
+};
 use tracing::{Level, Metadata};
-use tracing_subscriber::fmt::MakeWriter;
+use tracing_subscriber::fmt::{MakeWriter, writer::OptionalWriter};
+
+/// The time for which an event waits for a full pipe.
+const WRITE_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 
 /// Standard error. If that is the journal, each line starts with its priority, which journald removes.
 pub(crate) struct LogWriter {
     is_journal: bool,
+    is_blocked: AtomicBool,
 }
 
 impl LogWriter {
     pub(crate) fn new() -> Self {
         // A process whose standard error is redirected still inherits the variable.
         let stream_id = rustix::fs::fstat(io::stderr()).map(|stat| format!("{}:{}", stat.st_dev, stat.st_ino));
-        Self { is_journal: stream_id.is_ok_and(|id| std::env::var("JOURNAL_STREAM") == Ok(id)) }
+        Self {
+            is_journal: stream_id.is_ok_and(|id| std::env::var("JOURNAL_STREAM") == Ok(id)),
+            is_blocked: false.into(),
+        }
+    }
+
+    /// Returns false if `output` stays full, because a reader that has stopped must not stop the process.
+    fn wait_until_writable(&self, output: &impl AsFd) -> bool {
+        let timeout = if self.is_blocked.load(Ordering::Relaxed) { Timespec::default() } else { WRITE_TIMEOUT };
+        let is_writable = poll(&mut [PollFd::new(output, PollFlags::OUT)], Some(&timeout)) == Ok(1);
+        self.is_blocked.store(!is_writable, Ordering::Relaxed);
+        if !is_writable {
+            metrics::counter!("septet_dropped_log_events_total").increment(1);
+        }
+        is_writable
     }
 }
 
 impl MakeWriter<'_> for LogWriter {
-    type Writer = StderrLock<'static>;
+    type Writer = OptionalWriter<StderrLock<'static>>;
 
     fn make_writer(&self) -> Self::Writer {
-        io::stderr().lock()
+        Some(io::stderr().lock()).filter(|output| self.wait_until_writable(output)).into()
     }
 
     fn make_writer_for(&self, metadata: &Metadata<'_>) -> Self::Writer {
@@ -37,5 +60,24 @@ impl MakeWriter<'_> for LogWriter {
             let _ = writer.write_all(priority);
         }
         writer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::Read;
+
+    #[test]
+    fn drops_events_only_while_the_pipe_is_full() {
+        let (log_writer, (mut reader, mut output)) = (LogWriter::new(), io::pipe().unwrap());
+        // A write that would block fails instead.
+        rustix::io::ioctl_fionbio(&output, true).unwrap();
+        let mut size = 0;
+        while log_writer.wait_until_writable(&output) {
+            size += output.write(&[0; 200]).unwrap();
+        }
+        reader.read_exact(&mut vec![0; size]).unwrap();
+        assert!(size > 0 && log_writer.wait_until_writable(&output));
     }
 }
