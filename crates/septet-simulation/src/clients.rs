@@ -189,7 +189,8 @@ impl Clients {
         Ok(())
     }
 
-    pub(crate) fn create_order(&self, action: OrderAction) -> Order {
+    /// Returns an unapproved order with `action`.
+    pub fn create_order(&self, action: OrderAction) -> Order {
         Order {
             ledger_id: GENESIS.get_ledger_id(),
             proposer: self.draw_bank(),
@@ -202,7 +203,7 @@ impl Clients {
     }
 
     /// Approves `order` as five random banks, and submits it to random banks until it commits.
-    pub(crate) async fn commit_order(&self, order: Order) {
+    pub async fn commit_order(&self, order: Order) {
         let approvers = BankId::ALL.sample(&mut self.cluster.context.child("rng"), QUORUM);
         let approvals =
             approvers.map(|&bank| (bank, order.sign_approval(&derive_signing_key("approval", bank)))).collect();

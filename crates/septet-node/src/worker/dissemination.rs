@@ -54,6 +54,9 @@ impl<E: Environment> Worker<E> {
         self.ledger.unsubscribe_from_batch(&digest);
         // During a stall, no checkpoint would release an expired batch.
         self.credits.lock().release_credit(&digest);
+        if let Some(result) = &result {
+            self.peer_payments.lock().record_own_batch(result.list_committed_hashes());
+        }
         result
     }
 

@@ -179,7 +179,7 @@ impl<E: Environment> Worker<E> {
             self.submissions.acknowledge_group(id, verified.len(), self.get_time_ms());
         };
         // The other banks drop a stale batch from their backlog, so it may never be acknowledged.
-        let staleness = self.wait_until_stale(verified[0].payment.body.freeze_root);
+        let staleness = self.wait_until_rejected(&verified[0].payment.body);
         let result = tokio::select! {
             biased;
             result = self.commit_batch(builder, hints, on_acknowledged) => result,

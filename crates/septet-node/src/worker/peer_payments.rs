@@ -5,6 +5,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
+use futures::FutureExt as _;
 use septet_crypto::{Digest, Nullifier};
 use septet_ledger::{
     CommitCertificate,
@@ -62,6 +63,12 @@ impl PeerPayments {
             batch_indexes.entry(get_prefix(&body_hash)).or_insert(batches.len() as u32);
         }
         batches.push(Arc::new(batch));
+    }
+
+    /// Records the payments of an executed own batch, so that their retries need no admission either.
+    pub fn record_own_batch(&mut self, body_hashes: impl ExactSizeIterator<Item = Digest>) {
+        let (_, release) = tokio::sync::oneshot::channel();
+        self.record_batch(PeerBatch { arrival_ms: 0, release: release.shared() }, body_hashes);
     }
 
     fn find_first_batch(&self, body_hash: &Digest) -> Option<Arc<PeerBatch>> {
@@ -147,13 +154,15 @@ impl<E: Environment> Worker<E> {
         self.config.worker_addresses.iter().all(|addresses| addresses.len().is_multiple_of(self.count_own_workers()))
     }
 
-    /// Waits until `batch`, which its origin may never certify, has taken 1.5 times as long as this worker's own take.
+    /// Waits until `batch`, which its origin may never certify, has taken twice as long as this worker's own take.
+    ///
+    /// That covers a change of leader, which adds up to three one-way delays to the usual four or five.
     async fn wait_until_overdue(&self, batch: &PeerBatch) {
         let mut min_interval_ms = 0;
         loop {
             let now_ms = self.get_time_ms();
             let end_ms = batch.arrival_ms + self.congestion.lock().estimate_delay_ms(now_ms);
-            let end_ms = end_ms + self.submissions.estimate_latency_ms(now_ms) * 3 / 2;
+            let end_ms = end_ms + self.submissions.estimate_latency_ms(now_ms) * 2;
             if now_ms >= end_ms {
                 return;
             }

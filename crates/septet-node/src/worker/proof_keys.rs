@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use rand_core::CryptoRng;
-use septet_crypto::{Digest, EscrowPoint, FreezeRoot};
-use septet_ledger::{Operation, PaymentBody, view::PublicParameters};
+use septet_crypto::{Digest, EscrowPoint};
+use septet_ledger::{Operation, PaymentBody, batch::BATCH_LIFETIME_MS, view::PublicParameters};
 use septet_proof::{Proof, ProofHints, PublicInputs, VerifyingKey};
 
 /// A proof with the statement that it must prove.
@@ -19,16 +19,14 @@ impl ProofItem {
     pub fn get_body_hash(&self) -> Digest {
         self.statement.0.binding
     }
-
-    pub fn get_freeze_root(&self) -> FreezeRoot {
-        self.statement.0.freeze_root
-    }
 }
 
 /// The decoded keys of a ledger. Neither the escrow key nor the key of a circuit version ever changes.
 pub struct ProofKeys {
     escrow_key: Option<EscrowPoint>,
     verifying_keys: BTreeMap<u8, VerifyingKey>,
+    /// The block time after which the key of each retired circuit is dropped.
+    expiry_times_ms: BTreeMap<u8, u64>,
 }
 
 impl ProofKeys {
@@ -38,16 +36,32 @@ impl ProofKeys {
             .circuits
             .iter()
             .filter_map(|circuit| Some((circuit.circuit_version, septet_crypto::decode(&circuit.verifying_key).ok()?)));
-        Self { escrow_key: parameters.escrow_key, verifying_keys: keys.collect() }
+        Self { escrow_key: parameters.escrow_key, verifying_keys: keys.collect(), expiry_times_ms: BTreeMap::new() }
     }
 
     /// Adds the verifying keys of `previous`, which keeps their tables.
     ///
     /// A batch that is in flight at a retirement is thus still verified and acknowledged, so that its other payments
-    /// commit. Execution rejects those of the retired circuit.
-    pub fn inherit_keys(mut self, previous: Option<&Self>) -> Self {
-        self.verifying_keys.extend(previous.into_iter().flat_map(|previous| previous.verifying_keys.clone()));
+    /// commit. Execution rejects those of the retired circuit. A restarted worker lacks that key, so the others keep it
+    /// only for a batch's lifetime from `time_ms`: a leader must not list batches that its voters cannot acknowledge.
+    pub fn inherit_keys(mut self, previous: Option<&Self>, time_ms: u64) -> Self {
+        let Some(previous) = previous else { return self };
+        for (&version, key) in &previous.verifying_keys {
+            if !self.verifying_keys.contains_key(&version) {
+                let expiry_ms = previous.expiry_times_ms.get(&version).copied().unwrap_or(time_ms + BATCH_LIFETIME_MS);
+                if time_ms > expiry_ms {
+                    continue;
+                }
+                self.expiry_times_ms.insert(version, expiry_ms);
+            }
+            self.verifying_keys.insert(version, key.clone());
+        }
         self
+    }
+
+    /// Returns whether [`Self::inherit_keys`] would drop one of these keys at `time_ms`.
+    pub fn has_expired_key(&self, time_ms: u64) -> bool {
+        self.expiry_times_ms.values().any(|&expiry_ms| time_ms > expiry_ms)
     }
 
     /// Returns `None` if a key for `body` is missing.
@@ -104,4 +118,24 @@ fn group_by_circuit<'a>(items: impl IntoIterator<Item = &'a ProofItem>) -> BTree
         group.statements.push(item.statement.clone());
     }
     groups
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng as _;
+    use septet_proof::{Trapdoor, generate_test_parameters};
+
+    use super::*;
+
+    #[test]
+    fn keeps_a_retired_key_only_for_the_lifetime_of_a_batch() {
+        let create_keys = || ProofKeys { escrow_key: None, verifying_keys: [].into(), expiry_times_ms: [].into() };
+        let proving_key = generate_test_parameters(&Trapdoor::generate(&mut rand_chacha::ChaCha8Rng::seed_from_u64(0)));
+        let mut keys = ProofKeys { verifying_keys: [(1, proving_key.verifying_key().clone())].into(), ..create_keys() };
+        for (time_ms, is_expired) in [(5, false), (5 + BATCH_LIFETIME_MS, false), (6 + BATCH_LIFETIME_MS, true)] {
+            assert_eq!(keys.has_expired_key(time_ms), is_expired);
+            keys = create_keys().inherit_keys(Some(&keys), time_ms);
+            assert_eq!(keys.verifying_keys.is_empty(), is_expired);
+        }
+    }
 }

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use futures::future::OptionFuture;
 use metrics::counter;
 use septet_crypto::{BankId, Digest, Signature};
-use septet_ledger::batch::{Batch, BatchError, BatchHeader, BatchKind, MAX_BATCH_CLOCK_SKEW_MS};
+use septet_ledger::{
+    Operation,
+    batch::{Batch, BatchError, BatchHeader, BatchKind, MAX_BATCH_CLOCK_SKEW_MS},
+};
 use septet_link::{Environment, run_blocking};
 use septet_messages::worker::{PackedBatch, WorkerResponse};
 use septet_proof::ProofHints;
@@ -111,8 +114,14 @@ impl<E: Environment> Worker<E> {
                 run_blocking(&self.context, move || batch.decode_operations()).await
             }
         };
-        let mut items = match operations {
-            Ok(operations) => keys.create_items(&operations, &batch.proofs)?,
+        let (mut items, first_body) = match operations {
+            Ok(operations) => (
+                keys.create_items(&operations, &batch.proofs)?,
+                match operations.first() {
+                    Some(Operation::Payment(body)) => Some(body.clone()),
+                    _ => None,
+                },
+            ),
             Err(error) => return Some(Err(error)),
         };
         items.iter_mut().zip(hints).for_each(|(item, hints)| item.hints = hints);
@@ -124,8 +133,8 @@ impl<E: Environment> Worker<E> {
             self.log.start_write();
         }
         // An honest origin has checked all payments against one freeze root. A vote waits for a batch that a leader relays.
-        let first_item = items.first().filter(|_| sender == batch.header.origin);
-        let staleness = OptionFuture::from(first_item.map(|item| self.wait_until_stale(item.get_freeze_root())));
+        let first_body = first_body.as_ref().filter(|_| sender == batch.header.origin);
+        let staleness = OptionFuture::from(first_body.map(|body| self.wait_until_rejected(body)));
         let verify_and_sync = async {
             if !self.verifier.verify_batch(digest, sender, keys.clone(), items).await.ok()? {
                 return Some(Err(BatchError::InvalidProof));

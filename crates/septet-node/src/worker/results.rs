@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 use parking_lot::Mutex;
 use septet_crypto::{Digest, FreezeRoot};
 use septet_ledger::{
-    CertifiedCheckpoint, CommitCertificate, Height, LedgerEntry, Sequence,
+    CertifiedCheckpoint, CommitCertificate, Height, LedgerEntry, PaymentBody, Sequence,
     execution::Outcome,
     merkle_range::RangePaths,
-    view::{GetStatus, LedgerStatus},
+    view::{CheckPayments, GetStatus, LedgerStatus, PaymentCheck, PaymentProbe},
 };
 use septet_link::{Environment, Watched, run_blocking};
 use septet_messages::validator::{CertifiedResults, ExecutedBatch, ValidatorError};
@@ -39,6 +39,11 @@ impl BatchResult {
         });
         let paths = paths.filter(|paths| paths.get_root() == checkpoint.checkpoint.ledger_root);
         Self { outcomes, checkpoint, entries, paths }
+    }
+
+    /// Lists the hashes of the operations that the batch added to the ledger.
+    pub fn list_committed_hashes(&self) -> impl ExactSizeIterator<Item = Digest> {
+        self.entries.iter().map(|entry| entry.operation_hash)
     }
 
     /// Returns the certificate of an operation that the batch added to the ledger at `sequence`.
@@ -120,15 +125,30 @@ impl<E: Environment> Worker<E> {
         }
     }
 
-    /// Waits until a batch that starts now and has `freeze_root` is not worth verifying, since execution would reject it.
+    /// Waits until `freeze_root` is replaced, and a batch that starts now is old enough to be abandoned.
     ///
     /// A root that is replaced already never ends the wait, so an origin gets no credit back early by choosing one.
-    pub(super) async fn wait_until_stale(&self, freeze_root: FreezeRoot) {
+    async fn wait_until_stale(&self, freeze_root: FreezeRoot) {
         let min_time = self.context.current() + MIN_ABANDONED_BATCH_AGE;
         let replaced_root = &self.ledger.replaced_freeze_root;
         replaced_root.wait_for_update().await;
         replaced_root.wait_until(|root| (*root == Some(freeze_root)).then_some(())).await;
         self.context.sleep_until(min_time).await;
+    }
+
+    /// Waits until a batch that starts now with `body` is not worth verifying, since execution would reject it.
+    pub(super) async fn wait_until_rejected(&self, body: &PaymentBody) {
+        self.wait_until_stale(body.freeze_root).await;
+        loop {
+            // An unfreeze replaces the root too, but the previous one stays accepted.
+            let next_replacement = self.ledger.replaced_freeze_root.wait_for_update();
+            let query = CheckPayments(vec![PaymentProbe::new(body, body.compute_hash())]);
+            let checks = self.get_own_validator().run_query(query, QUERY_TIMEOUT).await;
+            if !matches!(checks.as_deref(), Ok([PaymentCheck::Admissible])) {
+                return;
+            }
+            next_replacement.await;
+        }
     }
 
     /// Applies the results that follow `height`, and advances it.
@@ -153,9 +173,13 @@ impl<E: Environment> Worker<E> {
 
     async fn update_view(&self, results: &CertifiedResults) -> Result<(), ValidatorError> {
         let CertifiedResults { checkpoint: ref certified, is_lagging, execution_delay_ms, .. } = *results;
+        let time_ms = certified.checkpoint.time_ms;
         let (status, keys) = match self.ledger.get_last_view() {
             Some(view) if view.get_checkpoint().height >= certified.checkpoint.height => return Ok(()),
-            Some(view) if view.get_checkpoint().parameters_hash == certified.checkpoint.parameters_hash => {
+            Some(view)
+                if view.get_checkpoint().parameters_hash == certified.checkpoint.parameters_hash
+                    && !view.keys.has_expired_key(time_ms) =>
+            {
                 let parameters = view.status.parameters.clone();
                 (LedgerStatus { certified_checkpoint: certified.clone(), parameters }, view.keys.clone())
             }
@@ -163,7 +187,8 @@ impl<E: Environment> Worker<E> {
                 let status = self.get_own_validator().run_query(GetStatus, QUERY_TIMEOUT).await?;
                 let parameters = status.parameters.clone();
                 let previous = self.ledger.get_last_view().map(|view| view.keys.clone());
-                let decode_keys = move || Arc::new(ProofKeys::new(&parameters).inherit_keys(previous.as_deref()));
+                let decode_keys =
+                    move || Arc::new(ProofKeys::new(&parameters).inherit_keys(previous.as_deref(), time_ms));
                 (status, run_blocking(&self.context, decode_keys).await)
             }
         };

@@ -118,12 +118,14 @@ fn answers_copy_of_a_committed_payment_without_admission() {
         let payment = clients.create_payment().await;
         let entry = get_worker(BANKS[5]).submit_payment(payment.clone()).await?.entry;
         cluster.context.sleep(Duration::from_millis(100)).await;
-        let start_time = cluster.context.current();
-        for _ in 0..10 {
-            assert_eq!(get_worker(BANKS[6]).submit_payment(payment.clone()).await?.entry, entry);
+        for bank in [BANKS[6], BANKS[5]] {
+            let start_time = cluster.context.current();
+            for _ in 0..10 {
+                assert_eq!(get_worker(bank).submit_payment(payment.clone()).await?.entry, entry);
+            }
+            // Each admitted copy would wait for a 10 ms seal interval.
+            assert_within("ten copies", cluster.context.current().duration_since(start_time)?, 50);
         }
-        // Each admitted copy would wait for a 10 ms seal interval.
-        assert_within("ten copies", cluster.context.current().duration_since(start_time)?, 50);
         Ok(())
     });
 }

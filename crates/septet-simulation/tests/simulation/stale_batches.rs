@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use commonware_runtime::Clock as _;
-use septet_ledger::Rejection;
+use septet_crypto::AccountId;
+use septet_ledger::{OrderAction, Rejection};
 use septet_messages::worker::WorkerResponse;
 use septet_simulation::{ProcessId, create_batch, send_batch};
 
@@ -36,6 +37,25 @@ fn drops_only_a_batch_that_becomes_stale_while_it_waits() {
         clients.start_freeze();
         assert_eq!(send_batch(cluster, &batch, BANKS[6]).await, WorkerResponse::Unavailable);
         let response = send_batch(cluster, &batch, BANKS[6]).await;
+        assert!(matches!(response, WorkerResponse::Acknowledged(_)), "{response:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn keeps_a_batch_that_waits_during_an_unfreeze() {
+    run_scenario(0, async |cluster, clients| {
+        clients.select_banks(&BANKS[..6]);
+        let freeze = clients.create_order(OrderAction::Freeze { accounts: [AccountId(1.into())].into() });
+        let unfreeze = clients.create_order(OrderAction::Unfreeze { freeze_order_id: freeze.compute_id() });
+        clients.commit_order(freeze).await;
+        // With a second freeze, the unfreeze leads to a new root.
+        clients.start_freeze();
+        cluster.context.sleep(Duration::from_secs(30)).await;
+
+        let batch = create_batch(cluster, clients, BANKS[0], true).await;
+        cluster.set_sync_duration(&BANKS[6..], Duration::from_secs(2));
+        let (response, ()) = futures::join!(send_batch(cluster, &batch, BANKS[6]), clients.commit_order(unfreeze));
         assert!(matches!(response, WorkerResponse::Acknowledged(_)), "{response:?}");
         Ok(())
     });
