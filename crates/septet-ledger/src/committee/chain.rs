@@ -197,8 +197,7 @@ impl CommitteeSource for CommitteeChain {
 
 /// Verifies what a bank sends. It refuses every checkpoint that precedes the newest known change.
 ///
-/// Two honest banks may have signed a block of an ended epoch that was then abandoned, so three other keys of that
-/// epoch can certify it.
+/// Any number of the keys of an ended epoch may have been stolen since.
 pub struct CurrentCommittee(pub CommitteeChain);
 
 impl CommitteeSource for CurrentCommittee {

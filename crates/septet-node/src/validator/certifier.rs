@@ -1,7 +1,7 @@
 //! Signs checkpoints and collects five signatures for them.
 //!
-//! A validator signs the checkpoint of a block that it has executed, once its own finalize vote for that block is
-//! durable or it knows the block to be final. A checkpoint's roots are cumulative, so a height whose signatures are
+//! A validator signs the checkpoint of a block only once it knows the block to be final, so a certificate of an abandoned
+//! block takes five stolen keys. A checkpoint's roots are cumulative, so a height whose signatures are
 //! lost is covered by any later one. The exception is the last checkpoint of a committee's epoch, whose certificate
 //! is the committee change.
 
@@ -33,7 +33,7 @@ const MAX_PENDING_BLOCKS: usize = 1_024;
 const RESEND_INTERVAL: Duration = Duration::from_millis(200);
 const PEER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-/// A block's height and digest. Until a height is final, an honest bank can sign several of its blocks.
+/// A block's height and digest. Until a height is final, a validator can execute several of its blocks.
 type BlockId = (Height, Digest);
 
 /// What this validator knows of an uncertified block.
@@ -42,10 +42,9 @@ struct Candidate {
     checkpoint: Option<Checkpoint>,
     /// When execution learned of the block, if it has batches.
     arrival_time: Option<SystemTime>,
-    /// When the own finalize vote became durable, or the block became known as final.
+    /// When the block became known as final.
     permission_time: Option<SystemTime>,
     signing_time: Option<SystemTime>,
-    is_final: bool,
 }
 
 #[derive(Default)]
@@ -144,19 +143,11 @@ impl<E: Environment> Certifier<E> {
         }));
     }
 
-    /// Records that the own finalize vote for a block is durable. Returns the signature to send with that vote.
-    pub fn record_finalize_vote(&self, height: Height, block_digest: Digest) -> Option<PeerMessage> {
-        self.update_candidate((height, block_digest), |candidate| {
-            candidate.permission_time.get_or_insert(self.context.current());
-        })
-    }
-
     /// Signs the checkpoint of the final block `block_digest`, unless it is signed or certified already.
     pub fn sign_final_checkpoint(&self, block_digest: Digest, checkpoint: Checkpoint) {
         self.send_signature(self.update_candidate((checkpoint.height, block_digest), |candidate| {
             candidate.checkpoint = Some(checkpoint);
             candidate.permission_time.get_or_insert(self.context.current());
-            candidate.is_final = true;
         }));
     }
 
@@ -222,7 +213,7 @@ impl<E: Environment> Certifier<E> {
     pub fn resend_final_signature(&self) {
         let pending = self.pending.lock();
         let is_overdue = |time| get_elapsed_time(&self.context, time) >= RESEND_INTERVAL;
-        let last_final = pending.candidates.iter().rfind(|(_, candidate)| candidate.is_final);
+        let last_final = pending.candidates.iter().rfind(|(_, candidate)| candidate.permission_time.is_some());
         let message =
             last_final.filter(|(_, candidate)| candidate.signing_time.is_some_and(is_overdue)).and_then(|(&id, _)| {
                 Some(create_message(id, (*pending.signatures[self.services.config.bank.to_index()].get(&id)?)?))
@@ -252,16 +243,10 @@ impl<E: Environment> Certifier<E> {
     }
 
     fn record_durations(&self, id: BlockId) {
-        if let Some(&Candidate {
-            arrival_time: Some(arrival_time),
-            permission_time: Some(permission_time),
-            signing_time: Some(signing_time),
-            ..
-        }) = self.pending.lock().candidates.get(&id)
+        if let Some(&Candidate { arrival_time: Some(arrival_time), signing_time: Some(signing_time), .. }) =
+            self.pending.lock().candidates.get(&id)
         {
-            let permission_time = permission_time.max(arrival_time);
-            record_stage("voting", permission_time.duration_since(arrival_time).unwrap_or_default());
-            record_stage("execution_wait", signing_time.duration_since(permission_time).unwrap_or_default());
+            record_stage("voting", signing_time.duration_since(arrival_time).unwrap_or_default());
             record_stage("certification", get_elapsed_time(&self.context, signing_time));
         }
     }

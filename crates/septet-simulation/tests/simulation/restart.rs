@@ -189,6 +189,34 @@ fn restarts_after_three_lost_disks() {
 }
 
 #[test]
+fn signs_no_root_while_a_bank_has_withdrawn_its_consent() {
+    run_scenario(0, async |cluster, clients| {
+        let change_consent = async |banks: &[BankId], has_consent| {
+            for &bank in banks {
+                cluster.crash_process(ProcessId::Validator(bank), CrashKind::Kill);
+                let context = cluster.create_operator_context(bank);
+                match has_consent {
+                    true => validator::seal_log(context, CommitteeEpoch(0), RestartEpoch(1)).await?,
+                    false => validator::mark_log_incomplete(context).await?,
+                }
+            }
+            cluster.start_banks(banks);
+            cluster.context.sleep(Duration::from_secs(5)).await;
+            anyhow::Ok(())
+        };
+        // Bank 1 sees the consent of every peer once, while the ledger continues.
+        change_consent(&BANKS[..1], true).await?;
+        for bank in BANKS[1..].chunks(1) {
+            change_consent(bank, true).await?;
+            change_consent(bank, false).await?;
+            cluster.wait_until_ready(bank).await?;
+        }
+        clients.settle_payment().await?;
+        change_consent(&BANKS[1..], true).await
+    });
+}
+
+#[test]
 fn refuses_to_initialize_used_log() {
     run_scenario(0, async |cluster, _| {
         cluster.crash_banks(&BANKS[..1], CrashKind::Kill);

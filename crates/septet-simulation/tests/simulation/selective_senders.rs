@@ -77,8 +77,9 @@ fn keeps_a_leader_that_alone_receives_the_batches_of_an_origin() {
 
         let listed_count = count_entries(cluster, banks[0]).await - first_entry_count - 50;
         assert!((1..=5).contains(&listed_count), "the leader listed {listed_count} such batches, expected 1 to 5");
-        assert_within("highest latency", summary.max, 175);
-        assert_within("median latency", summary.p50, 100);
+        // A payment takes five one-way delays of 15 ms.
+        assert_within("highest latency", summary.max, 5 * 15 + 115);
+        assert_within("median latency", summary.p50, 5 * 15 + 40);
         assert_term_completes(cluster, banks[0]).await
     });
 }

@@ -1,4 +1,4 @@
-//! Checkpoints that are signed before their block is known to be final.
+//! Blocks that are executed before they are known to be final.
 
 use std::{sync::Arc, time::Duration};
 
@@ -82,15 +82,23 @@ fn signs_no_block_in_a_second_view() {
 
         settle_payments(clients, 4).await?;
         let signers = Arc::new(Mutex::new(Vec::<BankId>::new()));
-        let (filtered, recorded_signers) = (repeated.clone(), signers.clone());
+        let finalize_voters = Arc::new(Mutex::new(std::collections::BTreeSet::new()));
+        let (filtered, recorded_signers, recorded_voters) =
+            (repeated.clone(), signers.clone(), finalize_voters.clone());
         cluster.filter_messages(move |sender, recipient, message| {
             let RepeatedBlock { block: Some(block), views, .. } = &*filtered.lock() else { return true };
             if matches!(message, PeerMessage::CheckpointSignature { block_digest, .. } if *block_digest == block.compute_digest()) {
                 recorded_signers.lock().push(sender);
             }
+            if let PeerMessage::Engine { channel: EngineChannel::Votes, bytes, .. } = message
+                && let Ok(Vote::Finalize(vote)) = Vote::<Scheme, sha256::Digest>::decode(bytes.clone())
+                && vote.proposal.payload.0 == block.compute_digest().0
+            {
+                recorded_voters.lock().insert(sender);
+            }
             let index = find_supported_view(message).and_then(|view| views.iter().position(|&other| other == view));
             // A bank learns of a proposal from the vote of its leader.
-index.is_none_or(|index| sender == banks[index] || [&banks[5..], &banks[4..5]][index].contains(&recipient))
+            index.is_none_or(|index| sender == banks[index] || [&banks[5..], &banks[4..5]][index].contains(&recipient))
         });
         repeated.lock().is_enabled = true;
         while repeated.lock().views.len() < 2 {
@@ -98,8 +106,9 @@ index.is_none_or(|index| sender == banks[index] || [&banks[5..], &banks[4..5]][i
         }
         settle_payments(clients, 3).await?;
 
-        let signers: std::collections::BTreeSet<_> = signers.lock().iter().copied().collect();
-        assert_eq!(signers, banks[5..].iter().copied().collect(), "the signers of the abandoned block");
+        assert_eq!(*finalize_voters.lock(), banks[5..].iter().copied().collect(), "the voters for the abandoned block");
+        // With two honest signatures, three keys that are stolen after the epoch would complete a certificate.
+        assert_eq!(*signers.lock(), [], "the signers of the abandoned block");
         assert!(cluster.list_accused_banks().contains(&banks[1]));
         Ok(())
     });

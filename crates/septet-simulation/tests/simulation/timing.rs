@@ -181,3 +181,16 @@ fn answers_unavailable_for_roots_above_own_checkpoint() {
         Ok(())
     });
 }
+
+#[test]
+#[should_panic(expected = "latency after a sudden slowdown is")]
+fn known_issue_commits_within_ten_seconds_of_a_sudden_slowdown() {
+    run_scenario(0, async |cluster, clients| {
+        cluster.crash_banks(&BANKS[5..], CrashKind::Kill);
+        clients.select_banks(&BANKS[..5]);
+        cluster.set_sync_duration(&BANKS, Duration::from_millis(400));
+        cluster.set_round_trip(Duration::from_secs(1));
+        assert_within("latency after a sudden slowdown", settle_payments(clients, 3).await?, 10_000);
+        Ok(())
+    });
+}

@@ -17,7 +17,7 @@ use septet_link::Environment;
 use septet_messages::validator::{EngineChannel, PeerMessage};
 
 use super::{Adapter, Voters};
-use crate::validator::log::{ArtifactKind, Effect};
+use crate::validator::log::Effect;
 
 /// Messages of one bank on one channel beyond this number are dropped.
 const QUEUE_CAPACITY: NonZeroUsize = NonZeroUsize::new(128).unwrap();
@@ -28,6 +28,8 @@ const BLOCK_DURATION: Duration = Duration::from_secs(5);
 /// The engine answers every request for a certificate, so it gets at most this many resolver messages from one bank
 /// per [`RESOLVER_INTERVAL`].
 const MAX_RESOLVER_MESSAGE_COUNT: usize = 100;
+/// The same for certificates, which the engine reads before any vote. An honest bank sends about 20.
+const MAX_CERTIFICATE_COUNT: usize = 500;
 const RESOLVER_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The incoming queues of the running engine. Each bank has its own, so a flood displaces no other bank's message.
@@ -35,13 +37,18 @@ const RESOLVER_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Inbox {
     queues: [Vec<(PublicKey, mpsc::Sender<Message<PublicKey>>)>; 3],
     blocked_at: [Option<SystemTime>; BANK_COUNT],
-    /// The start of each bank's current interval, and the number of its resolver messages since then.
-    resolver_usage: [Option<(SystemTime, usize)>; BANK_COUNT],
+    /// For each channel, the start of each bank's current interval, and the number of its messages since then.
+    usage: [[Option<(SystemTime, usize)>; BANK_COUNT]; 3],
 }
 
 impl Inbox {
     pub fn deliver_message(&mut self, now: SystemTime, bank: BankId, channel: EngineChannel, bytes: Bytes) {
-        if channel == EngineChannel::Resolver && self.count_resolver_message(now, bank) > MAX_RESOLVER_MESSAGE_COUNT {
+        let max_message_count = match channel {
+            EngineChannel::Votes => usize::MAX,
+            EngineChannel::Certificates => MAX_CERTIFICATE_COUNT,
+            EngineChannel::Resolver => MAX_RESOLVER_MESSAGE_COUNT,
+        };
+        if self.count_message(now, bank, channel) > max_message_count {
             return;
         }
         let blocked_for = self.blocked_at[bank.to_index()].and_then(|start| now.duration_since(start).ok());
@@ -53,9 +60,9 @@ impl Inbox {
         }
     }
 
-    /// Returns the number of resolver messages from `bank` in the current interval, including this one.
-    fn count_resolver_message(&mut self, now: SystemTime, bank: BankId) -> usize {
-        let usage = &mut self.resolver_usage[bank.to_index()];
+    /// Returns the number of messages from `bank` on `channel` in the current interval, including this one.
+    fn count_message(&mut self, now: SystemTime, bank: BankId, channel: EngineChannel) -> usize {
+        let usage = &mut self.usage[channel as usize][bank.to_index()];
         usage.take_if(|(start, _)| !now.duration_since(*start).is_ok_and(|elapsed| elapsed < RESOLVER_INTERVAL));
         let (_, message_count) = usage.get_or_insert((now, 0));
         *message_count += 1;
@@ -150,11 +157,7 @@ impl<E: Environment> CheckedSender for ChannelSender<E> {
             }
             let effect = Effect::Send { recipient, message };
             if self.channel == EngineChannel::Votes {
-                let vote = super::artifact::decode_own_vote(&bytes);
-                let finalized_digest = vote.block_digest.filter(|_| vote.kind == ArtifactKind::FinalizeVote);
-                validator
-                    .log
-                    .append_artifact(vote, [effect].into_iter().chain(finalized_digest.map(Effect::SignCheckpoint)));
+                validator.log.append_artifact(super::artifact::decode_own_vote(&bytes), [effect]);
             } else {
                 validator.log.queue_effect(effect);
             }
@@ -177,5 +180,28 @@ impl<E: Environment> Blocker for Adapter<E> {
     /// Returns a closed subscription: the engine's requests to a blocked bank time out like those to a silent one.
     fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
         ring::channel(NonZeroUsize::MIN).1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt as _;
+    use septet_ledger::Committee;
+
+    use super::*;
+
+    #[test]
+    fn limits_the_certificates_of_each_bank() {
+        let voters = Voters::new(&Committee::from_genesis(&septet_fixtures::create_genesis(None)), Default::default());
+        let mut inbox = Inbox::default();
+        let mut receiver = inbox.open_channel(&voters, EngineChannel::Certificates);
+        for (bank_index, elapsed) in [(0, Duration::ZERO), (1, Duration::ZERO), (0, RESOLVER_INTERVAL)] {
+            let is_delivered = |_: &usize| {
+                let now = SystemTime::UNIX_EPOCH + elapsed;
+                inbox.deliver_message(now, BankId::ALL[bank_index], EngineChannel::Certificates, Bytes::new());
+                receiver.recv().now_or_never().is_some()
+            };
+            assert_eq!((0..10_000).filter(is_delivered).count(), MAX_CERTIFICATE_COUNT);
+        }
     }
 }

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use septet_crypto::Digest;
 use septet_ledger::{
     Operation,
-    batch::{BatchError, BatchHeader},
+    batch::{BatchError, BatchHeader, BatchKind},
 };
 use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_messages::worker::{WorkerPool, select_worker_index};
@@ -76,6 +76,13 @@ struct BatchGroup {
     bodies_size: usize,
 }
 
+impl BatchGroup {
+    /// Decoding a control operation validates its keys, which costs far more than its size suggests.
+    fn is_cheap_to_decode(&self) -> bool {
+        self.bodies_size < MIN_BYTES_PER_TASK && self.headers.iter().all(|header| header.kind == BatchKind::Payments)
+    }
+}
+
 fn group_batches<'a>(batches: impl Iterator<Item = (Digest, &'a BatchHeader)>, worker_count: usize) -> Vec<BatchGroup> {
     let mut groups = Vec::<BatchGroup>::new();
     for (batch_index, (digest, header)) in batches.enumerate() {
@@ -108,8 +115,7 @@ async fn fetch_group(context: &impl Environment, workers: &WorkerPool, group: &B
             let decode = move || -> Result<_, BatchError> {
                 headers.iter().zip(bodies).map(|(header, bodies)| header.decode_operations(&bodies.unpack())).collect()
             };
-            let result =
-                if group.bodies_size < MIN_BYTES_PER_TASK { decode() } else { run_blocking(context, decode).await };
+            let result = if group.is_cheap_to_decode() { decode() } else { run_blocking(context, decode).await };
             match result {
                 Ok(operations) => return operations,
                 Err(error) => tracing::error!(%error, "a worker of this bank returned a batch that cannot be decoded"),
@@ -134,7 +140,6 @@ async fn fetch_operations(context: &impl Environment, workers: &WorkerPool, bloc
 #[cfg(test)]
 mod tests {
     use septet_crypto::BankId;
-    use septet_ledger::batch::BatchKind;
 
     use super::*;
 
@@ -157,5 +162,10 @@ mod tests {
         let groups = group_batches(batches.iter().map(|(digest, header)| (*digest, header)), 2);
         let indexes: Vec<_> = groups.iter().map(|group| group.batch_indexes.as_slice()).collect();
         assert_eq!(indexes, [&[0, 2][..], &[1], &[3, 5], &[4]]);
+
+        for (kind, expected) in [(BatchKind::Control, false), (BatchKind::Payments, true)] {
+            let header = BatchHeader { kind, ..batches[5].1 };
+            assert_eq!(group_batches([(Digest::default(), &header)].into_iter(), 1)[0].is_cheap_to_decode(), expected);
+        }
     }
 }

@@ -69,8 +69,6 @@ impl Record {
 pub enum Effect {
     /// Sends a message to one bank, or to all if `recipient` is `None`.
     Send { recipient: Option<BankId>, message: PeerMessage },
-    /// Permits the checkpoint signature for a block. It follows the own finalize vote for that block.
-    SignCheckpoint(Digest),
     /// Marks a block and its ancestors as final.
     Finalize(Digest),
     /// Wakes a caller of [`ConsensusLog::wait_until_durable`].

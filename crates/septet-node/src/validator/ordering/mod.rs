@@ -143,11 +143,6 @@ impl<E: Environment> Orderer<E> {
         for effect in effects {
             match effect {
                 Effect::Send { recipient, message } => messages.push((recipient, message)),
-                Effect::SignCheckpoint(digest) => {
-                    let height = self.chain.lock().get_block(&digest).map(|block| block.height);
-                    let signature = height.and_then(|height| self.certifier.record_finalize_vote(height, digest));
-                    messages.extend(signature.map(|signature| (None, signature)));
-                }
                 Effect::Finalize(digest) => {
                     self.chain.lock_silently().clear_missing_tip();
                     self.finalize_block(digest);
