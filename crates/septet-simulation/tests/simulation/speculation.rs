@@ -120,7 +120,12 @@ fn signs_no_block_in_a_second_view() {
 fn keeps_a_certified_block_when_all_banks_lose_power() {
     run_scenario(0, async |cluster, clients| {
         let mut unsynced_count = 0;
-        for kind in [CrashKind::PowerLoss, CrashKind::TornWrites, CrashKind::PowerLoss] {
+        // A store can sync a block between its finalization and its certificate, so the rounds repeat until none has.
+        let kinds = [CrashKind::PowerLoss, CrashKind::TornWrites, CrashKind::PowerLoss];
+        for (round_index, kind) in kinds.into_iter().cycle().take(30).enumerate() {
+            if round_index >= kinds.len() && unsynced_count > 0 {
+                break;
+            }
             cluster.set_sync_duration(&BANKS, Duration::from_millis(40));
             let highest_view = Arc::new(Mutex::new(0));
             let recorded_view = highest_view.clone();
