@@ -24,6 +24,8 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The worker follows the ledger's outputs for this long after a request.
 const FOLLOW_TIMEOUT_MS: u64 = 60_000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// After this many failures to load some outputs, as from an unavailable archive, the worker goes on with newer ones.
+const MAX_LOAD_ATTEMPTS: usize = 3;
 /// Covers the pause between a payee's requests: 8 s of the peak rate.
 const MAX_RECENT_OUTPUTS: usize = 1 << 17;
 const MAX_WAITERS: usize = 1 << 16;
@@ -130,16 +132,24 @@ impl<E: Environment> Worker<E> {
             service.last_request_time_ms.wait_until(|time_ms| time_ms.filter(is_recent)).await;
             let view = self.ledger.wait_for_view(|view| view.get_checkpoint().note_count > next_position).await;
             let end = view.get_checkpoint().note_count;
-            let Ok(entries) = self.load_entries(next_position.max(end.saturating_sub(WINDOW_SIZE)), end).await else {
-                self.context.sleep(RETRY_DELAY).await;
-                continue;
-            };
+            let entries = self.load_available_entries(next_position.max(end.saturating_sub(WINDOW_SIZE)), end).await;
             let mut recent = service.recent.lock();
             for entry in entries {
                 recent.insert_output(entry.output.tag.remove_authenticator(), entry.reference.sequence);
             }
             next_position = end;
         }
+    }
+
+    /// Returns no entry if some are unavailable. A payee also asks other banks, and looks its request up.
+    async fn load_available_entries(&self, start: u64, end: u64) -> Vec<BucketEntry> {
+        for _ in 0..MAX_LOAD_ATTEMPTS {
+            if let Ok(entries) = self.load_entries(start, end).await {
+                return entries;
+            }
+            self.context.sleep(RETRY_DELAY).await;
+        }
+        Vec::new()
     }
 
     async fn load_entries(&self, start: u64, end: u64) -> Result<Vec<BucketEntry>, ApiError> {
