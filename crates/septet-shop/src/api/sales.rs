@@ -18,8 +18,9 @@ use crate::{
     state::Topic,
 };
 
-/// How long a new request waits for an empty pool to be refilled.
-const POOL_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a new request waits for an empty pool to be refilled. On a busy ledger, the random delays of the sync and
+/// the payments that precede a refill can add up to 30 s.
+const POOL_TIMEOUT: Duration = Duration::from_secs(45);
 const MAX_PAGE_SIZE: u32 = 1000;
 
 /// Issues a payment request. Repeating the call returns the same request.
