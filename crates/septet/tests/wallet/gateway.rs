@@ -1,8 +1,9 @@
 //! HTTP servers between one wallet and the banks, which record its requests and can make any bank misbehave.
 
 use axum::body::{Body, Bytes};
-use axum::extract::ConnectInfo;
+use axum::extract::{ConnectInfo, connect_info::Connected};
 use axum::http::{HeaderMap, Method, StatusCode, Uri, header::HOST};
+use axum::serve::IncomingStream;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use septet_api::endpoint::{PAYMENTS, READS};
@@ -13,9 +14,23 @@ use septet_ledger::NetworkFile;
 use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::net::TcpListener;
 
+#[derive(Clone)]
+struct Connection {
+    id: u64,
+    peer: SocketAddr,
+}
+
+impl Connected<IncomingStream<'_, TcpListener>> for Connection {
+    fn connect_info(stream: IncomingStream<'_, TcpListener>) -> Self {
+        Self { id: rand::random(), peer: *stream.remote_addr() }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Exchange {
     pub bank: BankId,
+    /// Unlike `peer`, it is not reused by a later connection.
+    pub connection_id: u64,
     pub peer: SocketAddr,
     pub path: String,
     pub headers: HeaderMap,
@@ -79,14 +94,18 @@ impl Gateways {
             let bank_url =
                 std::mem::replace(&mut urls[0], format!("http://localhost:{}", listener.local_addr().unwrap().port()));
             let gateways = gateways.clone();
-            let handler = move |ConnectInfo(peer), method, uri: Uri, mut headers: HeaderMap, body| async move {
+            let handler = move |ConnectInfo(Connection { id, peer }),
+                                method,
+                                uri: Uri,
+                                mut headers: HeaderMap,
+                                body| async move {
                 // HTTP/2 carries the host in the URI.
                 headers.extend(uri.authority().map(|host| (HOST, host.as_str().parse().unwrap())));
                 let path = uri.path_and_query().unwrap().to_string();
-                let exchange = Exchange { bank, peer, path, headers, body, response_size: 0 };
+                let exchange = Exchange { bank, connection_id: id, peer, path, headers, body, response_size: 0 };
                 gateways.handle_request(&bank_url, method, exchange).await
             };
-            let service = axum::Router::new().fallback(handler).into_make_service_with_connect_info::<SocketAddr>();
+            let service = axum::Router::new().fallback(handler).into_make_service_with_connect_info::<Connection>();
             tokio::spawn(axum::serve(listener, service).into_future());
         }
         gateways

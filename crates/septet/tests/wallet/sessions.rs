@@ -45,7 +45,7 @@ impl User {
     fn take_connections(&self) -> Vec<Connection> {
         let mut connections = BTreeMap::<_, Connection>::new();
         for exchange in self.gateways.take_exchanges() {
-            let connection = connections.entry((exchange.bank, exchange.peer)).or_default();
+            let connection = connections.entry(exchange.connection_id).or_default();
             connection.has_context |= exchange.is_context();
             connection.payments.extend(exchange.is_submission().then(|| exchange.body.to_vec()));
             connection.reads.extend(exchange.to_reads().unwrap_or_default().tables);
@@ -168,9 +168,8 @@ async fn restarts_a_sync_when_the_ledger_has_become_busy() {
     });
     user.sync_balance().await;
     let exchanges = Vec::from_iter(receiver.try_iter());
-    let is_in_first_session = |exchange: &&Exchange| {
-        exchanges[..3].iter().any(|first| (first.bank, first.peer) == (exchange.bank, exchange.peer))
-    };
+    let is_in_first_session =
+        |exchange: &&Exchange| exchanges[..3].iter().any(|first| first.connection_id == exchange.connection_id);
     let tables = Vec::from_iter(exchanges.iter().filter(is_in_first_session).flat_map(Exchange::list_tables));
     assert!(tables.iter().all(|table| matches!(table, Table::FreezeUpdate { .. })), "{tables:?}");
 }
