@@ -24,3 +24,6 @@ ignore `/ready`, blocks that were in no archive are still lost, and so are the c
 Tests: `fills_a_gap_from_the_archive_of_the_previous_store`, `restores_no_block_from_a_damaged_or_false_object`,
 `serves_the_restored_blocks_while_later_ones_are_missing`, `adds_the_proofs_that_an_archive_lacks` and
 `derives_the_path_of_every_earlier_block`.
+
+In one run of real processes with 280,000 archived payments, all seven stores and two of the archives were removed in turn, without
+waiting for `/ready`. Every bank then lacked at least 7,369 of 7,604 blocks. Two minutes later all seven had filled their gaps.
