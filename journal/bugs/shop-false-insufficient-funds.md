@@ -10,4 +10,5 @@ the refusal as final.
 
 **Fix.** Planning waits for the change, and fails with `unavailable` after the timeout.
 
-**Test.** The script `stall_after_round_reports_insufficient_funds.sh`.
+**Test.** None in the repository. A script that races to pause three validators in that interval showed the bug, and passes with
+the fix, but is not deterministic.

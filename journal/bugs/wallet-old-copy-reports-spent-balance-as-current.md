@@ -16,4 +16,7 @@ Cost: at least 64 rows of each payee directory and one of each change directory 
 for a billion outputs, that is 5 MB for eight hours at 3,000 payments/s (calculated). Banks compute those rows too; that load was
 not measured.
 
+A sync over 10,000 payments now takes 329,745 bytes, so the budget in `bounds_requests_and_bytes_on_a_large_ledger` was doubled
+from 200,000 to 400,000.
+
 **Test.** `finds_what_a_newer_copy_did_in_a_plain_sync`.

@@ -9,4 +9,5 @@ Status: fixed
 **Fix.** If the local clock shows that an unacknowledged payment is over a day old, the wallet syncs first. The ledger's time
 still decides.
 
-**Test.** `pays_again_a_day_after_an_unacknowledged_payment`.
+**Test.** `tests/cases/wallet_repeat_after_a_month_pays_nothing.sh` and
+`asks_for_the_ledger_time_a_day_after_an_unacknowledged_payment`.

@@ -180,11 +180,12 @@ mod tests {
             note_count in prop_oneof![1u64..1 << 22, 1u64..1 << 31],
             fractions in prop::collection::vec(0.0..1.0f64, 1..5),
             is_restoring: bool,
+            synced_time_ms: Option<u64>,
         ) {
             let starts = fractions.iter().map(|fraction| (fraction * note_count as f64) as u64);
             let watches: BTreeMap<_, _> = (0..).map(Watch::Request).zip(starts).collect();
             let synced_note_count = *watches.values().min().unwrap();
-            let mut state = State { watches, synced_note_count, synced_time_ms: Some(0), is_restoring, ..State::default() };
+            let mut state = State { watches, synced_note_count, synced_time_ms, is_restoring, ..State::default() };
             let (mut previous_end, mut searched_starts) = (None, BTreeSet::new());
             while let Some(lookup) = state.plan_lookup(Scope::Sync, note_count, previous_end, derive_key) {
                 let start = *lookup.rounded_starts.values().min().unwrap();

@@ -140,14 +140,15 @@ async fn pays_no_row_twice_beside_a_delayed_payment() {
     payer.write_batch(rows);
     payer.gateways.take_exchanges();
     payer.intercept_payment(&arguments, 1).await.unwrap();
+    assert_eq!(payer.run_command(&["balance"]).await["pending_count"], 1);
     network.wait_for_anchor().await;
     let submissions = payer.gateways.take_exchanges().into_iter().filter(Exchange::is_submission);
     let delayed_bodies: BTreeSet<_> = submissions.map(|exchange| exchange.body).collect();
 
     // With fewer rows, the restored wallet has no need for most of its notes.
     payer.restore_from_seed().await;
-    payer.write_batch([rows[0], rows[1]]);
-    payer.pay_batch("second").await;
+    payer.write_batch([rows[1], rows[0]]);
+    assert_eq!(payer.pay_batch("second").await, 1);
     network.wait_for_anchor().await;
     let expected = payee.sync_balance().await;
     for body in delayed_bodies {
@@ -159,8 +160,8 @@ async fn pays_no_row_twice_beside_a_delayed_payment() {
         expected,
         "a payment of the lost wallet committed after one of the restored"
     );
-    payer.write_batch(rows);
-    payer.pay_batch("second").await;
+    payer.write_batch(rows.into_iter().rev());
+    assert_eq!(payer.pay_batch("second").await, 6);
     network.wait_for_anchor().await;
     assert_eq!(payee.sync_balance().await, format!("{}.00", amounts.iter().sum::<u32>() + 319));
 }
@@ -295,4 +296,19 @@ async fn matches_rows_again_after_an_old_copy_finds_their_payments() {
     payer.restore_backup(&backup);
     payer.write_batch([(payee.create_request("120", "").await.as_str(), 120)]);
     assert_eq!(payer.pay_batch("first").await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keeps_the_id_of_a_request_that_is_pending() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 50_000), User::create(&network, 0));
+    let request = payee.create_request("120", "").await;
+    payer.intercept_payment(&["pay", &request], 0).await.unwrap();
+    payer.gateways.set_policy(|_| Behavior::Reject(ErrorCode::Overloaded));
+    payer.set_connection(None, 1);
+    assert_eq!(payer.get_error_code(&["pay", &request, "--id", "first"]).await, "pending");
+    payer.gateways.set_policy(|_| Behavior::Forward);
+    payer.set_connection(None, crate::common::TIMEOUT.as_secs() as u32);
+    let result = payer.run_command(&["pay", &payee.create_request("120", "").await, "--id", "first"]).await;
+    assert_eq!(result["balance"]["available"], "380.00");
 }
