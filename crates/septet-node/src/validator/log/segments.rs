@@ -1,10 +1,10 @@
 //! The frames of the consensus log.
 //!
-//! A frame is `MAGIC`, a version, a checksum, a sequence number, a length and the payload. A crash can damage only the last one,
+//! A frame is `MAGIC`, a checksum, a sequence number, a length and the payload. A crash can damage only the last one,
 //! so any other gap in the sequence is corruption.
 //!
-//! A torn frame exposes its payload, in which a peer can have embedded a frame. The sequence numbers of format version 2
-//! therefore start at a random value that no peer knows. Those of version 1 start at 0.
+//! A torn frame exposes its payload, in which a peer can have embedded a frame. The sequence numbers therefore start
+//! at a random value that no peer knows. A log that counts from 0 jumps to such a value once.
 
 use std::{collections::BTreeSet, ops::Range};
 
@@ -17,8 +17,9 @@ use septet_link::Environment;
 use super::head::HeadFile;
 use crate::segment_log::{LogLayout, SegmentLog};
 
-const MAGIC: [u8; 3] = *b"SCL";
-/// Frames have format version 2 from this sequence number on.
+/// The last byte is the format version.
+const MAGIC: [u8; 4] = *b"SCL\x01";
+/// No log that counts from 0 reaches this sequence number.
 const MIN_RANDOM_SEQUENCE: u64 = 1 << 48;
 /// More frames than any log retains. A frame that is further from its predecessor is part of a payload.
 const MAX_SEQUENCE_DISTANCE: u64 = 1 << 24;
@@ -58,7 +59,9 @@ impl<E: Environment> SegmentWriter<E> {
                     {
                         continue;
                     }
-                    Some(last) if get_version(last) >= get_version(sequence) => last.saturating_add(1),
+                    Some(last) if last >= MIN_RANDOM_SEQUENCE || sequence < MIN_RANDOM_SEQUENCE => {
+                        last.saturating_add(1)
+                    }
                     _ => sequence,
                 };
                 ensure!(sequence == expected, "the frame at offset {offset} does not follow the last intact one");
@@ -124,13 +127,9 @@ fn compute_checksum(offset: usize, sequence: u64, payload: &[u8]) -> [u8; CHECKS
     std::array::from_fn(|index| digest.0[index])
 }
 
-fn get_version(sequence: u64) -> u8 {
-    if sequence < MIN_RANDOM_SEQUENCE { 1 } else { 2 }
-}
-
 pub fn encode_frame(offset: usize, sequence: u64, payload: &[u8]) -> Vec<u8> {
     let checksum = compute_checksum(offset, sequence, payload);
-    septet_crypto::encoding::encode(&(MAGIC, get_version(sequence), checksum, sequence, payload))
+    septet_crypto::encoding::encode(&(MAGIC, checksum, sequence, payload))
 }
 
 /// A valid frame in a segment.
@@ -143,13 +142,12 @@ pub struct Frame<'a> {
 
 /// Returns the valid frame at `offset`, if there is one.
 fn decode_frame(content: &[u8], offset: usize) -> Option<Frame<'_>> {
-    let (&version, rest) = content[offset..].strip_prefix(&MAGIC)?.split_first()?;
-    let (checksum, rest) = rest.split_first_chunk()?;
+    let (checksum, rest) = content[offset..].strip_prefix(&MAGIC)?.split_first_chunk()?;
     let (sequence, rest) = rest.split_first_chunk()?;
     let (length, rest) = rest.split_first_chunk()?;
     let (payload, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
     let sequence = u64::from_le_bytes(*sequence);
-    let is_valid = version == get_version(sequence) && compute_checksum(offset, sequence, payload) == *checksum;
+    let is_valid = compute_checksum(offset, sequence, payload) == *checksum;
     is_valid.then_some(Frame { offset, end_offset: content.len() - rest.len(), sequence, payload })
 }
 
@@ -257,9 +255,9 @@ mod tests {
 
     #[test]
     fn ignores_a_frame_that_a_peer_embedded_in_a_torn_one() {
-        for (has_version_1_frame, sequence) in [(false, 1), (false, 9), (true, 2), (true, MIN_RANDOM_SEQUENCE)] {
+        for (counts_from_zero, sequence) in [(false, 1), (false, 9), (true, 2), (true, MIN_RANDOM_SEQUENCE)] {
             deterministic::Runner::default().start(|context| async move {
-                if has_version_1_frame {
+                if counts_from_zero {
                     let segment = LAYOUT.create_segment(&context, 0).await.unwrap();
                     segment.write_at(0, encode_frame(0, 0, &[1]), WriteOptions::SYNC).await.unwrap();
                 }
@@ -269,7 +267,7 @@ mod tests {
                 writer.append_frame(&encode_frame(offset + 24, sequence, &[9])).await.unwrap();
                 drop(writer);
                 overwrite_byte(&context, offset as u64).await;
-                assert_eq!(read_first_bytes(&context).await.unwrap(), vec![1; 1 + usize::from(has_version_1_frame)]);
+                assert_eq!(read_first_bytes(&context).await.unwrap(), vec![1; 1 + usize::from(counts_from_zero)]);
             });
         }
     }
