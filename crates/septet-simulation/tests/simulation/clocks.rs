@@ -56,6 +56,18 @@ fn commits_payments_and_freezes_while_block_time_is_ahead_of_all_clocks() {
 }
 
 #[test]
+fn corrects_the_slow_clock_of_the_fifth_bank_after_a_long_outage() {
+    run_scenario(0, async |cluster, clients| {
+        cluster.crash_banks(&BANKS, CrashKind::Kill);
+        cluster.context.sleep(Duration::from_secs(200)).await;
+        cluster.set_clock_offset(BANKS[4], -3_600_000);
+        cluster.start_banks(&BANKS[..5]);
+        clients.select_banks(&BANKS[..4]);
+        clients.settle_payment().await.map(drop)
+    });
+}
+
+#[test]
 fn connects_a_bank_whose_clock_is_a_year_off() {
     for offset_ms in [-YEAR_MS, YEAR_MS] {
         run_scenario(0, async |cluster, _| {

@@ -271,4 +271,9 @@ mod tests {
             });
         }
     }
+
+    #[test]
+    fn keeps_the_frame_prefix_that_earlier_releases_recognize() {
+        assert!(encode_frame(0, MIN_RANDOM_SEQUENCE, &[]).starts_with(b"SCL\x01"));
+    }
 }

@@ -11,8 +11,8 @@ use super::{HashedBlock, Orderer};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
-/// Four peers can move the time at most this far beyond both the finalized block time and the clocks of five. Block time
-/// never decreases, so four wrong clocks must not lead the correct ones far ahead.
+/// Four of five or six peers can move the time at most this far beyond the finalized block time and the clocks of five.
+/// Block time never decreases, so four wrong clocks must not lead the correct ones far ahead.
 const MAX_UNCONFIRMED_CORRECTION_MS: i64 = 120_000;
 /// The most that a leader adds to the time of a parent that is ahead of its own time.
 const MAX_TIME_STEP_MS: u64 = 500;
@@ -34,8 +34,10 @@ impl ClockOffsets {
         offsets_ms.sort_unstable();
         let median_ms = offsets_ms[BANK_COUNT / 2];
         let confirmed_ms = offsets_ms[BANK_COUNT - QUORUM].max(0);
-        let is_plausible =
-            median_ms <= confirmed_ms.max(finalized_offset_ms).saturating_add(MAX_UNCONFIRMED_CORRECTION_MS);
+        // With only four peers, none contradicts them, and the ledger needs this validator.
+        let report_count = self.reports.iter().filter(|(_, time)| now <= *time + REPORT_LIFETIME).count();
+        let is_plausible = report_count <= QUORUM
+            || median_ms <= confirmed_ms.max(finalized_offset_ms).saturating_add(MAX_UNCONFIRMED_CORRECTION_MS);
         let offset_ms = if is_plausible { median_ms } else { confirmed_ms };
         self.correction_ms = if offset_ms.unsigned_abs() > tolerance_ms { offset_ms } else { 0 };
     }

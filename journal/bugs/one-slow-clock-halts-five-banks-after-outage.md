@@ -1,0 +1,9 @@
+# One slow clock halted five banks after an outage
+
+Status: fixed
+
+- **Found by:** a model testing the fix for fast clocks.
+- **Symptom:** Five banks returned after 200 s, one with a slow clock, and certified nothing.
+- **Cause:** That fix required five peers for a large forward correction, and only four were running.
+- **Fix:** Four peers suffice if no other peer reports. Four fast clocks can therefore move block time ahead while two banks are down, after which the ledger continues at half speed.
+- **Test:** `corrects_the_slow_clock_of_the_fifth_bank_after_a_long_outage`.
