@@ -153,7 +153,7 @@ impl<E: Environment> Certifier<E> {
 
     /// Signs the stored checkpoints above the certified one, since the banks' stores may end at different heights.
     ///
-    /// The digests of their blocks are not at hand, so each checkpoint's hash identifies it.
+    /// The digests of their blocks are not at hand, so each checkpoint's hash identifies it. Each call sends them again.
     pub async fn sign_stored_checkpoints(&self) -> anyhow::Result<()> {
         let (progress, reader) = (self.services.progress.read().clone(), self.reader.clone());
         let heights =
@@ -161,7 +161,11 @@ impl<E: Environment> Certifier<E> {
         let read_checkpoints = move || Vec::from_iter(heights.map(|height| reader.get_checkpoint(Height(height))));
         for result in run_blocking(&self.context, read_checkpoints).await {
             match result {
-                Ok(Some(checkpoint)) => self.sign_final_checkpoint(checkpoint.compute_hash(), checkpoint),
+                Ok(Some(checkpoint)) => {
+                    let hash = checkpoint.compute_hash();
+                    self.pending.lock_silently().candidates.remove(&(checkpoint.height, hash));
+                    self.sign_final_checkpoint(hash, checkpoint);
+                }
                 Ok(None) | Err(StoreError::HistoryUnavailable { .. } | StoreError::DamagedHistory { .. }) => {}
                 Err(error) => return Err(error.into()),
             }

@@ -43,7 +43,7 @@ impl<E: Environment> Orderer<E> {
         let mut reports = self.peers.poll_peers(&self.context, Request::GetVoteReport, REPORT_POLL_INTERVAL);
         let (root_digest, signature) = match consent.signed_root {
             Some(signed_root) => signed_root,
-            None => match self.select_root(consent.epoch, &mut reports).await {
+            None => match self.select_root(consent.epoch, &mut reports).await? {
                 Some(root_digest) => self.sign_root(consent.epoch, root_digest).await?,
                 None => {
                     self.log.change_state(|state| state.status = LogStatus::Incomplete);
@@ -66,7 +66,7 @@ impl<E: Environment> Orderer<E> {
         &self,
         epoch: RestartEpoch,
         reports: &mut (impl Stream<Item = (BankId, Response)> + Unpin),
-    ) -> Option<Digest> {
+    ) -> anyhow::Result<Option<Digest>> {
         let own_report = Response::VoteReport(Box::new(self.create_vote_report(self.config.bank).await));
         let mut reports = futures::stream::iter([(self.config.bank, own_report)]).chain(reports);
         let mut candidates = BTreeMap::new();
@@ -77,7 +77,7 @@ impl<E: Environment> Orderer<E> {
                 .as_ref()
                 .is_some_and(|restart| restart.plan.epoch >= epoch && restart.verify(self.config.get_committee()))
             {
-                return None;
+                return Ok(None);
             }
             // A bank that has withdrawn its consent can vote again, so only its last report counts.
             let has_consent = report.restart_consent.is_some_and(|consent| consent.epoch == epoch);
@@ -88,11 +88,21 @@ impl<E: Environment> Orderer<E> {
             };
             if candidates.insert(bank, candidate).is_none() {
                 tracing::info!(%bank, view = %candidate.view, "a bank agrees to restart");
+                if !self.is_store_covered_by_log() {
+                    self.certifier.sign_stored_checkpoints().await?;
+                }
             }
             if candidates.len() == BANK_COUNT {
-                return candidates.into_values().max().map(|highest| highest.digest);
+                return Ok(candidates.into_values().max().map(|highest| highest.digest));
             }
         }
+    }
+
+    /// Returns whether the own log has a notarized block at or above the store's height.
+    fn is_store_covered_by_log(&self) -> bool {
+        let digest = self.log.read_state(|state| state.find_highest_block_certificate()?.block_digest);
+        let height = digest.and_then(|digest| Some(self.chain.lock().get_block(&digest)?.height));
+        height >= Some(self.progress.read().executed_height)
     }
 
     fn verify_candidate(&self, report: &VoteReport) -> Option<RootCandidate> {
@@ -114,7 +124,6 @@ impl<E: Environment> Orderer<E> {
 
     /// Returns the highest checkpoint for which any of the seven banks has a certificate.
     async fn find_highest_checkpoint(&self) -> anyhow::Result<Option<Checkpoint>> {
-        self.certifier.sign_stored_checkpoints().await?;
         self.context.sleep(CERTIFICATION_DELAY).await;
         let fetch_certificate = |bank| async move {
             loop {
@@ -179,8 +188,16 @@ impl<E: Environment> Orderer<E> {
         reports: &mut (impl Stream<Item = (BankId, Response)> + Unpin),
     ) -> SignedRestart {
         let mut restart = SignedRestart { plan, signatures: [own_signature; BANK_COUNT] };
+        let mut has_logged_conflict = false;
         while !restart.verify(self.config.get_committee()) {
             let Some((bank, Response::VoteReport(report))) = reports.next().await else { continue };
+            if let Some(RestartConsent { epoch, signed_root: Some((root_digest, _)) }) = report.restart_consent
+                && epoch == plan.epoch
+                && root_digest != plan.root_digest
+                && !std::mem::replace(&mut has_logged_conflict, true)
+            {
+                tracing::error!(%bank, "a bank has signed another root; repeat the restart with a higher epoch");
+            }
             let completed = report.restart.filter(|completed| completed.plan == plan);
             let pending =
                 report.restart_consent.and_then(|consent| consent.signed_root).map(|(_, signature)| signature);
