@@ -103,14 +103,16 @@ async fn check_resubmission(network: &Network, mut payment: Payment) {
     .await;
 }
 
-/// The peers supply an archived entry within a worker's timeout, which is half that of the archive.
+/// The peers supply archived entries before a request to the archive, or the wait for its permit, times out.
+///
+/// A query for one entry would share the request of an earlier attempt, and so its timeout.
 async fn check_hung_archive(network: &mut Network, bank: &BankDirectory, silent_server: &TcpListener) {
     network.cluster.kill_bank(bank.get_bank());
     configure_archive(bank, Some(silent_server));
     network.cluster.start_bank(bank.get_bank()).unwrap();
     let read_entry = async |connection: BankConnection| {
-        let query = GetEntries { sequences: vec![Sequence(0)], certified_checkpoint: None };
-        Ok(retry_until_ok(async || connection.validator.run_query(query.clone(), Duration::from_secs(5)).await).await)
+        let query = GetEntries { sequences: vec![Sequence(0), Sequence(1)], certified_checkpoint: None };
+        Ok(retry_until_ok(async || connection.validator.run_query(query.clone(), Duration::from_secs(4)).await).await)
     };
     let proven = thread::scope(|scope| scope.spawn(|| BankConnection::run(bank, Role::Console, read_entry)).join());
     assert_eq!(proven.unwrap().unwrap().entries[0].entry.sequence, Sequence(0));
