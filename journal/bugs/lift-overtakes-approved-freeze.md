@@ -11,3 +11,6 @@ expires or is withdrawn. A faulty bank can still submit a lift that has five app
 new freeze is in force.
 
 Test: `submits_a_lift_after_a_freeze_that_was_approved_with_it` (tests/console/order_decisions.rs).
+The faulty bank's submission is open, because the ledger does not know an order before it is submitted, and a lift does not name the freezes
+that must precede it. `known_issue_keeps_an_account_frozen_if_an_unfreeze_is_submitted_before_an_approved_freeze` (septet-store) shows it,
+and is expected to fail.

@@ -191,3 +191,19 @@ fn known_issue_refuses_a_withdrawn_order_under_version_1() {
     bank.submit_operation(&bank.sign_action(BankAction::RevokeOrder(bank.compute_order_id(&freeze))));
     assert!(to_rejection(bank.submit_operation(&freeze)).is_some(), "rule version 1 commits a withdrawn order");
 }
+
+#[test]
+#[should_panic(expected = "account 0 is unfrozen although a freeze of it was approved before the unfreeze")]
+fn known_issue_keeps_an_account_frozen_if_an_unfreeze_is_submitted_before_an_approved_freeze() {
+    let is_frozen = |bank: &TestBank| bank.store.get_state().freezes.get_tree().find_gap(&derive_account(0)).is_none();
+    let mut bank = create_bank(RuleVersion::V3);
+    let first = bank.create_freeze(0, [0]);
+    bank.assert_accepted(&first);
+    let (wider, unfreeze) = (bank.create_freeze(1, [0, 1]), bank.create_unfreeze(2, &first));
+    // Both orders have five approvals, and a faulty bank submits the later one first.
+    bank.commit_block(30_000, vec![unfreeze]);
+    let was_frozen = is_frozen(&bank);
+    bank.commit_block(30_000, vec![wider]);
+    assert!(is_frozen(&bank));
+    assert!(was_frozen, "account 0 is unfrozen although a freeze of it was approved before the unfreeze");
+}
