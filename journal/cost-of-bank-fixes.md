@@ -14,3 +14,19 @@ otherwise idle AMD EPYC with 32 cores and without AVX-512 IFMA.
 
 Every payment was acknowledged, without a violation. CPU is unchanged. The median p99 is 29% higher, and the ranges overlap. Without IFMA this machine is
 nearly saturated at 8,000 payments/s, so its latency is mostly queueing, and cannot be compared with the published figures.
+
+## With signatures of final blocks only
+
+That fix and the store's position checks came later. This comparison used a load that the same kind of machine carries: `--rate-scale 0.375 --duration-scale 0.25`,
+which is 3,000 payments/s, with the reveal reduced to 10,000 payments and the preloaded ones to 12,000.
+
+| Three runs each | `a4e529d` | `096e115` |
+|---|---|---|
+| p50 in ms | 128, 125, 131 | 147, 139, 160 |
+| p99 in ms | 451, 361, 707 | 515, 527, 437 |
+| Longest commit gap in ms | 463, 329, 634 | 503, 439, 369 |
+| CPU of all workers per payment in µs | 4,797, 4,783, 4,811 | 4,829, 4,795, 4,803 |
+| CPU of all validators per payment in µs | 1,289, 1,274, 1,272 | 1,392, 1,384, 1,370 |
+
+The median p50 grew by 19 ms, near the one-way delay of 15 ms, and the validators' CPU by 9%. The p99 is within the earlier range. The host was contended in the last run.
+No run had a violation. The simulated wallets make none of the reads that the wallet's fixes added.
