@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** It has a row per maker and day, and the day's time is confined to the minute after the newest block.
 
-**Test.** `follows_ledger_when_clock_is_wrong`.
+**Test.** `follows_ledger_when_clock_is_wrong`, and `tests/cases/clock_step_renews_maker_limit.sh`.

@@ -8,4 +8,4 @@ The console compared the last block's time with its own clock. It now asks five 
 has recorded the orders up to that height. The warning on the pages also uses the monotonic clock. The same proof replaces the
 clock before a `target_error` is stored.
 
-Test: the script `freeze_search_answers_from_stale_ledger`, which needs a shifted clock and a packet filter.
+Test: `tests/cases/freeze_search_answers_from_stale_ledger.sh`, which needs a shifted clock and a packet filter.

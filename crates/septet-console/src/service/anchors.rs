@@ -34,7 +34,7 @@ use crate::{
 };
 
 const ANCHOR_INTERVAL: Duration = Duration::from_secs(60);
-/// Another process can store a revocation, and the ledger can activate the rules that allow anchors.
+/// Another process can store or anchor a revocation, and the ledger can activate the rules that allow anchors.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const NO_REVOCATION: Digest = Digest([0; 32]);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -65,6 +65,12 @@ impl AnchorContent {
 
 fn format_context(number: u64) -> String {
     format!("anchor {number}")
+}
+
+/// Returns how often the console has found an anchor of a second console, or of a history that a restore has lost.
+pub(super) fn count_audit_gaps(connection: &Connection) -> Result<u64> {
+    let sql = format!("SELECT count(*) FROM audit_log WHERE action = '{MISSING_ENTRIES_ACTION}'");
+    Ok(connection.query_one(&sql, (), |row| row.get(0))?)
 }
 
 impl Console {
@@ -213,12 +219,25 @@ impl Console {
         Ok(ANCHOR_INTERVAL.saturating_sub(Duration::from_millis(age_ms)))
     }
 
+    /// Applies the revocations of any anchors after `read_number`, and returns the number of the newest one.
+    async fn read_new_anchors(&self, read_number: u64) -> Result<u64> {
+        if self.find_anchor_entry(read_number + 1).await?.is_none() {
+            return Ok(read_number);
+        }
+        let _lock = self.anchors.submission_lock.lock().await;
+        self.check_newest_anchor().await?;
+        let newest_number = self.anchors.known_number.load(Ordering::Relaxed);
+        self.read_own_actions(false).await.map(|()| newest_number)
+    }
+
     /// Submits anchors, and keeps the part of the ledger that the next start must read short.
     pub(super) async fn run_anchor_loop(self: Arc<Self>, first_delay: Duration) {
         let mut due_time = Instant::now() + first_delay;
         let mut failures = FailureTracker::new("anchor_audit_log", ());
+        let mut read_number = 0;
         loop {
             let result = async {
+                read_number = self.read_new_anchors(read_number).await?;
                 self.submit_revocations().await?;
                 let start_time = Instant::now();
                 if start_time >= due_time {

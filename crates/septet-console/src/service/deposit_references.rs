@@ -70,25 +70,28 @@ fn list_punctuations(reference: &str) -> impl Iterator<Item = String> {
 }
 
 impl Console {
-    fn hash_reference(&self, reference: &str) -> Digest {
+    /// Returns one id for each hashing key, in the order of [`crate::storage::StorageKey::list_hashes`].
+    fn hash_reference(&self, reference: &str) -> Vec<Digest> {
         let key = &self.storage.key;
-        let mut deposit_id = key.hash_value("septet/console/deposit-id/v2", &format_digit_groups(reference));
-        let characters_hash = key.hash_value("septet/console/deposit-characters/v1", &list_characters(reference));
-        deposit_id.0[..COMMON_ID_BYTES].copy_from_slice(&characters_hash.0[..COMMON_ID_BYTES]);
-        deposit_id.0[..DEPOSIT_ID_PREFIX.len()].copy_from_slice(&DEPOSIT_ID_PREFIX);
-        deposit_id
+        let mut deposit_ids = key.list_hashes("septet/console/deposit-id/v2", &format_digit_groups(reference));
+        let characters_hashes = key.list_hashes("septet/console/deposit-characters/v1", &list_characters(reference));
+        for (deposit_id, characters_hash) in deposit_ids.iter_mut().zip(characters_hashes) {
+            deposit_id.0[..COMMON_ID_BYTES].copy_from_slice(&characters_hash.0[..COMMON_ID_BYTES]);
+            deposit_id.0[..DEPOSIT_ID_PREFIX.len()].copy_from_slice(&DEPOSIT_ID_PREFIX);
+        }
+        deposit_ids
     }
 
     /// The id derives from the reference, so that a restored console finds the reference's deposit on the ledger.
     pub(super) fn derive_deposit_id(&self, reference: &str) -> Digest {
-        self.hash_reference(&fold_scripts(reference))
+        self.hash_reference(&fold_scripts(reference))[0]
     }
 
-    /// Lists the id of `reference`, the one that release 0.2.0 gave it, and three that release 0.1.0 may have.
+    /// Lists for each hashing key the id of `reference`, that of release 0.2.0, and three that release 0.1.0 may have.
     pub(super) fn list_deposit_ids(&self, reference: &str) -> Vec<Digest> {
         let release_ids = [reference.to_owned(), reference.to_uppercase(), reference.to_lowercase()]
-            .map(|spelling| self.storage.key.hash_value("septet/console/deposit-id/v1", &spelling));
-        [self.derive_deposit_id(reference), self.hash_reference(reference)].into_iter().chain(release_ids).collect()
+            .map(|spelling| self.storage.key.list_hashes("septet/console/deposit-id/v1", &spelling));
+        [self.hash_reference(&fold_scripts(reference)), self.hash_reference(reference), release_ids.concat()].concat()
     }
 
     fn list_similar_deposits(&self, connection: &Connection, reference: &str) -> Result<Vec<EarlierDeposit>> {
@@ -104,6 +107,7 @@ impl Console {
         let mut deposits = query_rows(connection, sql, [derive_identity_key(reference)], read_row)?;
         let deposit_ids = self.list_deposit_ids(reference);
         let mut id_starts: Vec<_> = deposit_ids.iter().map(|id| hex::encode(&id.0[..COMMON_ID_BYTES])).collect();
+        id_starts.sort();
         id_starts.dedup();
         for id_start in id_starts {
             let sql = "SELECT NULL AS reference, NULL AS maker, NULL AS checker, *
@@ -113,7 +117,8 @@ impl Console {
                 deposit.reference_key = if deposit.deposit_id.is_some_and(|id| deposit_ids.contains(&id)) {
                     Some(derive_reference_key(reference))
                 } else {
-                    list_punctuations(reference).find(|key| Some(self.hash_reference(key)) == deposit.deposit_id)
+                    list_punctuations(reference)
+                        .find(|key| deposit.deposit_id.is_some_and(|id| self.hash_reference(key).contains(&id)))
                 };
                 deposits.push(deposit);
             }

@@ -1,6 +1,6 @@
 //! Deposits, each of which applies once per reference.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Context as _;
 use rusqlite::{Connection, Row};
@@ -18,6 +18,7 @@ use crate::{
 };
 
 const MAX_REFERENCE_BYTES: usize = 200;
+const CURRENT_LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) fn read_deposit(row: &Row<'_>) -> rusqlite::Result<DepositRecord> {
     let read_text =
@@ -137,7 +138,14 @@ impl Console {
         transfer: &Transfer,
     ) -> Result<DepositRecord> {
         let account_id: AccountId = transfer.payee.parse().map_err(anyhow::Error::from)?;
-        if self.storage.records.read(|connection| self.find_deposit(connection, transfer))?.is_none() {
+        let find_earlier_deposit = || self.storage.records.read(|connection| self.find_deposit(connection, transfer));
+        if find_earlier_deposit()?.is_none() {
+            // A second console may have credited another spelling, which has another id on the ledger.
+            // Without a quorum the deposit is still stored, after a comparison with this bank's own ledger.
+            let _ = tokio::time::timeout(CURRENT_LEDGER_TIMEOUT, self.wait_for_current_ledger()).await;
+            self.read_own_actions(false).await?;
+        }
+        if find_earlier_deposit()?.is_none() {
             self.check_deposit(account_id, transfer.amount).await?;
         }
         let (operation_id, is_repeat) = self.storage.records.write(|connection| {

@@ -29,11 +29,14 @@ impl Console {
         self.list_key_changes(bank, |keys| keys.encryption_key.is_some()).next().unwrap_or(0)
     }
 
-    /// Returns the sequence number from which the ids of deposits derive from this console's hashing key.
+    /// Returns the sequence number from which this console has the hashing and anchor keys of every result key.
+    ///
+    /// The saved keys do not tell which result key is lost, so any but the newest may be.
     pub(super) fn get_hashing_key_sequence(&self) -> u64 {
-        self.list_key_changes(self.bank, |keys| keys.result_key.is_some())
-            .nth(self.storage.key.count_former_keys())
-            .unwrap_or(0)
+        let takeover_sequence = self.get_takeover_sequence();
+        let changes = self.list_key_changes(self.bank, |keys| keys.result_key.is_some());
+        let own_changes: Vec<_> = changes.filter(|&sequence| sequence > takeover_sequence).collect();
+        if own_changes.len() > self.storage.key.count_former_keys() { own_changes[0] } else { takeover_sequence }
     }
 
     /// Counts the open payouts of a former operator as paid, because this operator's accounts cannot show them.

@@ -11,6 +11,7 @@ use septet_ledger::{BankAction, LedgerEntry, Operation, PaymentReference, Sequen
 
 use super::{
     Console, Officer, Permission,
+    anchors::count_audit_gaps,
     payouts::{check_unpaid, read_payout},
 };
 use crate::{
@@ -198,7 +199,7 @@ impl Console {
             Permission::CompletePayouts
         })?;
         let payout = self.close_payout(officer, reference, finding).await;
-        self.log_refused_payout(officer, reference, payout)
+        self.log_refused_payout(officer, reference, payout).await
     }
 
     async fn close_payout(
@@ -211,7 +212,7 @@ impl Console {
         let confirm_with_ledger = async {
             self.commit_operation(self.derive_payout_id(reference)).await?;
             // A second console of this bank shares the payout's note, but its anchors make the payout uncertain.
-            self.wait_for_current_ledger().await?;
+            self.read_current_actions().await?;
             if finding == Some(PayoutFinding::NotSent) && self.enable_anchors().await? {
                 self.commit_anchor().await
             } else {
@@ -253,8 +254,9 @@ impl Console {
                 _ => (get_time_ms(), officer.username.as_str()),
             };
             let sql = "INSERT INTO payouts
-                           (sequence, reference, amount, beneficiary, maker, checker, created_ms, payer, request_number)
-                       VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) RETURNING *";
+                           (sequence, reference, amount, beneficiary, maker, checker, created_ms, payer, request_number,
+                            gap_count)
+                       VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?) RETURNING *";
             let values = (
                 reference.sequence.0,
                 reference.to_string(),
@@ -265,6 +267,7 @@ impl Console {
                 paid_ms,
                 payer,
                 request_number,
+                count_audit_gaps(connection)?,
             );
             Ok(connection.query_one(sql, values, read_payout)?)
         })

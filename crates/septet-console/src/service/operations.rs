@@ -73,8 +73,7 @@ impl Console {
         let result = self.workers.submit_operation(self.sign_action(action.clone())?, SUBMIT_TIMEOUT).await;
         if let Err(SubmitError::Rejected(Rejection::RepeatedDepositId | Rejection::AlreadyRegistered)) = result {
             // An action of a lost or a second database has committed since the console last read the ledger.
-            self.wait_for_current_ledger().await?;
-            self.read_own_actions(false).await?;
+            self.read_current_actions().await?;
             if let BankAction::Deposit(deposit) = &action {
                 self.storage.records.write(|connection| self.discard_deposit(connection, deposit, operation_id))?;
                 return Err(create_discard_error());

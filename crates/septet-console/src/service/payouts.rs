@@ -10,6 +10,7 @@ use septet_ledger::{
 
 use super::{
     Console, Officer, Permission,
+    anchors::count_audit_gaps,
     former_operator::FORMER_OPERATOR,
     is_control_character,
     open_payouts::{find_open_payout, has_payout_record, to_uncertainty_error},
@@ -47,23 +48,38 @@ pub(super) fn parse_payout_reference(transfer: &Transfer) -> Result<PaymentRefer
     Ok(transfer.reference.parse().map_err(anyhow::Error::from)?)
 }
 
-/// Returns the completed payout of `reference`, and the officer who was told to pay it.
-fn find_payout(connection: &Connection, reference: PaymentReference) -> Result<Option<(Payout, String)>> {
-    let sql = "SELECT *, coalesce(payer, checker, maker) AS officer FROM payouts WHERE sequence = ?";
-    let read_row = |row: &Row<'_>| Ok((read_payout(row)?, row.get("officer")?));
+struct CompletedPayout {
+    payout: Payout,
+    /// The officer who was told to pay. Releases up to 0.2.0 stored neither this nor `gap_count`.
+    payer: Option<String>,
+    /// The result of [`count_audit_gaps`] at the completion.
+    gap_count: Option<u64>,
+}
+
+fn find_payout(connection: &Connection, reference: PaymentReference) -> Result<Option<CompletedPayout>> {
+    let sql = "SELECT * FROM payouts WHERE sequence = ?";
+    let read_row = |row: &Row<'_>| {
+        Ok(CompletedPayout { payout: read_payout(row)?, payer: row.get("payer")?, gap_count: row.get("gap_count")? })
+    };
     Ok(connection.query_one(sql, [reference.sequence.0.to_string()], read_row).optional()?)
 }
 
 pub(super) fn check_unpaid(connection: &Connection, reference: PaymentReference) -> Result<()> {
-    let Some((payout, payer)) = find_payout(connection, reference)? else { return Ok(()) };
+    let Some(CompletedPayout { payout, payer, .. }) = find_payout(connection, reference)? else { return Ok(()) };
     let time = format_time_with_seconds(payout.created_ms);
-    Err(ErrorCode::AlreadyPaidOut.with_message(match payer.as_str() {
-        FORMER_OPERATOR => format!(
+    Err(ErrorCode::AlreadyPaidOut.with_message(match payer.as_deref() {
+        Some(FORMER_OPERATOR) => format!(
             "the bank's former operator recorded the payout of withdrawal {reference} at {time}; only its accounts \
              show whether it sent the money"
         ),
-        UNKNOWN_TEXT => format!("withdrawal {reference} was already paid out at {time}, as a checker has confirmed"),
-        _ => format!("withdrawal {reference} was already paid out by {payer} at {time}"),
+        Some(UNKNOWN_TEXT) => {
+            format!("withdrawal {reference} was already paid out at {time}, as a checker has confirmed")
+        }
+        Some(payer) => format!("withdrawal {reference} was already paid out by {payer} at {time}"),
+        None => format!(
+            "withdrawal {reference} was already paid out at {time}; the audit log names the officer who completed \
+             the payout, and the bank's accounts show whether the money was sent"
+        ),
     }))
 }
 
@@ -78,7 +94,8 @@ impl Console {
     /// Returns `result`, and logs it if it refuses a second payout of `reference`.
     ///
     /// The officer who was told to pay may have lost that response, so the refusal repeats it to that officer alone.
-    pub(super) fn log_refused_payout<T>(
+    /// It does not if a second or restored console may have settled the payout since.
+    pub(super) async fn log_refused_payout<T>(
         &self,
         officer: &Officer,
         reference: PaymentReference,
@@ -87,19 +104,30 @@ impl Console {
         let Err(mut error @ ConsoleError { code: ErrorCode::AlreadyPaidOut, .. }) = result else { return result };
         self.log_export(officer, "refuse_second_payout", reference, "")?;
         let payout = self.storage.records.read(|connection| find_payout(connection, reference))?;
-        if let Some((Payout { amount, beneficiary, .. }, _)) = payout.filter(|(_, payer)| *payer == officer.username) {
-            error.message += &format!(
-                "; your earlier request succeeded, and you alone were told to pay {} to {beneficiary}; if you have not \
-                 sent that money yet, send it now, once",
-                self.genesis.currency.format_amount(amount)
-            );
+        if let Some(CompletedPayout { payout, payer: Some(payer), gap_count }) = payout
+            && payer == officer.username
+        {
+            let is_log_verified =
+                self.wait_for_current_ledger().await.is_ok() && self.check_newest_anchor().await.is_ok();
+            let terms = format!("{} to {}", self.genesis.currency.format_amount(payout.amount), payout.beneficiary);
+            error.message += &if is_log_verified && gap_count == Some(self.storage.records.read(count_audit_gaps)?) {
+                format!(
+                    "; your earlier request succeeded, and you alone were told to pay {terms}; if you have not sent \
+                     that money yet, send it now, once"
+                )
+            } else {
+                format!(
+                    "; a second or restored console may have told another officer to pay it since, so do not pay \
+                     {terms} unless a checker finds in the bank's accounts that nobody has sent it"
+                )
+            };
         }
         Err(error)
     }
 
     /// Records the payout of `reference` as uncertain if the current ledger has it and the database does not.
     pub(super) async fn recover_payout(&self, reference: PaymentReference) -> Result<()> {
-        self.wait_for_current_ledger().await?;
+        self.read_current_actions().await?;
         let status = self.query_ledger(FindOperations(vec![self.derive_payout_id(reference)])).await?.pop();
         if let Some(OperationStatus::Committed(certificate)) = status
             && let Some(withdrawal) = self.find_withdrawal(reference.sequence).await?
@@ -134,7 +162,7 @@ impl Console {
             connection.execute(sql, (&payee, &officer.username, reference.sequence.0))?;
             Ok(check_payable(connection, reference))
         })?;
-        self.log_refused_payout(officer, reference, verdict)?;
+        self.log_refused_payout(officer, reference, verdict).await?;
         let amount = withdrawal.terms.amount.into();
         Ok(Transfer { kind: TransferKind::Payout, reference: reference.to_string(), payee, amount })
     }

@@ -83,6 +83,12 @@ impl Console {
         Ok(if self.finish_restore(start_ms).await? { Duration::ZERO } else { anchor_delay })
     }
 
+    /// Records every action and revocation that any console of the bank has committed before this call.
+    pub(super) async fn read_current_actions(&self) -> Result<()> {
+        self.wait_for_current_ledger().await?;
+        self.read_own_actions(false).await
+    }
+
     /// Records the bank's actions up to the end of the ledger. At the start, a lost one reveals a restore.
     pub(super) async fn read_own_actions(&self, is_start: bool) -> Result<()> {
         let _lock = self.own_actions_lock.lock().await;
@@ -118,6 +124,15 @@ impl Console {
                     lost_entry.filter(|entry| is_start && Some(entry.sequence.0) > newest_known_sequence)
                 {
                     revoke_restored_access(connection, &self.get_audit_writer(), entry.time_ms)?;
+                }
+                let is_under_lost_key = |action: &CommittedAction| {
+                    let sequence = action.entry.sequence.0;
+                    matches!(action.finding, Finding::Anchor(None))
+                        && Some(sequence) > newest_known_sequence
+                        && (self.get_takeover_sequence()..self.get_hashing_key_sequence()).contains(&sequence)
+                };
+                if committed_actions.iter().any(is_under_lost_key) {
+                    self.revoke_all_credentials(connection)?;
                 }
                 Ok(connection.execute("UPDATE console_state SET next_sequence = ?", [next_sequence.0])?)
             })?;

@@ -10,6 +10,8 @@ use super::{Console, officers::replace_credentials};
 use crate::{Result, model::OfficerStatus, storage::query_rows};
 
 const ID_BYTES: usize = 16;
+const CREDENTIALS_DOMAIN: &str = "septet/console/revoked-credentials/v1";
+const USERNAME_DOMAIN: &str = "septet/console/revoked-officer/v1";
 
 /// A revocation that no anchor has yet.
 pub(super) enum PendingRevocation {
@@ -46,22 +48,14 @@ impl PendingRevocation {
 }
 
 impl Console {
-    fn hash_credentials(&self, password_hash: &str) -> Digest {
-        self.storage.key.hash_value("septet/console/revoked-credentials/v1", password_hash)
-    }
-
-    fn hash_username(&self, username: &str) -> Digest {
-        self.storage.key.hash_value("septet/console/revoked-officer/v1", username)
-    }
-
     pub(super) fn encode_revocation(&self, revocation: &PendingRevocation) -> Digest {
         match revocation {
             PendingRevocation::Officer(revocation_id, username) => {
-                let mut encoding = self.hash_username(username);
+                let mut encoding = self.storage.key.hash_value(USERNAME_DOMAIN, username);
                 encoding.0[..ID_BYTES].copy_from_slice(revocation_id);
                 encoding
             }
-            PendingRevocation::PasswordHash(hash) => self.hash_credentials(hash),
+            PendingRevocation::PasswordHash(hash) => self.storage.key.hash_value(CREDENTIALS_DOMAIN, hash),
         }
     }
 
@@ -74,12 +68,30 @@ impl Console {
     pub(super) fn apply_revocation(&self, connection: &Connection, encoding: Digest) -> Result<()> {
         let sql = "SELECT username, coalesce(password_hash, '') FROM officers";
         for (username, password_hash) in query_rows(connection, sql, (), |row| <(String, String)>::try_from(row))? {
-            if self.hash_username(&username).0[ID_BYTES..] == encoding.0[ID_BYTES..]
-                || self.hash_credentials(&password_hash) == encoding
+            let key = &self.storage.key;
+            if key
+                .list_hashes(USERNAME_DOMAIN, &username)
+                .iter()
+                .any(|hash| hash.0[ID_BYTES..] == encoding.0[ID_BYTES..])
+                || key.list_hashes(CREDENTIALS_DOMAIN, &password_hash).contains(&encoding)
             {
                 let sql = "INSERT OR IGNORE INTO revocations VALUES (?, ?, FALSE, FALSE)";
                 connection.execute(sql, (&encoding.0[..ID_BYTES], username))?;
             }
+        }
+        self.apply_lost_revocations(connection)
+    }
+
+    /// Disables every officer of the backup, because an anchor under a lost result key can name any of them.
+    pub(super) fn revoke_all_credentials(&self, connection: &Connection) -> Result<()> {
+        let sql = "INSERT INTO revocations (username, is_pending, is_applied)
+                   SELECT username, FALSE, FALSE FROM officers WHERE status != 'disabled' AND NOT is_newly_provisioned";
+        let officer_count = connection.execute(sql, ())?;
+        if officer_count > 0 {
+            tracing::warn!(
+                officer_count,
+                "an anchor after the backup needs a lost result key, so officers are disabled"
+            );
         }
         self.apply_lost_revocations(connection)
     }

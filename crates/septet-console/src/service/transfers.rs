@@ -219,16 +219,25 @@ impl Console {
         self.storage.records.read(|connection| query_rows(connection, sql, values, read_row))
     }
 
-    /// Makes the requested deposit, or records the requested payout. For a payout it succeeds once.
-    pub async fn approve_transfer(self: &Arc<Self>, officer: &Officer, request_number: u64) -> Result<Transfer> {
-        officer.check_permission(Permission::ApproveTransfers)?;
-        let (payout_reference, request) = self.storage.records.read(|connection| {
+    /// Returns the request, and the reference of the open or completed payout that has replaced it, if any.
+    fn load_request_and_payout(
+        &self,
+        request_number: u64,
+    ) -> Result<(Result<TransferRequest>, Option<septet_ledger::PaymentReference>)> {
+        self.storage.records.read(|connection| {
+            let request = load_request(connection, request_number);
             let sql = "SELECT reference FROM open_payouts WHERE request_number = ?1
                        UNION SELECT reference FROM payouts WHERE request_number = ?1";
             let reference =
                 connection.query_one(sql, [request_number.to_string()], |row| row.parse_column("reference"));
-            Ok((reference.optional()?, load_request(connection, request_number)))
-        })?;
+            Ok((request, reference.optional()?))
+        })
+    }
+
+    /// Makes the requested deposit, or records the requested payout. For a payout it succeeds once.
+    pub async fn approve_transfer(self: &Arc<Self>, officer: &Officer, request_number: u64) -> Result<Transfer> {
+        officer.check_permission(Permission::ApproveTransfers)?;
+        let (request, payout_reference) = self.load_request_and_payout(request_number)?;
         if let Some(reference) = payout_reference {
             return self.complete_payout(officer, reference, None).await.map(Transfer::from);
         }
@@ -251,8 +260,7 @@ impl Console {
             self.recover_payout(reference).await?;
             return self.storage.records.read(|connection| check_payable(connection, reference));
         }
-        self.wait_for_current_ledger().await?;
-        self.read_own_actions(false).await?;
+        self.read_current_actions().await?;
         let deposit = self.storage.records.read(|connection| self.find_deposit(connection, transfer))?;
         match deposit.filter(|deposit| self.check_repetition(deposit, transfer).is_ok()) {
             Some(deposit) => Err(ErrorCode::Conflict.with_message(format_args!(
@@ -267,7 +275,11 @@ impl Console {
     /// Removes a request. A maker can enter its deposit or payout again.
     pub async fn reject_transfer(&self, officer: &Officer, request_number: u64) -> Result<()> {
         officer.check_permission(Permission::RejectTransfers)?;
-        let request = self.storage.records.read(|connection| load_request(connection, request_number))?;
+        let (request, payout_reference) = self.load_request_and_payout(request_number)?;
+        if let Some(reference) = payout_reference {
+            self.storage.records.read(|connection| check_payable(connection, reference))?;
+        }
+        let request = request?;
         self.check_transfer_absent(&request.transfer).await?;
         self.storage.records.write(|connection| {
             let sql = "INSERT INTO rejected_requests

@@ -5,7 +5,9 @@
 use std::{fs, path::Path};
 
 use anyhow::{Context as _, Result, ensure};
-use septet_config::{BankDirectory, SecretName};
+use rusqlite::Connection;
+use septet_config::{BankDirectory, SecretName, Seed};
+use septet_crypto::hash_value;
 use septet_escrow::ResultSecretKey;
 use septet_ledger::Role;
 
@@ -42,22 +44,49 @@ pub(crate) fn install_result_key(directory: &BankDirectory) -> Result<()> {
     } else if seed != secrets.read_seed(SecretName::Result)? {
         tracing::info!("encrypting the databases under the new result key");
         StorageKey::read(secrets)?.save_ledger_keys(secrets)?;
-        rotate_files(&path, &list_database_keys(secrets)?, &StorageKey::derive(&seed).database_key)
+        let listed_keys = directory.committees.list_keys_since(directory.get_bank(), 0, |member| member.result_key);
+        let mut former_seeds = secrets.list_seeds(SecretName::Result)?;
+        former_seeds.retain(|other_seed| {
+            *other_seed != seed && listed_keys.contains(&ResultSecretKey::from_seed(other_seed).get_public_key())
+        });
+        let former_keys: Vec<_> = former_seeds.iter().map(|seed| StorageKey::derive(seed).database_key).collect();
+        rotate_files(&path, &list_database_keys(secrets)?, &former_keys, &StorageKey::derive(&seed).database_key)
             .with_context(|| format!("cannot encrypt {} under the new result key", path.display()))?;
         // Installing the keys that were replaced while the console was down removes their staged files.
-        let listed_keys = directory.committees.list_keys_since(directory.get_bank(), 0, |member| member.result_key);
-        for other_seed in secrets.list_seeds(SecretName::Result)? {
-            if other_seed != seed && listed_keys.contains(&ResultSecretKey::from_seed(&other_seed).get_public_key()) {
-                secrets.install_seed(SecretName::Result, &other_seed)?;
-                StorageKey::read(secrets)?.save_ledger_keys(secrets)?;
-            }
+        for former_seed in former_seeds {
+            secrets.install_seed(SecretName::Result, &former_seed)?;
+            StorageKey::read(secrets)?.save_ledger_keys(secrets)?;
         }
     }
     secrets.install_seed(SecretName::Result, &seed)
 }
 
+/// Sets the identity secret of `new_key`, and stores those of `former_keys`, which a restored database may lack.
+///
+/// Each derives from the database's root secret and its key, so an older backup yields it only with that result key.
+fn renew_identity_secret(connection: &Connection, former_keys: &[DatabaseKey], new_key: &DatabaseKey) -> Result<()> {
+    let sql = "UPDATE console_state SET identity_root_secret = coalesce(identity_root_secret, identity_secret)
+               RETURNING identity_root_secret";
+    let root_secret = connection.query_one(sql, (), |row| Ok(row.get::<_, Option<[u8; 32]>>(0)?.map(Seed::new)))?;
+    // A database without any secret gets a random one at the start.
+    let Some(root_secret) = root_secret else { return Ok(()) };
+    for key in former_keys.iter().chain([new_key]) {
+        let secret = Seed::new(hash_value("septet/console/identity-secret/v1", &(&*root_secret, &**key)).0);
+        // A trigger copies each value to identity_secrets.
+        connection.execute("UPDATE console_state SET identity_secret = ?", [&*secret])?;
+    }
+    Ok(())
+}
+
+/// `former_keys` are those of `keys` that the committee has listed before `new_key`.
+///
 /// The results are removed, because the console collects missing ones again.
-fn rotate_files(directory: &Path, keys: &[DatabaseKey], new_key: &DatabaseKey) -> Result<()> {
+fn rotate_files(
+    directory: &Path,
+    keys: &[DatabaseKey],
+    former_keys: &[DatabaseKey],
+    new_key: &DatabaseKey,
+) -> Result<()> {
     check_no_restore(directory)?;
     remove_directory(&directory.join(RESULTS_DIRECTORY_NAME))?;
     let staging_directory = create_staging_directory(directory)?;
@@ -76,14 +105,13 @@ fn rotate_files(directory: &Path, keys: &[DatabaseKey], new_key: &DatabaseKey) -
         ensure!(is_closed(), "another process has {} open", path.display());
         copy_database((&path, old_key), (&copy_path, new_key))?;
         if name == RECORDS_FILE_NAME {
-            // The console must not take the copy for a restore, and must still detect an actual one. It draws a new
-            // identity secret at the start.
+            // The console must not take the copy for a restore, and must still detect an actual one.
             let identities = (read_file_identity(&copy_path)?, read_file_identity(&path)?);
-            let sql = "UPDATE console_state
-                       SET file_identity = iif(file_identity = ?2, ?1, file_identity), identity_secret = NULL";
+            let sql = "UPDATE console_state SET file_identity = iif(file_identity = ?2, ?1, file_identity)";
             let copy = Database::open(copy_path.clone(), new_key, steps)?;
             copy.write(|connection| {
                 import_previous_databases(connection, directory, keys)?;
+                renew_identity_secret(connection, former_keys, new_key)?;
                 Ok(connection.execute(sql, identities)?)
             })?;
             copy.close()?;
@@ -110,13 +138,13 @@ mod tests {
         };
         drop(open_database(0, &old_key).unwrap());
         let other_process = open_database(1, &old_key).unwrap();
-        let error = rotate_files(directory.path(), &keys, &skipped_key).unwrap_err();
+        let error = rotate_files(directory.path(), &keys, &[], &skipped_key).unwrap_err();
         assert!(error.to_string().contains("another process has"), "{error:#}");
         assert!(open_database(0, &old_key).is_err());
-        rotate_files(directory.path(), &keys, &new_key).unwrap_err();
+        rotate_files(directory.path(), &keys, &[], &new_key).unwrap_err();
 
         drop(other_process);
-        rotate_files(directory.path(), &keys, &new_key).unwrap();
+        rotate_files(directory.path(), &keys, &[], &new_key).unwrap();
         for index in [0, 1] {
             assert_eq!([&old_key, &new_key].map(|key| open_database(index, key).is_ok()), [false, true]);
         }

@@ -21,11 +21,15 @@ const NONCE_SIZE: usize = 24;
 const HASHING_KEY_FILE_NAME: &str = "hashing.key";
 /// Starts the name of the encryption key of each replaced result key, which opens the earlier anchors on the ledger.
 const ANCHOR_KEY_PREFIX: &str = "anchor-";
+/// Starts the name of the hashing key of each other replaced result key.
+const FALLBACK_KEY_PREFIX: &str = "hashing-";
 
 pub(crate) struct StorageKey {
     encryption_key: Seed,
     former_encryption_keys: Vec<Seed>,
     hashing_key: Seed,
+    /// The hashing keys of the other result keys. A console uses one while the first result key is lost.
+    fallback_hashing_keys: Vec<Seed>,
     pub(super) database_key: DatabaseKey,
 }
 
@@ -52,6 +56,7 @@ impl StorageKey {
             encryption_key: derive_key("septet/console/encryption-key/v1"),
             former_encryption_keys: Vec::new(),
             hashing_key: derive_key("septet/console/hashing-key/v1"),
+            fallback_hashing_keys: Vec::new(),
             database_key: derive_key("septet/console/database-key/v1"),
         }
     }
@@ -61,7 +66,10 @@ impl StorageKey {
         let mut key = Self::derive(&secrets.read_seed(SecretName::Result)?);
         let read_keys = |prefix| SecretStore::read_seed_files(&secrets.get_role_directory(Role::Console), prefix);
         key.former_encryption_keys = read_keys(ANCHOR_KEY_PREFIX)?;
+        key.fallback_hashing_keys = read_keys(FALLBACK_KEY_PREFIX)?;
+        key.fallback_hashing_keys.push(key.hashing_key.clone());
         key.hashing_key = read_keys(HASHING_KEY_FILE_NAME)?.pop().unwrap_or(key.hashing_key);
+        key.fallback_hashing_keys.retain(|fallback_key| *fallback_key != key.hashing_key);
         Ok(key)
     }
 
@@ -70,6 +78,10 @@ impl StorageKey {
         let directory = secrets.get_role_directory(Role::Console);
         let id = hash_value("septet/console/anchor-key-id/v1", &*self.encryption_key);
         SecretStore::write_seed_file(&directory.join(HASHING_KEY_FILE_NAME), &self.hashing_key)?;
+        for key in &self.fallback_hashing_keys {
+            let id = hash_value("septet/console/hashing-key-id/v1", &**key);
+            SecretStore::write_seed_file(&directory.join(format!("{FALLBACK_KEY_PREFIX}{id:.16}.key")), key)?;
+        }
         SecretStore::write_seed_file(&directory.join(format!("{ANCHOR_KEY_PREFIX}{id:.16}.key")), &self.encryption_key)
     }
 
@@ -81,6 +93,12 @@ impl StorageKey {
     /// Returns a hash of `value` that cannot be used to guess `value` without the key.
     pub fn hash_value(&self, domain: &'static str, value: &(impl BorshSerialize + ?Sized)) -> Digest {
         hash_value(domain, &(&*self.hashing_key, value))
+    }
+
+    /// Lists the result of [`Self::hash_value`], and then the hash of `value` under each fallback key.
+    pub fn list_hashes(&self, domain: &'static str, value: &(impl BorshSerialize + ?Sized)) -> Vec<Digest> {
+        let keys = [&self.hashing_key].into_iter().chain(&self.fallback_hashing_keys);
+        keys.map(|key| hash_value(domain, &(&**key, value))).collect()
     }
 
     /// Like [`StorageKey::seal`], for the encoding of `value`.

@@ -83,6 +83,13 @@ async fn completes_each_interrupted_payout_once() {
     assert!(error.code == ErrorCode::AlreadyPaidOut && error.message.contains("1250.00 EUR to Anna Weiß"), "{error}");
     let entries = consoles.list_audit_entries(1).await;
     assert!(entries.iter().any(|entry| entry.action == "refuse_second_payout" && entry.officer == "checker-1"));
+    assert!(error.message.contains("send it now"), "{error}");
+
+    // A payout of release 0.2.0 has no payer, and its checker may not be the officer who was told to pay.
+    let sql = "UPDATE payouts SET payer = NULL WHERE request_number = 2";
+    assert_eq!(septet_console::open_records(&consoles.devnet.banks[0]).unwrap().execute(sql, ()).unwrap(), 1);
+    let error = checker.approve_transfer(2).await.unwrap_err();
+    assert!(error.message.contains("already paid out at") && !error.message.contains("send it now"), "{error}");
 
     interrupt_payout(&mut consoles, maker.pay_out_withdrawal(&restarted)).await;
     consoles.kill_console(1);

@@ -3,6 +3,9 @@
 -- Set from the detection of a copied file until the console has reconciled with the ledger.
 ALTER TABLE console_state ADD COLUMN is_restored INTEGER NOT NULL DEFAULT FALSE;
 
+-- The identity secret from before the first new result key. Each later one derives from it and its result key.
+ALTER TABLE console_state ADD COLUMN identity_root_secret BLOB;
+
 -- Every secret that can decrypt one of the bank's registrations. New ones use console_state.identity_secret alone.
 CREATE TABLE identity_secrets (secret BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
 INSERT INTO identity_secrets SELECT identity_secret FROM console_state WHERE identity_secret NOTNULL;
@@ -43,6 +46,8 @@ DROP TABLE last_maker_usage;
 
 -- payer is the officer who was told to pay. Earlier releases did not record it.
 ALTER TABLE payouts ADD COLUMN payer TEXT;
+-- The number of gaps that the audit log had when payer was told to pay.
+ALTER TABLE payouts ADD COLUMN gap_count INTEGER;
 ALTER TABLE payouts ADD COLUMN request_number INTEGER;
 CREATE INDEX payouts_by_request ON payouts (request_number) WHERE request_number NOTNULL;
 

@@ -60,7 +60,12 @@ async fn discards_deposit_whose_reference_committed_late() {
     let account_id = consoles.register_customer(1).await;
     assert_eq!(make_deposit(&consoles, 1, ("CASH-1", account_id, 5)).await, Ok(false));
     let database = septet_console::open_records(consoles.devnet.get_bank(to_bank(1))).unwrap();
-    let sql = "BEGIN IMMEDIATE; DELETE FROM deposits; UPDATE console_state SET next_sequence = 0;
+    // The console reads the first deposit from the ledger only after it has stored the second.
+    let sql = "BEGIN IMMEDIATE; DELETE FROM deposits;
+               UPDATE console_state SET next_sequence = (SELECT max(sequence) + 1 FROM operations);
+               CREATE TRIGGER reset_next_sequence AFTER INSERT ON deposits BEGIN
+                   UPDATE console_state SET next_sequence = 0;
+               END;
                DELETE FROM operations WHERE operation_id NOT IN (SELECT operation_id FROM accounts); COMMIT";
     database.execute_batch(sql).unwrap();
 
