@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promises Processes keep a name's last addresses while lookups fail, and a change pauses payments briefly.
+# Processes keep a name's last addresses while lookups fail, and a change pauses payments briefly.
 # The names of banks 5 to 7 stop resolving, and payments continue. Bank 1 then changes its display name by a resolution.
 # Expected: payments continue. CONTROL=1 leaves the resolution out. Requires root; names resolve in a private mount namespace.
 [[ ${HAS_NAMESPACE-} == 1 ]] || HAS_NAMESPACE=1 exec unshare --mount --net "$0" "$@"

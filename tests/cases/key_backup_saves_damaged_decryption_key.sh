@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A backup holds every key on the machine. The fix of key_backup_saves_damaged_keys omits two keys.
+# A backup holds every key on the machine.
 # One bit of decryption.key, and then of approval.key, is flipped on a running bank.
 # Expected: `key backup` fails. CONTROL=1 flips a bit of result.key instead.
 support_directory=$(cd "$(dirname "$0")/support" && pwd)

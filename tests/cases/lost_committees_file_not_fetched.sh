@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise docs/operator-guide.md#the-banks-directory, on a lost committees.bin: "A running bank fetches it."
+# docs/operator-guide.md#the-banks-directory, on a lost committees.bin: "A running bank fetches it."
 # Bank 3 replaces its consensus key, and then loses the file while it runs.
 # Expected: the file comes back, at the latest after a restart, and the bank is ready.
 # CONTROL=1 replaces the key of bank 2 instead.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise If `parameters/` is lost, "workers download the keys".
+# If `parameters/` is lost, "workers download the keys".
 # Bank 3 loses the directory while it runs. Expected: its worker stores the proving key again, after one download.
 # CONTROL=1 removes only the directory's files.
 support_directory=$(realpath "$(dirname "$0")/support")

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise docs/operator-guide.md#one-role-per-machine: "To add a worker or change an address, edit its table and
+# docs/operator-guide.md#one-role-per-machine: "To add a worker or change an address, edit its table and
 # your [[member]] table in bank.toml, and ask the other banks to change their [[member]] table for your bank."
 # Bank 3 publishes its addresses by a resolution. Later it moves its worker by that manual procedure.
 # Expected: the other banks use the edited address and bank 3 becomes ready, or they refuse the edited bank.toml.

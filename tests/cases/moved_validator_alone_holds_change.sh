@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise When five banks replace a bank's addresses, "other banks and wallets adopt them".
+# When five banks replace a bank's addresses, "other banks and wallets adopt them".
 # Bank 3 publishes a new validator port while banks 6 and 7 are stopped. Banks 1, 2, 4 and 5 then stop, which makes bank 3
 # the only reachable holder of the change, as the loss of its last checkpoint signature would.
 # Expected: bank 6 learns the change from bank 3. CONTROL=1 publishes the unchanged port.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise When five banks replace a bank's addresses, "every process of every bank restarts itself".
+# When five banks replace a bank's addresses, "every process of every bank restarts itself".
 # Bank 3 edits its bank.toml and publishes a new validator port. Its worker is paused from 3 s before the commit until
 # just after it. Expected: the worker learns the change and becomes ready. CONTROL=1 publishes the unchanged port.
 # REPEAT_COUNT=N moves the validator up to N times without any pause.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promises The public files and `septet key restore` rebuild a lost machine.
+# The public files and `septet key restore` rebuild a lost machine.
 # A successor makes the key backup of step 1 of "Replace a bank", writes its resolution, and loses its secrets while
 # the other banks collect approvals.
 # Expected: `septet key restore` restores the keys that descriptor.json lists.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promises Each role runs alone with only its secrets, also at a bank's new operator.
+# Each role runs alone with only its secrets, also at a bank's new operator.
 # A successor follows "Replace a bank" and "One role per machine": it writes its resolution, copies bank.toml and
 # genesis.json to the custodian's machine, and moves secrets/custodian there. The resolution then commits.
 # Expected: the custodian fetches the change from its validator and becomes ready.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise KEY7, with the guide's "a resolution that the ledger refuses changes nothing".
+# The guide says that "a resolution that the ledger refuses changes nothing".
 # Bank 1 submits its new approval key while three banks are stopped, and is told "the resolution is not committed".
 # Expected: that stays true when the banks return, or the error says that the resolution may still commit.
 # CONTROL=1 stops no bank.
