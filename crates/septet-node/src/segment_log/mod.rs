@@ -9,6 +9,7 @@ use std::{ops::Range, sync::Arc};
 
 use anyhow::Context as _;
 use commonware_runtime::{Blob as _, Error, Handle, ReadOptions, WriteOptions};
+use futures::future::OptionFuture;
 use septet_link::Environment;
 
 use self::advice::add_advice;
@@ -130,9 +131,10 @@ impl<E: Environment> SegmentLog<E> {
         let (blob, offset) = match self.open_segment.take() {
             Some(open_segment) => open_segment,
             None => {
-                let blob = match self.preallocation.take() {
-                    Some(preallocation) => preallocation.await??,
-                    None => layout.create_segment(&self.context, self.next_segment_index).await?,
+                // The cause of a failed preallocation, such as a full disk, may have ended since.
+                let blob = match OptionFuture::from(self.preallocation.take()).await.transpose()? {
+                    Some(Ok(blob)) => blob,
+                    Some(Err(_)) | None => layout.create_segment(&self.context, self.next_segment_index).await?,
                 };
                 self.next_segment_index += 1;
                 (Arc::new(blob), 0)
@@ -153,5 +155,24 @@ impl<E: Environment> SegmentLog<E> {
         blob.write_at(offset as u64, frame, WriteOptions::SYNC).await?;
         self.open_segment = (end_offset < self.layout.segment_size).then_some((blob, end_offset));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_runtime::{Runner as _, Spawner as _, Supervisor as _, deterministic};
+
+    use super::*;
+
+    #[test]
+    fn retries_a_failed_preallocation() {
+        deterministic::Runner::default().start(|context| async move {
+            let layout = LogLayout { partition: "log", segment_size: 64, is_preallocated: true, corruption_advice: "" };
+            let mut log = SegmentLog::open(context.child("log"), layout, |_, _, _| Ok(None)).await.unwrap();
+            log.preallocation = Some(context.child("preallocation").spawn(|_| async { Err(Error::WriteFailed) }));
+            let segment = log.append_frame(vec![1; 8]).await.unwrap();
+            let content = segment.blob.read_at(0, 8, ReadOptions::default()).await.unwrap().coalesce();
+            assert_eq!(content.as_ref(), [1; 8]);
+        });
     }
 }
