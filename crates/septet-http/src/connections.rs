@@ -280,4 +280,15 @@ mod tests {
         }
         assert_eq!(table.state.lock().entries.len(), 2);
     }
+
+    #[test]
+    #[should_panic(expected = "the flood closed the download")]
+    fn known_issue_keeps_a_download_during_a_flood_of_small_requests() {
+        let table = ConnectionTable::new(8 << 20, 0);
+        let download = table.register_connection();
+        let _response = download.handle.start_request(1 << 20);
+        let connections = [(); 500].map(|()| table.register_connection());
+        let _requests = connections.each_ref().map(|connection| connection.handle.start_request(17 << 10));
+        assert!(table.state.lock().entries.contains_key(&download.handle.id), "the flood closed the download");
+    }
 }
