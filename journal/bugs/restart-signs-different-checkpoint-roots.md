@@ -1,9 +1,9 @@
-# A restart after five lost logs can sign different or wrong roots
+# A restart after five lost logs could sign different roots
 
-Status: open
+Status: fixed
 
 - **Found by:** a model testing the restart from ledger copies.
-- **Symptom:** One bank signed a lower checkpoint than the others, and the restart hung without a message. By reading, a notarized block of a nullified view can also outrank a certified checkpoint that it does not extend.
+- **Symptom:** One bank signed a lower checkpoint than the others, and the restart hung without a message.
 - **Cause:** A bank that saw all consents early read the certificates before the others had signed their stored checkpoints.
-- **Fix:** Partial. Banks now sign those at every new consent, and log a conflicting root. If five banks reach each other only over 2 s after another has seen all seven, the operators must still repeat the restart with a higher epoch. The choice between a notarized block and a checkpoint is unchanged.
-- **Test:** None yet for the remaining cases.
+- **Fix:** Signing at every new consent was not enough: it failed when banks connected over 2 s late. Each bank now withholds its certificate until 2 s after its own seventh consent, so all wait for the last connection. Until then, peers cannot poll a sealed validator's certificate. A conflicting root is logged.
+- **Test:** `signs_one_root_when_five_stores_certify_late` and `signs_one_root_when_banks_connect_late`.

@@ -6,7 +6,7 @@
 //! is the committee change.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::Context as _;
 use futures::StreamExt as _;
-use septet_crypto::{BANK_COUNT, BankId, Digest, QUORUM, Signature, encoding::encode_hex};
+use septet_crypto::{BANK_COUNT, BankId, Digest, MAX_FAULTY_BANKS, QUORUM, Signature, encoding::encode_hex};
 use septet_ledger::{BankSignatures, CertifiedCheckpoint, Checkpoint, Height};
 use septet_link::{Environment, PublicList, Watched, run_blocking};
 use septet_messages::{
@@ -171,6 +171,25 @@ impl<E: Environment> Certifier<E> {
             }
         }
         Ok(())
+    }
+
+    /// Signs each checkpoint hash that three banks have sent from [`Self::sign_stored_checkpoints`] or this method.
+    ///
+    /// One of the senders is honest, so the hash is that of a final checkpoint in an honest bank's store.
+    pub fn cosign_stored_checkpoints(&self) {
+        let Services { config, peers, .. } = &self.services;
+        let pending = self.pending.lock();
+        let has_honest_signer = |&id: &BlockId| {
+            let is_valid = |(bank, signature): &(BankId, Signature)| {
+                config.get_committee().get_bank(*bank).consensus_key.verify(&id.1, signature)
+            };
+            pending.list_signatures(id).count() > MAX_FAULTY_BANKS
+                && pending.list_signatures(id).filter(is_valid).nth(MAX_FAULTY_BANKS).is_some()
+        };
+        let ids = BTreeSet::from_iter(pending.signatures.iter().flat_map(BTreeMap::keys).copied());
+        let final_ids = Vec::from_iter(ids.into_iter().filter(has_honest_signer));
+        drop(pending);
+        peers.broadcast_messages(final_ids.into_iter().map(|id| create_message(id, config.signing_key.sign(&id.1))));
     }
 
     /// Forgets the own checkpoints above `height`.

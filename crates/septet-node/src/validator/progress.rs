@@ -32,6 +32,8 @@ pub struct Progress {
     pub nonce_height: Option<Height>,
     /// The height above which execution must discard the store's blocks, for an all-bank restart.
     pub rollback_height: Option<Height>,
+    /// Whether an all-bank restart may still certify stored blocks. Peers get no certificate meanwhile.
+    pub is_certification_pending: bool,
 }
 
 fn get_height(certified: &Option<Arc<CertifiedCheckpoint>>) -> Height {
@@ -130,6 +132,10 @@ impl ProgressTracker {
 
     pub fn set_rollback_height(&self, height: Option<Height>) {
         self.update(|progress| progress.rollback_height = height);
+    }
+
+    pub fn set_certification_pending(&self, is_pending: bool) {
+        self.update(|progress| progress.is_certification_pending = is_pending);
     }
 
     pub fn set_executed_height(&self, height: Height) {

@@ -107,6 +107,9 @@ impl<E: Environment> LinkService<E> {
             Request::GetBlocks { digest, count } if is_peer => {
                 Response::Blocks(self.orderer.list_blocks(bank, digest, count).await)
             }
+            Request::GetCertifiedCheckpoint if is_peer && progress.read().is_certification_pending => {
+                Response::Unavailable
+            }
             Request::GetCertifiedCheckpoint if is_peer => {
                 // The peers may need a certificate that only this validator knows, in order to serve its blocks.
                 Response::CertifiedCheckpoint(progress.read().get_highest_certified().cloned())

@@ -11,6 +11,7 @@ mod optimistic_votes;
 mod proposed_batches;
 mod random;
 mod restart;
+mod restart_roots;
 mod selective_senders;
 mod snapshots;
 mod speculation;

@@ -6,7 +6,7 @@
 //! finalized block, because five validators had logged a block's notarization before it could be finalized.
 //! If all five logs are lost, a certified checkpoint can be higher, and then the root stands for that checkpoint.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::ensure;
 use futures::{Stream, StreamExt as _};
@@ -23,8 +23,9 @@ use crate::validator::{
     log::{LogStatus, VoteState},
 };
 
-/// Time for all seven validators to see each other's consent, and to certify the blocks that five stores hold.
+/// Time after the seventh consent in which the validators certify the blocks that three stores hold.
 const CERTIFICATION_DELAY: Duration = Duration::from_secs(2);
+const SIGNATURE_RESEND_INTERVAL: Duration = Duration::from_millis(500);
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A notarized block, ordered by recency.
@@ -67,6 +68,7 @@ impl<E: Environment> Orderer<E> {
         epoch: RestartEpoch,
         reports: &mut (impl Stream<Item = (BankId, Response)> + Unpin),
     ) -> anyhow::Result<Option<Digest>> {
+        self.progress.set_certification_pending(true);
         let own_report = Response::VoteReport(Box::new(self.create_vote_report(self.config.bank).await));
         let mut reports = futures::stream::iter([(self.config.bank, own_report)]).chain(reports);
         let mut candidates = BTreeMap::new();
@@ -77,6 +79,7 @@ impl<E: Environment> Orderer<E> {
                 .as_ref()
                 .is_some_and(|restart| restart.plan.epoch >= epoch && restart.verify(self.config.get_committee()))
             {
+                self.progress.set_certification_pending(false);
                 return Ok(None);
             }
             // A bank that has withdrawn its consent can vote again, so only its last report counts.
@@ -88,9 +91,6 @@ impl<E: Environment> Orderer<E> {
             };
             if candidates.insert(bank, candidate).is_none() {
                 tracing::info!(%bank, view = %candidate.view, "a bank agrees to restart");
-                if !self.is_store_covered_by_log() {
-                    self.certifier.sign_stored_checkpoints().await?;
-                }
             }
             if candidates.len() == BANK_COUNT {
                 return Ok(candidates.into_values().max().map(|highest| highest.digest));
@@ -122,9 +122,23 @@ impl<E: Environment> Orderer<E> {
         Some(RootCandidate { epoch, view: certificate.round.view, digest: certificate.block_digest? })
     }
 
+    /// Repeatedly sends this bank's signatures of the uncertified checkpoints that it or three banks have stored.
+    async fn certify_stored_checkpoints(&self) -> anyhow::Result<Infallible> {
+        loop {
+            if !self.is_store_covered_by_log() {
+                self.certifier.sign_stored_checkpoints().await?;
+            }
+            self.certifier.cosign_stored_checkpoints();
+            self.context.sleep(SIGNATURE_RESEND_INTERVAL).await;
+        }
+    }
+
     /// Returns the highest checkpoint for which any of the seven banks has a certificate.
+    ///
+    /// Each bank answers only [`CERTIFICATION_DELAY`] after it has received the seventh consent.
     async fn find_highest_checkpoint(&self) -> anyhow::Result<Option<Checkpoint>> {
         self.context.sleep(CERTIFICATION_DELAY).await;
+        self.progress.set_certification_pending(false);
         let fetch_certificate = |bank| async move {
             loop {
                 match self.peers.call_peer(bank, Request::GetCertifiedCheckpoint, CHECKPOINT_TIMEOUT).await {
@@ -158,11 +172,17 @@ impl<E: Environment> Orderer<E> {
         Ok(())
     }
 
-    /// Signs the notarized block `logged_digest` as the root, or a certified checkpoint if that is higher.
+    /// Signs the notarized block `logged_digest` as the root, or a certified checkpoint if that is higher or later.
     async fn sign_root(&self, epoch: RestartEpoch, logged_digest: Digest) -> anyhow::Result<(Digest, Signature)> {
         let mut root = self.obtain_blocks(logged_digest, 1).await.remove(0);
-        if let Some(checkpoint) = self.find_highest_checkpoint().await?
-            && checkpoint.height > root.height
+        let highest_checkpoint = tokio::select! {
+            biased;
+            result = self.find_highest_checkpoint() => result?,
+            result = self.certify_stored_checkpoints() => match result? {},
+        };
+        // Block time never decreases along a chain, so a block with an earlier time does not extend the checkpoint.
+        if let Some(checkpoint) = highest_checkpoint
+            && (checkpoint.height > root.height || checkpoint.time_ms > root.time_ms)
         {
             let height = checkpoint.height;
             tracing::warn!(%height, "restarting from a certified checkpoint above every consensus log, once this bank has its blocks");

@@ -1,0 +1,150 @@
+//! The root of an all-bank restart after the five banks that ran last have lost their consensus logs.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use commonware_codec::DecodeExt as _;
+use commonware_consensus::simplex::{scheme::ed25519::Scheme, types::Vote};
+use commonware_cryptography::sha256;
+use commonware_runtime::Clock as _;
+use septet_ledger::CommitteeEpoch;
+use septet_messages::validator::{EngineChannel, PeerMessage, RestartEpoch};
+use septet_node::validator;
+use septet_simulation::{Clients, Cluster, CrashKind};
+
+use crate::{BANKS, run_scenario, settle_payments};
+
+/// Erases the disks of banks 1 to 5, except the first `store_count` ledger stores, and seals all seven logs.
+async fn erase_and_seal_logs(cluster: &Cluster, store_count: usize) -> Result<()> {
+    // The monitor counts signatures under a block's digest and under its checkpoint's hash as two blocks.
+    BANKS[..5].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
+    cluster.crash_banks(&BANKS, CrashKind::Kill);
+    let mut images = cluster.copy_disks();
+    images.retain_ledgers(&BANKS[..store_count]);
+    cluster.replace_disks(&BANKS[..5], &images);
+    cluster.reset_conditions();
+    for bank in BANKS {
+        validator::seal_log(cluster.create_operator_context(bank), CommitteeEpoch(0), RestartEpoch(1)).await?;
+    }
+    Ok(())
+}
+
+/// Settles a payment that banks 1 to 5 store and only bank 5 certifies. Returns the resulting `entry_count`.
+async fn settle_payment_with_one_certificate(cluster: &Cluster, clients: &Clients) -> Result<u64> {
+    cluster.crash_banks(&BANKS[5..], CrashKind::Kill);
+    clients.select_banks(&BANKS[4..5]);
+    settle_payments(clients, 3).await?;
+    cluster.filter_messages(|_, recipient, message| {
+        recipient == BANKS[4] || !matches!(message, PeerMessage::CheckpointSignature { .. })
+    });
+    clients.settle_payment().await?;
+    let entry_count = cluster.get_status(BANKS[4]).await.unwrap().entry_count;
+    cluster.crash_banks(&BANKS, CrashKind::Kill);
+    Ok(entry_count)
+}
+
+async fn assert_entry_count(cluster: &Cluster, expected_count: u64) -> Result<()> {
+    cluster.wait_until_ready(&BANKS).await?;
+    let entry_count = cluster.get_status(BANKS[0]).await.unwrap().entry_count;
+    assert_eq!(entry_count, expected_count, "the restart discarded an acknowledged payment");
+    Ok(())
+}
+
+fn check_restart_keeps_payment(store_count: usize) {
+    run_scenario(0, async |cluster, clients| {
+        let expected_count = settle_payment_with_one_certificate(cluster, clients).await?;
+        erase_and_seal_logs(cluster, store_count).await?;
+        cluster.start_banks(&BANKS);
+        assert_entry_count(cluster, expected_count).await
+    });
+}
+
+#[test]
+fn keeps_a_payment_that_three_or_four_stores_hold() {
+    [3, 4].into_iter().for_each(check_restart_keeps_payment);
+}
+
+#[test]
+#[should_panic(expected = "the restart discarded an acknowledged payment")]
+fn known_issue_keeps_a_payment_that_two_stores_hold_without_its_certificate() {
+    check_restart_keeps_payment(2);
+}
+
+/// Bank 7 receives all seven consents `delay_ms` before the banks that store the payment reach each other.
+#[test]
+fn signs_one_root_when_banks_connect_late() {
+    for delay_ms in [1_000, 5_000] {
+        run_scenario(0, async |cluster, clients| {
+            let expected_count = settle_payment_with_one_certificate(cluster, clients).await?;
+            erase_and_seal_logs(cluster, 4).await?;
+            cluster.block_routes(|source, destination| {
+                source != destination && ![*source, *destination].contains(&BANKS[6])
+            });
+            cluster.start_banks(&BANKS);
+            cluster.context.sleep(Duration::from_millis(delay_ms)).await;
+            cluster.reset_conditions();
+            assert_entry_count(cluster, expected_count).await
+        });
+    }
+}
+
+/// Five stores end with uncertified blocks, and bank 7 receives all seven consents before they reach each other.
+#[test]
+fn signs_one_root_when_five_stores_certify_late() {
+    run_scenario(0, async |cluster, _| {
+        cluster.crash_banks(&BANKS[5..], CrashKind::Kill);
+        cluster.filter_messages(|_, _, message| !matches!(message, PeerMessage::CheckpointSignature { .. }));
+        cluster.context.sleep(Duration::from_secs(5)).await;
+        let status = cluster.get_status(BANKS[0]).await.unwrap();
+        assert!(status.executed_height > status.certified_height);
+        erase_and_seal_logs(cluster, 5).await?;
+        cluster
+            .block_routes(|source, destination| source != destination && ![*source, *destination].contains(&BANKS[6]));
+        cluster.start_banks(&BANKS);
+        cluster.context.sleep(Duration::from_secs(5)).await;
+        cluster.reset_conditions();
+        cluster.wait_until_ready(&BANKS).await
+    });
+}
+
+/// Banks 6 and 7 log notarized blocks. The others, reset to earlier disks, certify fewer blocks at the same heights,
+/// with all clocks stepped by `clock_offset_ms`.
+fn check_restart_ignores_abandoned_blocks(clock_offset_ms: i64) {
+    run_scenario(0, async |cluster, _| {
+        BANKS[..5].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
+        cluster.filter_messages(|_, _, message| match message {
+            PeerMessage::Engine { channel: EngineChannel::Votes, bytes, .. } => {
+                !matches!(Vote::<Scheme, sha256::Digest>::decode(bytes.clone()), Ok(Vote::Finalize(_)))
+            }
+            _ => true,
+        });
+        cluster.context.sleep(Duration::from_millis(200)).await;
+        let images = cluster.copy_disks();
+        cluster.context.sleep(Duration::from_secs(20)).await;
+        let common_height = cluster.get_status(BANKS[0]).await.unwrap().finalized_height;
+        cluster.crash_banks(&BANKS, CrashKind::Kill);
+        cluster.replace_disks(&BANKS[..5], &images);
+        cluster.reset_conditions();
+        BANKS.iter().for_each(|&bank| cluster.set_clock_offset(bank, clock_offset_ms));
+        cluster.start_banks(&BANKS[..5]);
+        cluster.wait_until_ready(&BANKS[..1]).await?;
+        cluster.filter_messages(|_, _, message| !matches!(message, PeerMessage::Engine { .. }));
+        cluster.context.sleep(Duration::from_secs(2)).await;
+        assert!(cluster.get_status(BANKS[0]).await.unwrap().certified_height > common_height);
+
+        erase_and_seal_logs(cluster, 1).await?;
+        cluster.start_banks(&BANKS);
+        cluster.wait_until_ready(&BANKS).await
+    });
+}
+
+#[test]
+fn prefers_a_certified_checkpoint_to_higher_abandoned_blocks() {
+    check_restart_ignores_abandoned_blocks(0);
+}
+
+#[test]
+#[should_panic(expected = "does not extend the executed ledger")]
+fn known_issue_prefers_a_certified_checkpoint_to_abandoned_blocks_with_later_times() {
+    check_restart_ignores_abandoned_blocks(-19_000);
+}
