@@ -226,6 +226,129 @@ async fn submits_a_lift_after_a_freeze_that_was_approved_with_it() {
     }
 }
 
+/// Waits until `sql` selects a row in the records of `bank`.
+async fn wait_for_row(consoles: &Consoles, bank: u8, sql: &str) {
+    let records = open_records(consoles.devnet.get_bank(to_bank(bank))).unwrap();
+    wait_until(sql, async || records.prepare(sql).unwrap().exists(()).unwrap()).await;
+}
+
+fn execute_sql(consoles: &Consoles, bank: u8, sql: &str) {
+    open_records(consoles.devnet.get_bank(to_bank(bank))).unwrap().execute_batch(sql).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revokes_a_restored_draft_whose_approval_is_void() {
+    let mut consoles = Consoles::start().await;
+    let order_id = consoles.get_maker(1).propose_order(&create_freeze(1)).await.unwrap().order_id;
+    run_command(&consoles, "bank-1", "console backup --output backup");
+    consoles.approve_order(order_id, &[1, 2]).await;
+    for bank in 2..=7 {
+        wait_for_row(&consoles, bank, "SELECT 1 FROM relayed_statements WHERE author = 1").await;
+    }
+    commit_resolution(&consoles, "bank-1", "approval-key");
+    restore_console(&mut consoles).await;
+    wait_for_row(&consoles, 1, "SELECT count(*) FROM relay_cursors WHERE author = 1 HAVING count(*) = 6").await;
+    let later_id = consoles.propose_order(&create_freeze(2), &[2, 3, 4, 5, 6]).await;
+    consoles.wait_for_status(1, later_id, OrderStatus::Committed).await;
+    consoles.get_checker(1).withdraw_order(order_id, "Vacated").await.unwrap();
+    let review = consoles.get_checker(1).get_order_review(order_id).await.unwrap();
+    assert!(review.revocation_sequence.is_some(), "the ledger has no revocation of the withdrawn order");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clears_a_restored_review_whose_approval_is_void() {
+    let mut consoles = Consoles::start().await;
+    let order_id = consoles.propose_order(&create_freeze(1), &[2, 1]).await;
+    run_command(&consoles, "bank-1", "console backup --output backup");
+    commit_resolution(&consoles, "bank-1", "approval-key");
+    consoles.wait_until(1, order_id, |detail| detail.order.approval_count == 1).await;
+    (2..=7).for_each(|bank| consoles.kill_console(bank));
+    consoles.get_maker(1).reject_order(order_id, "Forged").await.unwrap();
+    restore_console(&mut consoles).await;
+    consoles.wait_until(1, order_id, |detail| detail.order.approval_count == 1).await;
+    let approval_error = get_error_code(consoles.get_checker(1).approve_order(order_id).await);
+    assert_eq!(approval_error, Some(ErrorCode::MakerReviewRequired));
+    consoles.approve_order(order_id, &[1]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keeps_a_rejection_that_arrives_before_a_void_approval_is_removed() {
+    let mut consoles = Consoles::start().await;
+    let order_id = consoles.propose_order(&create_freeze(1), &[2]).await;
+    consoles.wait_until(1, order_id, |_| true).await;
+    consoles.get_maker(1).reject_order(order_id, "Forged").await.unwrap();
+    consoles.wait_until(7, order_id, |detail| detail.order.rejection_count == 1).await;
+    // Like a console whose ledger is behind, bank 7 also has an approval that the key of bank 1 does not verify.
+    let sql = "UPDATE statements SET approval = (SELECT approval FROM statements WHERE bank = 2) WHERE bank = 1;
+               UPDATE orders SET approval_count = 2, rejection_count = 0";
+    execute_sql(&consoles, 7, sql);
+    consoles.restart_console(7).await;
+    let detail = consoles.wait_until(7, order_id, |detail| detail.order.approval_count == 1).await;
+    assert_eq!(detail.order.rejection_count, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replaces_a_void_approval_with_a_relayed_one() {
+    let mut consoles = Consoles::start().await;
+    consoles.kill_console(7);
+    let order_id = consoles.propose_order(&create_freeze(1), &[1]).await;
+    consoles.wait_until(2, order_id, |_| true).await;
+    consoles.kill_console(1);
+    let signature_bytes = size_of::<septet_crypto::Signature>();
+    let sql = format!("INSERT INTO statements VALUES ('{order_id}', 1, zeroblob({signature_bytes}), NULL, NULL, 0)");
+    execute_sql(&consoles, 7, &sql);
+    consoles.start_console(7);
+    consoles.wait_until(7, order_id, |detail| detail.order.approval_count == 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn submits_a_lift_after_a_queued_freeze_under_rule_version_2() {
+    let consoles = Consoles::start_with_options(|options| {
+        options.edit_genesis = Box::new(|genesis| genesis.format_version = RuleVersion::V2);
+    })
+    .await;
+    let first_id = consoles.propose_order(&create_freeze(1), &[1, 2, 3, 4, 5]).await;
+    consoles.wait_for_status(1, first_id, OrderStatus::Committed).await;
+    let wider_request = OrderRequest::new_sample(OrderKind::Freeze, "F-9", [AccountId(1.into()), AccountId(3.into())]);
+    let wider_id = consoles.propose_order(&wider_request, &[1, 2, 3, 4]).await;
+    let lift_id =
+        consoles.propose_order(&OrderRequest::new_sample(OrderKind::Unfreeze, "U-1", [first_id]), &[1, 2, 3, 4]).await;
+    for bank in 1..=7 {
+        consoles.wait_until(bank, wider_id, |detail| detail.order.approval_count == 4).await;
+    }
+    // The ledger queues a freeze that closely follows another.
+    let unrelated_id = consoles.propose_order(&create_freeze(2), &[1, 2, 3, 4, 5]).await;
+    consoles.wait_for_status(5, unrelated_id, OrderStatus::Committed).await;
+    consoles.approve_order(wider_id, &[5]).await;
+    consoles.approve_order(lift_id, &[5]).await;
+    let lift = consoles.wait_for_status(1, lift_id, OrderStatus::Committed).await.order;
+    let wider = consoles.wait_for_status(1, wider_id, OrderStatus::Committed).await.order;
+    assert!(wider.sequence < lift.sequence, "the lift committed before the queued freeze");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn submits_no_lift_while_an_approved_order_is_not_downloaded() {
+    let consoles = Consoles::start().await;
+    let freeze_id = consoles.propose_order(&create_freeze(1), &[1, 2, 3, 4, 5]).await;
+    consoles.wait_for_status(1, freeze_id, OrderStatus::Committed).await;
+    // This download has no job, so it stays pending.
+    let missing_id = "01".repeat(32);
+    let sql = format!(
+        "INSERT INTO statements SELECT '{missing_id}', bank, approval, NULL, NULL, 0 FROM statements;
+         INSERT INTO pending_downloads VALUES ('{missing_id}', 1)"
+    );
+    for bank in 1..=7 {
+        consoles.wait_for_status(bank, freeze_id, OrderStatus::Committed).await;
+        execute_sql(&consoles, bank, &sql);
+    }
+    let request = OrderRequest::new_sample(OrderKind::Unfreeze, "U-1", [freeze_id]);
+    let lift_id = consoles.propose_order(&request, &[1, 2, 3, 4, 5]).await;
+    consoles.wait_for_metric(5, "septet_console_task_failures_total", "submit_order", 4).await;
+    assert_eq!(consoles.wait_until(5, lift_id, |_| true).await.order.status, OrderStatus::Approved);
+    execute_sql(&consoles, 5, "DELETE FROM pending_downloads");
+    consoles.wait_for_status(5, lift_id, OrderStatus::Committed).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn collects_damaged_results_again() {
     let mut consoles = Consoles::start().await;

@@ -206,8 +206,11 @@ impl Console {
         let reason = normalize_reason(reason)?;
         let status = self.storage.records.read(|connection| load_order(connection, order_id))?.status;
         let is_revocable = status == OrderStatus::Approved && self.check_revocable(order_id).await?;
-        // Until then, a draft may be an order that the bank published in the lost part of its history.
-        let has_own_statements = self.orders.recovered_peer_count.load(Ordering::Acquire) == self.peers.len();
+        // Without all own statements, a draft may be an order that the bank published in the lost part of its history.
+        // Approvals under a replaced key are never recovered.
+        let genesis_key = self.genesis.founding_banks[self.bank.to_index()].approval_key;
+        let has_own_statements = self.orders.recovered_peer_count.load(Ordering::Acquire) == self.peers.len()
+            && self.get_approval_key(self.bank) == Some(genesis_key);
         let is_published = self
             .storage
             .records

@@ -223,8 +223,13 @@ impl Console {
         let FeedSource { author, .. } = source;
         let statement = &signed.statement;
         // Relays could pass two reasons or two signatures around for ever, so only the author replaces either.
+        // A void approval is the exception: it is never accepted again.
         if source.is_relayed() && has_statement_of_kind(connection, author, statement)? {
-            return Ok(false);
+            let is_renewal = matches!(statement.kind, StatementKind::Approval(_))
+                && self.find_void_approval(connection, statement.order_id, author)?.is_some();
+            if !is_renewal {
+                return Ok(false);
+            }
         }
         let is_new = insert_statement(connection, author, statement)?;
         if author != self.bank {
@@ -279,7 +284,14 @@ fn select_unknown_statements(
 ) -> Result<Vec<SignedStatement>> {
     let mut unknown_statements = Vec::new();
     for signed in statements {
-        if !has_statement_of_kind(connection, author, &signed.statement)? {
+        let is_known = match signed.statement.kind {
+            // A different signature may be a renewal under a new approval key.
+            StatementKind::Approval(signature) => connection
+                .prepare_cached("SELECT 1 FROM statements WHERE order_id = ? AND bank = ? AND approval = ?")?
+                .exists((signed.statement.order_id.to_string(), author.get(), signature.0))?,
+            _ => has_statement_of_kind(connection, author, &signed.statement)?,
+        };
+        if !is_known {
             unknown_statements.push(signed);
         }
     }

@@ -3,10 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use rusqlite::Connection;
-use septet_crypto::{OrderId, Signature};
+use septet_crypto::{MAX_FAULTY_BANKS, OrderId, Signature};
 use septet_ledger::{
-    ApprovedOrder, Operation, OrderAction, Rejection,
-    view::{FindOperations, GetOrder, OperationStatus},
+    ApprovedOrder, Operation, OrderAction, Rejection, RuleVersion,
+    view::{FindOperations, GetOrder, GetRules, OperationStatus},
 };
 use septet_link::EncodedRequest;
 use septet_messages::worker::{WorkerRequest, WorkerResponse};
@@ -75,9 +75,23 @@ impl Console {
         Ok(())
     }
 
-    /// Fails while a freeze that shares an account with `lifted_id` has five approvals and has not reached the ledger.
+    /// Fails while a freeze that shares an account with `lifted_id` has five approvals and could commit after the lift.
     /// That account would be free between the two orders.
     async fn check_no_waiting_freeze(&self, lifted_id: OrderId) -> Result<()> {
+        // An order that is not downloaded yet may be such a freeze. More than MAX_FAULTY_BANKS of the lift's approvers
+        // have then approved it too, and their feeds are read up to the lift. Faulty banks alone cannot reach that count.
+        let sql = "SELECT 1 FROM pending_downloads AS download
+                   WHERE NOT EXISTS (SELECT 1 FROM orders WHERE order_id = download.order_id)
+                       AND (SELECT count(approval) FROM statements WHERE order_id = download.order_id) > ?";
+        let is_downloading = self
+            .storage
+            .records
+            .read(|connection| Ok(connection.prepare_cached(sql)?.exists([MAX_FAULTY_BANKS])?))?;
+        require!(
+            !is_downloading,
+            Unavailable,
+            "the lift waits for the download of an order that may be an approved freeze"
+        );
         let sql = "SELECT order_id FROM orders
                    WHERE in_progress_until_ms = 0x7fffffffffffffff AND unexpired_status = 'approved' AND kind = 'freeze'";
         let freeze_ids: Vec<OrderId> = self
@@ -89,13 +103,22 @@ impl Console {
         for freeze_id in freeze_ids {
             if let OrderAction::Freeze { accounts } = self.load_proposal(freeze_id)?.proposal.order.action {
                 require!(
-                    accounts.is_disjoint(&lifted_accounts) || self.is_order_accepted(freeze_id).await?,
+                    accounts.is_disjoint(&lifted_accounts) || self.is_ordered_before_lifts(freeze_id).await?,
                     Unavailable,
                     "the lift waits for the approved freeze {freeze_id}, which names one of its accounts"
                 );
             }
         }
         Ok(())
+    }
+
+    /// Returns whether the ledger commits `freeze_id` before any lift that is submitted from now on.
+    async fn is_ordered_before_lifts(&self, freeze_id: OrderId) -> Result<bool> {
+        Ok(match self.query_ledger(FindOperations(vec![freeze_id.0])).await?.pop() {
+            Some(OperationStatus::Committed(_)) => true,
+            Some(OperationStatus::Queued) => self.query_ledger(GetRules).await?.current >= RuleVersion::V3,
+            Some(OperationStatus::Absent) | None => false,
+        })
     }
 
     /// Returns the ledger's rejection if its cause is temporary.

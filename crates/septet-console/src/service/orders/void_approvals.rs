@@ -10,6 +10,17 @@ use crate::{
     time::get_time_ms,
 };
 
+/// Ends the maker's review of `order_id` if it predates a restore, because a lost rejection may have retracted it.
+/// The restore itself keeps the reviews of approved orders.
+fn clear_restored_review(connection: &Connection, order_id: OrderId) -> Result<()> {
+    let sql = "UPDATE orders SET maker = NULL WHERE order_id = ?1 AND 'detect_restore' = (
+                   SELECT action FROM audit_log
+                   WHERE action = 'detect_restore' OR (action = 'review_order' AND subject = ?1)
+                   ORDER BY number DESC LIMIT 1
+               )";
+    Ok(connection.prepare_cached(sql)?.execute([order_id.to_string()]).map(drop)?)
+}
+
 impl Console {
     /// Removes the void approvals of `order_id`, or of all orders that can still commit.
     pub(super) async fn remove_void_approvals(&self, order_id: Option<OrderId>) -> Result<()> {
@@ -40,18 +51,28 @@ impl Console {
 
     /// Removes this bank's approval of `order_id` if the bank has replaced its key. The approval keys must be current.
     pub(super) fn remove_own_void_approval(&self, connection: &Connection, order_id: OrderId) -> Result<()> {
-        let sql = "SELECT approval FROM statements WHERE order_id = ? AND bank = ? AND approval NOTNULL";
-        match query_rows(connection, sql, (order_id.to_string(), self.bank.get()), |row| row.get(0).map(Signature))?
-            .pop()
-        {
-            Some(signature) if !self.is_valid_approval(self.bank, order_id, &signature) => {
-                self.remove_approval(connection, order_id, self.bank, signature)
-            }
-            _ => Ok(()),
+        match self.find_void_approval(connection, order_id, self.bank)? {
+            Some(signature) => self.remove_approval(connection, order_id, self.bank, signature),
+            None => Ok(()),
         }
     }
 
-    /// A committed order keeps its approvals, which were valid at its block.
+    /// Returns the stored approval of `bank` if it is invalid under the bank's key and `order_id` is not committed.
+    pub(super) fn find_void_approval(
+        &self,
+        connection: &Connection,
+        order_id: OrderId,
+        bank: BankId,
+    ) -> Result<Option<Signature>> {
+        let sql = "SELECT approval FROM statements LEFT JOIN orders USING (order_id)
+                   WHERE order_id = ? AND bank = ? AND approval NOTNULL AND sequence IS NULL";
+        let mut approvals =
+            query_rows(connection, sql, (order_id.to_string(), bank.get()), |row| row.get(0).map(Signature))?;
+        Ok(approvals.pop().filter(|signature| !self.is_valid_approval(bank, order_id, signature)))
+    }
+
+    /// A committed order keeps its approvals, which were valid at its block. A rejection by `bank` is kept, because it
+    /// may be newer than the approval.
     fn remove_approval(
         &self,
         connection: &Connection,
@@ -59,10 +80,13 @@ impl Console {
         bank: BankId,
         signature: Signature,
     ) -> Result<()> {
-        let sql = "UPDATE statements SET approval = NULL, rejection_reason = NULL
+        let sql = "UPDATE statements SET approval = NULL
                    WHERE order_id = ?1 AND bank = ?2 AND approval = ?3
                        AND (SELECT sequence FROM orders WHERE order_id = ?1) IS NULL";
-        connection.prepare_cached(sql)?.execute((order_id.to_string(), bank.get(), signature.0))?;
+        let row_count = connection.prepare_cached(sql)?.execute((order_id.to_string(), bank.get(), signature.0))?;
+        if row_count > 0 && bank == self.bank {
+            clear_restored_review(connection, order_id)?;
+        }
         self.tally_statements(connection, order_id)?;
         let sql = "UPDATE orders SET checker = NULL WHERE order_id = ? AND own_decision IS NOT 'approved'";
         Ok(connection.prepare_cached(sql)?.execute([order_id.to_string()]).map(drop)?)
