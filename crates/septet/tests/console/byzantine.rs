@@ -144,7 +144,12 @@ fn ignores_invalid_orders_and_statements() {
         let directory = consoles.devnet.get_bank(to_bank(7));
         let mut mock = MockConsole { directory: directory.clone(), offers: BTreeMap::new(), statements: Vec::new() };
 
-        mock.add_offer("other document", |offer| offer.document.push(0));
+        mock.add_offer("other document", |offer| {
+            // The hash is unique, because a console does not download a document that it has from another order.
+            offer.document = b"unique document".to_vec();
+            offer.proposal.order.document_hash = Digest(Sha256::digest(&offer.document).into());
+            offer.document.push(0);
+        });
         mock.add_offer("other proposer", |offer| offer.proposal.order.proposer = to_bank(1));
         mock.add_offer("other ledger", |offer| offer.proposal.order.ledger_id.0 = Digest([1; 32]));
         mock.add_offer("control character \u{1b}", |_| {});
