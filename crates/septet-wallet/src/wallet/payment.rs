@@ -390,7 +390,7 @@ impl Wallet {
             }
         };
         let payment = banks.request_verified(request).await;
-        self.close_session();
+        self.close_and_save_session();
         payment
     }
 }

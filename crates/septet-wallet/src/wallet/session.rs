@@ -56,6 +56,13 @@ impl Wallet {
         }
     }
 
+    /// Like [`Self::close_session`], for an operation that saves nothing else. The next command needs the session's time.
+    pub(super) fn close_and_save_session(&mut self) {
+        self.close_session();
+        // A full disk must not withhold the certificate or the receipt of a committed payment.
+        self.save_state().ok();
+    }
+
     /// Returns the session, which closes when the caller drops it.
     pub(super) fn take_session(&mut self) -> Banks {
         (self.session_state, self.round_status) = (SessionState::Closed, None);

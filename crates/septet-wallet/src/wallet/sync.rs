@@ -6,12 +6,12 @@ use super::lookup::{Lookup, Scope};
 use crate::banks::is_outdated;
 use crate::reads::{KeyMatch, Notes, PublicRows, round_start};
 use crate::state::{PAGE_SIZE, SCANNED_PREFIX_LENGTH, Watch};
-use crate::{Banks, HistoryEntry, Result, Transfer};
-use futures::future::try_join_all;
+use crate::{Banks, HistoryEntry, Result, Transfer, WalletError};
+use futures::{TryStreamExt as _, stream::FuturesUnordered};
 use septet_api::reads::{MAX_PUBLIC_ROWS, PathRow, WINDOW_SIZE, get_window};
 use septet_crypto::EscrowPoint;
 use septet_ledger::view::{BucketEntry, BucketKey};
-use septet_ledger::{Anchor, Sequence};
+use septet_ledger::{Anchor, Checkpoint, Sequence};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
@@ -25,6 +25,14 @@ const OUTPUTS_PER_PRIVATE_READ: u64 = 128;
 const MAX_NOTE_SESSIONS: usize = 32;
 /// On a quiet ledger their times link the reads anyway, so further notes share this many sessions.
 const QUIET_NOTE_SESSIONS: usize = 8;
+/// Each timeout divides the number of concurrent sessions that read notes by this value.
+const SESSION_LIMIT_DIVISOR: usize = 8;
+
+/// The notes that one session reads.
+struct NoteRead<'a> {
+    positions: &'a [u64],
+    result: Option<(Checkpoint, Notes)>,
+}
 
 /// The extent of a sync.
 #[derive(Clone, Copy, Debug, Default)]
@@ -355,31 +363,56 @@ impl Wallet {
             return Ok(Vec::new());
         }
         self.close_session();
-        let (permits, min_height) = (&Semaphore::new(MAX_NOTE_SESSIONS), self.state.height);
-        let mut reads = Vec::new();
         let session_count =
             if self.state.payment_delay.is_ledger_busy() { positions.len() } else { QUIET_NOTE_SESSIONS };
-        for group in positions.chunks(positions.len().div_ceil(session_count)) {
-            let session = self.open_concurrent_session();
-            let read_notes = move |banks: Banks| async move {
-                let context = banks.wait_for_context(PathRow::default(), min_height, anchor.note_count).await?;
-                let checkpoint = context.certified_checkpoint.checkpoint;
-                banks.fetch_notes(&checkpoint.anchor, &context.nodes, group).await.map(|notes| (checkpoint, notes))
-            };
-            reads.push(async move {
-                let banks = session.await;
-                let _permit = permits.acquire().await;
-                Box::pin(read_notes(banks)).await
-            });
+        let groups = positions.chunks(positions.len().div_ceil(session_count));
+        let mut reads = Vec::from_iter(groups.map(|positions| NoteRead { positions, result: None }));
+        let mut session_limit = MAX_NOTE_SESSIONS;
+        while let Err(error) = self.run_note_reads(anchor, &mut reads, session_limit).await {
+            // Sessions that share a slow link can all time out, although fewer at a time would succeed.
+            let concurrent_count = session_limit.min(reads.len());
+            if concurrent_count == 1 || !matches!(error, WalletError::Unavailable(_)) {
+                return Err(error);
+            }
+            session_limit = concurrent_count.div_ceil(SESSION_LIMIT_DIVISOR);
         }
-        let (results, mut entries) = (try_join_all(reads).await, Vec::new());
-        self.record_session();
-        for (checkpoint, notes) in results? {
+        let mut entries = Vec::new();
+        for read in reads {
+            let (checkpoint, notes) = read.result.expect("every read has succeeded");
             self.record_checkpoint(&checkpoint);
             self.account.state.paths.tree.merge_nodes(notes.nodes);
             entries.extend(notes.entries);
         }
         Ok(entries)
+    }
+
+    /// Runs the `reads` that have no result, at most `session_limit` at a time. The first failure cancels the others.
+    async fn run_note_reads(
+        &mut self,
+        anchor: &Anchor,
+        reads: &mut [NoteRead<'_>],
+        session_limit: usize,
+    ) -> Result<()> {
+        let (permits, min_height) = (&Semaphore::new(session_limit), self.state.height);
+        let futures = FuturesUnordered::new();
+        for read in reads.iter_mut().filter(|read| read.result.is_none()) {
+            let (session, positions) = (self.open_concurrent_session(), read.positions);
+            let read_notes = move |banks: Banks| async move {
+                let context = banks.wait_for_context(PathRow::default(), min_height, anchor.note_count).await?;
+                let checkpoint = context.certified_checkpoint.checkpoint;
+                banks.fetch_notes(&checkpoint.anchor, &context.nodes, positions).await.map(|notes| (checkpoint, notes))
+            };
+            futures.push(async move {
+                // Under a reduced limit most sessions wait for another one to end, so their delays start after that.
+                let early_permit = if session_limit < MAX_NOTE_SESSIONS { Some(permits.acquire().await) } else { None };
+                let banks = session.await;
+                let _permit = if let Some(permit) = early_permit { permit } else { permits.acquire().await };
+                Box::pin(read_notes(banks)).await.map(|result| read.result = Some(result))
+            });
+        }
+        let result = futures.try_collect().await;
+        self.record_session();
+        result
     }
 
     /// Fetches the paths that payments' outputs lack, because they came without one or the context did not reach them.

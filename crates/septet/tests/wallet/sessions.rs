@@ -155,6 +155,43 @@ async fn closes_each_session_after_its_last_request() {
     wait_until("the monitor has closed its connections", async || references.strong_count() == 1).await;
 }
 
+/// Each bank fails the first sessions that read a note until they time out, as they do on a congested link.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn retries_note_reads_after_concurrent_sessions_time_out() {
+    const FAILING_CONNECTION_COUNT: usize = 6;
+    let network = Network::start().await;
+    let user = User::create(&network, 0).await;
+    network.pay_one_request(&user, 8).await;
+    user.set_connection(None, ConnectionSettings::default().timeout_seconds);
+    let mut failing_connections = BTreeMap::<_, BTreeSet<_>>::new();
+    user.gateways.set_policy(move |exchange| {
+        let connection_ids = failing_connections.entry(exchange.bank).or_default();
+        if connection_ids.len() < FAILING_CONNECTION_COUNT && exchange.list_tables().iter().any(is_window) {
+            connection_ids.insert(exchange.connection_id);
+        }
+        let rejection = Behavior::Reject(septet_api::ErrorCode::NotCertified);
+        if connection_ids.contains(&exchange.connection_id) { rejection } else { Behavior::Forward }
+    });
+    assert_eq!(user.sync_balance().await, "8.00");
+}
+
+/// The next command draws its delay from the session time in the wallet file. These commands change nothing else in it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn saves_the_session_time_after_fetching_a_payment() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 1_000), User::create(&network, 0));
+    let request = payee.create_request("1", "").await;
+    let reference = get_text(&payer.run_command(&["pay", &request]).await["reference"]);
+    network.wait_for_anchor().await;
+    payer.sync_balance().await;
+    let read_wallet_file = || std::fs::read(payer.get_path("septet-wallet/wallet.bin")).unwrap();
+    for arguments in [&["receipt", &reference, "--output", "payment.receipt"][..], &["pay", &request]] {
+        let previous_content = read_wallet_file();
+        payer.run_command(arguments).await;
+        assert!(read_wallet_file() != previous_content, "`{}` has not saved its session time", arguments[0]);
+    }
+}
+
 /// The previous command saw a quiet ledger, so the first session has had no delay and must not show the cohort.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restarts_a_sync_when_the_ledger_has_become_busy() {

@@ -13,7 +13,7 @@ use septet_ledger::view::GetFreezeExcerpt;
 use septet_wallet::{Banks, ConnectionSettings};
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use tokio::io::{DuplexStream, duplex};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
 
 struct MemoryDialer(mpsc::Sender<DuplexStream>);
@@ -43,15 +43,23 @@ impl Listener for MemoryListener {
     }
 }
 
-/// Starts banks that answer every read with `row`, and send `bytes_per_second` of each response.
-fn start_banks(row: Vec<u8>, bytes_per_second: usize) -> Banks {
+/// Starts banks that answer every read with `row`, and send `bytes_per_second` of up to `link_count` responses at a time.
+fn start_banks(row: Vec<u8>, bytes_per_second: usize, link_count: usize) -> Banks {
+    let links = Arc::new(Semaphore::new(link_count));
     let table = Arc::new(RowTable::from_rows([row]));
     let answer_read = async move |body: Bytes| {
         let rows = table.compute_results(&ReadRequest::from_bytes(&body).unwrap().tables[0].shares);
         let answer = TableAnswer { root: table.get_root(), rows, common_nodes: Vec::new(), paths: Vec::new() };
         let response = encode_response(&ReadResponse { context: None, tables: vec![answer] });
         let chunks = stream::iter(Vec::from_iter(response.chunks(bytes_per_second).map(<[u8]>::to_vec)));
-        Body::from_stream(chunks.then(|chunk| sleep(Duration::from_secs(1)).map(|()| Ok::<_, Infallible>(chunk))))
+        Body::from_stream(chunks.then(move |chunk| {
+            let links = links.clone();
+            async move {
+                let _permit = links.acquire().await;
+                sleep(Duration::from_secs(1)).await;
+                Ok::<_, Infallible>(chunk)
+            }
+        }))
     };
     let (sender, receiver) = mpsc::channel(8);
     tokio::spawn(axum::serve(MemoryListener(receiver), Router::new().fallback(answer_read)).into_future());
@@ -62,15 +70,28 @@ fn start_banks(row: Vec<u8>, bytes_per_second: usize) -> Banks {
     Banks::with_dialer(devnet.network.into(), ConnectionSettings::default(), Arc::new(MemoryDialer(sender))).unwrap()
 }
 
-#[tokio::test(start_paused = true)]
-async fn times_out_only_without_progress() {
+fn create_excerpt() -> FreezeExcerpt {
     let summary = FreezeSummary { version: 1, account_count: 30_000, shard_roots: Box::new([FieldElement::ZERO; _]) };
     let slots = (1..=30_000).map(|slot| (AccountId(u64::from(slot).into()), slot));
-    let excerpt = FreezeExcerpt { summary, shards: vec![slots.collect()] };
+    FreezeExcerpt { summary, shards: vec![slots.collect()] }
+}
+
+#[tokio::test(start_paused = true)]
+async fn times_out_only_without_progress() {
+    let excerpt = create_excerpt();
     for (bytes_per_second, is_received, expected_seconds) in [(10_000, true, 100..130), (100, false, 20..21)] {
-        let (banks, start) = (start_banks(encode(&excerpt), bytes_per_second), Instant::now());
+        let (banks, start) = (start_banks(encode(&excerpt), bytes_per_second, Semaphore::MAX_PERMITS), Instant::now());
         let result = banks.fetch_freeze_excerpt(GetFreezeExcerpt { first_shard: 0, shard_count: 1 }).await;
         assert_eq!(result.as_ref().is_ok_and(|received| *received == excerpt), is_received, "{:?}", result.err());
         assert!(expected_seconds.contains(&start.elapsed().as_secs()), "{:?}", start.elapsed());
     }
+}
+
+/// Three responses would each gain 32 KiB within a request's timeout, but hedged requests divide the link further.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the read fails on a shared link of 64 kbit/s")]
+async fn known_issue_completes_a_read_on_a_slow_shared_link() {
+    let banks = start_banks(encode(&create_excerpt()), 8_000, 1);
+    let result = banks.fetch_freeze_excerpt(GetFreezeExcerpt { first_shard: 0, shard_count: 1 }).await;
+    assert!(result.is_ok(), "the read fails on a shared link of 64 kbit/s: {:?}", result.err());
 }
