@@ -5,5 +5,5 @@ Status: fixed
 - **Found by:** a model testing the fix for fast clocks.
 - **Symptom:** Five banks returned after 200 s, one with a slow clock, and certified nothing.
 - **Cause:** That fix required five peers for a large forward correction, and only four were running.
-- **Fix:** Four peers suffice if no other peer reports. Four fast clocks can therefore move block time ahead while two banks are down, after which the ledger continues at half speed.
+- **Fix:** A voter always accepts the median. Waiving the fifth peer only if no other reported [was not enough](sixth-bank-with-slow-clock-halts-ledger.md).
 - **Test:** `corrects_the_slow_clock_of_the_fifth_bank_after_a_long_outage`.

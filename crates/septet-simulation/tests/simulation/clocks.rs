@@ -68,6 +68,35 @@ fn corrects_the_slow_clock_of_the_fifth_bank_after_a_long_outage() {
 }
 
 #[test]
+fn corrects_two_slow_clocks_of_six_banks_after_a_long_outage() {
+    run_scenario(0, async |cluster, clients| {
+        cluster.crash_banks(&BANKS, CrashKind::Kill);
+        cluster.context.sleep(Duration::from_secs(200)).await;
+        BANKS[4..6].iter().for_each(|&bank| cluster.set_clock_offset(bank, -3_600_000));
+        // The slow banks exchange reports before the fourth correct clock appears.
+        cluster.start_banks(&BANKS[1..6]);
+        cluster.context.sleep(Duration::from_secs(3)).await;
+        cluster.start_banks(&BANKS[..1]);
+        clients.select_banks(&BANKS[..4]);
+        clients.settle_payment().await?;
+        cluster.wait_until_ready(&BANKS[..4]).await
+    });
+}
+
+#[test]
+fn keeps_block_time_when_four_of_five_running_clocks_are_briefly_fast() {
+    run_scenario(0, async |cluster, clients| {
+        cluster.crash_banks(&BANKS[1..3], CrashKind::Kill);
+        cluster.context.sleep(Duration::from_secs(3)).await;
+        step_clocks(cluster, 4).await;
+        cluster.start_banks(&BANKS[1..3]);
+        settle_payments(clients, 3).await?;
+        assert_within("lead of block time", measure_block_time_lead(cluster).await, 2_000);
+        Ok(())
+    });
+}
+
+#[test]
 fn connects_a_bank_whose_clock_is_a_year_off() {
     for offset_ms in [-YEAR_MS, YEAR_MS] {
         run_scenario(0, async |cluster, _| {
