@@ -70,6 +70,23 @@ fn known_issue_keeps_a_payment_that_two_stores_hold_without_its_certificate() {
     check_restart_keeps_payment(2);
 }
 
+/// The three holders receive no signature for the first 8 s, as if they had paused after the seventh consent.
+#[test]
+#[should_panic(expected = "the restart discarded an acknowledged payment")]
+fn known_issue_keeps_a_payment_whose_three_holders_get_signatures_late() {
+    run_scenario(0, async |cluster, clients| {
+        let expected_count = settle_payment_with_one_certificate(cluster, clients).await?;
+        erase_and_seal_logs(cluster, 3).await?;
+        cluster.filter_messages(|_, recipient, message| {
+            !BANKS[..3].contains(&recipient) || !matches!(message, PeerMessage::CheckpointSignature { .. })
+        });
+        cluster.start_banks(&BANKS);
+        cluster.context.sleep(Duration::from_secs(8)).await;
+        cluster.reset_conditions();
+        assert_entry_count(cluster, expected_count).await
+    });
+}
+
 /// Bank 7 receives all seven consents `delay_ms` before the banks that store the payment reach each other.
 #[test]
 fn signs_one_root_when_banks_connect_late() {
