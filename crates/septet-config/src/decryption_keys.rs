@@ -1,6 +1,6 @@
 //! The custodian's decryption keys. During a replacement it has more than one.
 
-use crate::{SecretName, SecretStore, Seed};
+use crate::{SecretName, SecretStore, Seed, secrets::VERSION_1_HEADER};
 use anyhow::{Context, Result};
 use septet_escrow::DecryptionKey;
 use septet_ledger::Role;
@@ -38,7 +38,14 @@ impl DecryptionKeyFile {
         let overwrite_and_remove = || -> io::Result<()> {
             fs::set_permissions(&self.path, Permissions::from_mode(0o600))?;
             let mut file = File::options().write(true).open(&self.path)?;
-            file.write_all(&SecretStore::encode_seed(&SecretStore::generate_seed(&mut rand::rng())))?;
+            let seed = SecretStore::generate_seed(&mut rand::rng());
+            // The size stays, because a power loss could keep the new content with the old size.
+            let content = if SecretStore::lacks_checksum(&self.path) {
+                [VERSION_1_HEADER, seed.as_slice()].concat()
+            } else {
+                SecretStore::encode_seed(&seed).to_vec()
+            };
+            file.write_all(&content)?;
             sync_file(&file)?;
             fs::remove_file(&self.path)
         };

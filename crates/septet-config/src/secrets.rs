@@ -3,7 +3,7 @@
 use crate::files;
 use anyhow::{Context, Result, ensure};
 use rand::CryptoRng;
-use septet_crypto::{BankId, SigningKey};
+use septet_crypto::{BankId, SigningKey, hash_value};
 use septet_escrow::{DecryptionKey, ResultSecretKey};
 use septet_ledger::{BankDescriptor, Role};
 use std::path::{Path, PathBuf};
@@ -12,8 +12,10 @@ use zeroize::Zeroizing;
 /// The 32 random bytes from which a secret key derives.
 pub type Seed = Zeroizing<[u8; 32]>;
 
-/// The start of every secret file. The seed's 32 bytes follow.
-const FILE_HEADER: &[u8] = b"septet-secret-v1\n";
+/// The start of a secret file. A checksum and the seed follow, with 32 bytes each.
+const FILE_HEADER: &[u8] = b"septet-secret-v2\n";
+/// The start of a secret file of 0.1.0 and 0.2.0. Only the seed follows.
+pub(crate) const VERSION_1_HEADER: &[u8] = b"septet-secret-v1\n";
 
 /// One of the keys that a bank generates for itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,19 +65,28 @@ impl SecretStore {
 
     /// Returns the content of the secret file of `seed`.
     pub(crate) fn encode_seed(seed: &Seed) -> Zeroizing<Vec<u8>> {
-        Zeroizing::new([FILE_HEADER, seed.as_slice()].concat())
+        let checksum = hash_value("septet/secret-checksum/v1", &**seed);
+        Zeroizing::new([FILE_HEADER, &checksum.0, seed.as_slice()].concat())
     }
 
-    /// Returns the seed in the `content` of a secret file.
+    /// Returns the seed in the `content` of a secret file, unless that is damaged.
     pub fn decode_seed(content: &[u8]) -> Option<Seed> {
-        content.strip_prefix(FILE_HEADER)?.try_into().ok().map(Zeroizing::new)
+        let (prefix, seed) = content.split_last_chunk().map(|(prefix, seed)| (prefix, Seed::new(*seed)))?;
+        (prefix == VERSION_1_HEADER || *Self::encode_seed(&seed) == content).then_some(seed)
+    }
+
+    /// Returns whether `path` is a secret file of version 1, in which only the public key shows a changed bit.
+    pub fn lacks_checksum(path: &Path) -> bool {
+        std::fs::read(path).is_ok_and(|content| Zeroizing::new(content).starts_with(VERSION_1_HEADER))
     }
 
     /// Reads the secret file at `path`. It refuses a file that other users can access.
     pub fn read_seed_file(path: &Path) -> Result<Seed> {
         files::check_private_file(path)?;
         let content = Zeroizing::new(files::read_file(path)?);
-        Self::decode_seed(&content).with_context(|| format!("{} is not a version 1 secret file", path.display()))
+        Self::decode_seed(&content).with_context(|| {
+            format!("{} is damaged, or is no secret file; move it away, and restore or replace the key", path.display())
+        })
     }
 
     /// Writes `seed` to a secret file at `path`.

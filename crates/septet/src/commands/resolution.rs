@@ -368,7 +368,10 @@ async fn query_validator<Q: TypedQuery>(connection: &BankConnection, query: Q) -
     result.context("this bank's validator does not answer; see `septet bank status`")
 }
 
-async fn fetch_parameters(directory: &BankDirectory, connection: &BankConnection) -> Result<PublicParameters> {
+pub(super) async fn fetch_parameters(
+    directory: &BankDirectory,
+    connection: &BankConnection,
+) -> Result<PublicParameters> {
     let status = query_validator(connection, GetStatus).await?;
     let (mut committees, epoch) =
         (directory.committees.clone(), status.certified_checkpoint.checkpoint.committee_epoch);

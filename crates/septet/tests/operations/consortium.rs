@@ -1,4 +1,4 @@
-use crate::{assert_configuration_error, assert_fails, create_command, modify_json, run_successfully};
+use crate::{assert_configuration_error, assert_fails, create_command, flip_last_bit, modify_json, run_successfully};
 use septet_config::BankDirectory;
 use septet_devnet::{Cluster, PortReservation, Program};
 use septet_escrow::DecryptionKey;
@@ -206,10 +206,12 @@ fn initializes_an_empty_volume_but_no_restored_directory() {
 fn backs_up_no_damaged_key_and_no_temporary_copy() {
     let consortium = create_consortium();
     let (path, arguments) = (consortium.get_path(), "key backup --directory 1 --output keys.backup");
-    for (name, size) in [("console/result.key", 49), ("worker/signing.key", 49), ("custodian/decryption.key", 0)] {
+    for name in ["console/result.key", "worker/signing.key", "custodian/decryption.key", "console/approval.key"] {
         let key_path = path.join("1/secrets").join(name);
         let content = fs::read(&key_path).unwrap();
-        fs::write(&key_path, &[&content[..48], &[content[48] ^ 1]].concat()[..size]).unwrap();
+        flip_last_bit(&key_path);
+        assert_fails(path, arguments, name);
+        fs::write(&key_path, []).unwrap();
         assert_fails(path, arguments, name);
         fs::write(&key_path, content).unwrap();
     }

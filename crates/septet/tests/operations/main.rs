@@ -9,7 +9,7 @@ mod systemd;
 mod upgrade;
 
 use serde_json::Value;
-use std::{fs, path::Path, process::Command};
+use std::{fs, io::Write as _, path::Path, process::Command, time::Duration};
 
 /// Returns `septet --json` with the space-separated `arguments`, and `directory` as working and temporary directory.
 fn create_command(directory: &Path, arguments: &str) -> Command {
@@ -48,6 +48,25 @@ fn modify_json(path: &Path, modify: impl FnOnce(&mut Value)) {
     let mut value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
     modify(&mut value);
     fs::write(path, value.to_string()).unwrap();
+}
+
+fn flip_last_bit(path: &Path) {
+    let mut content = fs::read(path).unwrap();
+    *content.last_mut().unwrap() ^= 1;
+    fs::write(path, content).unwrap();
+}
+
+#[tokio::test]
+async fn exits_on_a_fatal_error_while_the_log_pipe_is_full() {
+    let (_reader, mut writer) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&writer, true).unwrap();
+    while writer.write(&[0]).is_ok() {}
+    rustix::io::ioctl_fionbio(&writer, false).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let command = create_command(directory.path(), "bank run --role validator --directory .");
+    let mut child = tokio::process::Command::from(command).stderr(writer).kill_on_drop(true).spawn().unwrap();
+    let status = tokio::time::timeout(Duration::from_secs(60), child.wait()).await.expect("the process is blocked");
+    assert_eq!(status.unwrap().code(), Some(78));
 }
 
 #[test]

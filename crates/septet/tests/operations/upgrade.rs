@@ -3,6 +3,7 @@
 use crate::{create_command, run_successfully};
 use septet_bench::simulator::PROVING_KEY;
 use septet_config::BankLayout;
+use septet_config::SecretStore;
 use septet_crypto::BANK_COUNT;
 use septet_devnet::{Devnet, PortReservation};
 use septet_ledger::CircuitParameters;
@@ -164,6 +165,18 @@ impl ReleaseData {
         self.assert_fails(&format!("customer pay-out {claim} {maker}"), "already");
     }
 
+    /// The secret files of the releases have no checksum. Bank 7's processes have already read theirs.
+    fn check_damaged_keys(&self) {
+        let arguments = "key backup --directory devnet/bank-7 --output new-keys.backup";
+        for name in ["console/result.key", "worker/signing.key", "custodian/decryption.key", "console/approval.key"] {
+            let path = self.directory.path().join("devnet/bank-7/secrets").join(name);
+            crate::flip_last_bit(&path);
+            self.assert_fails(arguments, name);
+            crate::flip_last_bit(&path);
+        }
+        self.run(arguments);
+    }
+
     fn check_reveals(&self) {
         let maker = format_credentials(1, "maker");
         let reference = get_text(&self.read_json("unseen-payment.json"), "reference").to_owned();
@@ -204,6 +217,7 @@ fn check_release(commit: &'static str) -> ReleaseData {
     }
     data.check_transfers();
     data.check_reveals();
+    data.check_damaged_keys();
     data.run("audit ledger --directory devnet/bank-1");
     data.run(&format!("officer export-log --output new-audit.log {}", format_credentials(1, "auditor")));
     assert!(data.read_text("new-audit.log").starts_with(&data.read_text("audit.log")));
@@ -235,6 +249,9 @@ async fn opens_all_data_of_the_second_release() {
 
     data.run("devnet down --directory devnet");
     fs::remove_dir_all(data.directory.path().join("devnet/bank-1/secrets")).unwrap();
+    data.run("key restore keys.backup --directory devnet/bank-1");
+    let key_path = data.directory.path().join("devnet/bank-1/secrets/console/result.key");
+    SecretStore::write_seed_file(&key_path, &SecretStore::read_seed_file(&key_path).unwrap()).unwrap();
     data.run("key restore keys.backup --directory devnet/bank-1");
     data.run("console restore console-backup --directory devnet/bank-1");
     data.run("devnet up --directory devnet");

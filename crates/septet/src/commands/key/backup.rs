@@ -1,8 +1,9 @@
 //! `septet key backup` and `septet key restore`.
 
+use super::damage::{find_damaged_approval_key, find_damaged_decryption_key};
 use crate::commands::bank::DirectoryOption;
 use crate::{output::Output, passphrase::PassphraseSource};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use clap::Args;
 use septet_config::{BankDirectory, DescriptorFile, SecretName, SecretStore, files};
@@ -47,7 +48,7 @@ impl Backup {
             for path in SecretStore::list_key_files(&secrets.get_role_directory(role))? {
                 let file_name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
                 let saved = SavedKey { role_name: role.to_string(), file_name, content: files::read_file(&path)? };
-                let is_seed = ["signing", "approval", "decryption", "result"]
+                let is_seed = ["signing", "approval", "decryption", "result", "hashing", "anchor"]
                     .iter()
                     .any(|name| saved.file_name.starts_with(name));
                 ensure!(!is_seed || SecretStore::decode_seed(&saved.content).is_some(), describe_damage(&path));
@@ -73,7 +74,7 @@ impl Backup {
 
 fn describe_damage(path: &Path) -> String {
     format!(
-        "{} is damaged, or newer than committees.bin; keep the earlier backups, and restore the wrong file",
+        "{} is damaged, replaced, or newer than committees.bin; keep the earlier backups, and restore the wrong file",
         path.display()
     )
 }
@@ -98,8 +99,8 @@ fn is_listed_key(members: &[Member], name: SecretName, content: &[u8]) -> bool {
     })
 }
 
-/// A secret file has no checksum, so only its public key shows a changed bit.
-fn check_installed_keys(bank: &DirectoryOption, secrets: &SecretStore) -> Result<()> {
+/// Compares the keys with their public halves, and returns false if that needed a validator that did not answer.
+fn check_installed_keys(bank: &DirectoryOption, secrets: &SecretStore) -> Result<bool> {
     let members = list_own_members(bank)?;
     for name in Role::ALL.map(SecretName::Link).into_iter().chain([SecretName::Result]) {
         let path = secrets.get_path(name);
@@ -107,7 +108,12 @@ fn check_installed_keys(bank: &DirectoryOption, secrets: &SecretStore) -> Result
             ensure!(is_listed_key(&members, name, &Zeroizing::new(files::read_file(&path)?)), describe_damage(&path));
         }
     }
-    Ok(())
+    let Ok(directory) = bank.open() else { return Ok(true) };
+    let results = [find_damaged_approval_key(&directory), find_damaged_decryption_key(&directory)];
+    if let Some(path) = results.iter().flatten().flatten().next() {
+        bail!(describe_damage(path));
+    }
+    Ok(results.iter().all(Result::is_ok))
 }
 
 fn print_paths(heading: String, mut paths: Vec<PathBuf>, output: Output) -> Result<()> {
@@ -133,7 +139,7 @@ impl BackupOptions {
         ensure!(!self.output.exists(), "{} exists; select another --output", self.output.display());
         let secrets = SecretStore::new(&self.bank.directory);
         let backup = Backup::collect_keys(&secrets)?;
-        check_installed_keys(&self.bank, &secrets)?;
+        let is_checked = check_installed_keys(&self.bank, &secrets)?;
         let paths = backup.0.iter().map(|saved| Ok(saved.find_location(&secrets)?.1)).collect::<Result<Vec<_>>>()?;
         ensure!(!paths.is_empty(), "{} has no secret keys", self.bank.directory.display());
         let passphrase = self.passphrase.read_new_passphrase(PASSPHRASE_VARIABLE)?;
@@ -150,6 +156,9 @@ impl BackupOptions {
         if secrets.list_decryption_keys().is_ok_and(|keys| keys.len() > 1) {
             heading +=
                 "\nIt has an older decryption key too. After the resharing, make a new backup and destroy this one.";
+        }
+        if !is_checked {
+            heading += "\nThe validator did not confirm the keys that have no checksum. Keep the earlier backups.";
         }
         print_paths(heading, paths, output)
     }
@@ -202,7 +211,12 @@ fn check_saved_key(directory: &BankDirectory, members: &[Member], saved: &SavedK
             "the backup is not of bank {bank} of this ledger, or committees.bin is older than the backup"
         );
     }
-    let is_conflict = path.exists() && *Zeroizing::new(files::read_file(&path)?) != saved.content;
+    // One seed can be in files of two versions.
+    let normalize = |content: &[u8]| {
+        Zeroizing::new(SecretStore::decode_seed(content).as_deref().map_or(content, |seed| seed).to_vec())
+    };
+    let is_conflict =
+        path.exists() && normalize(&Zeroizing::new(files::read_file(&path)?)) != normalize(&saved.content);
     ensure!(!is_conflict, "{} differs from the backup; select a --role, or move that file away", path.display());
     Ok(path)
 }

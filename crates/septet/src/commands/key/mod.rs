@@ -1,6 +1,7 @@
 //! `septet key`: backup, restore and replacement of a bank's secret keys.
 
 mod backup;
+mod damage;
 mod status;
 
 use super::{bank::DirectoryOption, resolution::ProposalOptions};

@@ -3,6 +3,8 @@
 use crate::output::Output;
 use anyhow::Result;
 use septet_config::BankDirectory;
+use septet_crypto::BankId;
+use septet_escrow::EncryptionKey;
 use septet_evidence::fetch_key_state;
 use septet_ledger::{Role, view::KeyState};
 use septet_process::BankConnection;
@@ -15,6 +17,22 @@ pub fn read_key_state(directory: &BankDirectory) -> Result<KeyState> {
     Ok(BankConnection::run(directory, Role::Custodian, fetch)?.key_state)
 }
 
+/// Lists the public halves of the decryption keys that `bank` needs, each with its purpose as a code and in words.
+pub fn list_required_keys(
+    state: &KeyState,
+    bank: BankId,
+) -> impl Iterator<Item = (&'static str, &'static str, EncryptionKey)> {
+    let (current, open) = (state.get_current(), state.open.as_ref().map(|open| &open.generation));
+    let epochs = [
+        ("current_epoch", "the current epoch", current.map(|current| &current.context.encryption_keys)),
+        ("open_epoch", "the open epoch", open.map(|open| &open.get_context().encryption_keys)),
+        ("next_resharing", "the next resharing", Some(&state.encryption_keys)),
+    ];
+    epochs
+        .into_iter()
+        .filter_map(move |(purpose, description, keys)| Some((purpose, description, keys?[bank.to_index()])))
+}
+
 pub fn print_status(directory: &BankDirectory, output: Output) -> Result<()> {
     let state = read_key_state(directory)?;
     let (current, open) = (state.get_current(), state.open.as_ref().map(|open| &open.generation));
@@ -22,12 +40,7 @@ pub fn print_status(directory: &BankDirectory, output: Output) -> Result<()> {
     let mut text = describe_epochs(&state)?;
     let mut required_keys = Vec::new();
     let mut unused_paths: Vec<_> = files.iter().map(|file| &file.path).collect();
-    for (purpose, description, keys) in [
-        ("current_epoch", "the current epoch", current.map(|current| &current.context.encryption_keys)),
-        ("open_epoch", "the open epoch", open.map(|open| &open.get_context().encryption_keys)),
-        ("next_resharing", "the next resharing", Some(&state.encryption_keys)),
-    ] {
-        let Some(key) = keys.map(|keys| keys[directory.get_bank().to_index()]) else { continue };
+    for (purpose, description, key) in list_required_keys(&state, directory.get_bank()) {
         let path = files.iter().find(|file| file.key.get_encryption_key() == key).map(|file| &file.path);
         let location = path.map_or("MISSING; run `septet key restore`".into(), |path| path.display().to_string());
         writeln!(text, "Decryption key of {description}: {location}")?;
