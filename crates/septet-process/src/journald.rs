@@ -4,13 +4,24 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::{
     io::{self, StderrLock, Write},
     os::fd::AsFd,
-    sync::atomic::{AtomicBool, Ordering},
+    panic,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 use tracing::{Level, Metadata};
 use tracing_subscriber::fmt::{MakeWriter, writer::OptionalWriter};
 
 /// The time for which an event waits for a full pipe.
 const WRITE_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
+
+static LOG_WRITER: OnceLock<LogWriter> = OnceLock::new();
+
+/// Returns false if standard error is this process's log and stays full, so that a write would block.
+pub fn wait_for_log() -> bool {
+    LOG_WRITER.get().is_none_or(|writer| writer.wait_until_writable(&io::stderr()))
+}
 
 /// Standard error. If that is the journal, each line starts with its priority, which journald removes.
 pub(crate) struct LogWriter {
@@ -19,7 +30,18 @@ pub(crate) struct LogWriter {
 }
 
 impl LogWriter {
-    pub(crate) fn new() -> Self {
+    /// Returns the process's writer, and makes a panic's message wait for room no longer than an event does.
+    pub(crate) fn install() -> &'static Self {
+        let print_panic = panic::take_hook();
+        panic::set_hook(Box::new(move |information| {
+            if wait_for_log() {
+                print_panic(information);
+            }
+        }));
+        LOG_WRITER.get_or_init(Self::new)
+    }
+
+    fn new() -> Self {
         // A process whose standard error is redirected still inherits the variable.
         let stream_id = rustix::fs::fstat(io::stderr()).map(|stat| format!("{}:{}", stat.st_dev, stat.st_ino));
         Self {
@@ -40,7 +62,7 @@ impl LogWriter {
     }
 }
 
-impl MakeWriter<'_> for LogWriter {
+impl MakeWriter<'_> for &LogWriter {
     type Writer = OptionalWriter<StderrLock<'static>>;
 
     fn make_writer(&self) -> Self::Writer {

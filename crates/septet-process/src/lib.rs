@@ -19,6 +19,7 @@ pub use committees::load_current_configuration;
 pub use configuration::{ConfigurationError, check_configuration, load_configuration};
 pub use connection::BankConnection;
 pub use health::{ProcessState, ProcessStatus, probe_banks, wait_until_ready};
+pub use journald::wait_for_log;
 pub use lock::lock_directory;
 pub use startup::{ProcessOptions, prepare_process, wait_for_stop_signal};
 pub use telemetry::install_logging;

@@ -23,7 +23,7 @@ pub fn install_logging() -> Result<()> {
     let filter = EnvFilter::try_new(&directives).with_context(|| format!("SEPTET_LOG={directives:?} is invalid"))?;
     // The subscriber would report a failed write with `eprintln!`, which panics if the log's disk is full.
     let builder = tracing_subscriber::fmt().log_internal_errors(false);
-    builder.json().flatten_event(true).with_env_filter(filter).with_writer(LogWriter::new()).init();
+    builder.json().flatten_event(true).with_env_filter(filter).with_writer(LogWriter::install()).init();
     Ok(())
 }
 

@@ -9,7 +9,7 @@ mod prompt;
 use clap::Parser;
 use output::{CodedError, Output};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, set_dumpable_behavior, setrlimit};
-use septet_process::ConfigurationError;
+use septet_process::{ConfigurationError, wait_for_log};
 use std::process::ExitCode;
 
 #[global_allocator]
@@ -50,7 +50,9 @@ fn main() -> ExitCode {
     match disable_core_dumps().and_then(|()| cli.command.run(output)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            output.print_error(&error);
+            if wait_for_log() {
+                output.print_error(&error);
+            }
             let is_permanent = error.is::<ConfigurationError>() || septet_node::validator::requires_operator(&error);
             if is_permanent { ConfigurationError::EXIT_CODE.into() } else { ExitCode::FAILURE }
         }

@@ -59,12 +59,14 @@ impl Output {
     /// Prints `error` with its causes.
     pub fn print_error(self, error: &anyhow::Error) {
         let message = format!("{error:#}");
-        if self.is_json {
+        let line = if self.is_json {
             let code = error.downcast_ref::<CodedError>().map_or("failed", |error| &error.code);
-            eprintln!("{}", serde_json::json!({ "error": { "code": code, "message": message } }));
+            serde_json::json!({ "error": { "code": code, "message": message } }).to_string()
         } else {
-            eprintln!("error: {}", remove_control_characters(message));
-        }
+            format!("error: {}", remove_control_characters(message))
+        };
+        // A failed write must not change the exit status.
+        writeln!(io::stderr(), "{line}").ok();
     }
 
     /// Returns a function that prints a line with the elapsed time on standard error, except under `--json`.
