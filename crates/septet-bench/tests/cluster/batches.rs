@@ -1,6 +1,8 @@
 //! Honest workers against a bank that sends invalid, late or withheld batches.
 
 use anyhow::Context as _;
+use blstrs::{G1Affine, G1Projective};
+use group::Group as _;
 use septet_api::ErrorCode;
 use septet_bench::retry::retry_until;
 use septet_crypto::{AccountId, Amount, BankId, Digest, Scalar, decode};
@@ -13,6 +15,7 @@ use septet_ledger::{
 };
 use septet_messages::worker::{WorkerRequest, WorkerResponse};
 use septet_node::worker::BatchEvidence;
+use septet_proof::Proof;
 use serde_json::Value;
 use std::{path::Path, process::Command};
 
@@ -40,6 +43,20 @@ fn create_freeze(run: &TestRun, accounts: impl IntoIterator<Item = AccountId>) -
 async fn is_committed(run: &TestRun, bank: BankId, payment: &Payment) -> anyhow::Result<bool> {
     let status = run.generator.client.send_query(bank, &FindPayment(payment.body.nullifiers[0])).await?;
     Ok(matches!(status, NullifierStatus::Spent(_)))
+}
+
+/// Moves the proof's `A` out of G1, and keeps its component in G1.
+fn add_torsion_point(payment: &Payment) -> Payment {
+    let decode_point = |bytes: &[u8]| Option::from(G1Affine::from_compressed_unchecked(bytes.try_into().unwrap()));
+    let point: G1Affine = (1..).find_map(|x| decode_point(&[&[0x80][..], &[0; 46], &[x]].concat())).unwrap();
+    // The library's scalar multiplication is correct only inside G1.
+    let order_bits = (0..256).rev().map(|index| (-Scalar::from(1)).to_bytes_le()[index / 8] >> (index % 8) & 1 == 1);
+    let multiple =
+        order_bits.fold(G1Projective::identity(), |sum, bit| if bit { sum.double() + point } else { sum.double() });
+    let mut payment = payment.clone();
+    let moved = multiple + point + decode_point(&payment.proof.0[..48]).unwrap();
+    payment.proof.0[..48].copy_from_slice(&moved.to_compressed());
+    payment
 }
 
 /// Runs `septet audit` in the directory of `bank`, and returns its result or its error.
@@ -86,11 +103,16 @@ async fn keeps_invalid_batch_as_evidence_and_frames_no_bank() {
     }
 
     // Release 0.1.0 signed a batch with its origin's acknowledgement.
-    let signature = invalid_batch.header.sign_acknowledgement(&payment.body.ledger_id, &sender.config.signing_key);
-    let evidence = BatchEvidence { status, batch: Batch { signature, ..invalid_batch.clone() } };
-    assert_eq!(evidence.verify(&run.devnet.banks[0].committees, &mut rand::rng()).unwrap(), BatchError::InvalidProof);
+    let verify_acknowledged = |batch: Batch| {
+        let signature = batch.header.sign_acknowledgement(&payment.body.ledger_id, &sender.config.signing_key);
+        let evidence = BatchEvidence { status: status.clone(), batch: Batch { signature, ..batch } };
+        evidence.verify(&run.devnet.banks[0].committees, &mut rand::rng()).ok()
+    };
+    assert_eq!(verify_acknowledged(sender.seal_payment(&payment)), None);
+    assert_eq!(verify_acknowledged(invalid_batch.clone()), Some(BatchError::InvalidProof));
+    assert_eq!(verify_acknowledged(sender.seal_payment(&add_torsion_point(&payment))), Some(BatchError::InvalidProof));
 
-    let operation = Operation::Payment(payment.body.clone());
+    let (operation, invalid_proof) = (Operation::Payment(payment.body.clone()), invalid_batch.proofs[0]);
     let seal_without_proof = |kind| sender.seal_batch(BatchBuilder::new(kind).add_operation(&operation, None));
     let cases = [
         (invalid_batch, BatchError::InvalidProof),
@@ -103,6 +125,16 @@ async fn keeps_invalid_batch_as_evidence_and_frames_no_bank() {
         assert!(finding["bank"] == 7 && finding["defect"] == expected.to_string(), "{finding}");
         assert_eq!(&verify_file(bank, finding["file"].as_str().unwrap()), finding);
     }
+
+    // A stored batch that proves nothing, like one signed with a replaced key, must not hide the others.
+    let evidence_directory = run.devnet.get_bank(BANKS[0]).get_data_directory(Role::Worker, 0).join("evidence");
+    let mut content = std::fs::read(evidence_directory.join("07")).unwrap();
+    let offset = content.windows(Proof::SIZE).position(|window| window == invalid_proof.0).unwrap();
+    content[offset] ^= 0x20;
+    std::fs::write(evidence_directory.join("07"), content).unwrap();
+    let listing = run_audit(&run, BANKS[0], "invalid-batches --directory .");
+    assert!(listing["batches"] == serde_json::json!([]) && listing["unverified"][0]["bank"] == 7, "{listing}");
+
     for request in [WorkerRequest::SubmitOperation(Box::new(operation)), WorkerRequest::GetEvidence(BANKS[6])] {
         assert_eq!(sender.call_worker(BANKS[0], request).await, WorkerResponse::Forbidden);
     }

@@ -44,7 +44,8 @@ impl BatchEvidence {
         let committee = committees.find_signers(&self.status.certified_checkpoint.checkpoint)?;
         // An origin's acknowledgement binds it as well. Release 0.1.0 put that signature in batches.
         let Batch { header, signature, .. } = &self.batch;
-        if header.verify_acknowledgement(committee, header.origin, signature) {
+        let is_acknowledged = header.verify_acknowledgement(committee, header.origin, signature);
+        if is_acknowledged {
             self.batch.verify_content()?;
         } else {
             self.batch.verify_authenticity(committee)?;
@@ -56,7 +57,13 @@ impl BatchEvidence {
         let keys = ProofKeys::new(&self.status.parameters);
         let items =
             keys.create_items(&operations, &self.batch.proofs).context("the parameters lack a payment's key")?;
-        anyhow::ensure!(!keys.verify_relayed_items(&items, rng), "the batch is valid");
+        // Every version of an honest origin refuses a wallet's point outside G1, and 0.1.0 kept a batch for one.
+        let is_valid = if is_acknowledged {
+            keys.verify_each_item(&items, rng).iter().all(Option::is_some)
+        } else {
+            keys.verify_relayed_items(&items, rng)
+        };
+        anyhow::ensure!(!is_valid, "the batch is valid");
         Ok(BatchError::InvalidProof)
     }
 }

@@ -59,20 +59,27 @@ impl ListOptions {
             Ok((connection.validator.query(GetStatus).await?, fetch_batches(&connection.workers).await?))
         })?;
         self.output_directory.as_deref().map(files::create_private_directory).transpose()?;
-        let mut findings = Vec::new();
+        let (mut findings, mut unverified, mut notes) = (Vec::new(), Vec::new(), Vec::new());
         for ((bank, digest), batch) in batches {
             let evidence = BatchEvidence { status: status.clone(), batch };
             let file = self.output_directory.as_ref().map(|path| path.join(format!("bank-{bank}-{digest}.batch")));
-            let finding = Finding::from_evidence(&evidence, &directory.committees, file)
-                .with_context(|| format!("the stored batch {digest} proves nothing against bank {bank}"))?;
+            let finding = match Finding::from_evidence(&evidence, &directory.committees, file) {
+                Ok(finding) => finding,
+                Err(error) => {
+                    let cause = format!("{error:#}");
+                    notes.push(format!("The stored batch {digest} proves nothing against bank {bank}: {cause}.\n"));
+                    unverified.push(serde_json::json!({ "bank": bank, "batch_digest": digest, "cause": cause }));
+                    continue;
+                }
+            };
             if let Some(file) = &finding.file {
                 files::write_public_file(file, &evidence.to_bytes())?;
             }
             findings.push(finding);
         }
-        let text = findings.iter().map(Finding::to_string).collect::<Vec<_>>().join("\n");
-        let text = if findings.is_empty() { "No worker holds an invalid batch." } else { &text };
-        output.print(&serde_json::json!({ "batches": findings }), text)
+        let text = findings.iter().map(Finding::to_string).chain(notes).collect::<Vec<_>>().join("\n");
+        let text = if text.is_empty() { "No worker holds an invalid batch." } else { &text };
+        output.print(&serde_json::json!({ "batches": findings, "unverified": unverified }), text)
     }
 }
 
