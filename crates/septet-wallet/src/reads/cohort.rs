@@ -65,14 +65,10 @@ impl Banks {
         Ok(select_prefix_bits(sample_size, self.count_registrations(positions).await?))
     }
 
-    /// Returns the first position of each account in the sample that has `key`. Deposits therefore do not count.
+    /// Returns the first position of each account in the sample that has `key`.
     async fn fetch_sample(&self, key: BucketKey, note_count: u64) -> Result<Vec<u64>> {
         let bucket = GetBucket::for_key(key, BucketKey::PUBLIC_PREFIX_BITS + SAMPLE_BITS, 0..note_count);
-        let mut first_positions = BTreeMap::new();
-        for (key, position) in self.fetch_public_keys(bucket).await? {
-            first_positions.entry(key).or_insert(position);
-        }
-        Ok(first_positions.into_values().collect())
+        Ok(list_first_positions(self.fetch_public_keys(bucket).await?))
     }
 
     /// Returns how many of the notes at `positions` are registrations by each bank. Banks see the positions.
@@ -101,6 +97,15 @@ impl Banks {
     }
 }
 
+/// Returns the first position of each key among `notes`, so that an account's deposits do not count.
+fn list_first_positions(notes: Vec<(BucketKey, u64)>) -> Vec<u64> {
+    let mut first_positions = BTreeMap::new();
+    for (key, position) in notes {
+        first_positions.entry(key).or_insert(position);
+    }
+    first_positions.into_values().collect()
+}
+
 /// `registration_counts` are those of each bank among [`MAX_CHECKED_COUNT`] random accounts of a sample, or all of it.
 fn select_prefix_bits(sample_size: usize, mut registration_counts: [usize; BANK_COUNT]) -> u8 {
     registration_counts.sort_unstable();
@@ -114,6 +119,14 @@ fn select_prefix_bits(sample_size: usize, mut registration_counts: [usize; BANK_
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn samples_accounts_and_not_deposits() {
+        for (account_count, note_count) in [(1, 1), (11, 100_000), (12, 12), (8_192, 100_000)] {
+            let notes = (0..note_count).map(|position| (BucketKey((position % account_count) as u32), position));
+            assert_eq!(list_first_positions(notes.collect()), Vec::from_iter(0..account_count));
+        }
+    }
 
     #[test]
     fn splits_no_cohort_for_the_accounts_of_two_banks() {
