@@ -1,16 +1,18 @@
-# A payment follows `receipt` or a repeated `pay` without a delay
+# A payment follows `receipt`, a repeated `pay` or a killed command without a delay
 
 Status: fixed
 
-A model testing the wallet's sessions found it. On a busy ledger, after 30 idle seconds and one of these commands, the next payment connected within 0.36 s
+A model testing the wallet's sessions found it. On a busy ledger, after 30 idle seconds and `receipt` or a repeated `pay`, the next payment connected within 0.36 s
 in all 32 trials. Both commands name an earlier payment to a bank, which could link the two by their times.
 
-**Cause.** `fetch_payment` recorded its session's time in memory, and neither command saved the wallet afterwards.
+**Cause.** A session waited only if the wallet file showed another within 30 s, and a busy ledger. These commands saved neither fact.
 
-**Fix.** The wallet saves after that session, and after the status read of a receipt. It ignores a failure of that write, so that a full disk withholds no
-certificate. The cost is one write of the wallet file for each such session. A new payment has no further write.
+**First fix.** The two commands saved the wallet. That left `request --wait`, which has closed the wallet, and every command that fails or is killed.
 
-**Limit.** From reading the code, not reproduced: a command that fails or is killed before it saves leaves no session time either, nor does the end of
-`request --wait`, which has closed the wallet.
+**Fix.** No delay depends on the time of the previous session any more: on a busy ledger, each session waits. The file can still show a quiet ledger that has become
+busy. A session whose checkpoint shows that starts again after a delay, as a sync's already did. `receipt` and a repeated `pay` read no checkpoint, so they
+first read the status in another session.
 
-**Test.** `sessions::saves_the_session_time_after_fetching_a_payment` in the wallet suite checks the write. The unit tests of `payment_delay` check the delay.
+**Cost.** On a busy ledger, a `pay` after an idle time waits 2.25 s on average, and at most 4.5 s. On a quiet one, `receipt` and a repeated `pay` take one more session.
+
+**Test.** `restarts_a_session_when_the_ledger_has_become_busy`, in which four of five commands had no delay, and `draws_from_the_whole_range_at_any_time`.

@@ -7,8 +7,6 @@ use std::time::Duration;
 const MAX_DELAY_MS: u64 = 4_500;
 /// A quiet ledger gains fewer entries within [`MAX_DELAY_MS`], which is 730 per second.
 const MIN_BUSY_ENTRY_COUNT: u64 = 3_285;
-/// Covers the time between two commands of a script, and the pauses of a shop.
-const RECENT_SESSION_MS: u64 = 30_000;
 /// Banks may learn whether a sync has found anything, so each covers at least this time. It exceeds
 /// [`MAX_DELAY_MS`], so that reading a note does not postpone a monitor's next sync.
 const MIN_SYNC_INTERVAL_MS: u64 = 5_000;
@@ -26,15 +24,21 @@ pub(crate) struct PaymentDelay {
     is_ledger_busy: bool,
     /// Two checkpoints that are at least [`MAX_DELAY_MS`] apart, oldest first.
     samples: [LedgerSample; 2],
-    /// The local Unix time at which the last session was open.
-    session_time_ms: u64,
     /// The local Unix time at which the last sync received its anchor.
     sync_time_ms: u64,
+    /// Whether this process has seen a checkpoint. If not, `is_ledger_busy` may precede a command that saved nothing.
+    #[borsh(skip)]
+    has_checkpoint: bool,
 }
 
 impl PaymentDelay {
     pub fn is_ledger_busy(&self) -> bool {
         self.is_ledger_busy
+    }
+
+    /// Returns whether only the wallet file shows the ledger to be quiet.
+    pub fn is_quiet_unconfirmed(&self) -> bool {
+        !self.is_ledger_busy && !self.has_checkpoint
     }
 
     /// All entries since the older sample may be recent, so their mean rate proves nothing.
@@ -43,31 +47,20 @@ impl PaymentDelay {
             self.samples = [self.samples[1], LedgerSample { time_ms, entry_count }];
         }
         self.is_ledger_busy = entry_count >= self.samples[0].entry_count + MIN_BUSY_ENTRY_COUNT;
-    }
-
-    pub fn record_session(&mut self, clock_time_ms: u64) {
-        self.session_time_ms = clock_time_ms;
+        self.has_checkpoint = true;
     }
 
     pub fn record_sync(&mut self, clock_time_ms: u64) {
         self.sync_time_ms = clock_time_ms;
     }
 
+    /// Returns the delay of a session. It does not depend on the time of the previous one, which a command that is
+    /// killed cannot save.
     pub fn draw_delay(&self) -> Duration {
         Duration::from_millis(if self.is_ledger_busy { rand::random_range(0..MAX_DELAY_MS) } else { 0 })
     }
 
-    /// Returns the delay of a session that is ready at `clock_time_ms`. The time since the previous one does not count
-    /// toward it, because banks can predict that time.
-    pub fn draw_session_delay(&self, clock_time_ms: u64) -> Duration {
-        if clock_time_ms.abs_diff(self.session_time_ms) < RECENT_SESSION_MS {
-            self.draw_delay()
-        } else {
-            Duration::ZERO
-        }
-    }
-
-    /// Returns the delay of a sync. Even a first one has it, because it often follows a public deposit at once.
+    /// Returns the delay of a sync that is ready at `clock_time_ms`.
     pub fn draw_sync_delay(&self, clock_time_ms: u64) -> Duration {
         self.get_sync_wait(clock_time_ms) + self.draw_delay()
     }
@@ -102,19 +95,17 @@ mod tests {
     }
 
     #[test]
-    fn draws_from_the_whole_range_after_a_recent_session() {
-        let get_range_seconds = |is_ledger_busy, draw_delay: fn(&PaymentDelay, u64) -> Duration, time_ms| {
-            let mut payment_delay = PaymentDelay { is_ledger_busy, ..PaymentDelay::default() };
-            payment_delay.record_session(100_000);
-            payment_delay.record_sync(100_000);
-            let delays: Vec<_> = (0..1_000).map(|_| draw_delay(&payment_delay, time_ms).as_secs()).collect();
+    fn draws_from_the_whole_range_at_any_time() {
+        let get_range_seconds = |draw_delay: &dyn Fn() -> Duration| {
+            let delays: Vec<_> = (0..1_000).map(|_| draw_delay().as_secs()).collect();
             (*delays.iter().min().unwrap(), *delays.iter().max().unwrap())
         };
         for (is_ledger_busy, time_ms, expected) in
-            [(false, 100_000, [(0, 0); 2]), (true, 102_000, [(0, 4), (3, 7)]), (true, 130_000, [(0, 0), (0, 4)])]
+            [(false, 100_000, [(0, 0); 2]), (true, 102_000, [(0, 4), (3, 7)]), (true, 130_000, [(0, 4), (0, 4)])]
         {
-            let functions = [PaymentDelay::draw_session_delay, PaymentDelay::draw_sync_delay];
-            assert_eq!(functions.map(|draw_delay| get_range_seconds(is_ledger_busy, draw_delay, time_ms)), expected);
+            let payment_delay = PaymentDelay { is_ledger_busy, sync_time_ms: 100_000, ..PaymentDelay::default() };
+            let session_range = get_range_seconds(&|| payment_delay.draw_delay());
+            assert_eq!([session_range, get_range_seconds(&|| payment_delay.draw_sync_delay(time_ms))], expected);
         }
     }
 }

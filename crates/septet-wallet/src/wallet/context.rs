@@ -17,8 +17,8 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 const STATUS_LIFETIME: Duration = Duration::from_secs(1);
 /// How long a sync waits for an anchor over the newest notes, before it ends at the previous anchor.
 const ANCHOR_TIMEOUT: Duration = Duration::from_secs(4);
-/// A round starts again after each kind of other read. Further starts wait for the ledger, and have a timeout.
-const MAX_IMMEDIATE_STARTS: usize = 6;
+/// A round starts again after a missed delay and each kind of other read. Further starts wait for the ledger, and have a timeout.
+const MAX_IMMEDIATE_STARTS: usize = 7;
 
 /// What all banks answered after a checkpoint was far from the local clock.
 #[derive(Clone, Copy)]
@@ -91,12 +91,16 @@ impl Wallet {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
             self.recover_missing_paths().await?;
+            let was_ledger_busy = self.state.payment_delay.is_ledger_busy();
             self.open_session().await;
             let cached_key = self.read_proving_key();
             let certified_checkpoint = self.update_paths(0).await?;
             let (checkpoint, arrival_time) = (certified_checkpoint.checkpoint, Instant::now());
             self.proving_key = cached_key.await.filter(|key| self.is_current_key(key));
-            if self.check_clock(&checkpoint).await? || self.list_notes_without_path().next().is_some() {
+            if self.has_missed_delay(was_ledger_busy)
+                || self.check_clock(&checkpoint).await?
+                || self.list_notes_without_path().next().is_some()
+            {
                 continue;
             }
             if self.state.notes.range(checkpoint.anchor.note_count..).next().is_some() {

@@ -66,7 +66,6 @@ impl Wallet {
         let others = Vec::from_iter(others.into_iter().map(|funded| round.run_payment(funded)));
         let others = stream::iter(others).buffer_unordered(rayon::current_num_threads()).collect::<Vec<_>>();
         let (first_result, other_results) = join(round.complete_attempt(banks, payment, anchor), others).await;
-        self.record_session();
         self.save_state()?;
         other_results.into_iter().fold(first_result, Result::and)?;
         self.extend_change_paths().await

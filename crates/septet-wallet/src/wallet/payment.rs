@@ -375,7 +375,7 @@ impl Wallet {
 
     /// Fetches a committed payment with a new certificate.
     pub(super) async fn fetch_payment(&mut self, reference: PaymentReference) -> Result<SettledPayment> {
-        self.open_session().await;
+        self.open_session_after_status().await;
         let banks = &self.banks;
         let request = |client: ApiClient| async move {
             match client.send_query(&GetWalletOperation(reference.sequence)).await? {
@@ -390,7 +390,7 @@ impl Wallet {
             }
         };
         let payment = banks.request_verified(request).await;
-        self.close_and_save_session();
+        self.close_session();
         payment
     }
 }

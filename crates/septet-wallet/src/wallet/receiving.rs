@@ -143,7 +143,7 @@ impl Wallet {
         if self.state.parameters.is_none() {
             self.open_session().await;
             self.update_status(0).await?;
-            self.close_and_save_session();
+            self.close_session();
         }
         let (sent, escrow_key) = (&self.state.sent[&id], self.get_escrow_key());
         let (Some(change_position), Some(escrow_key)) = (sent.change_position, escrow_key) else {

@@ -1,4 +1,4 @@
-//! The rule for connections: a session has one purpose and closes after its last request. The next one starts after
+//! The rule for connections: a session has one purpose and closes after its last request. Each one starts after
 //! an independent random delay, unless the ledger is known to be quiet.
 //!
 //! A monitor keeps its session, which carries only lookups that do not depend on what they find.
@@ -28,7 +28,23 @@ impl Wallet {
     /// Replaces the session with one that banks cannot link to it.
     pub(super) async fn open_session(&mut self) {
         self.close_session();
-        self.open_after_delay(self.state.payment_delay.draw_session_delay(get_clock_time_ms())).await;
+        self.open_after_delay(self.state.payment_delay.draw_delay()).await;
+    }
+
+    /// Like [`Self::open_session`], for a session that names a payment without reading a checkpoint first.
+    pub(super) async fn open_session_after_status(&mut self) {
+        if self.state.payment_delay.is_quiet_unconfirmed() {
+            self.open_session().await;
+            // The status needs three banks, and the caller's request only one.
+            self.update_status(0).await.ok();
+        }
+        self.open_session().await;
+    }
+
+    /// Returns whether the open session must start again, because its checkpoint shows that it needed a delay.
+    /// `was_ledger_busy` is from before it opened.
+    pub(super) fn has_missed_delay(&self, was_ledger_busy: bool) -> bool {
+        !was_ledger_busy && self.state.payment_delay.is_ledger_busy()
     }
 
     /// Like [`Self::open_session`], for the lookups of a sync.
@@ -56,22 +72,14 @@ impl Wallet {
         }
     }
 
-    /// Like [`Self::close_session`], for an operation that saves nothing else. The next command needs the session's time.
-    pub(super) fn close_and_save_session(&mut self) {
-        self.close_session();
-        // A full disk must not withhold the certificate or the receipt of a committed payment.
-        self.save_state().ok();
-    }
-
     /// Returns the session, which closes when the caller drops it.
     pub(super) fn take_session(&mut self) -> Banks {
         (self.session_state, self.round_status) = (SessionState::Closed, None);
-        self.record_session();
         let next_banks = self.banks.isolate_connections();
         std::mem::replace(&mut self.banks, next_banks)
     }
 
-    /// Returns one of several concurrent sessions, after its own delay. Call [`Self::record_session`] after the last.
+    /// Returns one of several concurrent sessions, after its own delay.
     pub(super) fn open_concurrent_session(&self) -> impl Future<Output = Banks> + use<> {
         let (banks, delay) = (self.banks.isolate_connections(), self.state.payment_delay.draw_delay());
         async move {
@@ -80,14 +88,8 @@ impl Wallet {
         }
     }
 
-    /// Makes the next session wait, even if it belongs to the next command.
-    pub(super) fn record_session(&mut self) {
-        self.account.state.payment_delay.record_session(get_clock_time_ms());
-    }
-
     async fn open_after_delay(&mut self, delay: Duration) {
         wait_for_delay(delay).await;
         self.session_state = SessionState::Open;
-        self.record_session();
     }
 }

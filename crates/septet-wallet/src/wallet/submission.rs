@@ -96,7 +96,6 @@ impl Wallet {
                 failure => outcome = failure.map(Result::err),
             }
         }
-        self.record_session();
         outcome
     }
 

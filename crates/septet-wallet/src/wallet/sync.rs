@@ -139,18 +139,22 @@ impl Wallet {
 
     /// Opens the session for the lookups of `scope`, and returns their end.
     async fn start_lookups(&mut self, scope: Scope) -> Result<Horizon> {
-        if !self.state.is_in_scope(scope, Watch::Account) {
-            self.open_session().await;
-            return self.start_sync().await;
-        }
+        let is_sync = self.state.is_in_scope(scope, Watch::Account);
         loop {
-            let has_delay = self.state.payment_delay.is_ledger_busy();
-            self.open_sync_session().await;
-            let horizon = self.start_sync().await?;
-            if has_delay || !self.state.payment_delay.is_ledger_busy() {
-                self.account.state.payment_delay.record_sync(get_clock_time_ms());
-                return Ok(horizon);
+            let was_ledger_busy = self.state.payment_delay.is_ledger_busy();
+            if is_sync {
+                self.open_sync_session().await;
+            } else {
+                self.open_session().await;
             }
+            let horizon = self.start_sync().await?;
+            if self.has_missed_delay(was_ledger_busy) {
+                continue;
+            }
+            if is_sync {
+                self.account.state.payment_delay.record_sync(get_clock_time_ms());
+            }
+            return Ok(horizon);
         }
     }
 
@@ -410,9 +414,7 @@ impl Wallet {
                 Box::pin(read_notes(banks)).await.map(|result| read.result = Some(result))
             });
         }
-        let result = futures.try_collect().await;
-        self.record_session();
-        result
+        futures.try_collect().await
     }
 
     /// Fetches the paths that payments' outputs lack, because they came without one or the context did not reach them.

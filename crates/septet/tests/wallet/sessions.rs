@@ -175,40 +175,47 @@ async fn retries_note_reads_after_concurrent_sessions_time_out() {
     assert_eq!(user.sync_balance().await, "8.00");
 }
 
-/// The next command draws its delay from the session time in the wallet file. These commands change nothing else in it.
+/// The wallet file shows a quiet ledger, as it does after a command that was killed before it saved. The first session
+/// has therefore had no delay, and must show neither the cohort nor a payment.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn saves_the_session_time_after_fetching_a_payment() {
+async fn restarts_a_session_when_the_ledger_has_become_busy() {
     let network = Network::start().await;
-    let (payer, payee) = tokio::join!(User::create(&network, 1_000), User::create(&network, 0));
+    let (user, payee) = tokio::join!(User::create(&network, 1_000), User::create(&network, 0));
     let request = payee.create_request("1", "").await;
-    let reference = get_text(&payer.run_command(&["pay", &request]).await["reference"]);
-    network.wait_for_anchor().await;
-    payer.sync_balance().await;
-    let read_wallet_file = || std::fs::read(payer.get_path("septet-wallet/wallet.bin")).unwrap();
-    for arguments in [&["receipt", &reference, "--output", "payment.receipt"][..], &["pay", &request]] {
-        let previous_content = read_wallet_file();
-        payer.run_command(arguments).await;
-        assert!(read_wallet_file() != previous_content, "`{}` has not saved its session time", arguments[0]);
-    }
-}
-
-/// The previous command saw a quiet ledger, so the first session has had no delay and must not show the cohort.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn restarts_a_sync_when_the_ledger_has_become_busy() {
-    let network = Network::start().await;
-    let user = User::create(&network, 0).await;
+    let reference = get_text(&user.run_command(&["pay", &request]).await["reference"]);
+    let read_wallet_file = || std::fs::read(user.get_path("septet-wallet/wallet.bin")).unwrap();
+    let settled_file = read_wallet_file();
+    assert!(user.interrupt_command(&WITHDRAW, select_after(0, PAYMENTS.path)).await);
+    let pending_file = read_wallet_file();
     network.commit_outputs(&vec![None; 3_300]).await;
-    let (sender, receiver) = std::sync::mpsc::channel();
-    user.gateways.set_policy(move |exchange| {
-        sender.send(exchange.clone()).ok();
-        Behavior::Forward
-    });
-    user.sync_balance().await;
-    let exchanges = Vec::from_iter(receiver.try_iter());
-    let is_in_first_session =
-        |exchange: &&Exchange| exchanges[..3].iter().any(|first| first.connection_id == exchange.connection_id);
-    let tables = Vec::from_iter(exchanges.iter().filter(is_in_first_session).flat_map(Exchange::list_tables));
-    assert!(tables.iter().all(|table| matches!(table, Table::FreezeUpdate { .. })), "{tables:?}");
+    let receipt = ["receipt", &reference, "--output", "payment.receipt"];
+    let mut undelayed_commands = Vec::new();
+    for (wallet_file, arguments) in [
+        (&settled_file, &["sync"][..]),
+        (&settled_file, &receipt),
+        (&settled_file, &["pay", &request]),
+        (&settled_file, &WITHDRAW),
+        (&pending_file, &["sync"]),
+    ] {
+        user.write_file("septet-wallet/wallet.bin", wallet_file);
+        let (sender, receiver) = std::sync::mpsc::channel();
+        user.gateways.set_policy(move |exchange| {
+            sender.send(exchange.clone()).ok();
+            Behavior::Forward
+        });
+        user.run_command(arguments).await;
+        let exchanges = Vec::from_iter(receiver.try_iter());
+        let is_in_first_session =
+            |exchange: &&Exchange| exchanges.iter().take(3).any(|first| first.connection_id == exchange.connection_id);
+        let is_status = |exchange: &Exchange| {
+            exchange.to_reads().is_some()
+                && exchange.list_tables().iter().all(|table| matches!(table, Table::FreezeUpdate { .. }))
+        };
+        if !exchanges.iter().filter(is_in_first_session).all(is_status) {
+            undelayed_commands.push(arguments[0]);
+        }
+    }
+    assert_eq!(undelayed_commands, [""; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
