@@ -37,6 +37,7 @@ fn encode_added_fields() -> Vec<u8> {
         state.received_fingerprints,
         state.id_aliases,
         state.unreported_entries,
+        state.exposed_positions,
     );
     encode(&added_fields)
 }

@@ -72,6 +72,10 @@ impl PendingPayment {
         self.payment.body.anchor_time_ms + anchor_lifetime_ms <= time_ms
     }
 
+    pub fn list_inputs(&self) -> impl Iterator<Item = u64> + use<> {
+        [self.inputs.0].into_iter().chain(self.inputs.1)
+    }
+
     pub fn has_input(&self, position: u64) -> bool {
         self.inputs.0 == position || self.inputs.1 == Some(position)
     }
@@ -166,6 +170,8 @@ pub(crate) struct State {
     pub id_aliases: BTreeMap<PaymentId, bool>,
     /// The keys of the history entries that the next sync reports as new.
     pub unreported_entries: BTreeSet<(Sequence, bool)>,
+    /// The unspent notes whose nullifiers banks may have seen in an attempt that ended without committing.
+    pub exposed_positions: BTreeSet<u64>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -275,7 +275,9 @@ impl Account {
         }
         self.state.watches.remove(&Watch::Change(position));
         self.state.unrecorded_positions.remove(&position);
-        self.state.pending.retain(|pending| !pending.has_input(position));
+        let ended = self.state.pending.extract_if(.., |pending| pending.has_input(position));
+        self.state.exposed_positions.extend(ended.flat_map(|pending| pending.list_inputs()));
+        self.state.exposed_positions.remove(&position);
     }
 
     fn apply_change(&mut self, entry: &BucketEntry, record: ChangeRecord, change: Note, escrow_key: &EscrowPoint) {
@@ -361,8 +363,18 @@ impl Account {
         let expired = state.pending.extract_if(.., |pending| {
             pending.is_expired(time_ms, lifetime_ms) && is_current(&state.watches, Watch::Change(pending.inputs.0))
         });
-        state
-            .expired_payments
-            .extend(expired.map(|pending| pending.instruction.transfer).filter(Transfer::is_outgoing));
+        for pending in expired {
+            state.exposed_positions.extend(pending.list_inputs());
+            state.expired_payments.extend(Some(pending.instruction.transfer).filter(Transfer::is_outgoing));
+        }
+    }
+
+    /// Returns whether the unspent `inputs` must be merged before they pay anyone. Banks can attribute an attempt that
+    /// a freeze has interrupted, and would recognize its nullifiers in the payment.
+    pub(crate) fn requires_merge(&self, inputs: (u64, Option<u64>)) -> bool {
+        let positions = [inputs.0].into_iter().chain(inputs.1);
+        let total: u128 = positions.clone().map(|position| self.state.notes[&position].amount).sum();
+        u64::try_from(total).is_ok()
+            && positions.clone().any(|position| self.state.exposed_positions.contains(&position))
     }
 }

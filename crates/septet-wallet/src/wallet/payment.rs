@@ -91,7 +91,9 @@ impl Wallet {
             None => self.plan_payments(instructions).await?.0,
         };
         if funded.first().is_none_or(|(first, _)| first != instruction) {
-            return Err(WalletError::from_invalid_input("the payment is already made, or needs more than two notes"));
+            return Err(WalletError::from_invalid_input(
+                "the payment is already made, or its notes must be merged first",
+            ));
         }
         self.prove_payments(funded).await?;
         Ok(self.state.pending.last().expect("the attempt is saved").payment.clone())
@@ -317,9 +319,9 @@ impl Wallet {
             return Err(WalletError::Frozen);
         }
         let to_instruction = |Step { inputs, action }| match action {
-            Action::Pay => (instructions[indexes[0]].clone(), inputs),
+            Action::Pay if !self.requires_merge(inputs) => (instructions[indexes[0]].clone(), inputs),
             Action::Split => (Instruction::for_self(Destination::Split, Amount::ZERO), inputs),
-            Action::Merge => (Instruction::for_self(Destination::Merge, Amount::ZERO), inputs),
+            Action::Pay | Action::Merge => (Instruction::for_self(Destination::Merge, Amount::ZERO), inputs),
         };
         Ok((steps.into_iter().map(to_instruction).collect(), remaining_count))
     }

@@ -277,6 +277,31 @@ async fn known_issue_restore_names_no_window() {
     assert!(!names_window, "the restore names the window of a payment");
 }
 
+/// Banks have seen the nullifiers of an attempt that no new proof followed, so they can guess its account.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn merges_the_notes_of_an_expired_attempt_before_paying_with_them() {
+    const ANCHOR_LIFETIME_MS: u64 = 10_000;
+    let network = Network::start_with_anchor_lifetime(ANCHOR_LIFETIME_MS).await;
+    let user = User::create(&network, 1_000).await;
+    let mut wallet = user.open_wallet();
+    let create_withdrawal =
+        || Instruction::for_withdrawal(HOME_BANK, Amount(1), Memo::default(), PaymentId::generate());
+    let attempt = wallet.prepare_payment(&create_withdrawal()).await.unwrap().body;
+    let freeze = OrderRequest::new_sample(OrderKind::Freeze, "F-1", [wallet.get_address().account_id]);
+    let order_id = commit_order(&network.devnet, &freeze).await;
+    let expiry_ms = attempt.anchor_time_ms + ANCHOR_LIFETIME_MS;
+    wait_until("the attempt expires", async || network.get_checkpoint().await.time_ms >= expiry_ms).await;
+    commit_order(&network.devnet, &OrderRequest::new_sample(OrderKind::Unfreeze, "U-1", [order_id])).await;
+    network.wait_for_all_banks().await;
+    assert_eq!(wallet.sync(SyncOptions::default()).await.unwrap().expired_payments.len(), 1);
+    drop(wallet);
+
+    let nullifiers = user.open_wallet().pay(&create_withdrawal()).await.unwrap().body.nullifiers;
+    assert!(!nullifiers.iter().any(|nullifier| attempt.nullifiers.contains(nullifier)), "a nullifier is exposed");
+    network.wait_for_anchor().await;
+    assert_eq!(user.sync_balance().await, "9.99");
+}
+
 /// Banks have seen the nullifier in a rejected attempt that no new proof followed, so they can guess its account.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "the payment has the nullifier of the frozen attempt")]
