@@ -5,7 +5,7 @@ use septet_api::reads::MAX_TABLES;
 use septet_ledger::{Anchor, CommitCertificate, NoteTag};
 use septet_wallet::{
     Banks, RequestTag,
-    reads::{Cohort, ContextQuery, LookupKey, StatusQuery, StatusUpdate, round_start},
+    reads::{Cohort, ContextQuery, LookupKey, StatusQuery, StatusUpdate, round_start, select_cover_start},
 };
 use std::collections::BTreeSet;
 
@@ -58,13 +58,14 @@ impl WalletKnowledge {
         let positions = anchor.note_count.saturating_sub(self.notes_per_sync)..anchor.note_count;
         banks.fetch_public_keys(self.cohort.select_bucket(&NoteTag(rand::random()), positions.clone())).await?;
         let (mut start, mut found) = (round_start(positions).start, BTreeSet::new());
+        let cover_start = select_cover_start(start, anchor.note_count);
         while start < anchor.note_count {
             let starts = tags.iter().map(|&tag| (LookupKey::Request(tag), start)).collect();
             let (matches, end) = banks.look_up_keys(&starts, anchor.note_count, MAX_TABLES).await?;
             found.extend(matches.iter().map(|key_match| key_match.position));
             start = end;
         }
-        let notes = banks.fetch_notes(&anchor, &context.nodes, &Vec::from_iter(found)).await?;
+        let notes = banks.fetch_notes(&anchor, &context.nodes, &Vec::from_iter(found), cover_start).await?;
         let public_tags: BTreeSet<_> = tags.iter().map(RequestTag::derive_public_tag).collect();
         Ok(notes.entries.iter().filter(|entry| public_tags.contains(&entry.output.tag.remove_authenticator())).count())
     }

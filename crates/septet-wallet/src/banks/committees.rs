@@ -54,6 +54,10 @@ impl Banks {
         self.known_network.lock().committees.clone()
     }
 
+    pub(crate) fn get_max_clock_skew_ms(&self) -> u64 {
+        self.session_network.lock().genesis.max_clock_skew_ms
+    }
+
     /// Returns the signers of a bank's answer.
     pub(crate) fn get_current_committee(&self) -> CurrentCommittee {
         CurrentCommittee(self.get_committees())

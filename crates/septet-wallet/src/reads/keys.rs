@@ -1,6 +1,6 @@
 //! Finds the positions of the notes with given keys. Banks see a range of positions, and no bit of a payment's key.
 
-use super::{KeyMatch, KeySet, LookupKey, Rows, Selection};
+use super::{KeyMatch, KeySet, LookupKey, RowSet, Rows, Selection};
 use crate::banks::reject_response;
 use crate::{Banks, Result};
 use septet_api::reads::{
@@ -72,7 +72,7 @@ impl Lookup {
                 let mut parts =
                     Selection::for_rows(table, 1 << slot_bits, &padded_indexes, KEY_LOAD_ALLOWANCE * key_count);
                 for (part_index, part) in parts.iter_mut().enumerate() {
-                    part.key_set = Some(KeySet { kind, key_count: indexes.len(), part_index });
+                    part.row_set = Some(RowSet::Keys(KeySet { kind, key_count: indexes.len(), part_index }));
                 }
                 parts
             }

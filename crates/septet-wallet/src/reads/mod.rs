@@ -4,6 +4,7 @@
 mod change;
 mod cohort;
 mod context;
+mod cover;
 mod keys;
 mod lookup_key;
 mod notes;
@@ -13,6 +14,8 @@ mod status;
 pub use change::Change;
 pub use cohort::Cohort;
 pub use context::{Context, ContextQuery};
+pub(crate) use cover::list_windows;
+pub use cover::select_cover_start;
 pub use keys::round_start;
 pub use lookup_key::{KeyMatch, LookupKey};
 pub use notes::Notes;
@@ -44,8 +47,17 @@ struct Selection {
     row_indexes: Vec<usize>,
     /// The time that a bank may need to load the table and to send the results.
     allowance: Duration,
-    /// Adjacent selections with equal values look up the same keys, in different directories.
-    key_set: Option<KeySet>,
+    /// Adjacent selections with equal values and row counts have the same `row_indexes`.
+    row_set: Option<RowSet>,
+}
+
+/// Identifies the rows of a [`Selection`], by values that banks may learn.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RowSet {
+    /// The same keys in different directories.
+    Keys(KeySet),
+    /// The offsets of the same notes in different windows. The value is the index of the first of those notes.
+    Offsets(usize),
 }
 
 /// The keys of a [`Selection`]. The keys of a directory include those of all earlier ones, so their count identifies them.
@@ -69,7 +81,7 @@ fn decode_row<T: BorshDeserialize>(row: &[u8]) -> Result<T, ClientError> {
 
 impl Selection {
     fn for_single_row(table: Table, allowance: Duration) -> Self {
-        Self { table, row_count: 1, row_indexes: vec![0], allowance, key_set: None }
+        Self { table, row_count: 1, row_indexes: vec![0], allowance, row_set: None }
     }
 
     /// Returns as many selections as `row_indexes` need.
@@ -79,16 +91,16 @@ impl Selection {
             row_count,
             row_indexes: indexes.to_vec(),
             allowance,
-            key_set: None,
+            row_set: None,
         };
         row_indexes.chunks(MAX_SHARES.min(MAX_SELECTION_BITS / row_count)).map(create).collect()
     }
 
     /// Returns whether the shares of `previous` serve this selection too. Banks see that, so it must not depend on the
-    /// rows: it holds for directories in which the wallet looks up the same keys.
+    /// rows: it holds for directories in which the wallet looks up the same keys, and for the windows of a cover.
     fn repeats_shares(&self, previous: Option<&Self>) -> bool {
-        self.key_set.is_some()
-            && previous.is_some_and(|previous| (self.row_count, self.key_set) == (previous.row_count, previous.key_set))
+        self.row_set.is_some()
+            && previous.is_some_and(|previous| (self.row_count, self.row_set) == (previous.row_count, previous.row_set))
     }
 
     fn bound_request_bytes(&self, previous: Option<&Self>) -> usize {

@@ -1,16 +1,16 @@
-//! Fetches notes with their paths. Banks see the window of a payment's output, or the cohort of a public note.
+//! Fetches notes with their paths. Banks see the cover of a payment's output, or the cohort of a public note.
 
-use super::{Rows, Selection, decode_row};
+use super::{MAX_SELECTION_BITS, RowSet, Rows, Selection, decode_row, list_windows};
 use crate::banks::reject_response;
 use crate::{Banks, Result};
 use rayon::prelude::*;
 use septet_api::ClientError;
-use septet_api::reads::{Table, decode_path, get_window, list_common_nodes};
+use septet_api::reads::{Table, WINDOW_SIZE, decode_path, list_common_nodes};
 use septet_crypto::{FieldElement, NodeId, PartialNoteTree, TREE_ARITY, poseidon::Domain};
 use septet_ledger::Anchor;
 use septet_ledger::view::{BucketEntry, BucketKey, GetBucket};
 use std::collections::BTreeMap;
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, slice::from_ref, time::Duration};
 
 /// The time that a bank may need to load one note of a window.
 const WINDOW_ROW_ALLOWANCE: Duration = Duration::from_micros(10);
@@ -22,6 +22,9 @@ const OUTPUT_ALLOWANCE: Duration = Duration::from_micros(1_200);
 const MAX_OUTPUTS_PER_READ: u64 = 4_096;
 /// The rows that every member of a cohort reads from one page. A bank chooses how many notes an account has there.
 const MAX_COMMON_ROWS: usize = 8;
+
+/// The shares of this many notes fit one selection of any window.
+const MAX_NOTES_PER_SELECTION: usize = MAX_SELECTION_BITS / (2 * WINDOW_SIZE as usize);
 
 /// The rows to read from one page of a cohort's registrations and deposits.
 pub(crate) struct PublicRows {
@@ -94,20 +97,51 @@ fn verify_path(
     verify().ok_or_else(|| reject_response("a path does not lead to the certified anchor"))
 }
 
+/// Selects the row of each of `positions` in `window`. A position of another window selects the row at its offset, so
+/// that all full windows can take the same shares.
+fn select_window_rows(window: Range<u64>, note_count: u64, positions: &[u64], row_set: RowSet) -> Selection {
+    let get_offset =
+        |position: &u64| if window.contains(position) { position - window.start } else { position % WINDOW_SIZE };
+    let row_count = (window.end - window.start) as usize;
+    Selection {
+        row_indexes: positions.iter().map(|position| get_offset(position) as usize).collect(),
+        table: Table::Notes { bucket: GetBucket { prefix: 0, prefix_bits: 0, positions: window }, note_count },
+        row_count,
+        allowance: WINDOW_ROW_ALLOWANCE * row_count as u32,
+        row_set: Some(row_set),
+    }
+}
+
 impl Banks {
     /// Returns the notes at the ascending `positions` under `anchor`, whose frontier `tree` holds.
-    pub async fn fetch_notes(&self, anchor: &Anchor, tree: &PartialNoteTree, positions: &[u64]) -> Result<Notes> {
-        let select_rows = |positions: &[u64]| {
-            let window = get_window(positions[0], anchor.note_count);
-            let bucket = GetBucket { prefix: 0, prefix_bits: 0, positions: window.clone() };
-            let row_count = (window.end - window.start) as usize;
-            let row_indexes: Vec<_> = positions.iter().map(|position| (position - window.start) as usize).collect();
-            let table = Table::Notes { bucket, note_count: anchor.note_count };
-            Selection::for_rows(table, row_count, &row_indexes, WINDOW_ROW_ALLOWANCE * row_count as u32)
-        };
-        let windows = positions.chunk_by(|&position, next| get_window(position, anchor.note_count).contains(next));
-        let selections: Vec<_> = windows.flat_map(select_rows).collect();
-        self.read_notes(anchor, tree, &selections, |range, row_index| range.start + row_index as u64).await
+    ///
+    /// It reads one row for each note from every window of its cover. With `cover_start`, which no position precedes,
+    /// that is the whole ledger from the cover of this position.
+    pub async fn fetch_notes(
+        &self,
+        anchor: &Anchor,
+        tree: &PartialNoteTree,
+        positions: &[u64],
+        cover_start: Option<u64>,
+    ) -> Result<Notes> {
+        let note_count = anchor.note_count;
+        let cover_start = cover_start.filter(|_| !positions.is_empty());
+        let mut covers = self.fetch_covers(cover_start.as_ref().map_or(positions, from_ref), note_count).await?;
+        if cover_start.is_some() {
+            covers[0].end = note_count;
+        }
+        let (mut selections, mut first_index) = (Vec::new(), 0);
+        for cover in covers {
+            let end_index = positions.partition_point(|&position| position < cover.end);
+            for chunk in positions[first_index..end_index].chunks(MAX_NOTES_PER_SELECTION) {
+                let select_rows = |window| select_window_rows(window, note_count, chunk, RowSet::Offsets(first_index));
+                selections.extend(list_windows(&cover, note_count).into_iter().map(select_rows));
+                first_index += chunk.len();
+            }
+        }
+        let get_position = |window: &Range<u64>, row_index| window.start + row_index as u64;
+        self.read_notes(anchor, tree, &selections, get_position, |position| positions.binary_search(&position).is_ok())
+            .await
     }
 
     /// Returns the notes of `rows` under `anchor`, whose frontier `tree` holds.
@@ -121,15 +155,17 @@ impl Banks {
         let table = Table::Notes { bucket: bucket.clone(), note_count: anchor.note_count };
         let allowance = PUBLIC_ROW_ALLOWANCE * positions.len() as u32;
         let selections = Selection::for_rows(table, positions.len(), row_indexes, allowance);
-        self.read_notes(anchor, tree, &selections, |_, row_index| positions[row_index]).await
+        self.read_notes(anchor, tree, &selections, |_, row_index| positions[row_index], |_| true).await
     }
 
+    /// Verifies every row of `selections`, and returns the notes whose positions satisfy `is_requested`.
     async fn read_notes(
         &self,
         anchor: &Anchor,
         tree: &PartialNoteTree,
         selections: &[Selection],
         get_position: impl Fn(&Range<u64>, usize) -> u64 + Sync,
+        is_requested: impl Fn(u64) -> bool + Sync,
     ) -> Result<Notes> {
         let frontier = tree.extract_paths(&[], anchor.note_count);
         let decode = |index: usize, Rows { rows, common_nodes, paths }| {
@@ -141,12 +177,13 @@ impl Banks {
             let decode_note = |((row, path), &row_index): ((Vec<u8>, Vec<u8>), &usize)| {
                 let position = get_position(&bucket.positions, row_index);
                 let nodes = verify_path(tree.clone(), path, &bucket.positions, position, anchor)?;
-                Ok(((!row.is_empty()).then(|| decode_row::<BucketEntry>(&row)).transpose()?, nodes))
+                let entry = (!row.is_empty()).then(|| decode_row::<BucketEntry>(&row)).transpose()?;
+                Ok(is_requested(position).then_some((entry, nodes)))
             };
             rows.into_par_iter().zip(paths).zip(row_indexes).map(decode_note).collect::<Result<Vec<_>, _>>()
         };
         let mut notes = Notes::default();
-        for (entry, nodes) in self.read_tables(selections, decode).await?.into_iter().flatten() {
+        for (entry, nodes) in self.read_tables(selections, decode).await?.into_iter().flatten().flatten() {
             notes.entries.extend(entry);
             notes.nodes.merge_nodes(nodes);
         }

@@ -11,7 +11,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Banks {
     /// Returns the first payment of the request with `request_tag` from position `start` that `open_output` accepts.
-    /// The caller sets the timeout. Banks see the payment's window, so the session must serve only this request.
+    /// The caller sets the timeout. Banks see the payment's cover, so the session must serve only this request.
     pub(crate) async fn poll_directories<T>(
         &self,
         request_tag: RequestTag,
@@ -43,7 +43,7 @@ impl Banks {
             let mut positions: Vec<_> = matches.iter().map(|key_match| key_match.position).collect();
             positions.retain(|position| position >= start);
             for positions in positions.chunks(MAX_SHARES) {
-                for entry in self.fetch_notes(&anchor, &context.nodes, positions).await?.entries {
+                for entry in self.fetch_notes(&anchor, &context.nodes, positions, None).await?.entries {
                     if request_tag.match_output(&entry.output.tag).is_some()
                         && let Some(content) = open_output(&entry.output)
                     {

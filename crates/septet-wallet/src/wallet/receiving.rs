@@ -174,7 +174,7 @@ impl Wallet {
         if position < checkpoint.note_count && position >= anchor.note_count {
             return Err(WalletError::Unavailable("the ledger does not advance".to_owned()));
         }
-        let entries = self.fetch_notes(&anchor, (position < anchor.note_count).then_some(position)).await?;
+        let entries = self.fetch_notes(&anchor, (position < anchor.note_count).then_some(position), None).await?;
         let entry = entries.iter().find(|entry| {
             (entry.position, entry.reference, entry.output) == (position, reference, receipt.body.outputs[1])
         });

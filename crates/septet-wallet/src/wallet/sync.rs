@@ -4,11 +4,11 @@ use super::Wallet;
 use super::context::{Horizon, get_clock_time_ms};
 use super::lookup::{Lookup, Scope};
 use crate::banks::is_outdated;
-use crate::reads::{KeyMatch, Notes, PublicRows, round_start};
+use crate::reads::{KeyMatch, Notes, PublicRows, list_windows, round_start, select_cover_start};
 use crate::state::{PAGE_SIZE, SCANNED_PREFIX_LENGTH, Watch};
 use crate::{Banks, HistoryEntry, Result, Transfer, WalletError};
 use futures::{TryStreamExt as _, stream::FuturesUnordered};
-use septet_api::reads::{MAX_PUBLIC_ROWS, PathRow, WINDOW_SIZE, get_window};
+use septet_api::reads::{MAX_PUBLIC_ROWS, PathRow, WINDOW_SIZE};
 use septet_crypto::EscrowPoint;
 use septet_ledger::view::{BucketEntry, BucketKey};
 use septet_ledger::{Anchor, Checkpoint, Sequence};
@@ -31,6 +31,7 @@ const SESSION_LIMIT_DIVISOR: usize = 8;
 /// The notes that one session reads.
 struct NoteRead<'a> {
     positions: &'a [u64],
+    cover_start: Option<u64>,
     result: Option<(Checkpoint, Notes)>,
 }
 
@@ -327,7 +328,7 @@ impl Wallet {
         let max_output_count = WINDOW_SIZE.min(OUTPUTS_PER_PRIVATE_READ * positions.len() as u64);
         if self.needs_paths || self.state.payment_delay.is_ledger_busy() || anchor.note_count - start > max_output_count
         {
-            return self.fetch_notes(anchor, positions).await;
+            return self.fetch_notes(anchor, positions, select_cover_start(start, anchor.note_count)).await;
         }
         let mut entries = self.banks.fetch_outputs(start..anchor.note_count).await?;
         entries.retain(|entry| positions.binary_search(&entry.position).is_ok());
@@ -337,18 +338,21 @@ impl Wallet {
     /// Trial-decrypts the positions and the pages to which change records lead.
     async fn find_expected_notes(&mut self, anchor: &Anchor) -> Result<()> {
         let positions: Vec<_> = self.state.expected_positions.range(..anchor.note_count).copied().collect();
-        let entries = self.fetch_notes(anchor, positions).await?;
+        let entries = self.fetch_notes(anchor, positions, select_cover_start(0, anchor.note_count)).await?;
         self.account.apply_expected_entries(&entries);
-        while let Some(page) = self.state.expected_pages.first() {
+        while let Some(&page) = self.state.expected_pages.first() {
             // A request for the page alone would show more than any other read does.
-            let window = get_window(page * PAGE_SIZE, anchor.note_count);
             self.open_session().await;
-            let mut entries = self.banks.fetch_outputs(window.clone()).await?;
+            let cover = self.banks.fetch_covers(&[page * PAGE_SIZE], anchor.note_count).await?.remove(0);
+            let mut entries = Vec::new();
+            for window in list_windows(&cover, anchor.note_count) {
+                entries.extend(self.banks.fetch_outputs(window).await?);
+                entries.retain(|entry| self.state.expected_pages.contains(&(entry.position / PAGE_SIZE)));
+            }
             self.close_session();
-            entries.retain(|entry| self.state.expected_pages.contains(&(entry.position / PAGE_SIZE)));
             self.account.apply_expected_entries(&entries);
             self.account.state.expected_pages.pop_first();
-            self.account.state.expected_pages.retain(|page| !window.contains(&(page * PAGE_SIZE)));
+            self.account.state.expected_pages.retain(|page| !cover.contains(&(page * PAGE_SIZE)));
         }
         Ok(())
     }
@@ -356,11 +360,12 @@ impl Wallet {
     /// Returns the entries at the ascending `positions`, and keeps their paths under `anchor`.
     ///
     /// The payer of a request chooses windows that its issuer reads. So that they mark no other read, each note has its
-    /// own session, delay and anchor.
+    /// own session, delay and anchor. `cover_start` is that of [`Banks::fetch_notes`].
     pub(super) async fn fetch_notes(
         &mut self,
         anchor: &Anchor,
         positions: impl IntoIterator<Item = u64>,
+        cover_start: Option<u64>,
     ) -> Result<Vec<BucketEntry>> {
         let positions = Vec::from_iter(positions);
         if positions.is_empty() {
@@ -370,7 +375,7 @@ impl Wallet {
         let session_count =
             if self.state.payment_delay.is_ledger_busy() { positions.len() } else { QUIET_NOTE_SESSIONS };
         let groups = positions.chunks(positions.len().div_ceil(session_count));
-        let mut reads = Vec::from_iter(groups.map(|positions| NoteRead { positions, result: None }));
+        let mut reads = Vec::from_iter(groups.map(|positions| NoteRead { positions, cover_start, result: None }));
         let mut session_limit = MAX_NOTE_SESSIONS;
         while let Err(error) = self.run_note_reads(anchor, &mut reads, session_limit).await {
             // Sessions that share a slow link can all time out, although fewer at a time would succeed.
@@ -400,11 +405,12 @@ impl Wallet {
         let (permits, min_height) = (&Semaphore::new(session_limit), self.state.height);
         let futures = FuturesUnordered::new();
         for read in reads.iter_mut().filter(|read| read.result.is_none()) {
-            let (session, positions) = (self.open_concurrent_session(), read.positions);
+            let (session, positions, cover_start) = (self.open_concurrent_session(), read.positions, read.cover_start);
             let read_notes = move |banks: Banks| async move {
                 let context = banks.wait_for_context(PathRow::default(), min_height, anchor.note_count).await?;
                 let checkpoint = context.certified_checkpoint.checkpoint;
-                banks.fetch_notes(&checkpoint.anchor, &context.nodes, positions).await.map(|notes| (checkpoint, notes))
+                let notes = banks.fetch_notes(&checkpoint.anchor, &context.nodes, positions, cover_start).await;
+                notes.map(|notes| (checkpoint, notes))
             };
             futures.push(async move {
                 // Under a reduced limit most sessions wait for another one to end, so their delays start after that.
@@ -426,7 +432,7 @@ impl Wallet {
             if positions.is_empty() || !self.needs_paths {
                 return Ok(());
             }
-            self.fetch_notes(anchor, positions).await?;
+            self.fetch_notes(anchor, positions, None).await?;
         }
     }
 

@@ -17,7 +17,7 @@ use std::{
 
 const SYNC_BUDGET_BYTES: usize = 520_000;
 /// A payment and a sync that finds it, without HTTP headers.
-const PAYMENT_BUDGET_BYTES: usize = 56_000;
+const PAYMENT_BUDGET_BYTES: usize = 60_000;
 
 /// Counts each share once, however many banks got it. Two of the three shares of a single row are equal.
 fn count_bytes(exchanges: &[Exchange]) -> usize {

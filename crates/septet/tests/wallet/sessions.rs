@@ -8,7 +8,7 @@ use crate::traffic::create_output;
 use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text, select_after};
 use futures::{StreamExt as _, stream};
 use septet_api::endpoint::PAYMENTS;
-use septet_api::reads::{DirectoryLayout, Table, TableRead, get_window};
+use septet_api::reads::{DirectoryLayout, Table, TableRead, WINDOW_SIZE};
 use septet_console::model::OrderRequest;
 use septet_crypto::{AccountId, Amount};
 use septet_ledger::{OrderKind, Payment};
@@ -53,6 +53,17 @@ impl User {
         connections.into_values().collect()
     }
 
+    /// Returns, for each request since the last call that reads windows, their indexes.
+    fn take_window_indexes(&self) -> BTreeSet<Vec<u64>> {
+        let get_index = |table: Table| match table {
+            Table::Notes { ref bucket, .. } if is_window(&table) => Some(bucket.positions.start / WINDOW_SIZE),
+            _ => None,
+        };
+        let list_indexes =
+            |exchange: Exchange| Vec::from_iter(exchange.list_tables().into_iter().filter_map(get_index));
+        self.gateways.take_exchanges().into_iter().map(list_indexes).filter(|indexes| !indexes.is_empty()).collect()
+    }
+
     async fn fetch_account_id(&self) -> AccountId {
         get_text(&self.run_command(&["show"]).await["account_id"]).parse().unwrap()
     }
@@ -67,7 +78,8 @@ impl Network {
     }
 }
 
-/// A payment's connection reads only its change, and that of a window only one row of it.
+/// A payment's connection reads only its change, and that of a note only one row of each window, and the times of
+/// the windows' boundaries.
 fn assert_single_purposes(connections: &[Connection]) {
     for connection in connections {
         let Connection { payments, reads, .. } = connection;
@@ -77,7 +89,16 @@ fn assert_single_purposes(connections: &[Connection]) {
             assert!(payments.len() == 1 && !has_other_read, "{} payments and {tables:?}", payments.len());
         }
         if connection.has_table(is_window) {
-            assert!(tables.iter().all(|&read| read == (tables[0].0, 1)), "a window has other reads: {tables:?}");
+            let is_boundary =
+                |table: &Table| matches!(table, Table::Outputs { positions } if positions.end == positions.start + 1);
+            let is_expected = |&(table, share_count)| share_count == 1 && (is_window(table) || is_boundary(table));
+            assert!(tables.iter().all(is_expected), "a window has other reads: {tables:?}");
+            let window_reads = reads.iter().filter(|read| is_window(&read.table));
+            let note_counts = BTreeSet::from_iter(window_reads.map(|read| match read.table {
+                Table::Notes { note_count, .. } => note_count,
+                _ => unreachable!("the table is a window"),
+            }));
+            assert_eq!(note_counts.len(), 1, "the windows have different anchors: {tables:?}");
         }
     }
     assert!(connections.iter().any(|connection| connection.has_table(is_window)));
@@ -264,17 +285,36 @@ async fn counts_the_registrations_of_each_bank() {
     assert_eq!(banks.count_registrations((0..10).collect()).await.unwrap(), [2, 1, 2, 1, 1, 1, 1]);
 }
 
+/// Banks pay one request in two windows. Neither the sync nor the restore may show which windows have those payments.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_each_note_from_every_window_of_a_short_range() {
+    let network = Network::start_with_notes(5 * WINDOW_SIZE - 100).await;
+    let user = User::create(&network, 0).await;
+    let output = Some(create_output(&user.create_request("1", "").await.parse().unwrap(), 100, 100));
+    for outputs in [vec![output], vec![None; WINDOW_SIZE as usize / 2 + 50], vec![output]] {
+        network.commit_outputs(&outputs).await;
+    }
+    network.wait_for_anchor().await;
+    assert_eq!(user.sync_balance().await, "2.00");
+    assert_eq!(user.take_window_indexes(), [vec![4, 5]].into());
+
+    user.delete_wallet().await;
+    assert_eq!(user.run_command(&RESTORE_WITHOUT_SCAN).await["balance"]["available"], "2.00");
+    // The lookup that finds both notes starts at the directory from position 65,536.
+    assert_eq!(user.take_window_indexes(), [vec![3, 4, 5]].into());
+}
+
 /// Few wallets read an old window at any time, so the times of these reads link them across sessions.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the restore names the window of a payment")]
-async fn known_issue_restore_names_no_window() {
-    let network = Network::start_with_notes(100_000).await;
+#[should_panic(expected = "the windows of the restore depend on its payment")]
+async fn known_issue_restore_of_a_large_ledger_reads_every_window() {
+    let network = Network::start_with_notes(33 * WINDOW_SIZE).await;
     let user = User::create(&network, 0).await;
     network.pay_one_request(&user, 1).await;
     user.delete_wallet().await;
     assert_eq!(user.run_command(&RESTORE_WITHOUT_SCAN).await["balance"]["available"], "1.00");
-    let names_window = user.take_connections().iter().any(|connection| connection.has_table(is_window));
-    assert!(!names_window, "the restore names the window of a payment");
+    let indexes = BTreeSet::from_iter(user.take_window_indexes().into_iter().flatten());
+    assert!(indexes.is_empty() || indexes.len() == 33, "the windows of the restore depend on its payment");
 }
 
 /// Banks have seen the nullifiers of an attempt that no new proof followed, so they can guess its account.
@@ -322,12 +362,4 @@ async fn known_issue_exposed_nullifier_is_not_paid_after_an_unfreeze() {
     network.wait_for_all_banks().await;
     let nullifier = wallet.pay(&withdrawal).await.unwrap().body.nullifiers[0];
     assert!(!exposed.contains(&nullifier), "the payment has the nullifier of the frozen attempt");
-}
-
-/// Two banks can fill the ledger from 3,000 payments/s up to its peak rate of 8,000.
-#[test]
-#[should_panic(expected = "a window has 3840 payments of others")]
-fn known_issue_window_has_enough_payments_of_others() {
-    let payment_count = get_window(0, 1 << 30).count() / 2 * 3_000 / 8_000;
-    assert!(payment_count >= 10_000, "a window has {payment_count} payments of others");
 }
