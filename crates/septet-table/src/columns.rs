@@ -151,7 +151,7 @@ impl Table {
         for (column_index, column) in column_indexes.iter_mut().zip(columns) {
             *column_index = column.find_index(header)?;
         }
-        let get_last_index = |row: Row<'_>| row.iter_cells().last().map(|(column_index, _)| column_index);
+        let get_last_index = |row: Row<'_>| row.iter_cells().next_back().map(|(column_index, _)| column_index);
         let last_header_index = get_last_index(header);
         let create_record = |row| Record {
             fields: column_indexes.map(|index| index.map_or_else(Field::default, |index| Row::get_field(row, index))),

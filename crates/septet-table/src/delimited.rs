@@ -56,13 +56,15 @@ fn create_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
     csv::ReaderBuilder::new().has_headers(false).flexible(true).delimiter(delimiter).from_reader(text.as_bytes())
 }
 
-/// Returns the delimiter that splits the most rows.
+/// Returns the delimiter that splits the most rows. One that only splits off empty cells comes last.
 fn select_delimiter(text: &str) -> u8 {
-    let count_split_rows = |&delimiter: &u8| {
+    let rank_delimiter = |&delimiter: &u8| {
         let records = create_reader(text, delimiter).into_byte_records().take(SAMPLE_ROW_COUNT);
-        records.flatten().filter(|record| record.len() > 1).count()
+        let split_records = Vec::from_iter(records.flatten().filter(|record| record.len() > 1));
+        let has_two_values = |record: &csv::ByteRecord| record.iter().filter(|cell| !cell.is_empty()).count() > 1;
+        (split_records.iter().any(has_two_values), split_records.len())
     };
-    DELIMITERS.into_iter().max_by_key(count_split_rows).unwrap_or(b',')
+    DELIMITERS.into_iter().max_by_key(rank_delimiter).unwrap_or(b',')
 }
 
 /// Returns whether every multi-line cell of `record` is quoted in `source` as RFC 4180 requires. The `csv` crate also

@@ -57,6 +57,11 @@ pub enum TableError {
     /// Several columns contain values of the list.
     #[error("several columns contain {item_name}: {}; select one column, or \"all\"", candidates.join(", "))]
     AmbiguousColumn { item_name: &'static str, candidates: Vec<String> },
+    /// The list's lines could have columns that no delimiter separates.
+    #[error(
+        "the rows have several {item_name} each, which could be columns such as senders and recipients; separate the columns with tabs or commas, or select the column \"all\""
+    )]
+    UnseparatedColumns { item_name: &'static str },
     /// The selected column contains no value of the list.
     #[error("column {selection:?} does not contain {item_name}; these columns do: {}", candidates.join(", "))]
     UnknownColumn { selection: String, item_name: &'static str, candidates: Vec<String> },

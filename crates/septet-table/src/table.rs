@@ -258,7 +258,7 @@ impl<'a> Row<'a> {
         self.stored.cells.start
     }
 
-    fn iter_stored_cells(self) -> impl Iterator<Item = (u32, &'a StoredCell, &'a str)> {
+    fn iter_stored_cells(self) -> impl DoubleEndedIterator<Item = (u32, &'a StoredCell, &'a str)> {
         self.stored.cells.clone().map(move |cell_index| {
             let cell = &self.table.cells[cell_index as usize];
             (cell_index, cell, &self.table.text[cell.text.start as usize..cell.text.end as usize])
@@ -266,7 +266,7 @@ impl<'a> Row<'a> {
     }
 
     /// Returns the column index and the text of each non-empty cell that is not excluded.
-    pub fn iter_cells(self) -> impl Iterator<Item = (u32, &'a str)> {
+    pub fn iter_cells(self) -> impl DoubleEndedIterator<Item = (u32, &'a str)> {
         let cells = self.iter_stored_cells().filter(|(_, cell, _)| cell.exclusion.is_none());
         cells.map(|(_, cell, text)| (cell.column_index, text))
     }

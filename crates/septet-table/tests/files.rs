@@ -174,6 +174,42 @@ fn requires_selection_among_several_columns() {
 }
 
 #[test]
+fn requires_selection_among_columns_that_no_delimiter_separates() {
+    for text in ["Sender   Recipient\n#1   #2\n#3   #4", "#1 #2\n#3 #4", "\"Sender,Recipient\"\n\"#1,#2\"\n\"#3,#4\""] {
+        for column in [None, Some("A")] {
+            let error = extract_list(text, column).expect_err(text);
+            assert!(error.to_string().contains("several numbers each"), "{error}");
+        }
+        assert_eq!(get_items(&extract_list(text, Some("all")).unwrap()), [1, 2, 3, 4]);
+    }
+    for text in ["#1 #2 #3 #4", "Name,Item\nDoe,#1 #2\nRoe,#3 #4", "Item\n\"#1\n#2\"\n\"#3\n#4\""] {
+        assert_eq!(get_items(&extract_list(text, None).unwrap()), [1, 2, 3, 4], "{text:?}");
+    }
+}
+
+#[test]
+fn ignores_another_delimiter_at_the_end_of_each_line() {
+    for end in [";", "\t", ";;"] {
+        let text = format!("Sender,Recipient{end}\n#1,#2{end}\n#3,#4{end}\n");
+        assert!(matches!(extract_list(&text, None), Err(TableError::AmbiguousColumn { .. })), "{text:?}");
+        assert_eq!(get_items(&extract_list(&text, Some("Recipient")).unwrap()), [2, 4]);
+    }
+}
+
+#[test]
+fn reports_a_row_whose_cells_an_unquoted_delimiter_has_shifted() {
+    for text in [
+        "Name;Sender;Recipient\nRoe;#1;#2\nDoe; John;#3;#4",
+        "Name,Sender,Recipient,Note\nRoe,#1,#2,\nDoe, John,#3,#4,",
+    ] {
+        let list = extract_list(text, Some("Recipient")).unwrap();
+        assert_eq!((get_items(&list), list.invalid_rows.len()), (vec![2], 1), "{text:?}");
+    }
+    let list = extract_list("Name,Item\nRoe,#1,urgent\nDoe,#2", None).unwrap();
+    assert_eq!((get_items(&list), list.invalid_rows), (vec![1, 2], vec![]));
+}
+
+#[test]
 fn refuses_a_name_that_denotes_two_columns() {
     for (text, name) in [("Sender,Recipient\nItem,Item\n#1,#2", "Item"), ("B,A\n#1,#2", "B")] {
         assert!(matches!(extract_list(text, Some(name)), Err(TableError::AmbiguousColumn { .. })), "{text:?}");

@@ -95,7 +95,7 @@ pub(super) struct Extent<'a> {
 
 impl<'a> Extent<'a> {
     pub fn new(column: &Candidate<'a>) -> Self {
-        let Candidate { first_row, last_row, header } = *column;
+        let Candidate { first_row, last_row, header, .. } = *column;
         Self { column_indexes: Vec::new(), header, first_row, last_row }
     }
 

@@ -17,6 +17,8 @@ pub const ALL_COLUMNS: &str = "all";
 const MAX_LISTED_CANDIDATES: usize = 20;
 /// The number of rows without items among which a header is searched.
 const MAX_TITLE_ROWS: usize = 100;
+const SHIFTED_ROW_CAUSE: &str = "the row has more cells than the header, so its columns may be shifted; put quotation marks around values that contain the delimiter";
+
 /// The classification of every non-blank row of a file.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct List<T> {
@@ -35,6 +37,9 @@ struct Candidate<'a> {
     first_row: Row<'a>,
     last_row: Row<'a>,
     header: Option<Row<'a>>,
+    row_count: usize,
+    /// The number of rows whose only cell has several items in one line.
+    unseparated_row_count: usize,
 }
 
 /// Keyed by sheet index and column index.
@@ -45,7 +50,8 @@ impl Candidate<'_> {
     fn get_names(&self, column_index: u32) -> [String; 3] {
         let sheet_prefix = self.first_row.get_location().sheet_name.map(|name| format!("{name}!")).unwrap_or_default();
         let address = sheet_prefix + &format_column_letters(column_index);
-        let heading = truncate_text(self.header.map_or("", |header| header.get_cell(column_index)).chars());
+        let heading = self.header.map_or("", |header| header.get_cell(column_index));
+        let heading = truncate_text(heading.trim_end_matches([';', '|']).chars());
         let description = if heading.is_empty() { address.clone() } else { format!("{address} ({heading})") };
         [address, heading, description]
     }
@@ -98,15 +104,35 @@ fn select_candidates(
 ) -> Result<(), TableError> {
     let mut rows = candidates.values().flat_map(|candidate| [candidate.first_row, candidate.last_row]);
     let is_one_line = rows.all(|row| Some(row.get_order()) == first_row.map(Row::get_order));
-    match selection {
-        None if candidates.len() > 1 && !is_one_line => {
-            Err(TableError::AmbiguousColumn { item_name, candidates: describe_candidates(candidates.iter()) })
-        }
-        Some(selection) if !candidates.is_empty() && !selection.eq_ignore_ascii_case(ALL_COLUMNS) => {
-            retain_named_candidates(candidates, selection, item_name)
-        }
-        _ => Ok(()),
+    if candidates.is_empty() || selection.is_some_and(|name| name.eq_ignore_ascii_case(ALL_COLUMNS)) {
+        return Ok(());
     }
+    let selected = selection.map_or(Ok(()), |selection| retain_named_candidates(candidates, selection, item_name));
+    if is_one_line {
+        selected
+    } else if candidates.values().any(|candidate| 2 * candidate.unseparated_row_count > candidate.row_count) {
+        Err(TableError::UnseparatedColumns { item_name })
+    } else if selection.is_none() && candidates.len() > 1 {
+        Err(TableError::AmbiguousColumn { item_name, candidates: describe_candidates(candidates.iter()) })
+    } else {
+        selected
+    }
+}
+
+/// Returns whether an unquoted delimiter may have moved an item out of the selected columns of a text file's `row`.
+fn is_shifted<T>(row: Row<'_>, extent: &Extent<'_>, format: &ListFormat<T>) -> bool {
+    let get_width = |row: Row<'_>| (row.get_comma_count(), row.iter_cells().next_back().map(|(index, _)| index));
+    let is_moved_item = |(index, text)| {
+        // Nothing can shift the first column.
+        let follows_selected_column = |position| extent.column_indexes[..position].last() > Some(&0);
+        extent.column_indexes.binary_search(&index).is_err_and(follows_selected_column)
+            && format.parse_cell(text).is_ok()
+    };
+    let is_wider = |header| {
+        let [(comma_count, last_index), (header_comma_count, header_last_index)] = [row, header].map(get_width);
+        comma_count > header_comma_count || last_index > header_last_index
+    };
+    extent.header.is_some_and(is_wider) && row.iter_cells().any(is_moved_item)
 }
 
 impl Table {
@@ -138,7 +164,9 @@ impl Table {
             let is_adjacent = follows_list_row && !row.follows_blank_row();
             follows_list_row =
                 format.resembles_data(row) || extent.is_some_and(|extent| extent.contains_row(row, is_adjacent));
-            if follows_list_row {
+            if self.sheet_names.is_empty() && extent.is_some_and(|extent| is_shifted(row, extent, format)) {
+                list.invalid_rows.push(row.create_report(SHIFTED_ROW_CAUSE));
+            } else if follows_list_row {
                 let header = extent.and_then(|extent| extent.header);
                 let check_other_cell = |column_index, text: &str| {
                     let key = (row.get_sheet_index(), column_index);
@@ -175,13 +203,19 @@ impl Table {
                 text_rows.clear();
             }
             let mut has_item = false;
-            for (column_index, _) in row.iter_cells().filter(|(_, text)| format.parse_cell(text).is_ok()) {
+            let has_one_cell = row.iter_cells().nth(1).is_none();
+            for (column_index, text) in row.iter_cells() {
+                let Ok(items) = format.parse_cell(text) else { continue };
                 has_item = true;
                 let create_candidate = || {
                     let header = margins::find_header(&text_rows, row, column_index);
-                    Candidate { first_row: row, last_row: row, header }
+                    Candidate { first_row: row, last_row: row, header, row_count: 0, unseparated_row_count: 0 }
                 };
-                candidates.entry((row.get_sheet_index(), column_index)).or_insert_with(create_candidate).last_row = row;
+                let candidate =
+                    candidates.entry((row.get_sheet_index(), column_index)).or_insert_with(create_candidate);
+                candidate.last_row = row;
+                candidate.row_count += 1;
+                candidate.unseparated_row_count += usize::from(has_one_cell && items.len() > 1 && !text.contains('\n'));
             }
             if !has_item && !format.resembles_data(row) && text_rows.len() < MAX_TITLE_ROWS {
                 text_rows.push(row);
