@@ -9,4 +9,4 @@ runs therefore waits on almost any real ledger. We rejected reading the time of 
 
 Two faulty leaders could still make the ledger look quiet to a wallet that sees a checkpoint before and after a stall of 4.5 s. We have not tried that.
 
-`is_busy_unless_the_last_seconds_are_known_to_be_quiet` and `restarts_a_sync_when_the_ledger_has_become_busy` show it. In the original script the delays are now 507 to 4,382 ms.
+`is_busy_unless_the_last_seconds_are_known_to_be_quiet` and `restarts_a_session_when_the_ledger_has_become_busy` show it. In the original script the delays are now 507 to 4,382 ms.

@@ -12,4 +12,4 @@ A shop now reports a sale on a busy ledger after about 5 s on average and 10 s a
 
 The delays also slow a shop's start. At 850 payments/s, the first request of both of two new shops failed, because the pool had been empty for 10 s. A request now waits up to 45 s.
 
-`draws_from_the_whole_range_after_a_recent_session`, `restarts_a_sync_when_the_ledger_has_become_busy` and `reads_each_note_in_a_session_of_its_own` show the parts.
+`draws_from_the_whole_range_at_any_time`, `restarts_a_session_when_the_ledger_has_become_busy` and `reads_each_note_in_a_session_of_its_own` show the parts.
