@@ -101,7 +101,7 @@ async fn create_token(State(console): ConsoleState, Body(request): Body<TokenReq
 }
 
 async fn revoke_token(caller: Caller, headers: HeaderMap) -> Result<Json<()>> {
-    caller.console.revoke_token(&caller.officer, &get_bearer_token(&headers)).map(Json)
+    caller.console.revoke_token(&caller.officer, &get_bearer_token(&headers)).await.map(Json)
 }
 
 async fn change_password(caller: Caller, headers: HeaderMap, Body(change): Body<PasswordChange>) -> Result<Json<()>> {

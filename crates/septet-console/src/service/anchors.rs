@@ -1,7 +1,7 @@
 //! Fixes the end of the audit log on the ledger, so that a truncated or restored log is detected.
 //!
 //! Anchors are encrypted, have one size, and are submitted at a fixed interval whether or not the log has grown. Only
-//! the revocation of an officer's credentials adds one, so other banks learn nothing of the work on orders.
+//! a revocation, a sign-out and a request for a checker add one, so other banks learn nothing of the work on orders.
 
 use std::{
     sync::{
@@ -198,6 +198,29 @@ impl Console {
         );
         self.anchors.known_number.fetch_max(number, Ordering::Relaxed);
         revocation.map_or(Ok(()), |pending| self.storage.records.write(|connection| pending.mark_anchored(connection)))
+    }
+
+    /// Waits until an anchor covers the log's current entries, so that a machine snapshot cannot undo them unnoticed.
+    ///
+    /// After a timeout, the next periodic anchor covers them.
+    pub(super) async fn anchor_log(&self) -> Result<()> {
+        let head = self.storage.records.read(|connection| self.get_audit_writer().read_head(connection))?;
+        let attempt_anchor = || async {
+            if self.enable_anchors().await? {
+                let _lock = self.anchors.submission_lock.lock().await;
+                if self.check_newest_anchor().await?.is_none_or(|anchor| anchor.head.entry_count < head.entry_count) {
+                    self.submit_anchor().await?;
+                }
+            }
+            Result::<()>::Ok(())
+        };
+        let retry_anchor = async {
+            while attempt_anchor().await.is_err() {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let _ = tokio::time::timeout(MAX_REVOCATION_WAIT, retry_anchor).await;
+        Ok(())
     }
 
     async fn submit_revocations(&self) -> Result<()> {

@@ -168,7 +168,8 @@ impl Console {
     }
 
     pub async fn pay_out_withdrawal(self: &Arc<Self>, officer: &Officer, claim: &WithdrawalClaim) -> Result<Payout> {
-        self.execute_payout(Authorization::Maker(officer), &self.check_claim(officer, claim).await?).await
+        let transfer = self.check_claim(officer, claim).await?;
+        self.anchor_request(self.execute_payout(Authorization::Maker(officer), &transfer).await).await
     }
 
     /// Opens the payout of `transfer`, which [`Console::check_claim`] has returned, unless it is open, and completes it.

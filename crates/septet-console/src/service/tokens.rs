@@ -106,10 +106,11 @@ impl Console {
     }
 
     /// Ends the session or revokes the API token with which `officer` authenticated.
-    pub fn revoke_token(&self, officer: &Officer, token: &Secret) -> Result<()> {
+    pub async fn revoke_token(&self, officer: &Officer, token: &Secret) -> Result<()> {
         self.storage.records.write(|connection| {
             self.log_officer_action(connection, officer, "sign_out", "", "")?;
             Ok(connection.execute("DELETE FROM tokens WHERE token_hash = ?", [hash_token(token)]).map(drop)?)
-        })
+        })?;
+        self.anchor_log().await
     }
 }

@@ -123,6 +123,14 @@ impl Console {
         Ok(Err(to_approval_error(*kind, request_number)))
     }
 
+    /// Returns `result`. If it reports a stored request, it first anchors the log, so that the number is never reused.
+    pub(super) async fn anchor_request<T>(&self, result: Result<T>) -> Result<T> {
+        if result.as_ref().is_err_and(|error| error.code == ErrorCode::CheckerApprovalRequired) {
+            self.anchor_log().await?;
+        }
+        result
+    }
+
     fn get_daily_limit(&self) -> u64 {
         self.directory.config.console.maker_daily_limit.unwrap_or_default().0
     }

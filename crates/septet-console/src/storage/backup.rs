@@ -83,6 +83,11 @@ fn copy_databases(source_directory: &Path, copy_directory: &Path, keys: &[Databa
     DATABASES.iter().try_for_each(|(name, _)| {
         let source_path = source_directory.join(name);
         let key = select_database_key(&source_path, keys);
+        // A console that starts during the copy finds the database open, and starts no log generation. A full disk must
+        // not prevent a backup, and the copy reports a damaged file.
+        if let Err(error) = septet_database::prepare_database(&source_path, key) {
+            tracing::debug!("cannot start a log generation of {}: {error:#}", source_path.display());
+        }
         copy_database((&source_path, key), (&copy_directory.join(name), key))
     })
 }

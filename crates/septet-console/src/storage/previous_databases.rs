@@ -47,6 +47,14 @@ fn import_database(source: &Connection, target: &Connection) -> Result<()> {
         "SELECT revocation_id, username FROM revocations, console_state WHERE is_pending AND is_anchored",
         "INSERT OR IGNORE INTO revocations (revocation_id, username, is_applied) VALUES (?, ?, FALSE)",
     )?;
+    // Release 0.2.0 names the officer of a revocation by the revoked password hash.
+    let selection = "SELECT password_hash FROM pending_revocations, console_state WHERE is_anchored";
+    copy_table("pending_revocations", selection, "INSERT OR IGNORE INTO pending_revocations VALUES (?)")?;
+    copy_table(
+        "pending_revocations",
+        selection,
+        "INSERT INTO revocations (username, is_applied) SELECT username, FALSE FROM officers WHERE password_hash = ?",
+    )?;
     let has_status = source.column_exists(None, "accounts", "identity_status")?;
     let status = if has_status { "identity_status" } else { "'registered'" };
     let selection = format!(

@@ -90,7 +90,7 @@ async fn sign_in(State(console): ConsoleState, uri: Uri, fields: Fields) -> Resu
 }
 
 async fn sign_out(Submission(session, _): Submission) -> Result<Response> {
-    session.console.revoke_token(&session.officer, &session.token)?;
+    session.console.revoke_token(&session.officer, &session.token).await?;
     Ok((Cookie::Session.create_header(&session.console, None), Redirect::to("/sign-in")).into_response())
 }
 

@@ -145,6 +145,30 @@ async fn anchors_overdue_log_at_start() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn keeps_revocation_that_release_has_not_anchored() {
+    let mut consoles = Consoles::start().await;
+    create_backup(&consoles, "backup");
+    consoles.kill_console(1);
+    let sql = "INSERT INTO pending_revocations SELECT password_hash FROM officers WHERE username = 'checker-1'";
+    execute_sql(&consoles, sql);
+    install_backup(&mut consoles, "backup");
+    consoles.restart_console(1).await;
+    assert_only_checker_disabled(&consoles, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keeps_token_signed_out_after_snapshot() {
+    let mut consoles = Consoles::start().await;
+    consoles.kill_console(1);
+    let files = consoles.read_console_files(1);
+    consoles.restart_console(1).await;
+    consoles.get_maker(1).revoke_token().await.unwrap();
+    consoles.overwrite_console_files(1, &files);
+    consoles.restart_console(1).await;
+    assert_eq!(get_error_code(consoles.get_maker(1).get_profile().await), Some(ErrorCode::Unauthenticated));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the signed-out token works")]
 async fn known_issue_snapshot_revives_signed_out_token() {
     // Without anchors, the result does not depend on when the periodic one is due.

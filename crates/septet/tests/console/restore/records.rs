@@ -73,3 +73,31 @@ async fn discards_deposit_whose_reference_committed_late() {
     let sql = "SELECT group_concat(amount) FROM deposit_states";
     assert_eq!(database.query_one(sql, (), |row| row.get::<_, String>(0)).unwrap(), "5");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reuses_no_request_number_after_snapshot() {
+    let mut consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    consoles.kill_console(1);
+    let files = consoles.read_console_files(1);
+    consoles.restart_console(1).await;
+    let lost_number = request_deposit(&consoles, "REVIEWED", account_id).await;
+    consoles.overwrite_console_files(1, &files);
+    consoles.restart_console(1).await;
+    consoles.provision_officers(1);
+    assert!(request_deposit(&consoles, "UNREVIEWED", account_id).await > lost_number);
+}
+
+/// A console that starts during a backup finds the database open, and so cannot start the generation itself.
+#[tokio::test(flavor = "multi_thread")]
+async fn starts_log_generation_when_backup_opens_closed_database() {
+    let mut consoles = Consoles::start().await;
+    consoles.kill_console(1);
+    let read_generation = || -> i32 {
+        let records = septet_console::open_records(&consoles.devnet.banks[0]).unwrap();
+        records.pragma_query_value(None, "application_id", |row| row.get(0)).unwrap()
+    };
+    let previous_generation = read_generation();
+    create_backup(&consoles, "backup");
+    assert_ne!(read_generation(), previous_generation);
+}
