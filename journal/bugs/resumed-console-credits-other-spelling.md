@@ -1,16 +1,24 @@
-# A resumed console credited a standby's reference in another spelling
+# Two consoles of one bank credited two spellings of one reference
 
 Status: fixed
 
 **Found.** A model testing the console paused it, credited `INV-2027-0114` on a standby, resumed it, and credited `INV 2027 0114`
 there.
 
-**Cause.** A new deposit was compared with the database alone, which read the ledger once a minute. The two spellings have
-different ids, so the ledger accepted both.
+**Cause.** A new deposit was compared with the database alone. The two spellings have different ids, so the ledger accepted both.
 
-**Fix.** Before it stores a new deposit, the console waits up to 10 seconds for a current ledger, and records the bank's actions.
-That costs one status request to each validator. A first attempt refused the deposit without a current ledger, which broke the
-storing of deposits in an outage (`commits_interrupted_deposit_once`). Two spellings can still both succeed if the console's
-validator stays behind for longer, or if two consoles submit them at the same moment.
+**Fix.** A console compares a stored deposit with a current ledger before each submission, and discards it if its reference is
+used. From rule version 3, the ledger also accepts the first 20 bytes of a deposit id once. Those hash the reference's letters and
+digits, and count the committed deposits that share them. Of two deposits that were not compared with each other, the ledger thus
+refuses the second. Its console discards it, or submits it under a new id if it is another reference, as `12/3` is beside `1/23`.
 
-**Test.** `tests/cases/resumed_console_credits_other_spelling.sh`.
+Under earlier rules, two consoles can still credit two spellings that are in flight at the same moment.
+
+**Attempts.** Refusing to store a deposit without a current ledger broke `commits_interrupted_deposit_once`. An id without the
+punctuation needs no new rule, but a restored console could not tell a lost `1/23` from a new `12/3`.
+
+**Cost.** Two status requests to each validator for a deposit, and one more key in the index. A deposit is submitted only while
+the console reaches five validators.
+
+**Tests.** `tests/cases/resumed_console_credits_other_spelling.sh`, `credits_no_other_spelling_of_a_simultaneous_deposit` and
+`credits_simultaneous_references_with_the_same_digits` (tests/console/deposits.rs), `accepts_each_deposit_id_prefix_once` (septet-store).

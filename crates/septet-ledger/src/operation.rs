@@ -26,12 +26,18 @@ pub struct Registration {
 /// Creates an unflagged note, counted against the signing bank's issuance limit.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Deposit {
-    /// Identifies the deposit at its bank. From rule version 2, a bank can use it only once.
+    /// Identifies the deposit at its bank. From rule version 2, a bank can use it only once, and from version 3 also
+    /// its first [`Self::UNIQUE_ID_BYTES`] bytes.
     pub deposit_id: Digest,
     /// The note's owner.
     pub account_id: AccountId,
     /// The amount in minor units.
     pub amount: Amount,
+}
+
+impl Deposit {
+    /// The length of the prefix of `deposit_id` that is unique from rule version 3. The rest can hold a bank's own data.
+    pub const UNIQUE_ID_BYTES: usize = 20;
 }
 
 /// What one bank may do alone.

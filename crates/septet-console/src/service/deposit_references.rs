@@ -1,7 +1,12 @@
 //! Decides whether a deposit's reference has been used, in any spelling.
+//!
+//! A deposit's id has a constant, a hash of the reference's letters and digits, the number of committed deposits that
+//! share those, and a hash that includes the punctuation. The ledger accepts the first three parts once. Of two
+//! deposits that were not compared with each other, it therefore refuses the second, whatever its spelling.
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_crypto::Digest;
+use septet_ledger::Deposit;
 
 use super::{Console, deposits::read_deposit};
 use crate::{
@@ -43,6 +48,11 @@ impl EarlierDeposit {
         spelling.is_none_or(|spelling| is_same_reference(spelling, reference))
     }
 
+    /// Returns whether only the ledger has the deposit.
+    pub fn is_recovered(&self) -> bool {
+        self.deposit_id.is_some()
+    }
+
     fn has_spelling(&self, reference: &str) -> bool {
         match self.deposit_id {
             Some(_) => self.reference_key == Some(derive_reference_key(reference)),
@@ -50,10 +60,24 @@ impl EarlierDeposit {
         }
     }
 
+    /// With the same account and amount, the punctuation between digits does not count at all.
+    fn excludes(&self, transfer: &Transfer) -> bool {
+        self.has_reference(&transfer.reference) || self.has_terms(transfer)
+    }
+
     /// Returns whether it has the account and the amount of `transfer`.
     pub fn has_terms(&self, transfer: &Transfer) -> bool {
         self.record.account_id.to_string() == transfer.payee && self.record.amount == transfer.amount
     }
+}
+
+/// Returns whether `deposit_ids` has `deposit_id`, with any number of earlier deposits in it.
+pub(super) fn contains_deposit_id(deposit_ids: &[Digest], deposit_id: Digest) -> bool {
+    let has_equal_hashes = |id: &Digest| {
+        id.0[..COMMON_ID_BYTES] == deposit_id.0[..COMMON_ID_BYTES]
+            && id.0[Deposit::UNIQUE_ID_BYTES..] == deposit_id.0[Deposit::UNIQUE_ID_BYTES..]
+    };
+    deposit_ids.iter().any(has_equal_hashes)
 }
 
 /// Lists the letters and digits of `reference` with each choice of hyphens between its digits.
@@ -83,8 +107,12 @@ impl Console {
     }
 
     /// The id derives from the reference, so that a restored console finds the reference's deposit on the ledger.
-    pub(super) fn derive_deposit_id(&self, reference: &str) -> Digest {
-        self.hash_reference(&fold_scripts(reference))[0]
+    pub(super) fn derive_deposit_id(&self, connection: &Connection, reference: &str) -> Result<Digest> {
+        let deposits = self.list_similar_deposits(connection, reference)?;
+        let committed_count = deposits.iter().filter(|deposit| deposit.record.sequence.is_some()).count() as u32;
+        let mut deposit_id = self.hash_reference(&fold_scripts(reference))[0];
+        deposit_id.0[COMMON_ID_BYTES..Deposit::UNIQUE_ID_BYTES].copy_from_slice(&committed_count.to_be_bytes());
+        Ok(deposit_id)
     }
 
     /// Lists for each hashing key the id of `reference`, that of release 0.2.0, and three that release 0.1.0 may have.
@@ -114,11 +142,11 @@ impl Console {
                        FROM recovered_deposits JOIN operations USING (operation_id)
                        WHERE deposit_id BETWEEN ?1 AND ?1 || 'g' AND reference_key IS NULL";
             for mut deposit in query_rows(connection, sql, [id_start], read_row)? {
-                deposit.reference_key = if deposit.deposit_id.is_some_and(|id| deposit_ids.contains(&id)) {
+                let has_id = |ids: &[Digest]| deposit.deposit_id.is_some_and(|id| contains_deposit_id(ids, id));
+                deposit.reference_key = if has_id(&deposit_ids) {
                     Some(derive_reference_key(reference))
                 } else {
-                    list_punctuations(reference)
-                        .find(|key| deposit.deposit_id.is_some_and(|id| self.hash_reference(key).contains(&id)))
+                    list_punctuations(reference).find(|key| has_id(&self.hash_reference(key)))
                 };
                 deposits.push(deposit);
             }
@@ -127,14 +155,18 @@ impl Console {
     }
 
     /// Returns the deposit that has used the reference of `transfer`. Of several, it is the most similar one.
-    ///
-    /// With the same account and amount, the punctuation between digits does not count at all.
     pub(super) fn find_deposit(&self, connection: &Connection, transfer: &Transfer) -> Result<Option<EarlierDeposit>> {
         let reference = &transfer.reference;
         let deposits = self.list_similar_deposits(connection, reference)?.into_iter();
         Ok(deposits
-            .filter(|deposit| deposit.has_reference(reference) || deposit.has_terms(transfer))
+            .filter(|deposit| deposit.excludes(transfer))
             .max_by_key(|deposit| (deposit.has_spelling(reference), deposit.has_terms(transfer))))
+    }
+
+    /// Returns whether a committed deposit has used the reference of `transfer`.
+    pub(super) fn has_committed_deposit(&self, connection: &Connection, transfer: &Transfer) -> Result<bool> {
+        let deposits = self.list_similar_deposits(connection, &transfer.reference)?;
+        Ok(deposits.iter().any(|deposit| deposit.record.sequence.is_some() && deposit.excludes(transfer)))
     }
 
     /// Fails unless `transfer` repeats `earlier`. Another spelling is refused, because it may mean another deposit.

@@ -3,13 +3,16 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Context as _;
-use rusqlite::{Connection, Row};
+use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_crypto::{AccountId, Amount, Digest};
 use septet_ledger::{BankAction, Deposit, view::GetIssuance};
 
-use super::{Console, Officer, Permission, normalize_text, transfers::Authorization};
+use super::{
+    Console, Officer, Permission, deposit_references::contains_deposit_id, jobs::Job, normalize_text,
+    transfers::Authorization,
+};
 use crate::{
-    Result,
+    ConsoleError, ErrorCode, Result,
     error::require,
     matching::derive_reference_key,
     model::{DepositOptions, DepositRecord, DepositRequest, Page, PageQuery, Transfer, TransferKind, UNKNOWN_TEXT},
@@ -35,6 +38,11 @@ pub(super) fn read_deposit(row: &Row<'_>) -> rusqlite::Result<DepositRecord> {
     })
 }
 
+/// The error for a stored deposit that [`Console::review_stored_deposit`] has removed.
+pub(super) fn create_discard_error() -> ConsoleError {
+    ErrorCode::Conflict.with_message("the ledger has another deposit with this reference; nothing was credited")
+}
+
 impl Console {
     fn insert_deposit(
         &self,
@@ -44,7 +52,8 @@ impl Console {
         account_id: AccountId,
     ) -> Result<Digest> {
         let Transfer { reference, payee, amount, .. } = transfer;
-        let deposit = Deposit { deposit_id: self.derive_deposit_id(reference), account_id, amount: *amount };
+        let deposit_id = self.derive_deposit_id(connection, reference)?;
+        let deposit = Deposit { deposit_id, account_id, amount: *amount };
         let operation_id = self.insert_operation(connection, BankAction::Deposit(deposit))?;
         let (maker, checker) = authorization.get_usernames();
         connection.execute(
@@ -70,7 +79,8 @@ impl Console {
                        AND reference NOT IN (SELECT reference FROM deposits)";
         let values = (account_id.to_string(), amount.to_string());
         let mut requests = query_rows(connection, sql, values, |row| <(u64, String)>::try_from(row))?.into_iter();
-        if let Some((number, reference)) = requests.find(|(_, text)| self.list_deposit_ids(text).contains(deposit_id)) {
+        let has_deposit_id = |reference: &str| contains_deposit_id(&self.list_deposit_ids(reference), *deposit_id);
+        if let Some((number, reference)) = requests.find(|(_, reference)| has_deposit_id(reference)) {
             let sql = "INSERT INTO deposits
                            (reference, reference_key, account_id, amount, maker, checker, created_ms, operation_id)
                        SELECT reference, reference_key, payee, amount, maker, ?, ?, ?
@@ -88,20 +98,50 @@ impl Console {
         self.get_audit_writer().log_console_action(connection, "recover_deposit", account_id, amount_text)
     }
 
-    /// Removes a stored deposit that can never commit, because the ledger has another one with its id.
-    pub(super) fn discard_deposit(
-        &self,
-        connection: &Connection,
+    /// Compares a stored deposit with the current ledger, on which a lost or a second database may have used its reference.
+    ///
+    /// Fails with [`create_discard_error`] if it removes the operation. If the ledger has refused the id of a deposit
+    /// whose reference is unused, an operation with a new id replaces it.
+    pub(super) async fn review_stored_deposit(
+        self: &Arc<Self>,
         deposit: &Deposit,
         operation_id: Digest,
+        is_id_refused: bool,
     ) -> Result<()> {
+        self.read_current_actions().await?;
         let [account_id, operation_id] = [deposit.account_id.to_string(), operation_id.to_string()];
-        let sql = "DELETE FROM deposits WHERE account_id = ? AND operation_id = ? RETURNING reference";
-        for reference in query_rows(connection, sql, [&account_id, &operation_id], |row| row.get::<_, String>(0))? {
-            let detail = format!("{}, reference {reference:?}", self.genesis.currency.format_amount(deposit.amount));
-            self.get_audit_writer().log_console_action(connection, "discard_deposit", &account_id, detail)?;
+        let mut new_operation_id = None;
+        let is_kept = self.storage.records.write(|connection| {
+            let sql = "SELECT reference, sequence NOTNULL FROM deposits JOIN operations USING (operation_id)
+                       WHERE account_id = ? AND operation_id = ?";
+            let row = connection.query_one(sql, [&account_id, &operation_id], |row| row.try_into()).optional()?;
+            let Some((reference, false)) = row else { return Ok(row.is_some()) };
+            let transfer =
+                Transfer { kind: TransferKind::Deposit, reference, payee: account_id.clone(), amount: deposit.amount };
+            let reference = &transfer.reference;
+            let is_used = self.has_committed_deposit(connection, &transfer)?;
+            if !is_used && !is_id_refused {
+                return Ok(true);
+            }
+            let deposit_id = self.derive_deposit_id(connection, reference)?;
+            if is_used || deposit_id == deposit.deposit_id {
+                connection.execute("DELETE FROM deposits WHERE reference = ?", [reference])?;
+                let detail =
+                    format!("{}, reference {reference:?}", self.genesis.currency.format_amount(deposit.amount));
+                self.get_audit_writer().log_console_action(connection, "discard_deposit", &account_id, detail)?;
+            } else {
+                let id = self.insert_operation(connection, BankAction::Deposit(Deposit { deposit_id, ..*deposit }))?;
+                let sql = "UPDATE deposits SET operation_id = ? WHERE reference = ?";
+                connection.execute(sql, (id.to_string(), reference))?;
+                new_operation_id = Some(id);
+            }
+            connection.execute("DELETE FROM operations WHERE operation_id = ?", [&operation_id])?;
+            Ok(false)
+        })?;
+        if let Some(operation_id) = new_operation_id {
+            self.start_job(Job::SubmitOperation(operation_id));
         }
-        Ok(connection.execute("DELETE FROM operations WHERE operation_id = ?", [operation_id]).map(drop)?)
+        is_kept.then_some(()).ok_or_else(create_discard_error)
     }
 
     pub async fn make_deposit(
@@ -129,7 +169,7 @@ impl Console {
                 None => self.check_unknown_references(connection, &transfer),
             })?;
         }
-        self.execute_deposit(Authorization::Maker(officer), &transfer).await
+        self.anchor_request(self.execute_deposit(Authorization::Maker(officer), &transfer).await).await
     }
 
     pub(super) async fn execute_deposit(
@@ -140,15 +180,14 @@ impl Console {
         let account_id: AccountId = transfer.payee.parse().map_err(anyhow::Error::from)?;
         let find_earlier_deposit = || self.storage.records.read(|connection| self.find_deposit(connection, transfer));
         if find_earlier_deposit()?.is_none() {
-            // A second console may have credited another spelling, which has another id on the ledger.
-            // Without a quorum the deposit is still stored, after a comparison with this bank's own ledger.
+            // Without a quorum the deposit is still stored, and compared again before it is submitted.
             let _ = tokio::time::timeout(CURRENT_LEDGER_TIMEOUT, self.wait_for_current_ledger()).await;
             self.read_own_actions(false).await?;
         }
         if find_earlier_deposit()?.is_none() {
             self.check_deposit(account_id, transfer.amount).await?;
         }
-        let (operation_id, is_repeat) = self.storage.records.write(|connection| {
+        let (mut operation_id, mut is_repeat) = self.storage.records.write(|connection| {
             if let Some(earlier) = self.find_deposit(connection, transfer)? {
                 self.check_repetition(&earlier, transfer)?;
                 // A restore can bring back a request that was approved.
@@ -167,9 +206,18 @@ impl Console {
             }
             Ok(Ok((self.insert_deposit(connection, authorization, transfer, account_id)?, false)))
         })??;
-        self.commit_operation(operation_id).await?;
-        let deposit = self.storage.records.read(|connection| self.find_deposit(connection, transfer))?;
-        let record = deposit.context("the stored deposit is missing")?.record;
+        while let Err(error) = self.commit_operation(operation_id).await {
+            if error != create_discard_error() {
+                return Err(error);
+            }
+            // The deposit has a new id, or another one has taken its reference.
+            let earlier =
+                find_earlier_deposit()?.filter(|earlier| earlier.operation_id != operation_id).ok_or(error)?;
+            self.check_repetition(&earlier, transfer)?;
+            is_repeat |= earlier.is_recovered();
+            operation_id = earlier.operation_id;
+        }
+        let record = find_earlier_deposit()?.context("the stored deposit is missing")?.record;
         Ok(DepositRecord { reference: transfer.reference.clone(), is_repeat, ..record })
     }
 

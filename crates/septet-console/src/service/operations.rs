@@ -10,7 +10,7 @@ use septet_crypto::{Digest, encode};
 use septet_ledger::{BankAction, Operation, Rejection, Sequence, SignedAction};
 use septet_messages::worker::SubmitError;
 
-use super::{Console, jobs::Job};
+use super::{Console, deposits::create_discard_error, jobs::Job};
 use crate::{ConsoleError, ErrorCode, Result, storage::RowExt as _};
 
 pub(super) const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -24,8 +24,12 @@ impl Drop for JobGuard<'_> {
     }
 }
 
-fn create_discard_error() -> ConsoleError {
-    ErrorCode::Conflict.with_message("the ledger has another deposit with this reference; nothing was credited")
+/// Adds to a temporary `error` that the operation has not failed.
+fn describe_pending_operation(mut error: ConsoleError) -> ConsoleError {
+    if error.code == ErrorCode::Unavailable {
+        error.message.insert_str(0, "the operation is stored, and the console submits it until it commits; ");
+    }
+    error
 }
 
 impl Console {
@@ -54,13 +58,13 @@ impl Console {
     }
 
     /// Makes one attempt of a job, which has nothing left to do for a discarded deposit.
-    pub(super) async fn resubmit_operation(&self, operation_id: Digest) -> Result<()> {
+    pub(super) async fn resubmit_operation(self: &Arc<Self>, operation_id: Digest) -> Result<()> {
         let result = self.submit_stored_operation(operation_id).await;
         result.or_else(|error| if error == create_discard_error() { Ok(()) } else { Err(error) })
     }
 
     /// Signs for each attempt, so that an operation survives the replacement of the approval key.
-    async fn submit_stored_operation(&self, operation_id: Digest) -> Result<()> {
+    async fn submit_stored_operation(self: &Arc<Self>, operation_id: Digest) -> Result<()> {
         let sql = "SELECT pending_action FROM operations WHERE operation_id = ?";
         let read_action = |connection: &Connection| {
             let action =
@@ -70,13 +74,16 @@ impl Console {
         let Some(action): Option<BankAction> = self.storage.records.read(read_action)? else {
             return Ok(());
         };
+        // Execution knows only the deposit ids since rule version 2, and their prefixes since version 3.
+        if let BankAction::Deposit(deposit) = &action {
+            self.review_stored_deposit(deposit, operation_id, false).await.map_err(describe_pending_operation)?;
+        }
         let result = self.workers.submit_operation(self.sign_action(action.clone())?, SUBMIT_TIMEOUT).await;
         if let Err(SubmitError::Rejected(Rejection::RepeatedDepositId | Rejection::AlreadyRegistered)) = result {
             // An action of a lost or a second database has committed since the console last read the ledger.
-            self.read_current_actions().await?;
-            if let BankAction::Deposit(deposit) = &action {
-                self.storage.records.write(|connection| self.discard_deposit(connection, deposit, operation_id))?;
-                return Err(create_discard_error());
+            match &action {
+                BankAction::Deposit(deposit) => self.review_stored_deposit(deposit, operation_id, true).await?,
+                _ => self.read_current_actions().await?,
             }
         }
         match result {
@@ -86,10 +93,7 @@ impl Console {
                 | SubmitError::Rejected(
                     Rejection::IssuanceLimitExceeded | Rejection::InvalidSignature | Rejection::BlameSuspended,
                 )),
-            ) => {
-                let message = format!("the operation is stored, and the console submits it until it commits; {error}");
-                Err(ErrorCode::Unavailable.with_message(message))
-            }
+            ) => Err(describe_pending_operation(ErrorCode::Unavailable.with_message(error))),
             Err(error) => {
                 tracing::warn!(%operation_id, %error, "the ledger refused an operation of this bank");
                 Err(ErrorCode::LedgerRejected.with_message(error))

@@ -1,7 +1,7 @@
 //! The set of everything that may occur in the ledger only once.
 
 use super::BlockError;
-use crate::Sequence;
+use crate::{Deposit, Sequence};
 use septet_crypto::{AccountId, BankId, Digest, Nullifier, hash_value};
 use std::collections::BTreeMap;
 
@@ -19,6 +19,12 @@ impl IndexKey {
     /// Returns the key that lets `bank` use `deposit_id` only once.
     pub(super) fn from_deposit_id(bank: BankId, deposit_id: &Digest) -> Self {
         Self::from_operation_id(&hash_value("septet/deposit-index/v1", &(bank, deposit_id)))
+    }
+
+    /// Returns the key that lets `bank` use the prefix of `deposit_id` only once.
+    pub(super) fn from_deposit_id_prefix(bank: BankId, deposit_id: &Digest) -> Self {
+        let prefix = &deposit_id.0[..Deposit::UNIQUE_ID_BYTES];
+        Self::from_operation_id(&hash_value("septet/deposit-prefix-index/v1", &(bank, prefix)))
     }
 
     /// Returns the key that marks `nullifier` as spent.

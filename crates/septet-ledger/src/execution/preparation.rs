@@ -21,7 +21,8 @@ pub(super) struct PreparedOperation {
     pub hash: Digest,
     pub id: Digest,
     /// A payment's two nullifiers. Otherwise the operation id, then the account of a registration or deposit, or the id
-    /// of a conflicting operation. From rule version 2, a deposit's third key is that of its `deposit_id`.
+    /// of a conflicting operation. From rule version 2, a deposit's third key is that of its `deposit_id`. From version 3,
+    /// its fourth is that of the id's prefix.
     pub keys: SmallVec<[IndexKey; 2]>,
     pub outputs: SmallVec<[(NoteCommitment, NoteTag); 2]>,
     pub authorization: Result<(), Rejection>,
@@ -52,6 +53,9 @@ impl PreparedOperation {
             && rule_version >= RuleVersion::V2
         {
             keys.push(IndexKey::from_deposit_id(*bank, &deposit.deposit_id));
+            if rule_version >= RuleVersion::V3 {
+                keys.push(IndexKey::from_deposit_id_prefix(*bank, &deposit.deposit_id));
+            }
         }
         let conflicting_id = operation.compute_conflicting_id(&committee.get_ledger_id(), id);
         keys.extend(conflicting_id.as_ref().map(IndexKey::from_operation_id));

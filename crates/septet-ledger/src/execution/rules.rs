@@ -39,7 +39,7 @@ impl LedgerState {
             verify_authorization(operation, None, self.get_committee(genesis), &self.parameters.approval_keys)?;
         }
         // A console that was restored from a backup can sign a second deposit for a reference that it has used.
-        require(origins.get(2).is_none_or(Option::is_none), Rejection::RepeatedDepositId)?;
+        require(origins.iter().skip(2).all(Option::is_none), Rejection::RepeatedDepositId)?;
         let has_present_key = origins.iter().any(Option::is_some);
         match operation {
             Operation::Payment(body) => self.apply_payment(body, prepared.hash, has_present_key),

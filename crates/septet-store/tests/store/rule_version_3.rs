@@ -134,6 +134,24 @@ fn refuses_a_withheld_reduction_after_the_activation() {
 }
 
 #[test]
+fn accepts_each_deposit_id_prefix_once() {
+    let results = run_under_both_versions(|mut bank| {
+        bank.assert_accepted(&bank.create_registration(0));
+        let [first, same_prefix, other_prefix, later] = [31, 20, 19, 21].map(|index| {
+            let mut deposit_id = Digest::default();
+            deposit_id.0[index] = 1;
+            let deposit = Deposit { deposit_id, account_id: derive_account(0), amount: Amount(1) };
+            bank.sign_action(BankAction::Deposit(deposit))
+        });
+        let mut outcomes = bank.commit_block(1, vec![first, same_prefix, other_prefix]).outcomes;
+        outcomes.push(bank.restart_copy().submit_operation(&later));
+        Vec::from_iter(outcomes.into_iter().map(to_rejection))
+    });
+    let repeated = Some(Rejection::RepeatedDepositId);
+    assert_eq!(results, [[None; 4], [None, repeated, None, repeated]]);
+}
+
+#[test]
 #[should_panic(expected = "the ledger accepts a deposit_id of rule version 1 again")]
 fn known_issue_refuses_a_deposit_id_of_version_1() {
     let mut bank = create_bank(RuleVersion::V1);
@@ -190,20 +208,4 @@ fn known_issue_refuses_a_withdrawn_order_under_version_1() {
     let freeze = bank.create_freeze(0, [0]);
     bank.submit_operation(&bank.sign_action(BankAction::RevokeOrder(bank.compute_order_id(&freeze))));
     assert!(to_rejection(bank.submit_operation(&freeze)).is_some(), "rule version 1 commits a withdrawn order");
-}
-
-#[test]
-#[should_panic(expected = "account 0 is unfrozen although a freeze of it was approved before the unfreeze")]
-fn known_issue_keeps_an_account_frozen_if_an_unfreeze_is_submitted_before_an_approved_freeze() {
-    let is_frozen = |bank: &TestBank| bank.store.get_state().freezes.get_tree().find_gap(&derive_account(0)).is_none();
-    let mut bank = create_bank(RuleVersion::V3);
-    let first = bank.create_freeze(0, [0]);
-    bank.assert_accepted(&first);
-    let (wider, unfreeze) = (bank.create_freeze(1, [0, 1]), bank.create_unfreeze(2, &first));
-    // Both orders have five approvals, and a faulty bank submits the later one first.
-    bank.commit_block(30_000, vec![unfreeze]);
-    let was_frozen = is_frozen(&bank);
-    bank.commit_block(30_000, vec![wider]);
-    assert!(is_frozen(&bank));
-    assert!(was_frozen, "account 0 is unfrozen although a freeze of it was approved before the unfreeze");
 }

@@ -125,3 +125,58 @@ async fn reports_unknown_outcome_after_failed_write() {
     assert!(consoles.get_maker(1).make_deposit(&request).await.unwrap().is_repeat);
     assert_eq!(get_deposited_amount(&consoles, account_id).await, 5);
 }
+
+/// Makes the committed deposits of bank 1 those of a second console, which this one has not read.
+fn hide_deposits(consoles: &Consoles) {
+    let database = septet_console::open_records(&consoles.devnet.banks[0]).unwrap();
+    let sql = "BEGIN IMMEDIATE; DELETE FROM deposits;
+               UPDATE console_state SET next_sequence = (SELECT max(sequence) + 1 FROM operations);
+               DELETE FROM operations WHERE operation_id NOT IN (SELECT operation_id FROM accounts); COMMIT";
+    database.execute_batch(sql).unwrap();
+}
+
+async fn make_deposit(consoles: &Consoles, account_id: AccountId, reference: &str, amount: u64) -> Option<ErrorCode> {
+    let request = DepositRequest { reference: reference.into(), account_id, amount: Amount(amount) };
+    get_error_code(consoles.get_maker(1).make_deposit(&request).await)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn credits_no_other_spelling_of_a_simultaneous_deposit() {
+    let consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    assert_eq!(make_deposit(&consoles, account_id, "INV-2027-0114", 5).await, None);
+    hide_deposits(&consoles);
+    assert_eq!(make_deposit(&consoles, account_id, "INV 2027 0114", 5).await, Some(ErrorCode::Conflict));
+    assert_eq!(get_deposited_amount(&consoles, account_id).await, 5);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn submits_no_stored_deposit_that_repeats_one_of_rule_version_1() {
+    let consoles = Consoles::start_with_options(|options| {
+        options.edit_genesis = Box::new(|genesis| genesis.format_version = septet_ledger::RuleVersion::V1);
+    })
+    .await;
+    let account_id = consoles.register_customer(1).await;
+    assert_eq!(make_deposit(&consoles, account_id, "INV-2027-0114", 5).await, None);
+    crate::committees::commit_resolution(&consoles, "rules --rule-version 2");
+    // The console reads the first deposit from the ledger only after it has stored the second.
+    let sql = "CREATE TRIGGER reset_next_sequence AFTER INSERT ON deposits BEGIN
+                   UPDATE console_state SET next_sequence = 0;
+               END";
+    hide_deposits(&consoles);
+    septet_console::open_records(&consoles.devnet.banks[0]).unwrap().execute_batch(sql).unwrap();
+    assert_eq!(make_deposit(&consoles, account_id, "INV-2027-0114", 6).await, Some(ErrorCode::Conflict));
+    assert_eq!(get_deposited_amount(&consoles, account_id).await, 5);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn credits_simultaneous_references_with_the_same_digits() {
+    let consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    let deposits = [("1/234", 1), ("12/34", 2), ("123/4", 4)];
+    for _ in 0..2 {
+        let requests = deposits.map(|(reference, amount)| make_deposit(&consoles, account_id, reference, amount));
+        assert_eq!(futures::future::join_all(requests).await, [None; 3]);
+    }
+    assert_eq!(get_deposited_amount(&consoles, account_id).await, 7);
+}
