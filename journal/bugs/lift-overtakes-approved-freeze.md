@@ -1,16 +1,24 @@
-# A console could submit a lift before a freeze that was approved with it
+# A lift could commit before an approved freeze of the same account
 
 Status: fixed
 
-A model reading the console found that each approved order is submitted by its own job, so a small lift could reach the ledger
-before a large freeze of the same account. Rule version 3 orders only what has reached the ledger.
+**Found.** A model reading the console found that each approved order is submitted by its own job, so a small lift could reach the
+ledger before a large freeze of the same account. After a first fix, a faulty bank or one that lacked approvals could still do that.
 
-A request now signs its lifts last. A console submits a lift only when every approved freeze that shares an account with it is
-queued or committed. The cost: a lift waits while the freeze list has no capacity for such a freeze, until that freeze commits,
-expires or is withdrawn. A faulty bank can still submit a lift that has five approvals first, so banks should approve it after the
-new freeze is in force.
+**Cause.** The ledger orders only what has reached it, and banks signed a lift whatever freezes were waiting.
 
-Test: `submits_a_lift_after_a_freeze_that_was_approved_with_it` (tests/console/order_decisions.rs).
-The faulty bank's submission is open, because the ledger does not know an order before it is submitted, and a lift does not name the freezes
-that must precede it. `known_issue_keeps_an_account_frozen_if_an_unfreeze_is_submitted_before_an_approved_freeze` (septet-store) shows it,
-and is expected to fail.
+**Fix.** A request signs its lifts last. A console signs or submits a lift only when the ledger has accepted every approved freeze
+that shares an account with it. Before it signs, it reads the other banks' feeds to their ends, and counts a bank that it cannot read
+as an approver of every order. Under rule versions 1 and 2 a peer may run a release without that request, so it counts what it has.
+
+No honest bank thus signs a lift between a freeze's fifth approval and its acceptance. If a lift still commits first, its honest
+approvals all precede the freeze's fifth, and a faulty bank could have added its own at that time too. The lift was then approved first.
+
+The ledger alone cannot do this. The former test gave it a lift and, 30 s later, a freeze, each with five signatures. That input is
+the same if the banks approved the lift first, and then the lift must apply. A delay for every lift would only move the limit.
+
+**Cost.** A checker's approval of a lift takes a request to each console, and waits up to 3 s for one that hangs. It fails after 30 s
+while such a freeze waits for capacity, or would have five approvals with those of the unreachable consoles.
+
+**Tests** (tests/console/order_decisions.rs). `submits_a_lift_after_a_freeze_that_was_approved_with_it`,
+`signs_no_lift_before_the_ledger_has_an_approved_freeze` and `signs_no_lift_while_an_unreachable_bank_may_have_approved_a_freeze`.

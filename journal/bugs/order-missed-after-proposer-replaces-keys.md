@@ -1,12 +1,16 @@
 # Banks missed a pending order after its proposer replaced its keys
 
-Status: open
+Status: fixed
 
-A model recording requests under faults saw this once. Banks 1 and 2 approved an unfreeze while banks 5 and 6 were down. Bank 1 then replaced its
-console and approval keys. The returning banks logged that no console had a copy that they could verify, and still lacked the order five minutes
-later. Banks 2, 3 and 7 showed it as pending.
+**Found.** A model recording requests under faults saw that banks which were down never got an order with two approvals, whose
+proposer had replaced its console and approval keys. A model testing the upgrade found that a restored proposer lost such an order too,
+and could neither withdraw it nor renew its approval.
 
-It is the situation of [an earlier fix](voided-approval-blocks-order.md), after which the proposer's checker approves again. The recorded client never
-did so, and we have not checked that this would have delivered the order.
+**Cause.** A proposal under a replaced console key counted only with [three approvals or the proposer's](voided-approval-blocks-order.md).
+A void approval was dropped, so an order without another one was not even requested.
 
-That fix needs three valid approvals or the proposer's, and this order had one. It has no test, because we have not repeated it.
+**Fix.** Such a proposal also counts if its proposer serves it, over a link that its current key authenticates, or if three consoles
+do, one of which is honest and has verified it. A void approval of an unknown order starts a download, charged to the console that sent it.
+
+**Tests** (tests/console/order_decisions.rs). `gets_an_order_with_one_approval_from_a_proposer_that_replaced_its_keys` and
+`recovers_own_pending_orders_after_a_key_replacement_and_a_restore`.

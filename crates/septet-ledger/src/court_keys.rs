@@ -34,6 +34,11 @@ impl CourtKeys {
         require(court_key.is_none_or(is_registered), Rejection::UnknownCourtKey)
     }
 
+    /// Returns whether `key` can never be valid for `court` again, because it was removed or is another court's.
+    pub fn is_barred(&self, court: &str, key: &ResultPublicKey) -> bool {
+        self.removed_keys.contains(key) || self.courts_by_key.get(key).is_some_and(|name| name != court)
+    }
+
     /// Lists the registered and the removed keys.
     pub(crate) fn list_key_ids(&self) -> impl Iterator<Item = KeyId> {
         self.courts_by_key.keys().chain(&self.removed_keys).map(KeyId::new)

@@ -47,6 +47,8 @@ pub enum ConsoleRequest {
     GetDocument(OrderId),
     /// Asks how many of the bank's workers run.
     CountWorkers,
+    /// Asks for the cursor of the called bank's newest own statement.
+    GetFeedEnd,
 }
 
 /// A console's response.
@@ -69,6 +71,8 @@ pub enum ConsoleResponse {
         /// Number of configured workers.
         total_count: u32,
     },
+    /// Answers [`ConsoleRequest::GetFeedEnd`]; `None` if the feed is empty.
+    FeedEnd(Option<FeedCursor>),
 }
 
 /// The random identifier of a feed entry. A counter would be reused after a console is restored from a backup.

@@ -3,9 +3,11 @@
 use std::{fs, process::Command};
 
 use commonware_runtime::Supervisor as _;
+use rustix::process::{Pid, Signal, kill_process};
 use septet_config::BankDirectory;
 use septet_console::{ErrorCode, model::*, open_records};
-use septet_crypto::{AccountId, Digest, KeyEpoch, decode, encode, get_escrow_generator};
+use septet_crypto::{AccountId, Digest, KeyEpoch, OrderId, decode, encode, get_escrow_generator};
+use septet_devnet::ProcessId;
 use septet_escrow::{BadShareEvidence, ChunkHeader, ChunkTargets, ResultSecretKey};
 use septet_ledger::{BankAction, Operation, OrderKind, Rejection, Role, RuleVersion, SignedAction};
 use septet_link::{Client, TokioContext};
@@ -334,7 +336,7 @@ async fn submits_no_lift_while_an_approved_order_is_not_downloaded() {
     // This download has no job, so it stays pending.
     let missing_id = "01".repeat(32);
     let sql = format!(
-        "INSERT INTO statements SELECT '{missing_id}', bank, approval, NULL, NULL, 0 FROM statements;
+        "INSERT INTO statements SELECT '{missing_id}', bank, approval, NULL, NULL, 0 FROM statements LIMIT 3;
          INSERT INTO pending_downloads VALUES ('{missing_id}', 1)"
     );
     for bank in 1..=7 {
@@ -387,6 +389,156 @@ async fn calls_no_target_invalid_while_its_ledger_may_be_behind() {
     }
     let order_id = consoles.get_maker(1).propose_order(&create_freeze(9)).await.unwrap().order_id;
     assert!(consoles.get_maker(1).get_order_review(order_id).await.unwrap().ledger_error.is_some());
+}
+
+/// Returns a freeze and a lift of an earlier freeze of its account. Banks 1 to 4 have approved both, and bank 5 the
+/// freeze. Bank 5 has the only running console, and no worker to submit the freeze.
+async fn approve_unsubmitted_freeze(consoles: &mut Consoles) -> [OrderId; 2] {
+    let first_id = consoles.propose_order(&create_freeze(1), &[1, 2, 3, 4, 5]).await;
+    consoles.wait_for_status(1, first_id, OrderStatus::Committed).await;
+    let wider_request = OrderRequest::new_sample(OrderKind::Freeze, "F-9", [AccountId(1.into()), AccountId(3.into())]);
+    let wider_id = consoles.propose_order(&wider_request, &[1, 2, 3, 4]).await;
+    let lift_id =
+        consoles.propose_order(&OrderRequest::new_sample(OrderKind::Unfreeze, "U-1", [first_id]), &[1, 2, 3, 4]).await;
+    for bank in 1..=7 {
+        consoles.wait_until(bank, wider_id, |detail| detail.order.approval_count == 4).await;
+        consoles.wait_until(bank, lift_id, |detail| detail.order.approval_count == 4).await;
+    }
+    consoles.cluster.kill_processes(|process| {
+        process.role == if process.bank == to_bank(5) { Role::Worker } else { Role::Console }
+    });
+    consoles.approve_order(wider_id, &[5]).await;
+    [wider_id, lift_id]
+}
+
+/// With that signature, a faulty bank could submit the lift first.
+#[tokio::test(flavor = "multi_thread")]
+async fn signs_no_lift_before_the_ledger_has_an_approved_freeze() {
+    let mut consoles = Consoles::start().await;
+    let [freeze_id, lift_id] = approve_unsubmitted_freeze(&mut consoles).await;
+    for bank in [1, 2, 3, 4] {
+        let worker = ProcessId::new(to_bank(bank), Role::Worker);
+        consoles.cluster.kill_processes(|process| process == worker);
+        consoles.start_console(bank);
+        consoles.wait_for_status(bank, freeze_id, OrderStatus::Approved).await;
+    }
+    consoles.get_maker(5).approve_order(lift_id).await.unwrap();
+    let error = consoles.get_checker(5).approve_order(lift_id).await.unwrap_err();
+    assert!(error.message.contains(&freeze_id.to_string()), "{error}");
+    assert_eq!(consoles.wait_until(5, lift_id, |_| true).await.order.approval_count, 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn signs_no_lift_while_an_unreachable_bank_may_have_approved_a_freeze() {
+    let mut consoles = Consoles::start().await;
+    let [freeze_id, lift_id] = approve_unsubmitted_freeze(&mut consoles).await;
+    consoles.kill_console(5);
+    [1, 2, 3, 4, 6, 7].into_iter().for_each(|bank| consoles.start_console(bank));
+    retry_until_ok(async || consoles.get_maker(6).approve_order(lift_id).await).await;
+    assert_eq!(get_error_code(consoles.get_checker(6).approve_order(lift_id).await), Some(ErrorCode::Unavailable));
+    consoles.start_console(5);
+    retry_until_ok(async || consoles.get_checker(6).approve_order(lift_id).await).await;
+    let lift = consoles.wait_for_status(6, lift_id, OrderStatus::Committed).await.order;
+    assert!(consoles.wait_for_status(6, freeze_id, OrderStatus::Committed).await.order.sequence < lift.sequence);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gets_an_order_with_one_approval_from_a_proposer_that_replaced_its_keys() {
+    let mut consoles = Consoles::start().await;
+    consoles.kill_console(7);
+    let order_id = consoles.propose_order(&create_freeze(1), &[1, 2]).await;
+    commit_resolution(&consoles, "bank-1", "member --keys console,approval --name Renamed");
+    consoles.start_console(7);
+    wait_for_name(&consoles, 1..=7, "Renamed").await;
+    consoles.wait_for_status(7, order_id, OrderStatus::Pending).await;
+    consoles.approve_order(order_id, &[7, 6, 5, 4]).await;
+    consoles.wait_for_status(7, order_id, OrderStatus::Committed).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovers_own_pending_orders_after_a_key_replacement_and_a_restore() {
+    let mut consoles = Consoles::start().await;
+    run_command(&consoles, "bank-1", "console backup --output backup");
+    let order_ids = [
+        consoles.propose_order(&create_freeze(1), &[1, 2, 3]).await,
+        consoles.propose_order(&create_freeze(2), &[1]).await,
+    ];
+    for (bank, order_id) in (2..=7).flat_map(|bank| order_ids.map(|order_id| (bank, order_id))) {
+        consoles.wait_for_status(bank, order_id, OrderStatus::Pending).await;
+    }
+    commit_resolution(&consoles, "bank-1", "member --keys console,approval --name Renamed");
+    wait_for_name(&consoles, 1..=7, "Renamed").await;
+    restore_console(&mut consoles).await;
+    for order_id in order_ids {
+        consoles.wait_for_status(1, order_id, OrderStatus::Pending).await;
+        consoles.get_checker(1).withdraw_order(order_id, "Vacated").await.unwrap();
+        consoles.wait_for_status(2, order_id, OrderStatus::Withdrawn).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn counts_unregistered_accounts_on_a_current_ledger() {
+    let consoles = Consoles::start().await;
+    let account_id = AccountId::derive(&create_registration(1).account_key, to_bank(1));
+    let order_id =
+        consoles.propose_order(&OrderRequest::new_sample(OrderKind::Freeze, "F-1", [account_id]), &[1]).await;
+    consoles.wait_for_status(7, order_id, OrderStatus::Pending).await;
+    let validator = ProcessId::new(to_bank(7), Role::Validator);
+    let (_, pid) = consoles.cluster.list_pids().into_iter().find(|(process, _)| *process == validator).unwrap();
+    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::STOP).unwrap();
+    consoles.register_customer(1).await;
+    // The review logs its view and then asks the validator, which answers before it has executed the registration.
+    let resume_validator = async {
+        wait_for_row(&consoles, 7, "SELECT 1 FROM audit_log WHERE action = 'view_order' AND officer = 'checker-1'")
+            .await;
+        consoles.cluster.resume_bank(to_bank(7));
+    };
+    let review_order = retry_until_ok(async || {
+        let review = consoles.get_checker(7).get_order_review(order_id).await.unwrap();
+        review.ledger_error.map_or(Ok(review.unregistered_count), Err)
+    });
+    assert_eq!(tokio::join!(review_order, resume_validator).0, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fails_an_order_whose_court_key_was_removed() {
+    let consoles = Consoles::start().await;
+    let court_key = ResultSecretKey::from_seed(&[7; 32]).get_public_key();
+    register_court_key(&consoles, "Court", &court_key.to_string());
+    let request = OrderRequest::new_sample(OrderKind::Identify, "I-1", [consoles.register_customer(1).await]);
+    let request = OrderRequest { court: "Court".into(), court_key: Some(court_key), ..request };
+    let order_id = consoles.propose_order(&request, &[1, 2, 3, 4]).await;
+    commit_resolution(&consoles, "bank-1", &format!("court-key-removal --court-key {court_key}"));
+    consoles.approve_order(order_id, &[5]).await;
+    for bank in 1..=7 {
+        let detail = consoles.wait_until(bank, order_id, |detail| detail.order.ledger_rejection.is_some()).await;
+        assert_eq!(detail.order.status, OrderStatus::Failed);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "an order that had failed is committed")]
+async fn known_issue_commits_no_order_that_failed_in_release_while_its_proposer_is_down() {
+    let mut consoles = Consoles::start().await;
+    let order_id = consoles.propose_order(&create_freeze(1), &[1, 2, 3, 4]).await;
+    consoles.kill_console(7);
+    // Release 0.2.0 stored a temporary refusal like this.
+    let sql = format!(
+        "CREATE TRIGGER fail_order AFTER UPDATE OF approval_count ON orders WHEN new.approval_count = 5 BEGIN
+             UPDATE orders SET ledger_rejection = '{}';
+         END",
+        Rejection::FreezeListFull
+    );
+    (1..=6).for_each(|bank| execute_sql(&consoles, bank, &sql));
+    consoles.approve_order(order_id, &[5]).await;
+    for bank in 1..=6 {
+        consoles.wait_for_status(bank, order_id, OrderStatus::Failed).await;
+    }
+    consoles.kill_console(1);
+    consoles.start_console(7);
+    let is_final = |detail: &OrderDetail| !matches!(detail.order.status, OrderStatus::Pending | OrderStatus::Approved);
+    let status = consoles.wait_until(7, order_id, is_final).await.order.status;
+    assert!(status != OrderStatus::Committed, "an order that had failed is committed");
 }
 
 /// Submits evidence with a signature of zeros, which the ledger rejects and records.

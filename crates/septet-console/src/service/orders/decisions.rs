@@ -1,12 +1,12 @@
 //! This bank's reviews, approvals, rejections and withdrawals, and the tally of all banks' statements.
 
 use std::{
-    collections::HashSet,
+    collections::HashMap,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
-use rusqlite::Connection;
+use rusqlite::{Connection, Row};
 use septet_crypto::{BankId, OrderId, SigningKey};
 use septet_ledger::Order;
 use septet_messages::console::{Statement, StatementKind};
@@ -15,7 +15,7 @@ use super::{
     intake::check_approval_deadline, load_order, records::find_order, revocation::create_late_withdrawal_error,
 };
 use crate::{
-    ErrorCode, Result,
+    ConsoleError, ErrorCode, Result,
     error::require,
     model::{ApprovalOutcome, Decision, MAX_BULK_APPROVALS, OfficerRole, OrderRecord, OrderStatus},
     service::{Console, Officer, Permission, jobs::Job, normalize_text},
@@ -108,19 +108,32 @@ impl Console {
         let approval_key = (officer.role == OfficerRole::Checker).then(|| self.read_approval_key()).transpose()?;
         let mut outcomes = Vec::from_iter(order_ids.iter().map(|&order_id| ApprovalOutcome { order_id, error: None }));
         // Lifts come last, so that none is submitted before a freeze of the same request has its approval.
-        let sql = "SELECT order_id FROM orders WHERE lifts NOTNULL AND sequence IS NULL";
-        let lift_ids: HashSet<OrderId> = HashSet::from_iter(
-            self.storage
-                .records
-                .read(|connection| query_rows(connection, sql, (), |row| row.parse_column("order_id")))?,
-        );
-        let mut sorted_outcomes = Vec::from_iter(&mut outcomes);
-        sorted_outcomes.sort_by_key(|outcome| lift_ids.contains(&outcome.order_id));
-        for chunk in sorted_outcomes.chunks_mut(APPROVALS_PER_TRANSACTION) {
+        let sql = "SELECT order_id, lifts FROM orders WHERE lifts NOTNULL AND sequence IS NULL";
+        let read_lift = |row: &Row<'_>| Ok((row.parse_column("order_id")?, row.parse_column("lifts")?));
+        let mut lifts: HashMap<OrderId, OrderId> =
+            HashMap::from_iter(self.storage.records.read(|connection| query_rows(connection, sql, (), read_lift))?);
+        lifts.retain(|lift_id, _| approval_key.is_some() && order_ids.contains(lift_id));
+        let (mut lift_outcomes, mut other_outcomes): (Vec<_>, Vec<_>) =
+            outcomes.iter_mut().partition(|outcome| lifts.contains_key(&outcome.order_id));
+        self.store_approvals(officer, approval_key.as_ref(), &mut other_outcomes, &HashMap::new())?;
+        let blocked_lifts = self.find_blocked_lifts(&lifts).await;
+        self.store_approvals(officer, approval_key.as_ref(), &mut lift_outcomes, &blocked_lifts)?;
+        Ok(outcomes)
+    }
+
+    /// Approves the order of each of `outcomes`, or stores there why it does not.
+    fn store_approvals(
+        self: &Arc<Self>,
+        officer: &Officer,
+        approval_key: Option<&SigningKey>,
+        outcomes: &mut [&mut ApprovalOutcome],
+        blocked_lifts: &HashMap<OrderId, ConsoleError>,
+    ) -> Result<()> {
+        for chunk in outcomes.chunks_mut(APPROVALS_PER_TRANSACTION) {
             let mut approved_ids = Vec::new();
             self.storage.records.write(|connection| {
                 for outcome in chunk {
-                    match self.approve_order(connection, officer, approval_key.as_ref(), outcome.order_id) {
+                    match self.approve_order(connection, officer, approval_key, outcome.order_id, blocked_lifts) {
                         Err(error) if matches!(error.code, ErrorCode::Internal | ErrorCode::Unauthenticated) => {
                             return Err(error);
                         }
@@ -133,7 +146,7 @@ impl Console {
             approved_ids.into_iter().for_each(|order_id| self.start_job(Job::SubmitOrder(order_id)));
             self.notify_readers(self.bank);
         }
-        Ok(outcomes)
+        Ok(())
     }
 
     /// Makes every check before it records anything, so that a refused order leaves no decision in the transaction.
@@ -143,6 +156,7 @@ impl Console {
         officer: &Officer,
         approval_key: Option<&SigningKey>,
         order_id: OrderId,
+        blocked_lifts: &HashMap<OrderId, ConsoleError>,
     ) -> Result<OrderStatus> {
         if approval_key.is_some() {
             self.remove_own_void_approval(connection, order_id)?;
@@ -168,6 +182,9 @@ impl Console {
             MakerReviewRequired,
             "a maker at this bank must review the order before a checker approves it"
         );
+        if let Some(error) = blocked_lifts.get(&order_id) {
+            return Err(error.clone());
+        }
         connection
             .prepare_cached("UPDATE orders SET checker = ? WHERE order_id = ?")?
             .execute((username, order_id.to_string()))?;

@@ -116,7 +116,9 @@ impl Console {
         // Without the validator the targets cannot be checked, and the download would be wasted.
         self.refresh_ledger_status().await?;
         let direct_copy = match self.peers.get(&bank) {
-            Some(peer) if peer.is_connected() => Some(self.fetch_checked_content(order_id, bank).await),
+            Some(peer) if peer.is_connected() => {
+                Some(self.fetch_checked_content(order_id, bank, &AtomicUsize::new(0)).await)
+            }
             _ => None,
         };
         let (mut content, target_error) = match direct_copy {
@@ -150,16 +152,21 @@ impl Console {
     }
 
     /// Returns the order as `bank` serves it, and why its target list is wrong, if it is.
-    async fn fetch_checked_content(&self, order_id: OrderId, bank: BankId) -> Result<(OrderContent, Option<String>)> {
-        let content = self.fetch_content(order_id, bank).await?;
+    async fn fetch_checked_content(
+        &self,
+        order_id: OrderId,
+        bank: BankId,
+        holder_count: &AtomicUsize,
+    ) -> Result<(OrderContent, Option<String>)> {
+        let content = self.fetch_content(order_id, bank, holder_count).await?;
         let target_error = self.verify_targets(&content.signed_proposal.proposal.order, &content.targets).await?;
         Ok((content, target_error))
     }
 
     /// Returns the first entirely valid copy. A relay has not vouched for the order, so it is never at fault.
     async fn fetch_from_relays(&self, order_id: OrderId) -> Result<OrderContent> {
-        let absence_count = AtomicUsize::new(0);
-        let fetch_copy = async |relay: BankId| match self.fetch_checked_content(order_id, relay).await {
+        let [absence_count, holder_count] = [0; 2].map(AtomicUsize::new);
+        let fetch_copy = async |relay: BankId| match self.fetch_checked_content(order_id, relay, &holder_count).await {
             Ok((content, target_error)) => target_error.is_none().then_some(content),
             Err(error) => {
                 absence_count.fetch_add(usize::from(error.code == ErrorCode::NotFound), Ordering::Relaxed);
@@ -174,7 +181,8 @@ impl Console {
         })
     }
 
-    async fn fetch_content(&self, order_id: OrderId, bank: BankId) -> Result<OrderContent> {
+    /// `holder_count` counts the consoles that have served the proposal under a replaced console key.
+    async fn fetch_content(&self, order_id: OrderId, bank: BankId, holder_count: &AtomicUsize) -> Result<OrderContent> {
         let to_error = |response| match response {
             ConsoleResponse::Unavailable => ErrorCode::Unavailable.with_message("the bank cannot read the order"),
             ConsoleResponse::NotFound => ErrorCode::NotFound.with_message("the bank does not have the order"),
@@ -185,7 +193,17 @@ impl Console {
                 ConsoleResponse::Proposal(signed_proposal, targets) => (*signed_proposal, targets),
                 response => return Err(to_error(response)),
             };
-        let signed_proposal = self.verify_proposal(order_id, signed_proposal)?;
+        let (signed_proposal, has_current_key) = self.verify_proposal(order_id, signed_proposal)?;
+        // The link has authenticated `bank` under its current key, and an honest console serves only verified orders.
+        let proposer = signed_proposal.proposal.order.proposer;
+        require!(
+            has_current_key
+                || bank == proposer
+                || holder_count.fetch_add(1, Ordering::Relaxed) >= MAX_FAULTY_BANKS
+                || self.is_confirmed(order_id, proposer)?,
+            NotFound,
+            "bank {proposer} has replaced the proposal's key"
+        );
         // Drafts are excluded, because the missing request would show their documents to the sender.
         let sql = "SELECT 1 FROM orders WHERE document_hash = ? AND document_name NOTNULL AND NOT is_draft";
         let document_hash = signed_proposal.proposal.order.document_hash.to_string();
@@ -215,7 +233,8 @@ impl Console {
         self.storage.records.read(|connection| Ok(connection.prepare_cached(sql)?.exists(key)?))
     }
 
-    fn verify_proposal(&self, order_id: OrderId, signed_proposal: SignedProposal) -> Result<SignedProposal> {
+    /// Returns the proposal, and whether its signature is under the proposer's current console key.
+    fn verify_proposal(&self, order_id: OrderId, signed_proposal: SignedProposal) -> Result<(SignedProposal, bool)> {
         let SignedProposal { mut proposal, signature } = signed_proposal;
         // If this changes any text, the signature check fails.
         normalize_proposal(&mut proposal)?;
@@ -231,16 +250,14 @@ impl Console {
         let digest = proposal.compute_digest();
         let is_signer =
             |committee: &Committee| committee.get_bank(order.proposer).console_key.verify(&digest, &signature);
-        if !is_signer(self.directory.get_committee()) {
-            let (proposer, committees) = (order.proposer, self.directory.committees.get_committees());
-            require!(committees.iter().any(is_signer), InvalidInput, "bank {proposer} did not sign the proposal");
-            require!(
-                self.is_confirmed(order_id, proposer)?,
-                NotFound,
-                "bank {proposer} has replaced the proposal's key"
-            );
-        }
-        Ok(SignedProposal { proposal, signature })
+        let (proposer, committees) = (order.proposer, self.directory.committees.get_committees());
+        let has_current_key = is_signer(self.directory.get_committee());
+        require!(
+            has_current_key || committees.iter().any(is_signer),
+            InvalidInput,
+            "bank {proposer} did not sign the proposal"
+        );
+        Ok((SignedProposal { proposal, signature }, has_current_key))
     }
 
     /// Returns why `labels` are not exactly the targets of `order` in this bank's ledger, if they are not.

@@ -16,6 +16,7 @@ use septet_messages::console::{
 use super::{
     decisions::{insert_statement, normalize_reason},
     download::{charge_quota, check_quota, needs_download, request_download},
+    records::find_order,
 };
 use crate::{
     ErrorCode, Result,
@@ -31,6 +32,8 @@ const MIN_PAGE_INTERVAL: Duration = Duration::from_millis(10);
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connected author may have lost statements with its disk, or withhold them from one reader.
 const RELAY_POLL_INTERVAL: Duration = Duration::from_secs(30);
+/// A feed that is not read to its end within this time counts as unread.
+const FEED_END_TIMEOUT: Duration = Duration::from_secs(3);
 /// The feed of a bank is not read while this many downloads of uncommitted orders that it approved are pending.
 const MAX_PENDING_DOWNLOADS: usize = 2 * MAX_FEED_PAGE_SIZE;
 const BYTES_CHARGED_PER_STATEMENT: usize = 1 << 10;
@@ -116,6 +119,33 @@ impl Console {
         }
     }
 
+    /// Waits until this console has the statements that the other banks made before this call, and lists the banks for
+    /// which it cannot tell.
+    pub(super) async fn list_unread_banks(&self) -> Vec<BankId> {
+        let find_unread = |bank| async move {
+            let result = tokio::time::timeout(FEED_END_TIMEOUT, self.wait_for_feed_end(bank)).await;
+            (!matches!(result, Ok(Ok(())))).then_some(bank)
+        };
+        futures::future::join_all(self.peers.keys().copied().map(find_unread)).await.into_iter().flatten().collect()
+    }
+
+    async fn wait_for_feed_end(&self, bank: BankId) -> Result<()> {
+        let source = FeedSource { server: bank, author: bank };
+        let console_key = &self.directory.get_committee().get_bank(bank).console_key;
+        loop {
+            let response = self.call_peer(bank, ConsoleRequest::GetFeedEnd, FEED_END_TIMEOUT).await?;
+            let ConsoleResponse::FeedEnd(end) = response else {
+                return Err(ErrorCode::Unavailable.with_message("the response is not the end of a feed"));
+            };
+            if end.is_none()
+                || end == self.storage.records.read(|connection| source.read_cursor(connection, console_key))?
+            {
+                return Ok(());
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
     async fn follow_author(self: Arc<Self>, source: FeedSource) {
         let mut failures = FailureTracker::new("follow_feed", source.author);
         loop {
@@ -170,7 +200,7 @@ impl Console {
                 .records
                 .read(|connection| select_unknown_statements(connection, author, page.statements))?;
         }
-        self.remove_invalid_statements(author, &mut page.statements).await?;
+        let invalid_statements = self.remove_invalid_statements(author, &mut page.statements).await?;
         let mut jobs = Vec::new();
         let mut submissions = Vec::new();
         self.storage.records.write(|connection| {
@@ -184,6 +214,15 @@ impl Console {
                         }
                         job => jobs.extend(job),
                     }
+                }
+            }
+            // An approval under a replaced key may be all that names a pending order. Its sender pays for the download.
+            for Statement { order_id, kind } in invalid_statements.iter().map(|signed| &signed.statement) {
+                if matches!(kind, StatementKind::Approval(_))
+                    && find_order(connection, *order_id)?.is_none()
+                    && check_capacity(connection, server).is_ok()
+                {
+                    jobs.push(request_download(connection, *order_id, server)?);
                 }
             }
             // A relay could repeat statements to exhaust their author's quota.
@@ -201,7 +240,12 @@ impl Console {
         self.get_approval_key(bank).is_some_and(|key| key.verify(&Order::derive_approval_digest(&order_id), signature))
     }
 
-    async fn remove_invalid_statements(&self, author: BankId, statements: &mut Vec<SignedStatement>) -> Result<()> {
+    /// Returns the removed statements.
+    async fn remove_invalid_statements(
+        &self,
+        author: BankId,
+        statements: &mut Vec<SignedStatement>,
+    ) -> Result<Vec<SignedStatement>> {
         let console_key = &self.directory.get_committee().get_bank(author).console_key;
         let is_valid = |signed: &SignedStatement| match &signed.statement.kind {
             StatementKind::Approval(signature) => self.is_valid_approval(author, signed.statement.order_id, signature),
@@ -210,12 +254,12 @@ impl Console {
                     && signed.verify_signature(&self.genesis.get_ledger_id(), console_key)
             }
         };
-        if !tokio::task::block_in_place(|| statements.iter().all(is_valid)) {
-            // The bank may have a new approval key that this bank's ledger does not show yet.
-            self.wait_for_current_ledger().await?;
-            tokio::task::block_in_place(|| statements.retain(is_valid));
+        if tokio::task::block_in_place(|| statements.iter().all(is_valid)) {
+            return Ok(Vec::new());
         }
-        Ok(())
+        // The bank may have a new approval key that this bank's ledger does not show yet.
+        self.wait_for_current_ledger().await?;
+        Ok(tokio::task::block_in_place(|| statements.extract_if(.., |signed| !is_valid(signed)).collect()))
     }
 
     /// Stores a valid statement and offers it to the other consoles. Returns whether it is new.

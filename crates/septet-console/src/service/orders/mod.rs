@@ -7,6 +7,7 @@ mod decisions;
 mod download;
 mod feed;
 mod intake;
+mod lifts;
 mod monitoring;
 mod overlap;
 mod peer_service;

@@ -60,6 +60,11 @@ impl Console {
                 let page = tokio::time::timeout(FEED_POLL_TIMEOUT, self.wait_for_page(author, cursor)).await;
                 page.ok().transpose().map(ConsoleResponse::Feed)
             }
+            ConsoleRequest::GetFeedEnd => self.storage.records.read(|connection| {
+                let mut statement =
+                    connection.prepare_cached("SELECT cursor FROM feed ORDER BY number DESC LIMIT 1")?;
+                Ok(ConsoleResponse::FeedEnd(statement.query_one((), |row| row.get(0)).optional()?))
+            }),
             ConsoleRequest::CountWorkers => {
                 let WorkerHealth { connected_count, total_count } = self.count_workers();
                 Ok(ConsoleResponse::Workers { connected_count, total_count })

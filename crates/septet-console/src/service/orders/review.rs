@@ -48,15 +48,16 @@ impl Console {
         }
         match order.kind {
             OrderKind::Freeze | OrderKind::Unfreeze => {
-                let statuses = self.query_target_accounts(labels).await?;
+                let mut statuses = self.query_target_accounts(labels).await?;
+                if statuses.iter().any(|status| !status.is_registered) {
+                    self.confirm_current_ledger().await?;
+                    statuses = self.query_target_accounts(labels).await?;
+                }
                 let freeze_id = order.lifts.unwrap_or(order.order_id);
                 let has_other_freeze =
                     |status: &&AccountStatus| status.freeze_order_ids.iter().any(|id| *id != freeze_id);
                 review.unregistered_count = statuses.iter().filter(|status| !status.is_registered).count();
                 review.still_frozen_count = statuses.iter().filter(has_other_freeze).count();
-                if review.unregistered_count > 0 {
-                    self.confirm_current_ledger().await?;
-                }
             }
             OrderKind::Reveal | OrderKind::Identify => {
                 let Some(court_key) = order.get_court_key().filter(|_| order.is_open()) else { return Ok(()) };

@@ -3,10 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use rusqlite::Connection;
-use septet_crypto::{MAX_FAULTY_BANKS, OrderId, Signature};
+use septet_crypto::{OrderId, Signature};
 use septet_ledger::{
-    ApprovedOrder, Operation, OrderAction, Rejection, RuleVersion,
-    view::{FindOperations, GetOrder, GetRules, OperationStatus},
+    ApprovedOrder, Operation, OrderAction, Rejection,
+    view::{FindOperations, GetCourtKeys, OperationStatus},
 };
 use septet_link::EncodedRequest;
 use septet_messages::worker::{WorkerRequest, WorkerResponse};
@@ -14,7 +14,6 @@ use septet_messages::worker::{WorkerRequest, WorkerResponse};
 use super::load_order;
 use crate::{
     ErrorCode, Result,
-    error::require,
     model::OrderStatus,
     service::{Console, jobs::Job},
     storage::{RowExt as _, query_rows},
@@ -62,7 +61,7 @@ impl Console {
             self.remove_void_approvals(Some(order_id)).await?;
             if let Some(order) = self.assemble_order(order_id)? {
                 if let OrderAction::Unfreeze { freeze_order_id } = order.content.action {
-                    self.check_no_waiting_freeze(freeze_order_id).await?;
+                    self.check_lift_submission(freeze_order_id).await?;
                 }
                 let delay = MIN_DEFERRAL + DEFERRAL_PER_BYTE * borsh::object_length(&order)? as u32;
                 deferral =
@@ -75,55 +74,10 @@ impl Console {
         Ok(())
     }
 
-    /// Fails while a freeze that shares an account with `lifted_id` has five approvals and could commit after the lift.
-    /// That account would be free between the two orders.
-    async fn check_no_waiting_freeze(&self, lifted_id: OrderId) -> Result<()> {
-        // An order that is not downloaded yet may be such a freeze. More than MAX_FAULTY_BANKS of the lift's approvers
-        // have then approved it too, and their feeds are read up to the lift. Faulty banks alone cannot reach that count.
-        let sql = "SELECT 1 FROM pending_downloads AS download
-                   WHERE NOT EXISTS (SELECT 1 FROM orders WHERE order_id = download.order_id)
-                       AND (SELECT count(approval) FROM statements WHERE order_id = download.order_id) > ?";
-        let is_downloading = self
-            .storage
-            .records
-            .read(|connection| Ok(connection.prepare_cached(sql)?.exists([MAX_FAULTY_BANKS])?))?;
-        require!(
-            !is_downloading,
-            Unavailable,
-            "the lift waits for the download of an order that may be an approved freeze"
-        );
-        let sql = "SELECT order_id FROM orders
-                   WHERE in_progress_until_ms = 0x7fffffffffffffff AND unexpired_status = 'approved' AND kind = 'freeze'";
-        let freeze_ids: Vec<OrderId> = self
-            .storage
-            .records
-            .read(|connection| query_rows(connection, sql, (), |row| row.parse_column("order_id")))?;
-        let lifted = self.query_ledger(GetOrder(lifted_id)).await?.map(|lifted| lifted.order.content.action);
-        let Some(OrderAction::Freeze { accounts: lifted_accounts }) = lifted else { return Ok(()) };
-        for freeze_id in freeze_ids {
-            if let OrderAction::Freeze { accounts } = self.load_proposal(freeze_id)?.proposal.order.action {
-                require!(
-                    accounts.is_disjoint(&lifted_accounts) || self.is_ordered_before_lifts(freeze_id).await?,
-                    Unavailable,
-                    "the lift waits for the approved freeze {freeze_id}, which names one of its accounts"
-                );
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns whether the ledger commits `freeze_id` before any lift that is submitted from now on.
-    async fn is_ordered_before_lifts(&self, freeze_id: OrderId) -> Result<bool> {
-        Ok(match self.query_ledger(FindOperations(vec![freeze_id.0])).await?.pop() {
-            Some(OperationStatus::Committed(_)) => true,
-            Some(OperationStatus::Queued) => self.query_ledger(GetRules).await?.current >= RuleVersion::V3,
-            Some(OperationStatus::Absent) | None => false,
-        })
-    }
-
     /// Returns the ledger's rejection if its cause is temporary.
     async fn send_order(&self, order_id: OrderId, order: ApprovedOrder) -> Result<Option<Rejection>> {
-        let proposer = order.content.proposer;
+        let (proposer, court) = (order.content.proposer, order.content.case.court.clone());
+        let court_key = order.content.get_disclosure().and_then(|disclosure| disclosure.recipients.court_key);
         let request = EncodedRequest::new(&WorkerRequest::SubmitOperation(Box::new(Operation::Order(order))));
         let request = request.map_err(anyhow::Error::from)?;
         let accept_response = |response| match response {
@@ -138,16 +92,23 @@ impl Console {
             Some(Err(rejection @ (Rejection::InsufficientApprovals | Rejection::KeyNotReady))) => {
                 Err(ErrorCode::Unavailable.with_message(rejection))
             }
-            Some(Err(rejection @ (Rejection::FreezeListFull | Rejection::UnknownCourtKey))) => {
-                return Ok(Some(rejection));
+            Some(Err(rejection @ Rejection::FreezeListFull)) => return Ok(Some(rejection)),
+            Some(Err(rejection @ Rejection::UnknownCourtKey)) => {
+                let court_keys = self.query_ledger(GetCourtKeys).await?;
+                if !court_key.is_some_and(|key| court_keys.is_barred(&court, &key)) {
+                    return Ok(Some(rejection));
+                }
+                self.record_failure(order_id, "the court key was removed, or is registered for another court")
             }
             Some(Err(Rejection::RevokedOrder)) => self.record_revocation(proposer, order_id),
-            Some(Err(rejection)) => self.storage.records.write(|connection| {
-                let sql = "UPDATE orders SET ledger_rejection = ? WHERE order_id = ? AND unexpired_status = 'approved'";
-                Ok(connection.execute(sql, (rejection.to_string(), order_id.to_string())).map(drop)?)
-            }),
+            Some(Err(rejection)) => self.record_failure(order_id, &rejection.to_string()),
         }?;
         Ok(None)
+    }
+
+    fn record_failure(&self, order_id: OrderId, cause: &str) -> Result<()> {
+        let sql = "UPDATE orders SET ledger_rejection = ? WHERE order_id = ? AND unexpired_status = 'approved'";
+        self.storage.records.write(|connection| Ok(connection.execute(sql, (cause, order_id.to_string())).map(drop)?))
     }
 
     /// Returns the order with its approvals, if it still waits for submission.

@@ -1,0 +1,132 @@
+//! Keeps the lift of a freeze behind the approved freezes of its accounts, which would otherwise be free in between.
+//!
+//! The ledger does not know an order before it is submitted, and any bank can submit a lift that has five approvals.
+//! A bank therefore signs no lift while such a freeze may be waiting, and submits none while it knows of one.
+
+use std::{collections::HashMap, time::Duration};
+
+use septet_crypto::{BankId, MAX_FAULTY_BANKS, OrderId, QUORUM};
+use septet_ledger::{
+    OrderAction, RuleVersion,
+    view::{FindOperations, GetOrder, GetRules, OperationStatus},
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::commit::INTERACTIVE_QUERY_TIMEOUT;
+use crate::{
+    ConsoleError, Result,
+    error::require,
+    service::Console,
+    storage::{RowExt as _, query_rows},
+    time::get_time_ms,
+};
+
+/// Exceeds the longest time for which the ledger queues a freeze by default.
+const FREEZE_WAIT_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// The number of banks that have approved the row `candidate`, or that are in the bit mask `?1` and so may have.
+const POSSIBLE_APPROVAL_COUNT: &str = "?2 + (
+    SELECT count(approval) FROM statements WHERE order_id = candidate.order_id AND (?1 >> bank) & 1 = 0
+)";
+
+impl Console {
+    /// Waits until this bank may sign `lifts`, which maps each lift to its freeze. Returns those that it may not sign.
+    pub(super) async fn find_blocked_lifts(&self, lifts: &HashMap<OrderId, OrderId>) -> HashMap<OrderId, ConsoleError> {
+        let deadline = Instant::now() + FREEZE_WAIT_TIMEOUT;
+        let mut errors = HashMap::new();
+        while !lifts.is_empty() {
+            // Before rule version 3, a console may run a release that cannot tell the end of its feed.
+            let rules = timeout(INTERACTIVE_QUERY_TIMEOUT, self.query_ledger(GetRules)).await;
+            let is_upgrading = matches!(rules, Ok(Ok(rules)) if rules.current < RuleVersion::V3);
+            let unread_banks = if is_upgrading { Vec::new() } else { self.list_unread_banks().await };
+            errors.clear();
+            for (&lift_id, &lifted_id) in lifts {
+                let result = self.check_no_waiting_freeze(lifted_id, &unread_banks, QUORUM).await;
+                errors.extend(result.err().map(|error| (lift_id, error)));
+            }
+            if errors.is_empty() || Instant::now() >= deadline {
+                break;
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        errors
+    }
+
+    /// Fails while this bank must not submit an approved lift of `lifted_id`.
+    pub(super) async fn check_lift_submission(&self, lifted_id: OrderId) -> Result<()> {
+        // More than MAX_FAULTY_BANKS of the lift's approvers have approved such a freeze too, and their feeds are read up
+        // to the lift. Faulty banks alone cannot reach that count.
+        self.check_no_waiting_freeze(lifted_id, &[], MAX_FAULTY_BANKS + 1).await
+    }
+
+    /// Fails while a freeze that shares an account with `lifted_id` may have five approvals and commit after the lift.
+    ///
+    /// Each of `unread_banks` may have approved any order. An order that is not downloaded yet counts as such a freeze
+    /// from `min_download_approvals` approvals.
+    async fn check_no_waiting_freeze(
+        &self,
+        lifted_id: OrderId,
+        unread_banks: &[BankId],
+        min_download_approvals: usize,
+    ) -> Result<()> {
+        let unread_names = Vec::from_iter(unread_banks.iter().map(|&bank| self.get_bank_name(bank))).join(", ");
+        require!(
+            unread_banks.len() < QUORUM,
+            Unavailable,
+            "the lift waits for the consoles of {unread_names}, which may have approved a freeze of its accounts"
+        );
+        let (mask, unread_count) = (unread_banks.iter().map(|bank| 1 << bank.get()).sum::<u32>(), unread_banks.len());
+        let (is_downloading, freeze_ids): (_, Vec<OrderId>) = self.storage.records.read(|connection| {
+            let sql = format!(
+                "SELECT 1 FROM pending_downloads AS candidate
+                 WHERE NOT EXISTS (SELECT 1 FROM orders WHERE order_id = candidate.order_id)
+                     AND {POSSIBLE_APPROVAL_COUNT} >= ?3"
+            );
+            let is_downloading =
+                connection.prepare_cached(&sql)?.exists((mask, unread_count, min_download_approvals))?;
+            let sql = format!(
+                "SELECT order_id FROM orders AS candidate
+                 WHERE sequence IS NULL AND kind = 'freeze' AND {POSSIBLE_APPROVAL_COUNT} >= ?3
+                     AND (unexpired_status = 'approved'
+                         OR unexpired_status IN ('pending', 'rejected') AND approval_deadline_ms >= ?4)"
+            );
+            let values = (mask, unread_count, QUORUM, get_time_ms());
+            Ok((is_downloading, query_rows(connection, &sql, values, |row| row.parse_column("order_id"))?))
+        })?;
+        require!(
+            !is_downloading,
+            Unavailable,
+            "the lift waits for the download of an order that may be an approved freeze"
+        );
+        if freeze_ids.is_empty() {
+            return Ok(());
+        }
+        let lifted = self.query_ledger(GetOrder(lifted_id)).await?.map(|lifted| lifted.order.content.action);
+        require!(lifted.is_some(), Unavailable, "this bank's ledger does not have the freeze {lifted_id} yet");
+        let Some(OrderAction::Freeze { accounts: lifted_accounts }) = lifted else { return Ok(()) };
+        let state = match unread_banks {
+            [] => "has five approvals".to_owned(),
+            _ => format!("may have five approvals, counting the unreachable consoles of {unread_names}"),
+        };
+        for freeze_id in freeze_ids {
+            if let OrderAction::Freeze { accounts } = self.load_proposal(freeze_id)?.proposal.order.action {
+                require!(
+                    accounts.is_disjoint(&lifted_accounts) || self.is_ordered_before_lifts(freeze_id).await?,
+                    Unavailable,
+                    "the lift waits for the freeze {freeze_id}, which names one of its accounts and {state}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the ledger commits `freeze_id` before any lift that is submitted from now on.
+    async fn is_ordered_before_lifts(&self, freeze_id: OrderId) -> Result<bool> {
+        Ok(match self.query_ledger(FindOperations(vec![freeze_id.0])).await?.pop() {
+            Some(OperationStatus::Committed(_)) => true,
+            Some(OperationStatus::Queued) => self.query_ledger(GetRules).await?.current >= RuleVersion::V3,
+            Some(OperationStatus::Absent) | None => false,
+        })
+    }
+}
