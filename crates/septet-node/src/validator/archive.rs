@@ -18,6 +18,7 @@ use septet_store::{ArchiveError, ArchiveOptions, Archiver, HistoryRepair, Histor
 use super::{
     Services,
     background::run_in_background,
+    process::get_store_directory,
     transfer::{fetch_equal_parts, fetch_part},
 };
 
@@ -48,19 +49,18 @@ struct ArchiveTask<E> {
     next_scan_time: SystemTime,
 }
 
-/// Requests a refill if the default archive was lost with the disk, so that a restored store regains its history.
+/// Marks the archive of a restored store as unconfirmed, and requests a refill if the default one was lost with the disk.
 ///
 /// The consensus log at `log_path` is then missing too. An unmounted volume leaves that log and its mount point.
 pub(super) fn refill_after_disk_loss(directory: &BankDirectory, log_path: &Path) -> Result<()> {
+    if fs::exists(log_path).with_context(|| format!("cannot read {}", log_path.display()))? {
+        return Ok(());
+    }
+    write_private_file(&get_store_directory(directory).join(Archiver::UNCONFIRMED_FILE_NAME), &[])?;
     let archive = &directory.config.archive;
     let path = archive.get_directory(&directory.path);
     let request_refill = || -> Result<()> {
-        if archive.s3.is_some()
-            || archive.directory.is_some()
-            || fs::exists(log_path)?
-            || path.is_symlink()
-            || fs::exists(&path)?
-        {
+        if archive.s3.is_some() || archive.directory.is_some() || path.is_symlink() || fs::exists(&path)? {
             return Ok(());
         }
         let ledger_path = path.join(directory.genesis.get_ledger_id().to_string());

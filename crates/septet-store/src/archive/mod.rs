@@ -78,6 +78,8 @@ pub(crate) struct Archive {
     entries: EntryCache,
     damages: Mutex<VecDeque<Damage>>,
     is_refilling: AtomicBool,
+    /// Whether the store has the file [`Archiver::UNCONFIRMED_FILE_NAME`].
+    is_unconfirmed: AtomicBool,
     /// Whether the last probe has failed.
     is_unreachable: AtomicBool,
 }
@@ -91,6 +93,7 @@ impl Archive {
             entries: EntryCache::default(),
             damages: Mutex::default(),
             is_refilling: false.into(),
+            is_unconfirmed: directory.open_file_if_exists(Archiver::UNCONFIRMED_FILE_NAME)?.is_some().into(),
             is_unreachable: false.into(),
         })
     }

@@ -21,9 +21,17 @@ impl Reader {
     pub fn is_refilling_archive(&self) -> bool {
         self.get_tables().archive.is_refilling.load(Ordering::Relaxed)
     }
+
+    /// Returns whether the archive has yet to show its segments after a restore or a refill. It does not block.
+    pub fn is_archive_unconfirmed(&self) -> bool {
+        let archive = &self.get_tables().archive;
+        archive.is_unconfirmed.load(Ordering::Relaxed) && archive.catalog.get_position().segment_count > 0
+    }
 }
 
 impl Archiver {
+    /// An empty file in the store. It tells a lost archive from one that is only unreachable, also after a restart.
+    pub const UNCONFIRMED_FILE_NAME: &str = "archive-unconfirmed";
     /// A content of the object `LEDGER/probe` that requests a refill.
     pub const REFILL_TEXT: &str = "refill";
 
@@ -45,7 +53,9 @@ impl Archiver {
     /// Fails unless the storage has archived segments or is to be refilled. A mount would hide objects written beneath it.
     pub(super) fn check_storage_identity(&self) -> Result<(), ArchiveError> {
         let archive = &self.reader.get_tables().archive;
-        let Some(newest_index) = archive.catalog.get_position().segment_count.checked_sub(1) else { return Ok(()) };
+        let Some(newest_index) = archive.catalog.get_position().segment_count.checked_sub(1) else {
+            return self.set_unconfirmed(false);
+        };
         let ledger_id = archive.catalog.ledger_id.to_string();
         let name = format!("{ledger_id}/probe");
         let is_requested = match self.storage.read_range(&name, 0..ledger_id.len() as u64) {
@@ -54,12 +64,25 @@ impl Archiver {
             Err(cause) => return Err(ArchiveError::Storage { name, cause }),
         };
         if !is_requested && block_on(self.find_object(newest_index)?)? {
-            return Ok(());
+            return self.set_unconfirmed(self.reader.is_refilling_archive());
         }
         if !is_requested && !block_on(self.find_object(0)?)? {
             return Err(ArchiveError::Unmounted { name });
         }
         archive.is_refilling.store(true, Ordering::Relaxed);
+        self.set_unconfirmed(true)
+    }
+
+    fn set_unconfirmed(&self, is_unconfirmed: bool) -> Result<(), ArchiveError> {
+        let tables = self.reader.get_tables();
+        if tables.archive.is_unconfirmed.load(Ordering::Relaxed) != is_unconfirmed {
+            if is_unconfirmed {
+                tables.directory.replace_file(Self::UNCONFIRMED_FILE_NAME, &[])?;
+            } else {
+                tables.directory.remove_file(Self::UNCONFIRMED_FILE_NAME)?;
+            }
+            tables.archive.is_unconfirmed.store(is_unconfirmed, Ordering::Relaxed);
+        }
         Ok(())
     }
 
@@ -104,6 +127,7 @@ impl Archiver {
         let is_last_step = pass.segment_indexes.is_empty();
         if is_last_step && !pass.has_missing_object {
             self.write_probe(false)?;
+            self.set_unconfirmed(false)?;
             archive.is_refilling.store(false, Ordering::Relaxed);
         } else {
             self.refill_pass = Some(if is_last_step { start_pass() } else { pass });

@@ -28,6 +28,7 @@ fn describe_missing_history(reader: &Reader) -> Option<String> {
     let activity = match (reader.has_gap(), reader.is_refilling_archive()) {
         (true, _) => "restoring its history",
         (false, true) => "refilling its archive",
+        (false, false) if reader.is_archive_unconfirmed() => "waiting for its archive to be mounted or refilled",
         (false, false) => return None,
     };
     Some(format!("it settles payments, but is still {activity}; until then, replace no other bank's disk or archive"))

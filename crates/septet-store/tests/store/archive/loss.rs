@@ -134,6 +134,7 @@ fn refills_a_lost_or_outdated_archive_without_reads_and_across_a_restart() {
         }
         create_archiver(&bank, &storage).probe_storage().unwrap();
         let bank = bank.restart_copy();
+        assert!(bank.store.get_reader().is_archive_unconfirmed());
         let mut archiver = create_archiver(&bank, &storage);
         archiver.probe_storage().unwrap();
         for _ in 0..2 {
@@ -142,6 +143,7 @@ fn refills_a_lost_or_outdated_archive_without_reads_and_across_a_restart() {
             run_repairs(&archiver, &reference);
         }
         assert!(!bank.store.get_reader().is_refilling_archive() && *storage.objects.lock() == objects);
+        assert!(!bank.store.get_reader().is_archive_unconfirmed());
     }
 }
 
