@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use septet_crypto::{BANK_COUNT, BankId, Digest, Signature, hash_value};
-use septet_ledger::{Committee, CommitteeEpoch, Height, batch::BatchCertificate};
+use septet_crypto::{BANK_COUNT, BankId, Digest, Signature, encoding::deserialize_bounded_list, hash_value};
+use septet_ledger::{CertifiedCheckpoint, Checkpoint, Committee, CommitteeEpoch, Height, batch::BatchCertificate};
 
 use crate::block::{Block, RestartEpoch};
 
@@ -133,4 +133,17 @@ pub struct VoteReport {
     pub highest_block_certificate: Option<Bytes>,
     /// Present once its operator has agreed to a restart.
     pub restart_consent: Option<RestartConsent>,
+}
+
+/// What the ledger store of a sealed validator contributes to the root of an all-bank restart.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct StoreReport {
+    /// Height of the store's last block.
+    pub stored_height: Height,
+    /// Its highest certificate of a stored block, and the highest that a peer has shown it.
+    pub certificates: [Option<Arc<CertifiedCheckpoint>>; 2],
+    /// The uncertified checkpoints that it stores at the requested heights, and the highest that three banks have
+    /// signed, each with its own signature.
+    #[borsh(deserialize_with = "deserialize_bounded_list::<{ BANK_COUNT + 1 }, _>")]
+    pub signed_checkpoints: Vec<(Checkpoint, Signature)>,
 }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{Digest, PublicKey, SigningKey, encode, encoding::deserialize_bounded_list};
+use septet_crypto::{BANK_COUNT, Digest, PublicKey, SigningKey, encode, encoding::deserialize_bounded_list};
 use septet_ledger::{
     CertifiedCheckpoint, CommitteeEpoch, Height, LedgerEntry,
     batch::{BatchAcknowledgement, BatchCertificate},
@@ -14,7 +14,8 @@ use septet_ledger::{
 pub use super::{
     block::{Block, BlockFormat, BlockV1, RestartEpoch, Round, Suspension, View},
     consensus::{
-        EngineChannel, PeerMessage, RestartConsent, RestartPlan, SignedRestart, VoteReport, compute_consensus_id,
+        EngineChannel, PeerMessage, RestartConsent, RestartPlan, SignedRestart, StoreReport, VoteReport,
+        compute_consensus_id,
     },
 };
 use septet_link::{CallerLimits, Client, EncodedRequest, Environment, LinkError, PeerAddress, Protocol, ResponseLimit};
@@ -56,6 +57,7 @@ impl Protocol for ValidatorProtocol {
             | Request::GetStatus
             | Request::WaitForOrders { .. }
             | Request::GetCertifiedCheckpoint => ResponseLimit::from_size(ResponseLimit::UNCONDITIONAL_SIZE),
+            Request::GetStoreReport { .. } => ResponseLimit::from_size(1 << 16),
             Request::GetVoteReport => ResponseLimit::from_size(1 << 20),
             Request::GetBlocks { .. } => ResponseLimit {
                 max_size: MAX_BLOCKS_RESPONSE_SIZE,
@@ -125,6 +127,12 @@ pub enum Request {
         /// Number of committed orders that the caller knows.
         known_count: u64,
     },
+    /// Validators: the state of the ledger store during an all-bank restart.
+    GetStoreReport {
+        /// The heights whose checkpoints the recipient signs if it stores them.
+        #[borsh(deserialize_with = "deserialize_bounded_list::<BANK_COUNT, _>")]
+        heights: Vec<Height>,
+    },
 }
 
 /// A validator's response.
@@ -153,6 +161,8 @@ pub enum Response {
     Unavailable,
     /// The caller may not send this request.
     Forbidden,
+    /// Answers [`Request::GetStoreReport`].
+    StoreReport(StoreReport),
 }
 
 /// A bank that is further behind cannot return a certificate before a wallet's request times out. Even an idle ledger

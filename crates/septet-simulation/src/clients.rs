@@ -64,6 +64,11 @@ impl Clients {
         *self.entry_banks.lock() = banks.into();
     }
 
+    /// Returns the certificate of the last acknowledged operation.
+    pub fn get_last_certificate(&self) -> Option<CommitCertificate> {
+        self.acknowledgements.lock().last().map(|acknowledgement| acknowledgement.certificate.clone())
+    }
+
     fn draw_bank(&self) -> BankId {
         let banks = self.entry_banks.lock();
         banks[self.cluster.context.child("rng").random_range(0..banks.len())]

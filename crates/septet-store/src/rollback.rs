@@ -1,11 +1,26 @@
-//! Removes uncertified blocks, so that an all-bank restart can continue from a lower height.
+//! Certifies or removes the uncertified blocks at the end of a store, so that an all-bank restart can continue.
 
 use crate::{Store, StoreError, error::Result};
-use septet_ledger::Height;
+use septet_ledger::{CertifiedCheckpoint, Height};
 
 impl Store {
+    /// Makes the verified `certified` durable, unless a higher certificate is. Fails unless the store has its checkpoint.
+    pub fn import_certificate(&self, certified: CertifiedCheckpoint) -> Result<()> {
+        let (height, last_height) = (certified.checkpoint.height, self.get_checkpoint().height);
+        if height > last_height {
+            let cause = format!("the certificate has height {height}, but this store ends at height {last_height}");
+            return Err(StoreError::InvalidInput(cause));
+        }
+        self.get_reader().sync_blocks()?;
+        self.get_reader().record_certified(certified)?;
+        self.tables.certificates.sync_newest()
+    }
+
     /// Returns the store without its blocks above `height`, none of which may be certified. Existing readers follow it.
     pub fn discard_blocks_above(self, height: Height) -> Result<Self> {
+        if height >= self.get_checkpoint().height {
+            return Ok(self);
+        }
         // Dropping the store ends the maintenance threads, which could otherwise write a snapshot above `height`.
         let (tables, reader, options, last) =
             (self.tables.clone(), self.get_reader(), self.options, self.get_checkpoint());

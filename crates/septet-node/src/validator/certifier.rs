@@ -6,7 +6,7 @@
 //! is the committee change.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     convert::Infallible,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -14,14 +14,14 @@ use std::{
 
 use anyhow::Context as _;
 use futures::StreamExt as _;
-use septet_crypto::{BANK_COUNT, BankId, Digest, MAX_FAULTY_BANKS, QUORUM, Signature, encoding::encode_hex};
+use septet_crypto::{BANK_COUNT, BankId, Digest, QUORUM, Signature, encoding::encode_hex};
 use septet_ledger::{BankSignatures, CertifiedCheckpoint, Checkpoint, Height};
 use septet_link::{Environment, PublicList, Watched, run_blocking};
 use septet_messages::{
     committees::publish_changes,
     validator::{PeerMessage, Request, Response},
 };
-use septet_store::{Reader, Store, StoreError};
+use septet_store::{Reader, Store};
 
 use super::{
     Services,
@@ -124,7 +124,6 @@ impl<E: Environment> Certifier<E> {
         Ok(())
     }
 
-    #[cfg(test)]
     pub fn get_reader(&self) -> &Reader {
         &self.reader
     }
@@ -149,47 +148,6 @@ impl<E: Environment> Certifier<E> {
             candidate.checkpoint = Some(checkpoint);
             candidate.permission_time.get_or_insert(self.context.current());
         }));
-    }
-
-    /// Signs the stored checkpoints above the certified one, since the banks' stores may end at different heights.
-    ///
-    /// The digests of their blocks are not at hand, so each checkpoint's hash identifies it. Each call sends them again.
-    pub async fn sign_stored_checkpoints(&self) -> anyhow::Result<()> {
-        let (progress, reader) = (self.services.progress.read().clone(), self.reader.clone());
-        let heights =
-            (progress.get_certified_height().0 + 1..=progress.executed_height.0).rev().take(MAX_PENDING_BLOCKS / 2);
-        let read_checkpoints = move || Vec::from_iter(heights.map(|height| reader.get_checkpoint(Height(height))));
-        for result in run_blocking(&self.context, read_checkpoints).await {
-            match result {
-                Ok(Some(checkpoint)) => {
-                    let hash = checkpoint.compute_hash();
-                    self.pending.lock_silently().candidates.remove(&(checkpoint.height, hash));
-                    self.sign_final_checkpoint(hash, checkpoint);
-                }
-                Ok(None) | Err(StoreError::HistoryUnavailable { .. } | StoreError::DamagedHistory { .. }) => {}
-                Err(error) => return Err(error.into()),
-            }
-        }
-        Ok(())
-    }
-
-    /// Signs each checkpoint hash that three banks have sent from [`Self::sign_stored_checkpoints`] or this method.
-    ///
-    /// One of the senders is honest, so the hash is that of a final checkpoint in an honest bank's store.
-    pub fn cosign_stored_checkpoints(&self) {
-        let Services { config, peers, .. } = &self.services;
-        let pending = self.pending.lock();
-        let has_honest_signer = |&id: &BlockId| {
-            let is_valid = |(bank, signature): &(BankId, Signature)| {
-                config.get_committee().get_bank(*bank).consensus_key.verify(&id.1, signature)
-            };
-            pending.list_signatures(id).count() > MAX_FAULTY_BANKS
-                && pending.list_signatures(id).filter(is_valid).nth(MAX_FAULTY_BANKS).is_some()
-        };
-        let ids = BTreeSet::from_iter(pending.signatures.iter().flat_map(BTreeMap::keys).copied());
-        let final_ids = Vec::from_iter(ids.into_iter().filter(has_honest_signer));
-        drop(pending);
-        peers.broadcast_messages(final_ids.into_iter().map(|id| create_message(id, config.signing_key.sign(&id.1))));
     }
 
     /// Forgets the own checkpoints above `height`.
@@ -331,14 +289,22 @@ impl<E: Environment> Certifier<E> {
             }
             if certified.verify(&config.get_current_committee()).is_err() {
                 faults.report_misbehavior(bank, "its certified checkpoint is invalid");
-            } else if is_executed {
-                let reader = self.reader.clone();
-                let record = move || record_certificate(&reader, &certified).map(|()| certified);
-                self.publish_recorded(run_blocking(&self.context, record).await?);
             } else {
-                progress.raise_peer_certified(certified);
+                self.adopt_certificate(certified).await?;
             }
         }
+    }
+
+    /// Records the verified `certified` if its block is executed, and otherwise makes it the target of state transfer.
+    pub async fn adopt_certificate(&self, certified: Arc<CertifiedCheckpoint>) -> anyhow::Result<()> {
+        if certified.checkpoint.height > self.services.progress.read().executed_height {
+            self.services.progress.raise_peer_certified(certified);
+        } else {
+            let reader = self.reader.clone();
+            let record = move || record_certificate(&reader, &certified).map(|()| certified);
+            self.publish_recorded(run_blocking(&self.context, record).await?);
+        }
+        Ok(())
     }
 }
 

@@ -6,6 +6,7 @@ use commonware_runtime::Clock;
 use commonware_utils::SystemTimeExt as _;
 use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId};
+use septet_ledger::Height;
 use septet_link::Watched;
 use septet_store::StoreError;
 
@@ -19,9 +20,25 @@ const MISBEHAVIOR_LOG_INTERVAL_MS: u64 = 10_000;
 #[error("the validator has halted: {0}")]
 pub struct HaltError(pub String);
 
+/// An all-bank restart would discard the entries above `height`, which may have been acknowledged.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "cannot restart: this ledger store holds sequence numbers {first_sequence} to {last_sequence} above height {height}, \
+     which may have been acknowledged, but no consensus log, certificate or three stores prove them. To keep them, \
+     restore more ledger copies or run `septet recovery import-certificate FILE`, and repeat the restart at all banks \
+     with a higher epoch. To lose them, run `septet recovery discard --above-height {height}`"
+)]
+pub struct UnprovenEntriesError {
+    pub height: Height,
+    pub first_sequence: u64,
+    pub last_sequence: u64,
+}
+
 /// Returns whether a validator that failed with `error` fails again at every start, until an operator acts.
 pub fn requires_operator(error: &anyhow::Error) -> bool {
-    error.is::<HaltError>() || matches!(error.downcast_ref(), Some(StoreError::UnsupportedRules(_)))
+    error.is::<HaltError>()
+        || error.is::<UnprovenEntriesError>()
+        || matches!(error.downcast_ref(), Some(StoreError::UnsupportedRules(_)))
 }
 
 pub struct FaultReporter<E> {

@@ -46,8 +46,8 @@ pub use self::{
     hooks::Hooks,
     log::LogStatus,
     process::{
-        LogSummary, agree_to_restart, get_store_directory, initialize, initialize_log, mark_log_incomplete,
-        prepare_rejoin, read_log_summary, run, run_with_hooks, seal_log,
+        LogSummary, agree_to_restart, discard_blocks_above, get_store_directory, import_certificate, initialize,
+        initialize_log, mark_log_incomplete, prepare_rejoin, read_log_summary, run, run_with_hooks, seal_log,
     },
 };
 use self::{

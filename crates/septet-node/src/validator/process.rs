@@ -6,10 +6,10 @@ use anyhow::{Result, bail, ensure};
 use septet_archive::ArchiveStorage;
 use septet_config::BankDirectory;
 use septet_crypto::BankId;
-use septet_ledger::{CommitteeEpoch, Role};
+use septet_ledger::{CertifiedCheckpoint, CommitteeEpoch, Genesis, Height, Role};
 use septet_link::{Environment, TokioContext, run_process, run_without_signals};
 use septet_messages::validator::{RestartConsent, RestartEpoch, View};
-use septet_store::{ArchiveOptions, Disk as _, LocalDisk, StoreOptions};
+use septet_store::{ArchiveOptions, Disk as _, LocalDisk, Store, StoreError, StoreOptions};
 
 use super::{
     ArchiveSettings, Hooks, ValidatorConfig,
@@ -145,6 +145,25 @@ pub fn read_log_summary(directory: &BankDirectory) -> Result<LogSummary> {
         Ok(())
     })?;
     Ok(summary)
+}
+
+/// Applies `change` to the ledger store of a stopped validator that has agreed to a restart.
+fn change_sealed_store(directory: &BankDirectory, change: impl FnOnce(Store) -> Result<(), StoreError>) -> Result<()> {
+    let is_sealed = matches!(read_log_summary(directory)?.status, LogStatus::Sealed(_));
+    ensure!(is_sealed, "the consensus log is not sealed; run `septet recovery restart` first");
+    let disk = Arc::new(open_disk(directory)?);
+    ensure!(!disk.list_files()?.is_empty(), "{} has no ledger store", get_store_directory(directory).display());
+    Ok(change(Store::open_on(disk, Genesis::clone(directory.committees.get_genesis()), StoreOptions::default())?)?)
+}
+
+/// Saves the verified `certified` in the ledger store, so that an all-bank restart keeps the blocks up to it.
+pub fn import_certificate(directory: &BankDirectory, certified: CertifiedCheckpoint) -> Result<()> {
+    change_sealed_store(directory, |store| store.import_certificate(certified))
+}
+
+/// Removes the ledger store's uncertified blocks above `height`, so that an all-bank restart can continue without them.
+pub fn discard_blocks_above(directory: &BankDirectory, height: Height) -> Result<()> {
+    change_sealed_store(directory, |store| store.discard_blocks_above(height).map(drop))
 }
 
 /// Runs the validator of the bank in `directory` until SIGTERM or a fatal error.

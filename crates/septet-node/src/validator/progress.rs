@@ -2,7 +2,7 @@
 
 use std::{ops::Deref, sync::Arc, time::Duration};
 
-use septet_ledger::{CertifiedCheckpoint, Height};
+use septet_ledger::{CertifiedCheckpoint, Checkpoint, Height};
 use septet_link::Watched;
 use septet_messages::validator::{MAX_LAG_MS, VotingMode};
 
@@ -32,8 +32,8 @@ pub struct Progress {
     pub nonce_height: Option<Height>,
     /// The height above which execution must discard the store's blocks, for an all-bank restart.
     pub rollback_height: Option<Height>,
-    /// Whether an all-bank restart may still certify stored blocks. Peers get no certificate meanwhile.
-    pub is_certification_pending: bool,
+    /// The highest checkpoint that three banks have signed in an all-bank restart, and that this bank therefore signs.
+    pub cosigned_checkpoint: Option<Arc<Checkpoint>>,
 }
 
 fn get_height(certified: &Option<Arc<CertifiedCheckpoint>>) -> Height {
@@ -134,8 +134,8 @@ impl ProgressTracker {
         self.update(|progress| progress.rollback_height = height);
     }
 
-    pub fn set_certification_pending(&self, is_pending: bool) {
-        self.update(|progress| progress.is_certification_pending = is_pending);
+    pub fn set_cosigned_checkpoint(&self, checkpoint: Checkpoint) {
+        self.update(|progress| progress.cosigned_checkpoint = Some(Arc::new(checkpoint)));
     }
 
     pub fn set_executed_height(&self, height: Height) {
@@ -188,7 +188,7 @@ impl ProgressTracker {
 
 #[cfg(test)]
 mod tests {
-    use septet_ledger::{Checkpoint, execution::Executor};
+    use septet_ledger::execution::Executor;
 
     use super::*;
 

@@ -6,7 +6,7 @@ use septet_crypto::{BankId, PublicKey};
 use septet_ledger::{Role, view::Query};
 use septet_link::{AllowedCaller, Environment, run_with_timeout, serve_with_public_list};
 use septet_messages::validator::{
-    PeerMessage, RESULTS_POLL_TIMEOUT, Request, Response, ValidatorProtocol, ValidatorStatus,
+    PeerMessage, RESULTS_POLL_TIMEOUT, Request, Response, ValidatorProtocol, ValidatorStatus, VotingMode,
 };
 
 use super::{
@@ -107,15 +107,18 @@ impl<E: Environment> LinkService<E> {
             Request::GetBlocks { digest, count } if is_peer => {
                 Response::Blocks(self.orderer.list_blocks(bank, digest, count).await)
             }
-            Request::GetCertifiedCheckpoint if is_peer && progress.read().is_certification_pending => {
-                Response::Unavailable
-            }
             Request::GetCertifiedCheckpoint if is_peer => {
                 // The peers may need a certificate that only this validator knows, in order to serve its blocks.
                 Response::CertifiedCheckpoint(progress.read().get_highest_certified().cloned())
             }
             Request::GetVoteReport if is_peer => {
                 Response::VoteReport(Box::new(self.orderer.create_vote_report(bank).await))
+            }
+            Request::GetStoreReport { .. } if is_peer && progress.read().mode != VotingMode::Restarting => {
+                Response::Unavailable
+            }
+            Request::GetStoreReport { heights } if is_peer => {
+                self.orderer.create_store_report(heights).await.map_or(Response::Unavailable, Response::StoreReport)
             }
             _ => Response::Forbidden,
         };

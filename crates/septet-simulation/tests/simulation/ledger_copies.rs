@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use commonware_runtime::Clock as _;
+use septet_crypto::BankId;
 use septet_ledger::{CommitteeEpoch, Genesis, execution::Block};
 use septet_messages::validator::{PeerMessage, RestartEpoch};
 use septet_node::validator;
@@ -11,6 +12,26 @@ use septet_simulation::{Cluster, CrashKind, DiskImages, GENESIS, ProcessId};
 use septet_store::{Store, StoreOptions};
 
 use crate::{BANKS, run_scenario, settle_payments};
+
+/// Opens the ledger store of the stopped validator of `bank`.
+pub fn open_store(cluster: &Cluster, bank: BankId) -> Result<Store> {
+    Ok(Store::open_on(
+        Arc::new(cluster.get_ledger_disk(bank)),
+        Genesis::clone(&GENESIS),
+        StoreOptions::deterministic(),
+    )?)
+}
+
+/// Waits until the validators of `banks` exit because the restart would discard entries, and returns the last error.
+pub async fn wait_for_refusal(cluster: &Cluster, banks: &[BankId]) -> Result<String> {
+    banks.iter().for_each(|&bank| cluster.permit_exit(ProcessId::Validator(bank)));
+    let mut error = String::new();
+    for &bank in banks {
+        error = cluster.wait_for("a refusal", async || cluster.take_exit_error(ProcessId::Validator(bank))).await?;
+        assert!(error.starts_with("cannot restart: this ledger store holds sequence numbers"), "{error}");
+    }
+    Ok(error)
+}
 
 /// Erases the disks of the first `lost_count` banks, restores the ledger of bank 1, and restarts all in `epoch`.
 async fn restart_with_ledger_copy(cluster: &Arc<Cluster>, lost_count: usize, epoch: u64) -> Result<()> {
@@ -22,7 +43,7 @@ async fn restart_with_ledger_copy(cluster: &Arc<Cluster>, lost_count: usize, epo
         validator::seal_log(cluster.create_operator_context(bank), CommitteeEpoch(0), RestartEpoch(epoch)).await?;
         cluster.start_banks(&[bank]);
     }
-    cluster.wait_until_ready(&BANKS).await
+    Ok(())
 }
 
 #[test]
@@ -38,6 +59,7 @@ fn restarts_from_a_ledger_copy_above_every_consensus_log() {
             cluster.crash_banks(&BANKS, CrashKind::Kill);
             cluster.reset_conditions();
             restart_with_ledger_copy(cluster, lost_count, epoch).await?;
+            cluster.wait_until_ready(&BANKS).await?;
             clients.settle_payment().await?;
         }
         // The root must also work from the logs, and for a bank that fetches it.
@@ -61,7 +83,28 @@ fn restarts_from_a_ledger_copy_that_ends_with_uncertified_blocks() {
         let status = cluster.get_status(BANKS[0]).await.unwrap();
         assert!(status.executed_height > status.certified_height);
         cluster.reset_conditions();
-        restart_with_ledger_copy(cluster, 5, 1).await
+        restart_with_ledger_copy(cluster, 5, 1).await?;
+        let error = wait_for_refusal(cluster, &BANKS[..1]).await?;
+        assert!(error.ends_with(&format!("--above-height {}`", status.certified_height)), "{error}");
+        open_store(cluster, BANKS[0])?.discard_blocks_above(status.certified_height)?;
+        cluster.start_banks(&BANKS[..1]);
+        cluster.wait_until_ready(&BANKS).await
+    });
+}
+
+#[test]
+fn restarts_from_a_ledger_copy_that_ends_with_uncertified_empty_blocks() {
+    run_scenario(0, async |cluster, _| {
+        BANKS[..5].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
+        cluster.context.sleep(Duration::from_secs(1)).await;
+        cluster.crash_banks(&BANKS[5..], CrashKind::Kill);
+        cluster.filter_messages(|_, _, message| !matches!(message, PeerMessage::CheckpointSignature { .. }));
+        cluster.context.sleep(Duration::from_secs(5)).await;
+        let status = cluster.get_status(BANKS[0]).await.unwrap();
+        assert!(status.executed_height > status.certified_height + 1);
+        cluster.reset_conditions();
+        restart_with_ledger_copy(cluster, 5, 1).await?;
+        cluster.wait_until_ready(&BANKS).await
     });
 }
 
@@ -72,8 +115,7 @@ fn halts_with_a_diverged_store_that_is_also_behind() {
         let mut images = cluster.copy_disks();
         images.retain_ledgers(&BANKS[6..]);
         cluster.replace_disks(&BANKS[6..], &images);
-        let disk = Arc::new(cluster.get_ledger_disk(BANKS[6]));
-        let mut store = Store::open_on(disk, Genesis::clone(&GENESIS), StoreOptions::deterministic())?;
+        let mut store = open_store(cluster, BANKS[6])?;
         let last = store.get_checkpoint();
         store.execute_blocks(vec![Block { height: last.height + 1, time_ms: last.time_ms + 1, ..Block::default() }])?;
         drop(store);

@@ -2,17 +2,23 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use commonware_codec::DecodeExt as _;
 use commonware_consensus::simplex::{scheme::ed25519::Scheme, types::Vote};
 use commonware_cryptography::sha256;
-use commonware_runtime::Clock as _;
+use commonware_runtime::{Clock as _, Supervisor as _, deterministic};
+use futures::future::BoxFuture;
+use septet_crypto::BankId;
 use septet_ledger::CommitteeEpoch;
-use septet_messages::validator::{EngineChannel, PeerMessage, RestartEpoch};
-use septet_node::validator;
-use septet_simulation::{Clients, Cluster, CrashKind};
+use septet_messages::validator::{EngineChannel, PeerMessage, Response, RestartEpoch};
+use septet_node::validator::{self, Hooks};
+use septet_simulation::{Clients, Cluster, CrashKind, ProcessId};
 
-use crate::{BANKS, run_scenario, settle_payments};
+use crate::{
+    BANKS,
+    ledger_copies::{open_store, wait_for_refusal},
+    run_scenario, settle_payments,
+};
 
 /// Erases the disks of banks 1 to 5, except the first `store_count` ledger stores, and seals all seven logs.
 async fn erase_and_seal_logs(cluster: &Cluster, store_count: usize) -> Result<()> {
@@ -65,15 +71,66 @@ fn keeps_a_payment_that_three_or_four_stores_hold() {
 }
 
 #[test]
-#[should_panic(expected = "the restart discarded an acknowledged payment")]
+#[should_panic(expected = "no consensus log, certificate or three stores prove them")]
 fn known_issue_keeps_a_payment_that_two_stores_hold_without_its_certificate() {
-    check_restart_keeps_payment(2);
+    run_scenario(0, async |cluster, clients| {
+        let expected_count = settle_payment_with_one_certificate(cluster, clients).await?;
+        erase_and_seal_logs(cluster, 2).await?;
+        cluster.start_banks(&BANKS);
+        let result = assert_entry_count(cluster, expected_count).await;
+        result.with_context(|| cluster.take_exit_error(ProcessId::Validator(BANKS[0])).unwrap_or_default())
+    });
+}
+
+#[test]
+fn stops_at_an_unproven_payment_and_keeps_it_with_its_certificate() {
+    run_scenario(0, async |cluster, clients| {
+        let expected_count = settle_payment_with_one_certificate(cluster, clients).await?;
+        erase_and_seal_logs(cluster, 2).await?;
+        cluster.start_banks(&BANKS);
+        let error = wait_for_refusal(cluster, &BANKS[..2]).await?;
+        assert!(error.contains(&format!("sequence numbers {0} to {0} ", expected_count - 1)), "{error}");
+
+        open_store(cluster, BANKS[0])?
+            .import_certificate(clients.get_last_certificate().unwrap().certified_checkpoint)?;
+        cluster.crash_banks(&BANKS, CrashKind::PowerLoss);
+        for bank in BANKS {
+            validator::seal_log(cluster.create_operator_context(bank), CommitteeEpoch(0), RestartEpoch(2)).await?;
+        }
+        cluster.start_banks(&BANKS);
+        assert_entry_count(cluster, expected_count).await
+    });
+}
+
+/// Delays each store report of a bank by 4 s, and each that contains signatures by 9 s.
+struct LateStoreReports(deterministic::Context);
+
+impl Hooks for LateStoreReports {
+    fn edit_response<'a>(&'a self, _: BankId, response: &'a mut Response) -> BoxFuture<'a, ()> {
+        Box::pin(async move {
+            if let Response::StoreReport(report) = response {
+                self.0.sleep(Duration::from_secs(if report.signed_checkpoints.is_empty() { 4 } else { 9 })).await;
+            }
+        })
+    }
+}
+
+#[test]
+fn keeps_a_payment_whose_three_holders_report_late() {
+    run_scenario(0, async |cluster, clients| {
+        let expected_count = settle_payment_with_one_certificate(cluster, clients).await?;
+        erase_and_seal_logs(cluster, 3).await?;
+        for &bank in &BANKS[..3] {
+            cluster.set_hooks(bank, Arc::new(LateStoreReports(cluster.context.child("delay"))));
+        }
+        cluster.start_banks(&BANKS);
+        assert_entry_count(cluster, expected_count).await
+    });
 }
 
 /// The three holders receive no signature for the first 8 s, as if they had paused after the seventh consent.
 #[test]
-#[should_panic(expected = "the restart discarded an acknowledged payment")]
-fn known_issue_keeps_a_payment_whose_three_holders_get_signatures_late() {
+fn keeps_a_payment_whose_three_holders_get_signatures_late() {
     run_scenario(0, async |cluster, clients| {
         let expected_count = settle_payment_with_one_certificate(cluster, clients).await?;
         erase_and_seal_logs(cluster, 3).await?;
@@ -161,7 +218,6 @@ fn prefers_a_certified_checkpoint_to_higher_abandoned_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "does not extend the executed ledger")]
-fn known_issue_prefers_a_certified_checkpoint_to_abandoned_blocks_with_later_times() {
+fn prefers_a_certified_checkpoint_to_abandoned_blocks_with_later_times() {
     check_restart_ignores_abandoned_blocks(-19_000);
 }

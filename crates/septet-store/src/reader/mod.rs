@@ -154,6 +154,19 @@ impl Reader {
         is_executed.then(|| Ok(self.get_tables().blocks.read_record(height.0)?.checkpoint)).transpose()
     }
 
+    /// Returns the `consensus_data` of the committed block at `height`. It can block on the archive's storage.
+    pub fn read_consensus_data(&self, height: Height) -> Result<Vec<u8>> {
+        // An installed snapshot has the state of its block, but not the block.
+        if let Some(state) = self.0.executed.lock().0.iter().find(|state| state.checkpoint.height == height) {
+            return Ok(state.consensus_data.clone());
+        }
+        let tables = self.get_tables();
+        run_with_access(|| {
+            let log_range = tables.blocks.read_record(height.0)?.log_range;
+            Ok(tables.log.read_blocks(height, &[log_range])?.remove(0).consensus_data)
+        })
+    }
+
     /// Returns the newest certificate of a synced block. A power loss can revert it to that of [`Self::get_durable_time_ms`].
     pub fn get_certified(&self) -> Option<CertifiedCheckpoint> {
         self.get_tables().certificates.get_newest()

@@ -1,11 +1,14 @@
 //! `septet recovery`: inspects a stopped validator's consensus log, and prepares it after a restore or lost disks.
 
+use std::path::PathBuf;
+
 use anyhow::Result;
 use clap::Subcommand;
+use septet_ledger::Height;
 use septet_messages::validator::RestartEpoch;
 use septet_node::validator::{self, LogStatus, LogSummary};
 
-use super::bank::DirectoryOption;
+use super::{audit::certificate::read_certificate, bank::DirectoryOption};
 use crate::output::Output;
 
 #[derive(Subcommand)]
@@ -34,16 +37,44 @@ pub enum RecoveryCommand {
         #[arg(long)]
         epoch: u64,
     },
+    /// Prove the last blocks of a stopped validator's ledger store, so that a restart keeps them
+    ///
+    /// Afterwards all seven banks repeat `restart` with a higher epoch.
+    ImportCertificate {
+        #[command(flatten)]
+        directory: DirectoryOption,
+        /// The commit certificate of an operation in those blocks or a later one, as for `septet audit certificate`
+        certificate: PathBuf,
+    },
+    /// Remove the last blocks of a stopped validator's ledger store, which nothing proves, so that a restart can continue
+    ///
+    /// Their payments are lost, even if they were acknowledged. Keep a copy of the store.
+    Discard {
+        #[command(flatten)]
+        directory: DirectoryOption,
+        /// The height of the last block to keep, from the validator's error message
+        #[arg(long, value_name = "HEIGHT")]
+        above_height: u64,
+    },
 }
 
 impl RecoveryCommand {
     pub fn run(self, output: Output) -> Result<()> {
-        let (Self::Status { directory } | Self::Rejoin { directory } | Self::Restart { directory, .. }) = &self;
+        let (Self::Status { directory }
+        | Self::Rejoin { directory }
+        | Self::Restart { directory, .. }
+        | Self::ImportCertificate { directory, .. }
+        | Self::Discard { directory, .. }) = &self;
         let directory = directory.open()?;
         match self {
             Self::Status { .. } => {}
             Self::Rejoin { .. } => validator::prepare_rejoin(&directory)?,
             Self::Restart { epoch, .. } => validator::agree_to_restart(&directory, RestartEpoch(epoch))?,
+            Self::ImportCertificate { certificate, .. } => {
+                let certificate = read_certificate(&certificate, &directory.committees, None, None)?;
+                validator::import_certificate(&directory, certificate.certified_checkpoint)?;
+            }
+            Self::Discard { above_height, .. } => validator::discard_blocks_above(&directory, Height(above_height))?,
         }
         print_summary(validator::read_log_summary(&directory)?, output)
     }

@@ -2,6 +2,7 @@
 
 use crate::{common::TIMEOUT, consortium::Consortium};
 use septet_crypto::BankId;
+use std::fs;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn resumes_ledger_after_three_lost_disks() {
@@ -23,4 +24,28 @@ async fn resumes_ledger_after_three_lost_disks() {
 
     let (later, _) = consortium.commit_payments(1).await.remove(0);
     assert!(later.entry.sequence > earlier.entry.sequence);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changes_only_a_sealed_store_and_keeps_its_certified_blocks() {
+    let mut consortium = Consortium::start().await;
+    let (certificate, _) = consortium.commit_payments(1).await.remove(0);
+    // A query waits until the store has every published checkpoint.
+    consortium.run_command(1, "resolution show-rules").await;
+    consortium.cluster.kill_processes(|_| true);
+    let mut bytes = certificate.to_bytes();
+    fs::write(consortium.get_path("valid.bin"), &bytes).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(consortium.get_path("altered.bin"), &bytes).unwrap();
+
+    for command in ["recovery import-certificate valid.bin", "recovery discard --above-height 0"] {
+        consortium.assert_command_fails(1, command, "run `septet recovery restart` first").await;
+    }
+    consortium.run_command(1, "recovery restart --epoch 1").await;
+    consortium.assert_command_fails(1, "recovery import-certificate altered.bin", "not a valid certificate").await;
+    consortium.run_command(1, "recovery import-certificate valid.bin").await;
+    let height = certificate.certified_checkpoint.checkpoint.height;
+    let command = format!("recovery discard --above-height {}", height - 1);
+    consortium.assert_command_fails(1, &command, "cannot discard").await;
+    consortium.run_command(1, &format!("recovery discard --above-height {}", height + 1_000_000)).await;
 }

@@ -11,7 +11,9 @@ mod network_time;
 mod pool;
 mod proposals;
 mod restart;
+mod restart_root;
 mod startup;
+mod store_reports;
 mod term_monitor;
 mod terms;
 

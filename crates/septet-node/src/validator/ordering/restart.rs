@@ -4,29 +4,22 @@
 //! Every operator seals its log, which ends that validator's voting in the old epoch. The validators exchange their
 //! highest notarizations, and all sign the highest of the seven as the root of a new epoch. That block extends every
 //! finalized block, because five validators had logged a block's notarization before it could be finalized.
-//! If all five logs are lost, a certified checkpoint can be higher, and then the root stands for that checkpoint.
+//! If all five logs are lost, it may not, and [`super::restart_root`] replaces it with a certified checkpoint.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::collections::BTreeMap;
 
-use anyhow::ensure;
 use futures::{Stream, StreamExt as _};
 use septet_crypto::{BANK_COUNT, BankId, Digest, Signature};
-use septet_ledger::{Checkpoint, Height};
 use septet_link::Environment;
 use septet_messages::validator::{
-    Block, Request, Response, RestartConsent, RestartEpoch, RestartPlan, SignedRestart, View, VoteReport, VotingMode,
+    Request, Response, RestartConsent, RestartEpoch, RestartPlan, SignedRestart, View, VoteReport, VotingMode,
 };
 
-use super::{HashedBlock, Orderer, startup::REPORT_POLL_INTERVAL};
+use super::{Orderer, startup::REPORT_POLL_INTERVAL};
 use crate::validator::{
     consensus::Voters,
     log::{LogStatus, VoteState},
 };
-
-/// Time after the seventh consent in which the validators certify the blocks that three stores hold.
-const CERTIFICATION_DELAY: Duration = Duration::from_secs(2);
-const SIGNATURE_RESEND_INTERVAL: Duration = Duration::from_millis(500);
-const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A notarized block, ordered by recency.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,7 +38,7 @@ impl<E: Environment> Orderer<E> {
         let (root_digest, signature) = match consent.signed_root {
             Some(signed_root) => signed_root,
             None => match self.select_root(consent.epoch, &mut reports).await? {
-                Some(root_digest) => self.sign_root(consent.epoch, root_digest).await?,
+                Some(root_digest) => self.sign_root(consent.epoch, root_digest),
                 None => {
                     self.log.change_state(|state| state.status = LogStatus::Incomplete);
                     return Ok(());
@@ -62,25 +55,42 @@ impl<E: Environment> Orderer<E> {
         Ok(())
     }
 
-    /// Returns the highest of the seven banks' blocks, or `None` if this bank signed the restart with a lost disk.
+    /// Returns the digest of the stored root, or `None` if this bank signed the restart with a lost disk.
     async fn select_root(
         &self,
         epoch: RestartEpoch,
         reports: &mut (impl Stream<Item = (BankId, Response)> + Unpin),
     ) -> anyhow::Result<Option<Digest>> {
-        self.progress.set_certification_pending(true);
+        let Some(logged_digest) = self.find_highest_notarization(epoch, reports).await else { return Ok(None) };
+        let has_restarted = |(_, response): (BankId, Response)| {
+            std::future::ready(matches!(response, Response::VoteReport(report) if self.has_restarted(&report, epoch)))
+        };
+        tokio::select! {
+            biased;
+            _ = reports.any(has_restarted) => Ok(None),
+            root = self.prepare_root(logged_digest) => root.map(Some),
+        }
+    }
+
+    /// Returns whether `report` proves that all seven banks have signed a restart in `epoch` or a later one.
+    fn has_restarted(&self, report: &VoteReport, epoch: RestartEpoch) -> bool {
+        let committee = self.config.get_committee();
+        report.restart.as_ref().is_some_and(|restart| restart.plan.epoch >= epoch && restart.verify(committee))
+    }
+
+    /// Returns the highest of the seven banks' notarized blocks, or `None` if the restart is complete already.
+    async fn find_highest_notarization(
+        &self,
+        epoch: RestartEpoch,
+        reports: &mut (impl Stream<Item = (BankId, Response)> + Unpin),
+    ) -> Option<Digest> {
         let own_report = Response::VoteReport(Box::new(self.create_vote_report(self.config.bank).await));
         let mut reports = futures::stream::iter([(self.config.bank, own_report)]).chain(reports);
         let mut candidates = BTreeMap::new();
         loop {
             let Some((bank, Response::VoteReport(report))) = reports.next().await else { continue };
-            if report
-                .restart
-                .as_ref()
-                .is_some_and(|restart| restart.plan.epoch >= epoch && restart.verify(self.config.get_committee()))
-            {
-                self.progress.set_certification_pending(false);
-                return Ok(None);
+            if self.has_restarted(&report, epoch) {
+                return None;
             }
             // A bank that has withdrawn its consent can vote again, so only its last report counts.
             let has_consent = report.restart_consent.is_some_and(|consent| consent.epoch == epoch);
@@ -93,16 +103,9 @@ impl<E: Environment> Orderer<E> {
                 tracing::info!(%bank, view = %candidate.view, "a bank agrees to restart");
             }
             if candidates.len() == BANK_COUNT {
-                return Ok(candidates.into_values().max().map(|highest| highest.digest));
+                return candidates.into_values().max().map(|highest| highest.digest);
             }
         }
-    }
-
-    /// Returns whether the own log has a notarized block at or above the store's height.
-    fn is_store_covered_by_log(&self) -> bool {
-        let digest = self.log.read_state(|state| state.find_highest_block_certificate()?.block_digest);
-        let height = digest.and_then(|digest| Some(self.chain.lock().get_block(&digest)?.height));
-        height >= Some(self.progress.read().executed_height)
     }
 
     fn verify_candidate(&self, report: &VoteReport) -> Option<RootCandidate> {
@@ -122,83 +125,15 @@ impl<E: Environment> Orderer<E> {
         Some(RootCandidate { epoch, view: certificate.round.view, digest: certificate.block_digest? })
     }
 
-    /// Repeatedly sends this bank's signatures of the uncertified checkpoints that it or three banks have stored.
-    async fn certify_stored_checkpoints(&self) -> anyhow::Result<Infallible> {
-        loop {
-            if !self.is_store_covered_by_log() {
-                self.certifier.sign_stored_checkpoints().await?;
-            }
-            self.certifier.cosign_stored_checkpoints();
-            self.context.sleep(SIGNATURE_RESEND_INTERVAL).await;
-        }
-    }
-
-    /// Returns the highest checkpoint for which any of the seven banks has a certificate.
-    ///
-    /// Each bank answers only [`CERTIFICATION_DELAY`] after it has received the seventh consent.
-    async fn find_highest_checkpoint(&self) -> anyhow::Result<Option<Checkpoint>> {
-        self.context.sleep(CERTIFICATION_DELAY).await;
-        self.progress.set_certification_pending(false);
-        let fetch_certificate = |bank| async move {
-            loop {
-                match self.peers.call_peer(bank, Request::GetCertifiedCheckpoint, CHECKPOINT_TIMEOUT).await {
-                    Some(Response::CertifiedCheckpoint(certified)) => return certified,
-                    _ => self.context.sleep(REPORT_POLL_INTERVAL).await,
-                }
-            }
-        };
-        let peers = BankId::ALL.into_iter().filter(|&bank| bank != self.config.bank);
-        let fetches = Vec::from_iter(peers.map(fetch_certificate));
-        for certified in futures::future::join_all(fetches).await.into_iter().flatten() {
-            if certified.verify(&self.config.get_current_committee()).is_ok() {
-                self.progress.raise_peer_certified(certified);
-            }
-        }
-        Ok(self.progress.read().get_highest_certified().map(|certified| certified.checkpoint))
-    }
-
-    /// Removes the store's blocks above `height`. No log and no certificate covers them, so no peer could verify them.
-    async fn discard_blocks_above(&self, height: Height) -> anyhow::Result<()> {
-        let progress = self.progress.read().clone();
-        let executed_height = progress.executed_height;
-        if executed_height > height {
-            ensure!(
-                progress.certified.is_some(),
-                "cannot restart: the highest block in any consensus log or certificate has height {height}, but height {executed_height} has been executed and this ledger store has no certificate; restore another copy of it"
-            );
-            self.progress.set_rollback_height(Some(height));
-            self.progress.wait_until(|progress| progress.rollback_height.is_none().then_some(())).await;
-        }
-        Ok(())
-    }
-
-    /// Signs the notarized block `logged_digest` as the root, or a certified checkpoint if that is higher or later.
-    async fn sign_root(&self, epoch: RestartEpoch, logged_digest: Digest) -> anyhow::Result<(Digest, Signature)> {
-        let mut root = self.obtain_blocks(logged_digest, 1).await.remove(0);
-        let highest_checkpoint = tokio::select! {
-            biased;
-            result = self.find_highest_checkpoint() => result?,
-            result = self.certify_stored_checkpoints() => match result? {},
-        };
-        // Block time never decreases along a chain, so a block with an earlier time does not extend the checkpoint.
-        if let Some(checkpoint) = highest_checkpoint
-            && (checkpoint.height > root.height || checkpoint.time_ms > root.time_ms)
-        {
-            let height = checkpoint.height;
-            tracing::warn!(%height, "restarting from a certified checkpoint above every consensus log, once this bank has its blocks");
-            self.progress.wait_until(|progress| (progress.executed_height >= height).then_some(())).await;
-            root = HashedBlock::new(Arc::new(Block::create_restart_root(&checkpoint)));
-        }
-        self.discard_blocks_above(root.height).await?;
-        let root_digest = root.digest;
-        self.store_block(&root);
+    /// Signs `root_digest` as the only root of `epoch`.
+    fn sign_root(&self, epoch: RestartEpoch, root_digest: Digest) -> (Digest, Signature) {
         let signature = self
             .config
             .signing_key
             .sign(&RestartPlan { epoch, root_digest }.compute_signed_digest(self.config.get_committee()));
         let consent = RestartConsent { epoch, signed_root: Some((root_digest, signature)) };
         self.log.change_state(|state| state.status = LogStatus::Sealed(consent));
-        Ok((root_digest, signature))
+        (root_digest, signature)
     }
 
     async fn collect_restart_signatures(

@@ -7,7 +7,11 @@ use clap::Args;
 use septet_crypto::Digest;
 use septet_evidence::format_time;
 use septet_ledger::{CommitCertificate, CommitteeChain, PaymentReference, WithChanges};
-use std::{fs::File, io::Read, path::PathBuf};
+use std::{
+    fs::File,
+    io::Read,
+    path::{Path, PathBuf},
+};
 
 /// A certificate with the longest possible path has less than 8 KiB in hexadecimal, without its committee changes.
 const MAX_CERTIFICATE_SIZE: u64 = 8192 + 2 * CommitteeChain::MAX_BYTES as u64;
@@ -28,15 +32,9 @@ pub struct CertificateOptions {
 
 impl CertificateOptions {
     pub fn run(self, output: Output) -> Result<()> {
-        let (committees, path) = (self.genesis.read_committees()?, self.certificate.display());
-        let mut bytes = Vec::new();
-        let read_result =
-            File::open(&self.certificate).and_then(|file| file.take(MAX_CERTIFICATE_SIZE).read_to_end(&mut bytes));
-        read_result.with_context(|| format!("cannot read {path}"))?;
-        let invalid =
-            CodedError { code: "invalid_certificate".into(), message: format!("{path} is not a valid certificate") };
+        let committees = self.genesis.read_committees()?;
         let CommitCertificate { entry, certified_checkpoint, .. } =
-            self.verify_certificate(&committees, &bytes).context(invalid)?;
+            read_certificate(&self.certificate, &committees, self.operation_hash, self.reference)?;
 
         let (ledger_id, signing_banks) =
             (committees.get_genesis().get_ledger_id(), certified_checkpoint.signatures.list_banks());
@@ -61,22 +59,43 @@ impl CertificateOptions {
         });
         output.print(&value, text)
     }
+}
 
-    fn verify_certificate(&self, committees: &CommitteeChain, bytes: &[u8]) -> Result<CommitCertificate> {
-        // The binary form starts with its version byte, which is not a hexadecimal digit.
-        let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).trim_ascii();
-        let bytes = if text.first().is_some_and(u8::is_ascii_hexdigit) { &hex::decode(text)? } else { bytes };
-        let WithChanges::<CommitCertificate> { value: certificate, changes } = WithChanges::from_bytes(bytes)?;
-        let committees = committees.to_extended(&changes).context("a committee change is invalid")?;
-        let epoch = certificate.get_epoch();
-        ensure!(
-            committees.get_committee(epoch).is_some(),
-            "the file lacks the changes that lead to committee epoch {epoch}; supply them with --committees"
-        );
-        certificate.verify(&committees, &self.operation_hash.unwrap_or(certificate.entry.operation_hash))?;
-        let actual = certificate.entry.to_reference();
-        let expected = self.reference.unwrap_or(actual);
-        ensure!(actual == expected, "the certificate is for {actual}, expected {expected}");
-        Ok(certificate)
-    }
+/// Reads and verifies the certificate at `path`. It must match `operation_hash` and `reference` if they are present.
+pub fn read_certificate(
+    path: &Path,
+    committees: &CommitteeChain,
+    operation_hash: Option<Digest>,
+    reference: Option<PaymentReference>,
+) -> Result<CommitCertificate> {
+    let mut bytes = Vec::new();
+    let read_result = File::open(path).and_then(|file| file.take(MAX_CERTIFICATE_SIZE).read_to_end(&mut bytes));
+    let path = path.display();
+    read_result.with_context(|| format!("cannot read {path}"))?;
+    let invalid =
+        CodedError { code: "invalid_certificate".into(), message: format!("{path} is not a valid certificate") };
+    verify_certificate(&bytes, committees, operation_hash, reference).context(invalid)
+}
+
+fn verify_certificate(
+    bytes: &[u8],
+    committees: &CommitteeChain,
+    operation_hash: Option<Digest>,
+    reference: Option<PaymentReference>,
+) -> Result<CommitCertificate> {
+    // The binary form starts with its version byte, which is not a hexadecimal digit.
+    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).trim_ascii();
+    let bytes = if text.first().is_some_and(u8::is_ascii_hexdigit) { &hex::decode(text)? } else { bytes };
+    let WithChanges::<CommitCertificate> { value: certificate, changes } = WithChanges::from_bytes(bytes)?;
+    let committees = committees.to_extended(&changes).context("a committee change is invalid")?;
+    let epoch = certificate.get_epoch();
+    ensure!(
+        committees.get_committee(epoch).is_some(),
+        "the file lacks the changes that lead to committee epoch {epoch}; supply them with --committees"
+    );
+    certificate.verify(&committees, &operation_hash.unwrap_or(certificate.entry.operation_hash))?;
+    let actual = certificate.entry.to_reference();
+    let expected = reference.unwrap_or(actual);
+    ensure!(actual == expected, "the certificate is for {actual}, expected {expected}");
+    Ok(certificate)
 }

@@ -2,7 +2,7 @@
 
 mod batch;
 mod bundle;
-mod certificate;
+pub(super) mod certificate;
 mod ledger;
 
 use crate::output::Output;
