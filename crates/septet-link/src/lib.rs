@@ -32,7 +32,7 @@ pub use handshake::{convert_public_key, convert_signing_key};
 pub use hedge::find_first_success;
 pub use limits::{AllowedCaller, CallerLimits, ResponseLimit};
 pub use pacing::ReadLimiter;
-pub use public_list::{PublicList, wait_for_public_item};
+pub use public_list::{PublicList, offer_public_items, wait_for_public_item};
 pub use resolution::{inherit_resolved_hosts, list_resolved_hosts};
 pub use runtime::{Environment, TokioContext, run_blocking, run_process, run_with_timeout, run_without_signals};
 pub use septet_address::PeerAddress;

@@ -25,7 +25,7 @@ use crate::{
     handshake::{HANDSHAKE_TIMEOUT, Handshake, create_handshake, format_namespace},
     outbox::{ByteBudget, Outbox},
     pacing::RateLimiter,
-    public_list::{InspectedStream, PublicList, REQUEST_MARKER},
+    public_list::{InspectedStream, OFFER_MARKER, PublicList, REQUEST_MARKER},
 };
 
 /// Beyond this many unauthenticated connections the oldest is closed, so idle sockets cannot exclude a peer.
@@ -193,6 +193,9 @@ impl<P: Protocol> Service<P> {
             if first_byte.as_ref() == [REQUEST_MARKER] {
                 self.public_list.answer_request(&context, sink, stream).await?;
                 anyhow::bail!("the caller has read the public list");
+            } else if first_byte.as_ref() == [OFFER_MARKER] {
+                self.public_list.answer_offer(sink, stream).await?;
+                anyhow::bail!("the caller has extended the public list");
             }
             let stream = InspectedStream::new(first_byte, stream);
             let handshake = self.handshake.clone();

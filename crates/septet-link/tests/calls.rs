@@ -13,8 +13,8 @@ use commonware_runtime::{Clock, Runner as _, Supervisor as _, deterministic, det
 use futures::future::join_all;
 use septet_crypto::SigningKey;
 use septet_link::{
-    AllowedCaller, CallerLimits, Client, LinkError, PeerAddress, Protocol, PublicList, ResponseLimit, Server, serve,
-    serve_with_public_list, wait_for_public_item,
+    AllowedCaller, CallerLimits, Client, LinkError, PeerAddress, Protocol, PublicList, ResponseLimit, Server,
+    offer_public_items, run_with_timeout, serve, serve_with_public_list, wait_for_public_item,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -238,5 +238,21 @@ fn gives_public_item_to_a_caller_without_keys_as_soon_as_it_exists() {
         assert_eq!(item, b"second");
         assert!(context.current() < publication_time + Duration::from_millis(20));
         assert_eq!(wait_for_item(0).await, b"first");
+    });
+}
+
+#[test]
+fn appends_only_offered_items_that_verify() {
+    deterministic::Runner::default().start(|context| async move {
+        let list = Arc::new(PublicList::with_verifier(|index, item| item == [index as u8]));
+        let (server, handler) = (context.child("server"), |_, (_, bytes)| async { bytes });
+        let callers = [create_key(1).get_public_key()];
+        serve_with_public_list::<Echo, _>(server, get_address(), create_key(0), callers, list, handler).await.unwrap();
+        let items = [0, 1, 7].map(|byte| vec![byte].into());
+        run_with_timeout(&context, TIMEOUT, offer_public_items(&context, get_address().into(), &items)).await;
+        for (index, expected) in [(0, vec![0]), (1, vec![1]), (2, Vec::new())] {
+            let item = wait_for_public_item(&context, get_address().into(), index, |item| Some(item.to_vec())).await;
+            assert_eq!(item, expected);
+        }
     });
 }

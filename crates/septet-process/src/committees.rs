@@ -8,10 +8,10 @@ use septet_config::{BankDirectory, Membership, PeerAddress, SecretName, set_read
 use septet_crypto::{BankId, PublicKey};
 use septet_ledger::Role;
 use septet_link::{
-    PublicList, inherit_resolved_hosts, list_resolved_hosts, run_process, run_without_signals, serve_with_public_list,
+    inherit_resolved_hosts, list_resolved_hosts, run_process, run_without_signals, serve_with_public_list,
 };
 use septet_messages::{
-    committees::{publish_changes, wait_for_change},
+    committees::{create_change_list, offer_changes, wait_for_change},
     validator::{Response, ValidatorProtocol},
 };
 use std::{
@@ -117,6 +117,7 @@ pub(crate) fn follow_committees(directory: &BankDirectory, process: ProcessId) -
             let sources = list_sources(&directory, process.role);
             tokio::select! {
                 committees = wait_for_change(&context, &directory.committees, &sources) => break committees,
+                never = offer_changes(&context, &directory.committees, &sources), if process.role == Role::Validator => match never {},
                 () = watch_public_files(&directory, process.role, &sources) => {}
             }
         };
@@ -150,8 +151,7 @@ pub(crate) fn wait_for_membership(directory: &BankDirectory, process: ProcessId)
     run_process(&directory.get_data_directory(role, worker_index), 1, async |context| {
         // A replaced validator may be the only one that has collected the signatures of the change.
         if role == Role::Validator {
-            let list = Arc::new(PublicList::default());
-            publish_changes(&list, &directory.committees);
+            let list = Arc::new(create_change_list(&directory.committees));
             let address = directory.config.validator.listen;
             let key = directory.secrets.read_signing_key(role)?;
             let refuse = |_, _| async { Response::Forbidden };

@@ -18,7 +18,7 @@ use septet_crypto::{BANK_COUNT, BankId, Digest, QUORUM, Signature, encoding::enc
 use septet_ledger::{BankSignatures, CertifiedCheckpoint, Checkpoint, Height};
 use septet_link::{Environment, PublicList, Watched, run_blocking};
 use septet_messages::{
-    committees::publish_changes,
+    committees::{create_change_list, publish_changes},
     validator::{PeerMessage, Request, Response},
 };
 use septet_store::{Reader, Store};
@@ -101,7 +101,8 @@ pub(super) struct Certifier<E> {
 
 impl<E: Environment> Certifier<E> {
     pub fn new(context: E, services: Services<E>, reader: Reader) -> Self {
-        Self { context, services, reader, pending: Default::default(), published_changes: Arc::default() }
+        let published_changes = Arc::new(create_change_list(&services.config.committees));
+        Self { context, services, reader, pending: Default::default(), published_changes }
     }
 
     /// Returns the committee changes, including the one that ends this validator's epoch once it is certified.
