@@ -100,6 +100,11 @@ fn replace_process(executable: &Path) -> Result<Infallible> {
     variables.insert(RESOLVED_HOSTS_VARIABLE.into(), serde_json::to_string(&list_resolved_hosts())?.into());
     let variables = variables.into_iter().map(|(name, value)| [name.into_vec(), value.into_vec()].join(&b'='));
     let variables: Vec<_> = variables.map(CString::new).collect::<Result<_, _>>()?;
+    // During `execve`, Linux fails every `clone` of a thread that shares the caller's working directory with EAGAIN.
+    // Another thread would then panic or end the process instead of starting its own thread.
+    if let Err(error) = nix::sched::unshare(nix::sched::CloneFlags::CLONE_FS) {
+        tracing::warn!(%error, "cannot call unshare, so this process may exit instead of starting again");
+    }
     Ok(nix::unistd::execve(&arguments[0], &arguments, &variables)?)
 }
 
@@ -161,4 +166,36 @@ pub(crate) fn wait_for_membership(directory: &BankDirectory, process: ProcessId)
         std::future::pending().await
     })?;
     process::exit(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CHILD_VARIABLE: &str = "SEPTET_TEST_REPLACED_PROCESS";
+
+    /// Each child process replaces itself with `true` while its other threads keep starting threads.
+    #[test]
+    fn lets_other_threads_spawn_until_the_process_is_replaced() {
+        if env::var_os(CHILD_VARIABLE).is_some() {
+            let barrier = Arc::new(std::sync::Barrier::new(5));
+            for barrier in std::iter::repeat_n(barrier.clone(), 4) {
+                thread::spawn(move || {
+                    barrier.wait();
+                    while thread::Builder::new().spawn(|| ()).is_ok_and(|thread| thread.join().is_ok()) {}
+                    rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL)
+                });
+            }
+            barrier.wait();
+            let Err(error) = replace_process(Path::new("/bin/true"));
+            panic!("{error:#}");
+        }
+        let name = thread::current().name().unwrap().to_owned();
+        for _ in 0..100 {
+            let mut command = process::Command::new(env::current_exe().unwrap());
+            let output = command.args(["--exact", &name]).env(CHILD_VARIABLE, "1").output().unwrap();
+            assert!(output.status.success(), "{output:?}");
+            assert!(!String::from_utf8_lossy(&output.stdout).contains("test result"), "{output:?}");
+        }
+    }
 }
