@@ -11,14 +11,14 @@ use std::{
 
 use commonware_runtime::Clock;
 use futures::{Stream, StreamExt as _};
-use septet_crypto::{BankId, MAX_FAULTY_BANKS};
+use septet_crypto::{BANK_COUNT, BankId, MAX_FAULTY_BANKS, QUORUM};
 use septet_ledger::{
     CertificateError, CertifiedCheckpoint, CommitteeEpoch, CommitteeSource as _, CurrentCommittee, view::QueryResult,
 };
-use septet_link::{Client, Environment, find_first_success};
+use septet_link::{Client, Environment, Watched, find_first_success};
 use septet_messages::validator::{MAX_REQUEST_ITEMS, PeerMessage, Request, Response, ValidatorProtocol};
 
-use super::{Hooks, ValidatorConfig};
+use super::{Hooks, ValidatorConfig, timers::get_elapsed_time};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -28,6 +28,8 @@ pub struct Peers {
     committee: CurrentCommittee,
     hooks: Arc<dyn Hooks>,
     hedged_call_count: AtomicUsize,
+    /// The duration of the last poll of each bank's certificate, which waits for no disk.
+    round_trips: Watched<[Duration; BANK_COUNT]>,
 }
 
 impl Peers {
@@ -44,6 +46,7 @@ impl Peers {
             committee: config.get_current_committee(),
             hooks: config.hooks.clone(),
             hedged_call_count: config.bank.to_index().into(),
+            round_trips: Watched::default(),
         }
     }
 
@@ -82,6 +85,16 @@ impl Peers {
             }));
         }
         futures::future::select_all(watchers).await.0
+    }
+
+    /// Waits for a new measurement, and returns the round trip to the fourth nearest connected peer, which completes a
+    /// quorum. It is zero without four peers.
+    pub async fn wait_for_quorum_round_trip(&self) -> Duration {
+        self.round_trips.wait_for_update().await;
+        let measured = *self.round_trips.lock();
+        let mut round_trips = Vec::from_iter(self.list_connected_banks().map(|bank| measured[bank.to_index()]));
+        round_trips.sort_unstable();
+        round_trips.get(QUORUM - 2).copied().unwrap_or_default()
     }
 
     /// Sends each message to its recipient, or to every peer if that is `None`. Delivery is not guaranteed.
@@ -161,9 +174,13 @@ impl Peers {
                 loop {
                     clock.sleep(std::mem::replace(&mut delay, interval)).await;
                     client.wait_until_connected().await;
-                    if let Ok(response) = client.call(request.clone(), CALL_TIMEOUT).await
-                        && self.is_relevant(&response)
-                    {
+                    let start_time = clock.current();
+                    let Ok(response) = client.call(request.clone(), CALL_TIMEOUT).await else { continue };
+                    if matches!(request, Request::GetCertifiedCheckpoint) {
+                        let round_trip = get_elapsed_time(clock, start_time);
+                        self.round_trips.update(|round_trips| round_trips[bank.to_index()] = round_trip);
+                    }
+                    if self.is_relevant(&response) {
                         return Some(((*bank, response), (request, delay)));
                     }
                 }

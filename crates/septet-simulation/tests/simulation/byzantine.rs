@@ -53,7 +53,17 @@ fn fetches_block_from_another_bank() {
 
 #[test]
 fn resumes_after_faulty_banks_raise_timeouts_in_a_partition() {
-    run_scenario(0, async |cluster, clients| {
+    check_resumption_after_partitions(0);
+}
+
+/// Whether three leaders finalize a block between two partitions depends on the schedule.
+#[test]
+fn resumes_after_partitions_with_other_schedules() {
+    [1, 8].into_iter().for_each(check_resumption_after_partitions);
+}
+
+fn check_resumption_after_partitions(seed: u64) {
+    run_scenario(seed, async |cluster, clients| {
         set_hooks(cluster, [LeaderFault::FutureTime; 2].map(FaultyLeader::from));
         let (majority, minority) = HONEST_BANKS.split_at(3);
         clients.select_banks(majority);

@@ -183,8 +183,7 @@ fn answers_unavailable_for_roots_above_own_checkpoint() {
 }
 
 #[test]
-#[should_panic(expected = "latency after a sudden slowdown is")]
-fn known_issue_commits_within_ten_seconds_of_a_sudden_slowdown() {
+fn commits_within_ten_seconds_of_a_sudden_slowdown() {
     run_scenario(0, async |cluster, clients| {
         cluster.crash_banks(&BANKS[5..], CrashKind::Kill);
         clients.select_banks(&BANKS[..5]);

@@ -1,6 +1,9 @@
-//! The view timeout, which follows the last term of each leader.
+//! The view timeout, which follows the last term of each leader, and the measured delays of the network and the log.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use septet_crypto::{BANK_COUNT, BankId, MAX_FAULTY_BANKS};
 
@@ -10,9 +13,14 @@ pub const MIN_VIEW_TIMEOUT: Duration = Duration::from_millis(150);
 const MAX_VIEW_TIMEOUT: Duration = Duration::from_secs(6);
 /// A reconnection lowers the timeout no further, because the network can have slowed down since the value was saved.
 const MIN_RESTORED_TIMEOUT: Duration = Duration::from_millis(600);
+/// Without progress, a bank's reconnection lowers the timeout again only after this time, which then doubles.
+const MIN_RESTORATION_INTERVAL: Duration = Duration::from_secs(10);
 /// Ratio of the view timeout to the delay from a vote to its finalization, which is two message delays. A batch needs
 /// up to three and a half.
 const TIMEOUT_MARGIN: f64 = 3.5;
+/// The same ratio for a delay that is computed from a round trip and two syncs. It suffices for the three message delays
+/// of a view, and is lower so that the terms decide once they have been measured.
+const ESTIMATE_MARGIN: f64 = 2.5;
 
 /// How a term ended.
 #[derive(Clone, Copy, Debug)]
@@ -45,10 +53,20 @@ pub struct Backoff {
     reported_timeouts: [Duration; BANK_COUNT],
     /// The timeout to which each bank's next connection returns.
     saved_timeouts: [Duration; BANK_COUNT],
-    /// The banks whose connection has lowered the timeout since the last progress.
-    restored_banks: BTreeSet<BankId>,
+    /// For each bank whose connection has lowered the timeout since the last progress, the uptime at which it last did,
+    /// and the interval before it may again.
+    restorations: BTreeMap<BankId, (Duration, Duration)>,
     /// The leaders of the blocks that were finalized since the last progress.
     finalized_leaders: BTreeSet<BankId>,
+    /// The last result of [`compute_min_timeout`].
+    min_timeout: Duration,
+}
+
+/// Returns the timeout that a view needs with `round_trip` to a quorum and `sync_duration` before each vote.
+///
+/// No leader affects either value, so one measurement suffices, while the samples need three terms.
+pub fn compute_min_timeout(round_trip: Duration, sync_duration: Duration) -> Duration {
+    (round_trip + 2 * sync_duration).mul_f64(ESTIMATE_MARGIN).clamp(MIN_VIEW_TIMEOUT, MAX_VIEW_TIMEOUT)
 }
 
 /// Returns the third longest duration, which two banks cannot raise above every honest bank's.
@@ -59,12 +77,21 @@ fn select_timeout(mut durations: [Duration; BANK_COUNT]) -> Duration {
 
 impl Backoff {
     pub fn compute_timeout(&self) -> Duration {
-        select_timeout(self.samples)
+        select_timeout(self.samples).max(self.min_timeout)
+    }
+
+    pub fn get_min_timeout(&self) -> Duration {
+        self.min_timeout
+    }
+
+    pub fn set_min_timeout(&mut self, timeout: Duration) {
+        self.min_timeout = timeout;
     }
 
     /// A sample is at most four times the timeout, so that a term that spans an outage does not slow the recovery.
     pub fn record_term(&mut self, leader: BankId, outcome: TermOutcome) {
-        let timeout = self.compute_timeout();
+        // `min_timeout` can come from an outage, and must end with it.
+        let timeout = select_timeout(self.samples);
         let sample = match outcome {
             TermOutcome::Skipped => Duration::ZERO,
             TermOutcome::Completed { mean_delay } => mean_delay.mul_f64(TIMEOUT_MARGIN),
@@ -86,16 +113,18 @@ impl Backoff {
         self.finalized_leaders.insert(leader);
         if self.finalized_leaders.len() > MAX_FAULTY_BANKS {
             self.finalized_leaders.clear();
-            self.restored_banks.clear();
-            let timeout = self.compute_timeout();
+            self.restorations.clear();
+            let timeout = select_timeout(self.samples);
             connected_banks.for_each(|bank| self.saved_timeouts[bank.to_index()] = timeout);
         }
     }
 
     /// Undoes the backoff since `bank` was last connected. Without it, the quorum may have depended on faulty banks.
-    pub fn record_reconnection(&mut self, bank: BankId) {
-        if self.restored_banks.insert(bank) {
-            let timeout = self.saved_timeouts[bank.to_index()].max(MIN_RESTORED_TIMEOUT);
+    pub fn record_reconnection(&mut self, bank: BankId, uptime: Duration) {
+        let timeout = self.saved_timeouts[bank.to_index()].max(MIN_RESTORED_TIMEOUT);
+        let (last_uptime, interval) = self.restorations.get(&bank).copied().unwrap_or_default();
+        if uptime >= last_uptime + interval && self.samples.iter().any(|&sample| sample > timeout) {
+            self.restorations.insert(bank, (uptime, MIN_RESTORATION_INTERVAL.max(2 * interval)));
             self.samples = self.samples.map(|sample| sample.min(timeout));
         }
     }
@@ -124,7 +153,7 @@ mod tests {
     }
 
     fn reconnect_bank(backoff: &mut Backoff, bank: BankId) -> u64 {
-        backoff.record_reconnection(bank);
+        backoff.record_reconnection(bank, Duration::ZERO);
         run_terms(backoff, &[])
     }
 
@@ -159,6 +188,19 @@ mod tests {
             run_terms(backoff, &[STALLED; 14]);
             finalize_blocks(backoff, leaders, &BANKS[1..]);
             assert_eq!(reconnect_bank(backoff, BANKS[0]), expected_ms);
+        }
+    }
+
+    #[test]
+    fn lowers_the_timeout_after_the_first_connection_and_then_at_doubling_intervals() {
+        let backoff = &mut Backoff::default();
+        backoff.record_reconnection(BANKS[0], Duration::ZERO);
+        for (uptime_s, expected_ms) in
+            [(1, 600), (10, 6_000), (11, 600), (30, 6_000), (31, 600), (70, 6_000), (71, 600)]
+        {
+            run_terms(backoff, &[STALLED; 14]);
+            backoff.record_reconnection(BANKS[0], Duration::from_secs(uptime_s));
+            assert_eq!(run_terms(backoff, &[]), expected_ms, "uptime_s is {uptime_s}");
         }
     }
 

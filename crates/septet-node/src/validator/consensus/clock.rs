@@ -62,6 +62,11 @@ impl<E: Clock> EngineClock<E> {
         self.state.lock().backoff.compute_timeout()
     }
 
+    /// Returns the part of the view timeout that the measured delays of the network and the log explain.
+    pub fn get_min_timeout(&self) -> Duration {
+        self.state.lock().backoff.get_min_timeout()
+    }
+
     /// Records that a view has ended with a block.
     pub fn restart_idle_time(&self) {
         let mut state = self.state.lock_silently();

@@ -56,10 +56,27 @@ impl<E: Environment> Clone for Adapter<E> {
     }
 }
 
-/// Reports each new connection to a peer to the timeout backoff.
+/// Reports each new connection to a peer, and the delays of the network and the log, to the timeout backoff.
 pub async fn watch_connections<E: Environment>(validator: Arc<Orderer<E>>) -> anyhow::Result<Infallible> {
-    let record_reconnection = |bank| validator.engine_clock.update_backoff(|backoff| backoff.record_reconnection(bank));
-    Ok(validator.peers.watch_connections(record_reconnection).await)
+    let record_reconnection = |bank| {
+        let uptime = validator.engine_clock.get_uptime();
+        validator.engine_clock.update_backoff(|backoff| backoff.record_reconnection(bank, uptime));
+    };
+    let watch_delays = async {
+        let mut last_timeout = backoff::MIN_VIEW_TIMEOUT;
+        loop {
+            let round_trip = validator.peers.wait_for_quorum_round_trip().await;
+            let timeout = backoff::compute_min_timeout(round_trip, validator.log.get_last_sync_duration());
+            if std::mem::replace(&mut last_timeout, timeout) != timeout {
+                validator.engine_clock.update_backoff(|backoff| backoff.set_min_timeout(timeout));
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        never = validator.peers.watch_connections(record_reconnection) => Ok(never),
+        never = watch_delays => never,
+    }
 }
 
 /// Runs an engine from the state in the log until the future is dropped. Unless `is_signer` is true, it only observes.

@@ -22,6 +22,8 @@ use crate::validator::consensus::{IDLE_BLOCK_INTERVAL, TermOutcome};
 
 /// A leader marks its next block as its last after this time. Under full load its views run out earlier.
 const TERM_DURATION: Duration = Duration::from_secs(4);
+/// A change of leader takes about one view. On a slow network a term therefore lasts this many minimum view timeouts.
+const MIN_TIMEOUTS_PER_TERM: u32 = 4;
 /// While this many notarized blocks lack a finalization, only the first block of each term gets votes. The terms then
 /// fail and the timeouts grow, so the engine's memory and the log grow by one block in several seconds.
 const MAX_UNFINALIZED_VIEW_COUNT: usize = 64;
@@ -57,6 +59,10 @@ pub(super) struct TermMonitor {
 #[derive(Default)]
 pub(super) struct TermState {
     pub start_time: Duration,
+    /// The time beyond [`TERM_DURATION`] that the measured delays call for now.
+    extension: Duration,
+    /// The highest `extension` of the term, which a leader may have relied on.
+    max_extension: Duration,
     is_leader_suspended: bool,
     /// The view of a notarized block that its leader marked as its last.
     last_view: Option<View>,
@@ -87,7 +93,7 @@ impl TermMonitor {
 
     /// Returns whether the leader's block for `view` must be its last.
     pub fn is_last_block_due(&self, view: View, now: Duration) -> bool {
-        Term::from_view(view) == self.get_term() && now >= self.term.start_time + TERM_DURATION
+        Term::from_view(view) == self.get_term() && now >= self.term.start_time + TERM_DURATION + self.term.extension
     }
 
     /// Returns the time since the own vote in the view before `view`, if that view is not finalized.
@@ -208,8 +214,11 @@ impl<E: Environment> Orderer<E> {
     /// Fires the timeout of the current view if its term should end. Validators can be in different views of a term,
     /// so this repeats in every view until five nullify votes meet in one.
     fn check_term(&self, monitor: &mut TermMonitor) {
-        let term = &monitor.term;
-        let max_duration = TERM_DURATION + IDLE_BLOCK_INTERVAL + 2 * self.engine_clock.get_view_timeout();
+        let term = &mut monitor.term;
+        term.extension = (MIN_TIMEOUTS_PER_TERM * self.engine_clock.get_min_timeout()).saturating_sub(TERM_DURATION);
+        term.max_extension = term.max_extension.max(term.extension);
+        let max_duration =
+            TERM_DURATION + term.max_extension + IDLE_BLOCK_INTERVAL + 2 * self.engine_clock.get_view_timeout();
         let must_end = term.is_leader_suspended
             || term.last_view.is_some()
             || term.has_overdue_batch
