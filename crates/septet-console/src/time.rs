@@ -36,8 +36,13 @@ pub(crate) fn record_block_time(time_ms: u64) {
     BLOCK_TIME_MS.fetch_max(time_ms, Ordering::Relaxed);
 }
 
-/// Like [`get_time_ms`], but at least the newest block's time, so that a slow clock revives no token.
+/// Returns the time by which tokens expire. A slow clock revives none.
 pub(crate) fn get_token_time_ms() -> u64 {
+    get_ledger_time_ms()
+}
+
+/// Like [`get_time_ms`], but at least the newest block's time, by which the ledger ends an approval period.
+pub(crate) fn get_ledger_time_ms() -> u64 {
     get_system_time_ms().max(BLOCK_TIME_MS.load(Ordering::Relaxed)) + CLOCK_OFFSET_MS.load(Ordering::Relaxed)
 }
 

@@ -55,6 +55,7 @@ impl Protocol for ValidatorProtocol {
             | Request::SubmitAcknowledgements(_)
             | Request::Deliver(..)
             | Request::GetStatus
+            | Request::GetTime
             | Request::WaitForOrders { .. }
             | Request::GetCertifiedCheckpoint => ResponseLimit::from_size(ResponseLimit::UNCONDITIONAL_SIZE),
             Request::GetStoreReport { .. } => ResponseLimit::from_size(1 << 16),
@@ -133,6 +134,8 @@ pub enum Request {
         #[borsh(deserialize_with = "deserialize_bounded_list::<BANK_COUNT, _>")]
         heights: Vec<Height>,
     },
+    /// The own bank: the validator's clock, corrected by the other banks' clocks.
+    GetTime,
 }
 
 /// A validator's response.
@@ -163,6 +166,8 @@ pub enum Response {
     Forbidden,
     /// Answers [`Request::GetStoreReport`].
     StoreReport(StoreReport),
+    /// Answers [`Request::GetTime`], in Unix milliseconds.
+    Time(u64),
 }
 
 /// A bank that is further behind cannot return a certificate before a wallet's request times out. Even an idle ledger
@@ -300,6 +305,14 @@ impl ValidatorClient {
     pub async fn get_status(&self, timeout: Duration) -> Result<ValidatorStatus, ValidatorError> {
         match self.call(Request::GetStatus, timeout).await? {
             Response::Status(status) => Ok(status),
+            _ => Err(ValidatorError::Refused),
+        }
+    }
+
+    /// Calls [`Request::GetTime`].
+    pub async fn get_time_ms(&self, timeout: Duration) -> Result<u64, ValidatorError> {
+        match self.call(Request::GetTime, timeout).await? {
+            Response::Time(time_ms) => Ok(time_ms),
             _ => Err(ValidatorError::Refused),
         }
     }

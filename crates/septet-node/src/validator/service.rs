@@ -71,6 +71,7 @@ impl<E: Environment> LinkService<E> {
                 Response::Done
             }
             Request::GetStatus => Response::Status(self.get_status()),
+            Request::GetTime if is_own_bank => Response::Time(self.orderer.get_time_ms()),
             _ if is_own_bank && !progress.read().is_ready => Response::Unavailable,
             Request::GetResults { after_height, worker_index } if is_own_bank => {
                 let results = self.results.wait_for_results(

@@ -48,11 +48,6 @@ impl LedgerView {
         now_ms > self.received_at_ms + MAX_LAG_MS
     }
 
-    /// Returns whether `/ready` succeeds.
-    pub fn is_ready(&self, now_ms: u64, max_skew_ms: u64) -> bool {
-        !self.is_outdated(now_ms) && matches_clock(self.get_checkpoint().time_ms, now_ms, max_skew_ms)
-    }
-
     /// Returns whether `body` can have met `rejection` because it is proved against a later checkpoint than this one.
     pub fn may_lag_behind(&self, body: &PaymentBody, rejection: Rejection, now_ms: u64) -> bool {
         let own_anchor_ms = self.get_checkpoint().anchor.time_ms;
@@ -73,21 +68,5 @@ impl LedgerView {
 
     pub fn clamp_time_ms(&self, time_ms: u64) -> u64 {
         time_ms.min(self.get_checkpoint().time_ms + MAX_TIME_AHEAD_MS)
-    }
-}
-
-/// Returns false if the clock is wrong, or if a checkpoint that has just arrived is old, as it is after a pause.
-fn matches_clock(checkpoint_time_ms: u64, now_ms: u64, max_skew_ms: u64) -> bool {
-    (now_ms.saturating_sub(MAX_LAG_MS + max_skew_ms)..=now_ms + max_skew_ms).contains(&checkpoint_time_ms)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn detects_old_checkpoint_and_slow_clock() {
-        let results = [4_999, 5_000, 12_000, 12_001].map(|time_ms| matches_clock(time_ms, 10_000, 2_000));
-        assert_eq!(results, [false, true, true, false]);
     }
 }

@@ -4,10 +4,12 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use septet_link::Environment;
+use septet_messages::validator::MAX_LAG_MS;
 
 use super::{Worker, admission::LATE_DELAY_MS};
 
 const READINESS_INTERVAL: Duration = Duration::from_millis(50);
+const TIME_TIMEOUT: Duration = Duration::from_secs(1);
 /// Refusals come in bursts, between which the worker must not appear ready.
 const SLOWNESS_LIFETIME_MS: u64 = 5_000;
 
@@ -32,17 +34,32 @@ impl SlownessRecord {
     }
 }
 
+/// Returns false if the clock is wrong, or if a checkpoint that has just arrived is old, as it is after a pause.
+fn matches_clock(time_ms: u64, now_ms: u64, max_skew_ms: u64) -> bool {
+    (now_ms.saturating_sub(MAX_LAG_MS + max_skew_ms)..=now_ms + max_skew_ms).contains(&time_ms)
+}
+
 impl<E: Environment> Worker<E> {
     /// Keeps the process's `/ready` endpoint current.
     pub(super) async fn report_readiness(self: &Arc<Self>) -> Infallible {
         let worker = Arc::downgrade(self);
         septet_config::set_readiness_check("payments", move || worker.upgrade()?.find_problem().map(String::from));
         loop {
-            let view = self.ledger.get_current_view();
-            let max_skew_ms = self.config.get_genesis().max_clock_skew_ms;
-            septet_config::set_ready(view.is_some_and(|view| view.is_ready(self.get_time_ms(), max_skew_ms)));
+            septet_config::set_ready(self.is_current().await);
             self.context.sleep(READINESS_INTERVAL).await;
         }
+    }
+
+    /// Returns whether the worker follows the ledger and its clock is correct.
+    pub async fn is_current(&self) -> bool {
+        let (now_ms, max_skew_ms) = (self.get_time_ms(), self.config.get_genesis().max_clock_skew_ms);
+        let Some(view) = self.ledger.get_current_view().filter(|view| !view.is_outdated(now_ms)) else { return false };
+        let mut time_ms = view.get_checkpoint().time_ms;
+        // Either this clock is slow, or fast clocks have left block time ahead of all correct ones.
+        if time_ms > now_ms + max_skew_ms {
+            time_ms = self.get_own_validator().get_time_ms(TIME_TIMEOUT).await.unwrap_or(time_ms);
+        }
+        matches_clock(time_ms, self.get_time_ms(), max_skew_ms)
     }
 
     /// Returns why the worker cannot settle payments although it follows the ledger.
@@ -58,6 +75,12 @@ impl<E: Environment> Worker<E> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn detects_old_checkpoint_and_slow_clock() {
+        let results = [4_999, 5_000, 12_000, 12_001].map(|time_ms| matches_clock(time_ms, 10_000, 2_000));
+        assert_eq!(results, [false, true, true, false]);
+    }
 
     #[test]
     fn reports_only_recent_refusals_with_a_local_cause() {

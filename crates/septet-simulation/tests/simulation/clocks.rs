@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use commonware_runtime::Clock as _;
-use septet_simulation::{Cluster, CrashKind};
+use septet_simulation::{Cluster, CrashKind, ProcessId};
 
 use crate::{BANKS, assert_within, run_scenario, settle_payments};
 
@@ -51,6 +51,20 @@ fn commits_payments_and_freezes_while_block_time_is_ahead_of_all_clocks() {
         settle_payments(clients, 3).await?;
         assert_within("latency while block time is ahead", settle_payments(clients, 10).await?, 600);
         assert!(measure_block_time_lead(cluster).await < initial_lead - Duration::from_secs(30));
+        Ok(())
+    });
+}
+
+#[test]
+fn reports_only_a_slow_worker_as_unready_while_block_time_is_ahead() {
+    run_scenario(0, async |cluster, _| {
+        step_clocks(cluster, 7).await;
+        cluster.set_clock_offset(BANKS[6], -60_000);
+        cluster.context.sleep(Duration::from_secs(3)).await;
+        for bank in BANKS {
+            let worker = cluster.find_worker(ProcessId::Worker(bank, 0)).unwrap();
+            assert_eq!(worker.is_current().await, bank != BANKS[6], "bank {bank}");
+        }
         Ok(())
     });
 }

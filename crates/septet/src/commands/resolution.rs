@@ -11,8 +11,8 @@ use septet_console::is_control_character;
 use septet_crypto::{BankId, Digest, QUORUM, Signature, SigningKey, hash_value};
 use septet_escrow::ResultPublicKey;
 use septet_ledger::{
-    Approvable, Approved, ApprovedResolution, BankSignatures, CommitteeChain, CourtKeys, Height, MAX_CASE_TEXT_BYTES,
-    Operation, Resolution, ResolutionAction, Role, RuleVersion,
+    Approvable, Approved, ApprovedResolution, BankSignatures, CourtKeys, Height, MAX_CASE_TEXT_BYTES, Operation,
+    Resolution, ResolutionAction, Role, RuleVersion,
     view::{GetCourtKeys, GetRules, GetStatus, PublicParameters, TypedQuery},
 };
 use septet_messages::worker::SubmitError;
@@ -28,6 +28,7 @@ use std::{
 
 const FORMAT_VERSION: u8 = 1;
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
+const TIME_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Subcommand)]
 pub enum ResolutionCommand {
@@ -163,9 +164,20 @@ fn compute_request_digest(resolution: &Resolution) -> Digest {
     hash_value("septet/resolution-request/v1", resolution)
 }
 
+/// Returns the later of this clock and the own validator's certified block time, by which the ledger ends deadlines.
+///
+/// Fast clocks can have left block time far ahead. Without an answer from the validator, the clock alone counts.
+fn fetch_ledger_time_ms(directory: &BankDirectory) -> Result<u64> {
+    let fetch_status = async |connection: BankConnection| Ok(connection.validator.get_status(TIME_TIMEOUT).await.ok());
+    let role = Role::ALL.into_iter().find(|&role| directory.read_signing_key(role).is_ok());
+    let status = role.map(|role| BankConnection::run(directory, role, fetch_status)).transpose()?.flatten();
+    Ok(u64::try_from(Timestamp::now().as_millisecond())?.max(status.map_or(0, |status| status.certified_time_ms)))
+}
+
 impl ResolutionFile {
     /// Refuses the faulty proposals that an operator cannot recognize by reading them.
-    fn check_approvable(&self, committees: &CommitteeChain) -> Result<()> {
+    fn check_approvable(&self, directory: &BankDirectory) -> Result<()> {
+        let committees = &directory.committees;
         let (content, genesis, committee) =
             (&self.resolution.content, committees.get_genesis(), committees.get_newest());
         ensure!(
@@ -174,9 +186,12 @@ impl ResolutionFile {
              only `septet ceremony run` approves parameters, after verifying them"
         );
         // The ledger orders a bank's issuance limits and key replacements by their deadlines.
-        let now_ms = u64::try_from(Timestamp::now().as_millisecond())?;
+        let is_within_period = |now_ms| {
+            content.approval_deadline_ms <= now_ms + Resolution::APPROVAL_PERIOD_MS + genesis.max_clock_skew_ms
+        };
         ensure!(
-            content.approval_deadline_ms <= now_ms + Resolution::APPROVAL_PERIOD_MS + genesis.max_clock_skew_ms,
+            is_within_period(u64::try_from(Timestamp::now().as_millisecond())?)
+                || is_within_period(fetch_ledger_time_ms(directory)?),
             "approval_deadline_ms is {}, more than seven days from now; check this clock and the proposer's",
             content.approval_deadline_ms
         );
@@ -300,8 +315,7 @@ impl ProposalOptions {
         output: Output,
     ) -> Result<()> {
         self.check_output_path()?;
-        let deadline = Timestamp::now() + Duration::from_millis(Resolution::APPROVAL_PERIOD_MS);
-        let approval_deadline_ms = deadline.as_millisecond().try_into()?;
+        let approval_deadline_ms = fetch_ledger_time_ms(directory)? + Resolution::APPROVAL_PERIOD_MS;
         let action = create_action(approval_deadline_ms);
         let content = Resolution { ledger_id: directory.genesis.get_ledger_id(), approval_deadline_ms, action };
         let request_signature = match content.action {
@@ -472,7 +486,7 @@ impl ResolutionCommand {
         };
         let directory = options.bank.open()?;
         let mut file = read_resolution(&directory, &options.file)?;
-        file.check_approvable(&directory.committees)?;
+        file.check_approvable(&directory)?;
         if let Self::Approve { expected_id, .. } = self {
             check_resolution_id(&file.resolution.content, expected_id)?;
             let approval = file.resolution.content.sign_approval(&directory.secrets.read_approval_key()?);

@@ -27,7 +27,7 @@ use crate::{
     },
     service::{Console, Officer, Permission, jobs::Job, normalize_text},
     storage::query_rows,
-    time::{DAY_MS, MAX_TIME_MS, get_time_ms},
+    time::{DAY_MS, MAX_TIME_MS, get_ledger_time_ms, get_time_ms},
 };
 
 const DEFAULT_APPROVAL_PERIOD_MS: u64 = 14 * DAY_MS;
@@ -114,7 +114,7 @@ pub(super) fn normalize_proposal(proposal: &mut Proposal) -> Result<()> {
 /// Limits the time for which a faulty bank can withhold approvals. The extra minute allows for different clocks.
 pub(super) fn check_approval_deadline(approval_deadline_ms: u64) -> Result<()> {
     require!(
-        approval_deadline_ms <= get_time_ms() + MAX_APPROVAL_PERIOD_DAYS * DAY_MS + 60_000,
+        approval_deadline_ms <= get_ledger_time_ms() + MAX_APPROVAL_PERIOD_DAYS * DAY_MS + 60_000,
         InvalidInput,
         "the order's approval period ends more than {MAX_APPROVAL_PERIOD_DAYS} days from now"
     );
@@ -150,7 +150,7 @@ fn check_request(request: &OrderRequest) -> Result<()> {
     );
     request.approval_deadline_ms.map(check_approval_deadline).transpose()?;
     require!(
-        request.approval_deadline_ms.is_none_or(|time_ms| time_ms > now_ms),
+        request.approval_deadline_ms.is_none_or(|time_ms| time_ms > get_ledger_time_ms()),
         InvalidInput,
         "the approval period has already ended"
     );
@@ -269,7 +269,8 @@ impl Console {
     fn build_proposal(&self, request: &OrderRequest, action: OrderAction, excluded_row_count: u32) -> Result<Proposal> {
         let now_ms = get_time_ms();
         let period_ms = request.deadline_ms.saturating_sub(now_ms) + DEFAULT_APPROVAL_PERIOD_MS;
-        let default_deadline_ms = now_ms + period_ms.min(MAX_APPROVAL_PERIOD_DAYS * DAY_MS);
+        // Fast clocks can have left block time far ahead of this clock.
+        let default_deadline_ms = get_ledger_time_ms() + period_ms.min(MAX_APPROVAL_PERIOD_DAYS * DAY_MS);
         let mut proposal = Proposal {
             order: Order {
                 ledger_id: self.genesis.get_ledger_id(),

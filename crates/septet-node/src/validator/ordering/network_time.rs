@@ -72,7 +72,7 @@ impl<E: Environment> Orderer<E> {
     }
 
     /// Returns the corrected Unix time.
-    pub(super) fn get_time_ms(&self) -> u64 {
+    pub fn get_time_ms(&self) -> u64 {
         let (median_time_ms, holdover_time_ms) = self.read_times_ms();
         holdover_time_ms.unwrap_or(median_time_ms)
     }
