@@ -1,13 +1,10 @@
-# A moved validator can be the only holder of a committee change
+# A moved validator could be the only holder of a committee change
 
-Status: open
+Status: fixed
 
-A model reading the committee code found that processes poll for a change at the addresses of the old epoch. With two banks down, each of the
-other five needs all five signatures of the epoch's last checkpoint. If the moving validator restarts before its own signature is delivered,
-it alone has the change, at an address that nobody polls, and the ledger halts. That race was not reproduced.
-
-The moved validator would have to push the change to its peers, which needs a new unauthenticated message. This was not attempted.
-Workaround: the other banks put the new address into their `[[member]]` table, which a running process reads every two seconds.
-
-Test: `tests/cases/moved_validator_alone_holds_change.sh`, expected to fail. It stops the other holders instead of losing the signature,
-and also checks the workaround.
+- **Found by:** a model reading the committee code.
+- **Symptom:** With two banks down, each of the other five needs all five signatures of the epoch's last checkpoint. If the moving validator restarted before its own signature was delivered, it alone had the change, and the ledger halted. That race was not reproduced; the test stops the other holders instead.
+- **Cause:** Processes only polled for a change, at the addresses of the old epoch.
+- **Fix:** Validators also offer their changes to each other. The offer is not authenticated, because the change can replace the sender's key. The recipient verifies it like a fetched one.
+- **Cost:** After the first change, each validator opens one short connection to every validator every 2 s. An anonymous caller can make a validator read 256 KiB and verify one change on each of its 512 unauthenticated connections.
+- **Test:** `tests/cases/moved_validator_alone_holds_change.sh` and `appends_only_offered_items_that_verify`.

@@ -1,9 +1,11 @@
-# A restart discards uncertified blocks that only one or two stores hold
+# A restart cannot keep uncertified blocks that only one or two stores hold
 
 Status: open
 
 - **Found by:** a model fixing the restart from ledger copies.
-- **Symptom:** With five lost consensus logs and at most two current stores, the payments after the last surviving certificate are lost, even if acknowledged. The holder logs their sequence numbers.
+- **Symptom:** With five lost consensus logs and at most two current stores, the restart discarded the payments after the last surviving certificate, even if they were acknowledged.
 - **Cause:** Stores keep no proofs, so two honest holders look the same as two banks that invented the blocks.
-- **Fix:** None. The threshold fell from five stores to three; a lower one would let two banks forge payments. Importing a wallet's certificate would prove the blocks, but no command does that.
-- **Test:** `known_issue_keeps_a_payment_that_two_stores_hold_without_its_certificate`.
+- **Fix:** Partial. The holder no longer discards entries: it exits and names them. Every acknowledged payment has a certificate at its client, and `septet recovery import-certificate` makes the restart keep the blocks up to it. Only `septet recovery discard` loses them. Without a client's certificate, the banks still cannot keep them.
+- **Rejected:** A threshold below three stores lets two banks forge payments. Syncing the certificate before the acknowledgement does not help: that can wait for five stores at most, and those can be the lost ones. A stored finalization proves a block's digest, but not the store's operations, because the store omits batch headers and rejected operations. Keeping those as well would be sound. It needs a new synced file and a second way to supply blocks for execution, and was not built.
+- **Cost:** A restart from one or two copies that were made under load needs one more command.
+- **Test:** `stops_at_an_unproven_payment_and_keeps_it_with_its_certificate`, `restarts_from_a_ledger_copy_that_ends_with_uncertified_blocks` and `changes_only_a_sealed_store_and_keeps_its_certified_blocks`. `known_issue_keeps_a_payment_that_two_stores_hold_without_its_certificate` shows what remains.
