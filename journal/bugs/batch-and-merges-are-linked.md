@@ -10,5 +10,5 @@ Merges in sequence would have limited a shop to 0.3 sales/s. Proving them togeth
 the delay, context, submission and `Change` read of a single payment. Context reads then complete the new paths, so no window is named. A round of at most 32 has about 9 s of delays, and a shop's sync between two
 rounds 7 s more. We calculate that a shop merges about 2 notes per second on a busy ledger with 32 cores, and have not measured it.
 
-`gives_each_merge_its_own_context` and `draws_from_the_whole_range_after_a_recent_session` show it.
+`gives_each_merge_its_own_context` and `draws_from_the_whole_range_at_any_time` show it.
 In two withdrawals that merged twelve notes on a busy ledger, two banks saw no window and no cohort.
