@@ -63,11 +63,15 @@ impl Archiver {
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Err(ArchiveError::Unmounted { name }),
             Err(cause) => return Err(ArchiveError::Storage { name, cause }),
         };
-        if !is_requested && block_on(self.find_object(newest_index)?)? {
-            return self.set_unconfirmed(self.reader.is_refilling_archive());
-        }
-        if !is_requested && !block_on(self.find_object(0)?)? {
-            return Err(ArchiveError::Unmounted { name });
+        // An empty mount point answers that an object is missing. A failed read is damage, whose repair needs a write.
+        let has_object = |index| self.find_object(index).map(|request| block_on(request).ok());
+        if !is_requested {
+            match has_object(newest_index)? {
+                Some(true) => return self.set_unconfirmed(self.reader.is_refilling_archive()),
+                None => return Ok(()),
+                Some(false) if has_object(0)? == Some(false) => return Err(ArchiveError::Unmounted { name }),
+                Some(false) => {}
+            }
         }
         archive.is_refilling.store(true, Ordering::Relaxed);
         self.set_unconfirmed(true)

@@ -1,7 +1,7 @@
 //! Reads the segments of an earlier store, for which this one has no catalog. Each has an object with its proof.
 
 use super::{
-    ArchiveError, Archiver, ObjectStorage, is_missing_object,
+    ArchiveError, Archiver, ObjectStorage,
     segment::{Segment, SegmentName},
 };
 use crate::{
@@ -42,7 +42,7 @@ impl Archiver {
         }
     }
 
-    /// Writes the proof of the archived `segment` if it is missing or false.
+    /// Writes the proof of the archived `segment` if it is missing, unreadable or false.
     pub(super) fn check_proof(&self, tables: &Tables, segment: &Segment) -> Result<(), ArchiveError> {
         let block_hash = tables.read_node(MerkleLog::History, 0, segment.end.height.0 - 1)?;
         let ledger_id = &tables.archive.catalog.ledger_id;
@@ -52,9 +52,6 @@ impl Archiver {
         };
         match read_proof(&*self.storage, ledger_id, segment.get_name()) {
             Ok(proof) if is_authentic(&proof) => Ok(()),
-            Err(cause) if !is_missing_object(&cause) => {
-                Err(ArchiveError::Read { name: segment.get_name().format_proof(ledger_id), cause })
-            }
             _ => self.check_storage_identity().and_then(|()| self.store_proof(tables, segment)),
         }
     }

@@ -47,6 +47,7 @@ struct Page {
 
 /// The names of one copy's objects.
 struct Slot {
+    ledger_id: LedgerId,
     prefix: String,
 }
 
@@ -59,7 +60,7 @@ impl Slot {
         ledger_id: &LedgerId,
     ) -> [(Self, Result<Option<Header>, ArchiveError>); 2] {
         let mut slots = [0, 1].map(|index| {
-            let slot = Self { prefix: format!("{ledger_id}/snapshots/{index}") };
+            let slot = Self { ledger_id: *ledger_id, prefix: format!("{ledger_id}/snapshots/{index}") };
             let header = slot.find_header(storage);
             (slot, header)
         });
@@ -79,12 +80,19 @@ impl Slot {
         storage.read_range(&self.format_name(name), 0..size.min(MAX_OBJECT_SIZE))
     }
 
-    /// Returns `None` if the object is missing.
+    /// Returns `None` if the object is missing, or if the storage answers with an error before and after it serves the probe.
     fn find_object(&self, storage: &dyn ObjectStorage, name: &str, size: u64) -> Result<Option<Bytes>, ArchiveError> {
+        let is_storage_working = || storage.read_range(&format!("{}/probe", self.ledger_id), 0..1).is_ok();
+        let is_answer = |cause: &io::Error| cause.kind() != io::ErrorKind::TimedOut;
         match self.read_object(storage, name, size) {
             Err(cause) if is_missing_object(&cause) => Ok(None),
-            result => result.map(Some).map_err(|cause| ArchiveError::Read { name: self.format_name(name), cause }),
+            Err(cause) if is_answer(&cause) && is_storage_working() => match self.read_object(storage, name, size) {
+                Err(cause) if is_answer(&cause) => Ok(None),
+                result => result.map(Some),
+            },
+            result => result.map(Some),
         }
+        .map_err(|cause| ArchiveError::Read { name: self.format_name(name), cause })
     }
 
     /// Returns `None` if the object is missing or damaged.

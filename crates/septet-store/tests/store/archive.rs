@@ -30,6 +30,9 @@ use std::{
 
 const OPTIONS: ArchiveOptions = ArchiveOptions { retention: Duration::from_secs(1), segment_size: 12_000 };
 
+/// Every read of an object with this content fails, as on a bad sector.
+pub const UNREADABLE_OBJECT: Bytes = Bytes::from_static(b"unreadable");
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
     Unreachable,
@@ -88,6 +91,9 @@ impl MemoryStorage {
             return Err(io::ErrorKind::TimedOut.into());
         }
         let object = self.objects.lock().get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
+        if object == UNREADABLE_OBJECT {
+            return Err(io::Error::other("internal server error"));
+        }
         Ok(object.slice(object.len().min(range.start as usize)..object.len().min(range.end as usize)))
     }
 

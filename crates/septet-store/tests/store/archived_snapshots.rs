@@ -126,7 +126,7 @@ fn replaces_a_copy_of_which_any_object_is_lost_or_altered() {
     let (peer, mut archiver, storage) = create_archive();
     let objects = storage.objects.lock().clone();
     for (name, object) in objects.iter().filter(|(name, _)| name.contains("/snapshots/")) {
-        for damaged in [None, Some(flip_bit(object, object.len() - 1))] {
+        for damaged in [None, Some(flip_bit(object, object.len() - 1)), Some(crate::archive::UNREADABLE_OBJECT)] {
             *storage.objects.lock() = objects.clone();
             storage.objects.lock().remove(name);
             storage.objects.lock().extend(damaged.map(|damaged| (name.clone(), damaged)));

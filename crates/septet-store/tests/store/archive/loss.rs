@@ -122,6 +122,19 @@ fn adds_the_proofs_that_an_archive_lacks() {
 }
 
 #[test]
+fn rewrites_segments_and_proofs_whose_reads_fail() {
+    let (_, reference) = create_history();
+    let (bank, storage) = create_archived_bank(&reference);
+    let objects = storage.objects.lock().clone();
+    for suffix in [".proof", ".segment"] {
+        let names = objects.keys().filter(|name| name.ends_with(suffix));
+        storage.objects.lock().extend(names.map(|name| (name.clone(), UNREADABLE_OBJECT)));
+        scan_and_repair(&create_archiver(&bank, &storage), &reference);
+        assert!(*storage.objects.lock() == objects, "{suffix}");
+    }
+}
+
+#[test]
 fn refills_a_lost_or_outdated_archive_without_reads_and_across_a_restart() {
     let (_, reference) = create_history();
     for is_lost in [true, false] {
