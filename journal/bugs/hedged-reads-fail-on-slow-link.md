@@ -1,12 +1,14 @@
-# Hedged reads fail on a link of 64 kbit/s
+# Hedged reads failed on a link of 64 kbit/s
 
-Status: open
+Status: fixed
 
-A model testing the wallet's sessions found it. At 64 and 32 kbit/s, six of six syncs failed with `unavailable`. No money is lost, and a sync on a faster link succeeds.
+**Found** by a model testing the wallet's sessions. At 64 and 32 kbit/s, six of six syncs failed with `unavailable`.
 
-**Probable cause.** A large read goes to more banks while the first responses are still arriving. They divide the link until none gains the 32 KiB that restart a
-request's timeout.
+**Cause.** A large read went to more banks while the first responses were still arriving. They divided the link until none gained the 32 KiB that restarted a
+request's timeout. At 32 kbit/s, even three responses gained too little.
 
-No fix has been tried. One must hedge less while responses arrive, without letting two slow faulty banks stall a read.
+**Fix.** No further bank is asked while three are sending. One of three is honest, so two slow faulty banks are still replaced. A timeout restarts after 4 KiB.
 
-**Test.** `slow_connection::known_issue_completes_a_read_on_a_slow_shared_link` in the wallet suite is expected to fail.
+**Cost.** While no three banks answer, a faulty one needs only 4 KiB in 15 s to delay the error, for at most 30 minutes as before.
+
+**Test.** `completes_a_read_on_a_slow_shared_link`, at 64, 32 and 16 kbit/s, and `replaces_two_banks_that_keep_sending_slowly`.

@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// A response that gains this many bytes within a timeout gets another timeout.
-pub const MIN_PROGRESS_BYTES: usize = 32 << 10;
+pub const MIN_PROGRESS_BYTES: usize = 4 << 10;
 /// The time limit of a response that keeps making progress.
 pub const MAX_TRANSFER_TIME: Duration = Duration::from_mins(30);
 

@@ -44,6 +44,7 @@ impl Banks {
             if report_time.take_if(|time| *time <= now).is_some() {
                 self.report_delay(&failures);
             }
+            schedule.limit_transfers(now, |bank| self.count_partial_bytes(bank) > 0);
             for attempt in schedule.start_attempts(now) {
                 failures.record_attempt(attempt);
                 calls.push(self.call_bank(attempt, &request));
@@ -70,10 +71,14 @@ impl Banks {
         }
     }
 
+    /// Returns the number of bytes that have arrived of the incomplete responses of `bank`.
+    fn count_partial_bytes(&self, bank: BankId) -> usize {
+        self.workers[bank.to_index()].lock().iter().map(ApiClient::count_partial_bytes).sum()
+    }
+
     /// Updates the `partial_sizes` of each bank's incomplete responses, and returns whether one has grown enough.
     fn detect_progress(&self, partial_sizes: &mut [usize; BANK_COUNT]) -> bool {
-        let sizes =
-            std::array::from_fn(|index| self.workers[index].lock().iter().map(ApiClient::count_partial_bytes).sum());
+        let sizes = BankId::ALL.map(|bank| self.count_partial_bytes(bank));
         let previous_sizes = std::mem::replace(partial_sizes, sizes);
         sizes.into_iter().zip(previous_sizes).any(|(size, previous_size)| size >= previous_size + MIN_PROGRESS_BYTES)
     }

@@ -16,6 +16,8 @@ const STRAGGLER_DELAY: Duration = Duration::from_millis(40);
 const MAX_UNQUEUED_LATENCY: Duration = Duration::from_millis(250);
 /// Time without any of three answers after which one more bank is asked. It exceeds a bank's wait for a checkpoint.
 const SILENCE_DELAY: Duration = Duration::from_secs(2);
+/// The interval at which a postponed attempt is reconsidered.
+const POSTPONEMENT: Duration = Duration::from_millis(100);
 
 /// Returns how much longer than the first of three banks, which took `latency`, the others may take.
 pub(super) fn compute_straggler_delay(latency: Duration) -> Duration {
@@ -93,6 +95,16 @@ impl Schedule {
         self.active_banks.extend(attempts.iter().map(|attempt| attempt.bank));
         (self.due_time, self.due_count) = (now + self.compute_hedge_delay(), 1);
         attempts
+    }
+
+    /// Postpones the attempts that are due at `now` while three active banks send responses, as `is_sending` tells.
+    ///
+    /// One of three is honest, so the wallet's own link is slow, and further responses would only divide it.
+    pub fn limit_transfers(&mut self, now: Instant, is_sending: impl Fn(BankId) -> bool) {
+        if now >= self.due_time && self.active_banks.iter().filter(|&&bank| is_sending(bank)).count() >= AGREEMENT_COUNT
+        {
+            self.due_time = now + POSTPONEMENT;
+        }
     }
 
     /// Returns the time until the next attempt, if none ends meanwhile.

@@ -22,6 +22,13 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 const PARALLEL_RETRY_ALLOWANCE: Duration = Duration::from_millis(100);
 
 type Group = [BankId; SHARE_COUNT];
+/// A response, with the index of its share and its bank.
+type ShareResponse = (usize, BankId, ReadResponse);
+
+/// The root of a table does not depend on the share, so banks with the same state return the same roots.
+fn has_same_roots(first: &ReadResponse, second: &ReadResponse) -> bool {
+    first.tables.iter().map(|table| table.root).eq(second.tables.iter().map(|table| table.root))
+}
 
 /// The progress of one set of shares.
 #[derive(Default)]
@@ -33,21 +40,57 @@ struct Assignment {
     unreliable_banks: BTreeSet<BankId>,
     /// The banks that have answered, even if another one with their share was faster.
     answering_banks: BTreeSet<BankId>,
-    /// The first response to each share, in order of arrival.
-    responses: Vec<(usize, BankId, ReadResponse)>,
+    /// The responses in order of arrival.
+    responses: Vec<ShareResponse>,
+    /// Whether only responses with the same roots count together, so that a lagging bank displaces no slower one.
+    requires_same_roots: bool,
+    /// When a bank last got its first share.
+    last_assignment_time: Option<Instant>,
 }
 
 impl Assignment {
-    fn list_missing_shares(&self) -> impl Iterator<Item = usize> {
-        (0..SHARE_COUNT).filter(|index| !self.responses.iter().any(|response| response.0 == *index))
+    /// Returns the responses that count together with `reference`.
+    fn list_compatible_responses(&self, reference: &ShareResponse) -> impl Iterator<Item = &ShareResponse> {
+        self.responses.iter().filter(|response| !self.requires_same_roots || has_same_roots(&response.2, &reference.2))
     }
 
-    /// Counts the banks that have the share with `share_index`, and are not among `excluded_banks`.
+    /// Returns the banks of the largest set of compatible responses to distinct shares, by share index.
+    fn select_banks(&self) -> BTreeMap<usize, BankId> {
+        let select_for = |reference| {
+            let mut banks = BTreeMap::new();
+            for &(share_index, bank, _) in self.list_compatible_responses(reference) {
+                banks.entry(share_index).or_insert(bank);
+            }
+            banks
+        };
+        self.responses.iter().map(select_for).max_by_key(BTreeMap::len).unwrap_or_default()
+    }
+
+    /// Returns the responses of [`Self::select_banks`] in order of arrival, if they cover all shares.
+    fn take_complete_responses(&mut self) -> Option<Vec<ShareResponse>> {
+        let banks = self.select_banks();
+        (banks.len() == SHARE_COUNT)
+            .then(|| self.responses.extract_if(.., |(index, bank, _)| banks[index] == *bank).collect())
+    }
+
+    /// Returns three banks that have the same roots after others have disagreed, whatever their shares.
+    fn find_agreeing_group(&self) -> Option<Group> {
+        let list_banks = |reference| self.list_compatible_responses(reference).map(|response| response.1);
+        let find_group = |reference| Vec::from_iter(list_banks(reference)).first_chunk().copied();
+        let has_disagreement =
+            self.responses.iter().any(|response| list_banks(response).count() < self.responses.len());
+        self.responses.iter().find_map(find_group).filter(|_| has_disagreement)
+    }
+
+    fn list_missing_shares(&self) -> impl Iterator<Item = usize> + use<> {
+        let banks = self.select_banks();
+        (0..SHARE_COUNT).filter(move |index| !banks.contains_key(index))
+    }
+
+    /// Counts the banks that have yet to answer the share with `share_index`, and are not among `excluded_banks`.
     fn count_holders(&self, share_index: usize, excluded_banks: &BTreeSet<BankId>) -> usize {
-        self.share_indexes
-            .iter()
-            .filter(|&(bank, &index)| index == share_index && !excluded_banks.contains(bank))
-            .count()
+        let is_candidate = |bank| !excluded_banks.contains(bank) && !self.answering_banks.contains(bank);
+        self.share_indexes.iter().filter(|&(bank, &index)| index == share_index && is_candidate(bank)).count()
     }
 
     fn record_failure(&mut self, bank: BankId) {
@@ -59,12 +102,19 @@ impl Assignment {
     fn assign_share(&mut self, bank: BankId) -> Option<usize> {
         self.failed_banks.remove(&bank);
         let scarcest = self.list_missing_shares().min_by_key(|&index| self.count_holders(index, &self.failed_banks))?;
-        let share_index = *self.share_indexes.entry(bank).or_insert(scarcest);
-        self.list_missing_shares().find(|&index| index == share_index)
+        let share_index = *self.share_indexes.entry(bank).or_insert_with(|| {
+            self.last_assignment_time = Some(Instant::now());
+            scarcest
+        });
+        self.list_missing_shares().find(|&index| index == share_index && !self.answering_banks.contains(&bank))
     }
 
     /// Returns whether only faulty and failing banks may hold a missing share.
     fn may_be_stuck(&self) -> bool {
+        // Only the answers of the remaining banks can show which three agree.
+        if self.requires_same_roots && self.last_assignment_time.is_some_and(|time| time.elapsed() < RESTART_DELAY) {
+            return false;
+        }
         self.list_missing_shares().any(|index| self.count_holders(index, &self.unreliable_banks) < AGREEMENT_COUNT)
     }
 }
@@ -110,9 +160,12 @@ impl Banks {
         combine: impl Fn([ReadResponse; SHARE_COUNT]) -> Result<T, ClientError>,
     ) -> Result<T> {
         let (mut deadline, mut last_failure) = (Instant::now() + self.get_timeout(), "too few banks answer".to_owned());
+        let mut requires_same_roots = false;
         for failure_count in 1.. {
             let start = Instant::now();
-            if let Some(mut responses) = self.collect_responses(allowance, split_request()).await? {
+            if let Some(mut responses) = self.collect_responses(allowance, split_request(), requires_same_roots).await?
+            {
+                requires_same_roots |= !responses.iter().all(|response| has_same_roots(&response.2, &responses[0].2));
                 let group: Group = std::array::from_fn(|index| responses[index].1);
                 responses.sort_by_key(|response| response.0);
                 let mut responses = responses.into_iter().map(|response| response.2);
@@ -180,8 +233,9 @@ impl Banks {
         &self,
         allowance: Duration,
         requests: [ReadRequest; SHARE_COUNT],
-    ) -> Result<Option<Vec<(usize, BankId, ReadResponse)>>> {
-        let (assignment, requests) = (&Mutex::new(Assignment::default()), &requests);
+        requires_same_roots: bool,
+    ) -> Result<Option<Vec<ShareResponse>>> {
+        let (assignment, requests) = (&Mutex::new(Assignment { requires_same_roots, ..Default::default() }), &requests);
         let failure = &Notify::new();
         let restart_time = Instant::now() + RESTART_DELAY + 2 * allowance;
         let request = |bank, client: ApiClient| async move {
@@ -213,10 +267,12 @@ impl Banks {
                 return Some(None);
             };
             assignment.answering_banks.insert(bank);
-            if assignment.list_missing_shares().any(|index| index == share_index) {
-                assignment.responses.push((share_index, bank, response));
+            assignment.responses.push((share_index, bank, response));
+            if let Some(responses) = assignment.take_complete_responses() {
+                return Some(Some(responses));
             }
-            (assignment.responses.len() == SHARE_COUNT).then(|| Some(std::mem::take(&mut assignment.responses)))
+            self.promote_banks(assignment.find_agreeing_group()?);
+            Some(None)
         };
         let read = Box::pin(self.collect_answers(RequestKind::AgreedQuery(allowance), request, decide));
         self.run_with_spare_connections(failure, read).await

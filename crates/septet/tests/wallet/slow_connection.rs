@@ -1,20 +1,35 @@
-//! Large responses from mock banks, in memory and on a paused clock.
+//! Slow and outdated responses from mock banks, in memory and on a paused clock.
 
 use crate::common::create_devnet;
 use axum::body::{Body, Bytes};
-use axum::{Router, http::Uri, serve::Listener};
+use axum::http::{StatusCode, Uri};
+use axum::response::{IntoResponse as _, Response};
+use axum::{Router, serve::Listener};
 use futures::{FutureExt as _, StreamExt as _, future::BoxFuture, stream};
 use septet_api::encode_response;
 use septet_api::reads::{ReadRequest, ReadResponse, RowTable, TableAnswer};
 use septet_api::transport::{ByteStream, CircuitId, Dialer};
-use septet_crypto::{AccountId, FieldElement, FreezeExcerpt, FreezeSummary, encode};
+use septet_crypto::{AccountId, BANK_COUNT, FieldElement, FreezeExcerpt, FreezeSummary, encode};
 use septet_devnet::PortReservation;
-use septet_ledger::view::GetFreezeExcerpt;
+use septet_ledger::{NetworkFile, view::GetFreezeExcerpt};
 use septet_wallet::{Banks, ConnectionSettings};
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use std::future::{pending, ready};
+use std::sync::{Arc, LazyLock};
+use std::{convert::Infallible, io, time::Duration};
 use tokio::io::{DuplexStream, duplex};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
+
+const QUERY: GetFreezeExcerpt = GetFreezeExcerpt { first_shard: 0, shard_count: 1 };
+/// Each session asks the banks in another random order.
+const SESSION_COUNT: usize = 100;
+
+static NETWORK: LazyLock<NetworkFile> = LazyLock::new(|| {
+    // The console's database cannot block a runtime of one thread.
+    let create_files =
+        || create_devnet(tempfile::tempdir().unwrap().path(), &PortReservation::acquire().unwrap(), |_| {});
+    std::thread::spawn(create_files).join().unwrap().network
+});
 
 struct MemoryDialer(mpsc::Sender<DuplexStream>);
 
@@ -34,7 +49,7 @@ impl Listener for MemoryListener {
     async fn accept(&mut self) -> (DuplexStream, ()) {
         match self.0.recv().await {
             Some(stream) => (stream, ()),
-            None => std::future::pending().await,
+            None => pending().await,
         }
     }
 
@@ -43,31 +58,47 @@ impl Listener for MemoryListener {
     }
 }
 
-/// Starts banks that answer every read with `row`, and send `bytes_per_second` of up to `link_count` responses at a time.
-fn start_banks(row: Vec<u8>, bytes_per_second: usize, link_count: usize) -> Banks {
-    let links = Arc::new(Semaphore::new(link_count));
-    let table = Arc::new(RowTable::from_rows([row]));
-    let answer_read = async move |body: Bytes| {
-        let rows = table.compute_results(&ReadRequest::from_bytes(&body).unwrap().tables[0].shares);
-        let answer = TableAnswer { root: table.get_root(), rows, common_nodes: Vec::new(), paths: Vec::new() };
-        let response = encode_response(&ReadResponse { context: None, tables: vec![answer] });
-        let chunks = stream::iter(Vec::from_iter(response.chunks(bytes_per_second).map(<[u8]>::to_vec)));
-        Body::from_stream(chunks.then(move |chunk| {
-            let links = links.clone();
-            async move {
-                let _permit = links.acquire().await;
-                sleep(Duration::from_secs(1)).await;
-                Ok::<_, Infallible>(chunk)
-            }
-        }))
+/// Starts banks whose response to a read is `respond(bank index, request)`.
+fn start_mock_banks<F: Future<Output = Response> + Send + 'static>(
+    respond: impl Fn(usize, ReadRequest) -> F + Send + Sync + 'static,
+) -> Banks {
+    let mut network = NETWORK.clone();
+    network.wallet_urls = std::array::from_fn(|index| vec![format!("http://127.0.0.1:1/{index}")]);
+    let respond = Arc::new(respond);
+    let answer_read = move |uri: Uri, body: Bytes| {
+        respond(uri.path()[1..2].parse().unwrap(), ReadRequest::from_bytes(&body).unwrap())
     };
     let (sender, receiver) = mpsc::channel(8);
     tokio::spawn(axum::serve(MemoryListener(receiver), Router::new().fallback(answer_read)).into_future());
-    // The console's database cannot block a runtime of one thread.
-    let create_files =
-        || create_devnet(tempfile::tempdir().unwrap().path(), &PortReservation::acquire().unwrap(), |_| {});
-    let devnet = std::thread::spawn(create_files).join().unwrap();
-    Banks::with_dialer(devnet.network.into(), ConnectionSettings::default(), Arc::new(MemoryDialer(sender))).unwrap()
+    Banks::with_dialer(network.into(), ConnectionSettings::default(), Arc::new(MemoryDialer(sender))).unwrap()
+}
+
+fn compute_response(table: &RowTable, request: &ReadRequest) -> Vec<u8> {
+    let rows = table.compute_results(&request.tables[0].shares);
+    let answer = TableAnswer { root: table.get_root(), rows, common_nodes: Vec::new(), paths: Vec::new() };
+    encode_response(&ReadResponse { context: None, tables: vec![answer] })
+}
+
+/// Sends `response` in chunks of `bytes_per_second`, each of which occupies one of `links` for its transfer time.
+fn send_slowly(response: &[u8], bytes_per_second: usize, links: Arc<Semaphore>) -> Response {
+    let chunks = stream::iter(Vec::from_iter(response.chunks(bytes_per_second).map(<[u8]>::to_vec)));
+    let send_chunk = move |chunk| {
+        let links = links.clone();
+        async move {
+            let _permit = links.acquire().await;
+            sleep(Duration::from_secs(1)).await;
+            Ok::<_, Infallible>(chunk)
+        }
+    };
+    Body::from_stream(chunks.then(send_chunk)).into_response()
+}
+
+/// Starts banks that answer every read with `row`, and send `bytes_per_second` of up to `link_count` responses at a time.
+fn start_banks(row: Vec<u8>, bytes_per_second: usize, link_count: usize) -> Banks {
+    let (links, table) = (Arc::new(Semaphore::new(link_count)), RowTable::from_rows([row]));
+    start_mock_banks(move |_, request| {
+        ready(send_slowly(&compute_response(&table, &request), bytes_per_second, links.clone()))
+    })
 }
 
 fn create_excerpt() -> FreezeExcerpt {
@@ -81,17 +112,67 @@ async fn times_out_only_without_progress() {
     let excerpt = create_excerpt();
     for (bytes_per_second, is_received, expected_seconds) in [(10_000, true, 100..130), (100, false, 20..21)] {
         let (banks, start) = (start_banks(encode(&excerpt), bytes_per_second, Semaphore::MAX_PERMITS), Instant::now());
-        let result = banks.fetch_freeze_excerpt(GetFreezeExcerpt { first_shard: 0, shard_count: 1 }).await;
+        let result = banks.fetch_freeze_excerpt(QUERY).await;
         assert_eq!(result.as_ref().is_ok_and(|received| *received == excerpt), is_received, "{:?}", result.err());
         assert!(expected_seconds.contains(&start.elapsed().as_secs()), "{:?}", start.elapsed());
     }
 }
 
-/// Three responses would each gain 32 KiB within a request's timeout, but hedged requests divide the link further.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the read fails on a shared link of 64 kbit/s")]
-async fn known_issue_completes_a_read_on_a_slow_shared_link() {
-    let banks = start_banks(encode(&create_excerpt()), 8_000, 1);
-    let result = banks.fetch_freeze_excerpt(GetFreezeExcerpt { first_shard: 0, shard_count: 1 }).await;
-    assert!(result.is_ok(), "the read fails on a shared link of 64 kbit/s: {:?}", result.err());
+async fn completes_a_read_on_a_slow_shared_link() {
+    let row = encode(&create_excerpt());
+    for bytes_per_second in [8_000, 4_000, 2_000] {
+        let (banks, start) = (start_banks(row.clone(), bytes_per_second, 1), Instant::now());
+        let result = banks.fetch_freeze_excerpt(QUERY).await;
+        assert!(result.is_ok(), "the read fails at {bytes_per_second} bytes/s: {:?}", result.err());
+        // At most three banks send the row at a time.
+        let transferred_size = start.elapsed().as_secs() as usize * bytes_per_second;
+        assert!(transferred_size < row.len() * 31 / 10, "{transferred_size} bytes at {bytes_per_second} bytes/s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaces_two_banks_that_keep_sending_slowly() {
+    let (links, table) = (Arc::new(Semaphore::new(BANK_COUNT)), RowTable::from_rows([encode(&create_excerpt())]));
+    let banks = start_mock_banks(move |index, request| {
+        let is_faulty = index < 2;
+        ready(match is_faulty {
+            true => send_slowly(&[0; 1 << 20], 1_000, links.clone()),
+            false => compute_response(&table, &request).into_response(),
+        })
+    });
+    for _ in 0..SESSION_COUNT {
+        let start = Instant::now();
+        banks.isolate_connections().fetch_freeze_excerpt(QUERY).await.unwrap();
+        assert!(start.elapsed() < Duration::from_secs(5), "{:?}", start.elapsed());
+    }
+}
+
+/// Banks 0 and 1 are down, and banks 2 and 3 have older freeze lists. They answer sooner than the other three.
+#[tokio::test(start_paused = true)]
+async fn reads_a_table_beside_two_stopped_and_two_lagging_banks() {
+    let latencies_ms = [[0; 4], [0, 0, 750, 1_500], [800, 800, 1_000, 1_200]];
+    let cases = [(false, [1, 1]), (false, [1, 2]), (true, [1, 1]), (true, [1, 2])];
+    for ((is_silent, old_versions), latencies_ms) in
+        cases.into_iter().flat_map(|case| latencies_ms.map(|list| (case, list)))
+    {
+        let banks = start_mock_banks(move |index, request| async move {
+            let version = match index {
+                0 | 1 if is_silent => pending().await,
+                0 | 1 => return StatusCode::BAD_GATEWAY.into_response(),
+                2 | 3 => old_versions[index - 2],
+                _ => 3,
+            };
+            sleep(Duration::from_millis(latencies_ms[index.saturating_sub(3)])).await;
+            let summary = FreezeSummary { version, account_count: 0, shard_roots: Box::new([FieldElement::ZERO; _]) };
+            let table = RowTable::from_rows([encode(&FreezeExcerpt { summary, shards: Vec::new() })]);
+            compute_response(&table, &request).into_response()
+        });
+        for _ in 0..SESSION_COUNT {
+            let start = Instant::now();
+            let result = banks.isolate_connections().fetch_freeze_excerpt(QUERY).await;
+            let context = format!("is_silent {is_silent}, latencies_ms {latencies_ms:?}, after {:?}", start.elapsed());
+            assert_eq!(result.expect(&context).summary.version, 3);
+        }
+    }
 }
