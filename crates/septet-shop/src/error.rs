@@ -23,6 +23,7 @@ pub enum ErrorCode {
     NotFound,
     IdConflict,
     ExcessRefund,
+    PossibleDuplicate,
     WithdrawalsDisabled,
     Unavailable,
     StorageFailure,
@@ -61,7 +62,9 @@ impl IntoResponse for ApiError {
             ErrorCode::Unauthenticated => (StatusCode::UNAUTHORIZED, Some([(header::WWW_AUTHENTICATE, "Bearer")])),
             ErrorCode::WithdrawalsDisabled => (StatusCode::FORBIDDEN, None),
             ErrorCode::NotFound => (StatusCode::NOT_FOUND, None),
-            ErrorCode::IdConflict | ErrorCode::ExcessRefund => (StatusCode::CONFLICT, None),
+            ErrorCode::IdConflict | ErrorCode::ExcessRefund | ErrorCode::PossibleDuplicate => {
+                (StatusCode::CONFLICT, None)
+            }
             ErrorCode::StorageFailure => (StatusCode::INTERNAL_SERVER_ERROR, None),
             ErrorCode::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, Some([(header::RETRY_AFTER, "1")])),
         };

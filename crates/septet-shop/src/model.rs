@@ -86,6 +86,9 @@ pub struct NewRefund {
     pub payee: String,
     #[schema(minimum = 1)]
     pub minor_units: u64,
+    /// Answers `possible_duplicate`: the payments that it names are no refunds of this sale.
+    #[serde(default)]
+    pub confirm_new: bool,
 }
 
 /// The terms of a withdrawal.
@@ -135,6 +138,9 @@ pub struct Transfer {
     pub claim: Option<String>,
     /// Why the transfer has failed.
     pub error: Option<Failure>,
+    /// The value of [`NewRefund::confirm_new`].
+    #[serde(skip)]
+    pub is_confirmed: bool,
 }
 
 /// The state of the wallet.

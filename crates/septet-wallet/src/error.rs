@@ -36,8 +36,9 @@ pub enum WalletError {
     IdConflict { index: usize },
     /// `index` is that of the instruction within its batch.
     #[error(
-        "{reference} paid this payee the same amount with the same memo, and version 0.1.0 did not record its id; omit \
-         the payment if it is the same one, and otherwise give --confirm-new"
+        "{reference} paid this payee the same amount with the same memo, and may be from version 0.1.0, which did \
+         not record its id; if it is the same payment, use its original request or omit it, and otherwise give \
+         --confirm-new"
     )]
     PossibleDuplicate { index: usize, reference: PaymentReference },
     /// `index` is that of the instruction within its batch.

@@ -102,8 +102,20 @@ impl PaymentId {
 pub struct PaymentGroup([u8; 8]);
 
 impl PaymentGroup {
-    /// Tells a derived group from the random salt of a payment without one.
+    /// Starts a derived group.
     const MARKER: [u8; 2] = [0x67, 0x01];
+    /// Starts the salt of a payment without a group. The salts of versions up to 0.2.0 are entirely random.
+    const UNGROUPED_MARKER: [u8; 4] = [0x67, 0x02, 0, 0];
+
+    /// Generates the value that the attempts at a payment without a group share.
+    pub(crate) fn generate() -> Self {
+        Self([Self::UNGROUPED_MARKER, rand::random()].as_flattened().as_chunks().0[0])
+    }
+
+    /// Returns whether a version up to 0.2.0 made the first attempt at the payment.
+    pub(crate) fn is_unmarked(&self) -> bool {
+        !self.is_derived() && !self.0.starts_with(&Self::UNGROUPED_MARKER)
+    }
 
     /// Derives a group from the caller's own name for it.
     pub fn derive(key: &(impl BorshSerialize + ?Sized)) -> Self {

@@ -55,7 +55,8 @@ async fn start_transfer(shop: &Arc<Shop>, transfer: Transfer) -> Result<Json<Tra
 pub async fn put_refund(State(shop): ShopState, Id { id }: Id, Body(terms): Body<NewRefund>) -> Result<Json<Transfer>> {
     let payee: PaymentRequest = terms.payee.parse().map_err(create_input_error)?;
     Instruction::for_request(&payee, Some(Amount(terms.minor_units))).map_err(create_input_error)?;
-    start_transfer(&shop, Transfer::new(id, terms.minor_units, payee.to_string(), Some(terms.request_id))).await
+    let refund = Transfer::new(id, terms.minor_units, payee.to_string(), Some(terms.request_id));
+    start_transfer(&shop, Transfer { is_confirmed: terms.confirm_new, ..refund }).await
 }
 
 /// Returns a refund, and optionally waits until it is paid or has failed.

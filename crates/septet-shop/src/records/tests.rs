@@ -1,7 +1,7 @@
 use rusqlite::Connection;
 use septet_crypto::{AccountId, Address, Amount};
 use septet_ledger::NoteTag;
-use septet_wallet::{Event, FingerprintedEntry, HistoryEntry, Memo, PaymentGroup, PaymentRequest, ReservedRequest};
+use septet_wallet::{Event, FingerprintedEntry, HistoryEntry, Memo, PaymentRequest, ReservedRequest};
 
 use super::{payments::*, refunds::*, requests::*, transfers::*};
 use crate::{
@@ -94,14 +94,30 @@ async fn converts_schema_version_1() {
     assert_eq!(request.status, RequestStatus::Paid);
 }
 
+/// The sale has 100 minor units from time 1, and version 0.2.0 has paid the refund `lost` after the database's backup.
 #[test]
-#[should_panic(expected = "the sale is refunded twice")]
-fn known_issue_counts_a_refund_of_version_0_2_0_that_the_database_lacks() {
-    let (connection, mut refunds) = (&create_connection(), CommittedRefunds::default());
-    insert_payments(connection, &[create_payment(1, 1, 100)]).unwrap();
-    refunds.add_payment(PaymentGroup::derive("a random salt"), TransferKind::Refund.derive_payment_id("a"), 100);
-    let refund = Transfer::new("b".into(), 100, "second".into(), Some("sale".into()));
-    assert!(insert_transfer(connection, refund, &refunds).is_err(), "the sale is refunded twice");
+fn counts_a_refund_of_version_0_2_0_that_the_database_lacks() {
+    let run_refunds = |(time_ms, minor_units), refunds: &[(&str, u64, bool)]| {
+        let (connection, mut committed) = (&create_connection(), CommittedRefunds::default());
+        insert_payments(connection, &[create_payment(1, 1, 100)]).unwrap();
+        let (id, reference) = (TransferKind::Refund.derive_payment_id("lost"), "P2-00000000".parse().unwrap());
+        committed.add_ungrouped_payment(UngroupedPayment { id, reference, time_ms, minor_units });
+        let insert_refund = |&(id, minor_units, is_confirmed): &(&str, u64, bool)| {
+            let refund =
+                Transfer { is_confirmed, ..Transfer::new(id.into(), minor_units, id.into(), Some("sale".into())) };
+            insert_transfer(connection, refund, &committed).err().map(|error| error.code)
+        };
+        let codes = Vec::from_iter(refunds.iter().map(insert_refund));
+        (codes, list_pending_transfers(connection).unwrap().iter().any(|refund| refund.is_confirmed))
+    };
+    let [duplicate, excess] = [ErrorCode::PossibleDuplicate, ErrorCode::ExcessRefund].map(Some);
+    assert_eq!(run_refunds((2, 60), &[("a", 41, false), ("a", 40, false)]), (vec![duplicate, None], false));
+    assert_eq!(run_refunds((2, 60), &[("a", 101, true), ("a", 100, true)]), (vec![excess, None], true));
+    let refunds = [("lost", 60, false), ("a", 41, false), ("a", 40, false)];
+    assert_eq!(run_refunds((2, 60), &refunds).0, [None, excess, None]);
+    for unrelated_payment in [(0, 60), (2, 101)] {
+        assert_eq!(run_refunds(unrelated_payment, &[("a", 100, false)]).0, [None]);
+    }
 }
 
 #[test]

@@ -45,6 +45,7 @@ impl Transfer {
             reference: None,
             claim: None,
             error: None,
+            is_confirmed: false,
         }
     }
 
@@ -66,6 +67,7 @@ fn read_transfer(row: &Row<'_>) -> rusqlite::Result<Transfer> {
         reference,
         claim: row.get("claim")?,
         error: error.map(|(code, message)| Failure { code, message }),
+        is_confirmed: row.get("is_confirmed")?,
         ..Transfer::new(row.get("id")?, row.get("minor_units")?, row.get("payee")?, row.get("request_id")?)
     })
 }
@@ -101,21 +103,23 @@ pub fn find_repeated_transfer(connection: &Connection, transfer: &Transfer) -> R
 
 /// Stores the pending `transfer`, or returns the equal one with its id. It replaces one that has failed.
 pub fn insert_transfer(connection: &Connection, transfer: Transfer, refunds: &CommittedRefunds) -> Result<Transfer> {
-    let Transfer { id, minor_units, payee, request_id, .. } = &transfer;
+    let Transfer { id, minor_units, payee, request_id, is_confirmed, .. } = &transfer;
     let kind = transfer.get_kind();
     if let Some(earlier) = find_repeated_transfer(connection, &transfer)? {
         return Ok(earlier);
     }
     if let Some(request_id) = request_id {
-        refunds.load_sale(connection, request_id, &transfer)?.check_remainder(&transfer)?;
+        let sale = refunds.load_sale(connection, request_id, &transfer)?;
+        refunds.check_refund(connection, &sale, &transfer)?;
         check_payee(connection, &transfer)?;
     }
     let mut statement = connection.prepare_cached(&format!("SELECT count(*) FROM transfers WHERE {IS_PENDING}"))?;
     if statement.query_one([], |row| row.get::<_, usize>(0))? >= MAX_PENDING_TRANSFERS {
         return Err(ErrorCode::Unavailable.with_message(format_args!("{MAX_PENDING_TRANSFERS} transfers are pending")));
     }
-    let sql = "REPLACE INTO transfers (kind, id, minor_units, payee, request_id) VALUES (?, ?, ?, ?, ?)";
-    connection.prepare_cached(sql)?.execute((kind.get_name(), id, minor_units, payee, request_id))?;
+    let sql =
+        "REPLACE INTO transfers (kind, id, minor_units, payee, request_id, is_confirmed) VALUES (?, ?, ?, ?, ?, ?)";
+    connection.prepare_cached(sql)?.execute((kind.get_name(), id, minor_units, payee, request_id, is_confirmed))?;
     Ok(transfer)
 }
 

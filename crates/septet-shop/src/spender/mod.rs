@@ -12,7 +12,8 @@ use std::{
 
 use septet_ledger::Sequence;
 use septet_wallet::{
-    Event, FingerprintedEntry, HistoryEntry, RequestMonitor, ReservedRequest, SyncOptions, Wallet, WalletError,
+    Destination, Event, FingerprintedEntry, HistoryEntry, RequestMonitor, ReservedRequest, SyncOptions, Wallet,
+    WalletError,
 };
 use tokio::{
     sync::oneshot,
@@ -22,7 +23,7 @@ use tokio::{
 use crate::{
     error::ApiError,
     pool::RESERVATION_LIFETIME,
-    records::{payments::count_payments, requests::count_used_indexes},
+    records::{payments::count_payments, refunds::UngroupedPayment, requests::count_used_indexes},
     state::{Shop, Topic},
 };
 
@@ -173,6 +174,15 @@ impl Spender {
             self.sent_entries.insert(transfer.id.get_caller_key(), entry.clone());
             if let Some(group) = self.wallet.get_payment_group(&transfer.id) {
                 self.shop.committed_refunds.lock().add_payment(group, transfer.id, transfer.amount.0);
+            } else if matches!(transfer.destination, Destination::Account { .. })
+                && self.wallet.is_from_earlier_version(&transfer.id)
+            {
+                self.shop.committed_refunds.lock().add_ungrouped_payment(UngroupedPayment {
+                    id: transfer.id,
+                    reference: entry.reference,
+                    time_ms: entry.time_ms,
+                    minor_units: transfer.amount.0,
+                });
             }
         }
     }

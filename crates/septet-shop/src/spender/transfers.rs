@@ -5,6 +5,7 @@ use septet_wallet::{Destination, Event, HistoryEntry, Instruction, PaymentReques
 
 use super::{Result, Spender};
 use crate::{
+    error::{ApiError, ErrorCode},
     model::{Failure, Transfer, TransferStatus},
     records::{
         requests::load_request,
@@ -51,13 +52,22 @@ impl Spender {
             );
         };
         let (shop, refund) = (self.shop.clone(), transfer.clone());
-        let load_sale = move |connection: &_| shop.committed_refunds.lock().load_sale(connection, &request_id, &refund);
-        let mut sale = self.shop.database.run_operation(load_sale).await?;
+        let check_refund = move |connection: &_| {
+            let refunds = shop.committed_refunds.lock();
+            let mut sale = refunds.load_sale(connection, &request_id, &refund)?;
+            sale.refunded_minor_units -= refund.minor_units;
+            refunds.check_refund(connection, &sale, &refund).map(|()| sale)
+        };
         // The API may have accepted the refund before the wallet had found those of another copy.
-        sale.refunded_minor_units -= transfer.minor_units;
-        if let Err(error) = sale.check_remainder(transfer) {
-            return Ok(Err(create_failure("excess_refund", error.message)));
-        }
+        let sale = match self.shop.database.run_operation(check_refund).await {
+            Err(ApiError { code: ErrorCode::ExcessRefund, message }) => {
+                return Ok(Err(create_failure("excess_refund", message)));
+            }
+            Err(ApiError { code: ErrorCode::PossibleDuplicate, message }) => {
+                return Ok(Err(create_failure("possible_duplicate", message)));
+            }
+            result => result?,
+        };
         let to_error = |error| WalletError::InvalidInput(format!("invalid payee: {error}"));
         let instruction = Instruction::for_request(&transfer.payee.parse().map_err(to_error)?, Some(amount))?;
         Ok(match self.wallet.find_payment(&instruction.transfer().id) {

@@ -2,7 +2,8 @@
 
 use super::Account;
 use crate::{Destination, Event, HistoryEntry, Instruction, PaymentGroup, PaymentId, Result, Transfer, WalletError};
-use std::collections::HashMap;
+use septet_ledger::RuleVersion;
+use std::collections::{HashMap, HashSet};
 
 impl Account {
     /// Returns the committed payment with `id`, or that of the request to which `id` belongs.
@@ -18,9 +19,14 @@ impl Account {
             .or_else(|| self.list_pending().find(|transfer| id.to_request_range().contains(&transfer.id)))
     }
 
-    /// Returns the group of the committed payment with exactly `id`. One in 65,536 without a group has a random one.
+    /// Returns the group of the committed payment with exactly `id`. One in 65,536 of versions up to 0.2.0 has a random one.
     pub fn get_payment_group(&self, id: &PaymentId) -> Option<PaymentGroup> {
         Some(PaymentGroup::from_salt(&self.state.sent.get(id)?.salt)).filter(PaymentGroup::is_derived)
+    }
+
+    /// Returns whether a version up to 0.2.0, which recorded no group, made the committed payment with exactly `id`.
+    pub fn is_from_earlier_version(&self, id: &PaymentId) -> bool {
+        self.state.sent.get(id).is_some_and(|sent| PaymentGroup::from_salt(&sent.salt).is_unmarked())
     }
 
     /// Returns the committed and the pending transfers by [`PaymentId::get_caller_key`], including aliases.
@@ -73,23 +79,29 @@ impl Account {
 
     /// Version 0.1.0 identified the payment of a request by the request alone. Fails if an instruction at `indexes` may
     /// repeat such a payment with another request, because that is the latest payment with its terms.
+    ///
+    /// The payments of 0.2.0 look the same, but only a ledger that 0.1.0 started can have any of 0.1.0.
     pub(crate) fn check_converted_payments(&self, instructions: &[Instruction], indexes: &[usize]) -> Result<()> {
-        if self.are_payments_confirmed || self.state.converted_ids.is_empty() {
+        if self.are_payments_confirmed || self.get_genesis().format_version != RuleVersion::V1 {
             return Ok(());
         }
         let get_terms = |transfer: &Transfer| match &transfer.destination {
             Destination::Account { recipient, memo } => Some((*recipient, transfer.amount.0, memo.clone())),
             _ => None,
         };
+        let batch_ids: HashSet<_> = self.resolve_ids(instructions).iter().map(|other| other.transfer.id).collect();
         let sent_terms = self.list_history().filter_map(|entry| match &entry.event {
-            Event::Sent(transfer) => Some((get_terms(transfer)?, (transfer.id, entry.reference))),
+            Event::Sent(transfer) if !batch_ids.contains(&transfer.id) => {
+                Some((get_terms(transfer)?, (transfer.id, entry.reference)))
+            }
             _ => None,
         });
         let latest_references: HashMap<_, _> = sent_terms.collect();
         for &index in indexes {
             if let Some(terms) = get_terms(&instructions[index].transfer)
                 && let Some(&(id, reference)) = latest_references.get(&terms)
-                && self.state.converted_ids.contains(&id)
+                && self.is_from_earlier_version(&id)
+                && self.state.id_aliases.range(id.to_request_range()).next().is_none()
                 && instructions[index].is_named_request()
             {
                 return Err(WalletError::PossibleDuplicate { index, reference });

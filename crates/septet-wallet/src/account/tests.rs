@@ -1,23 +1,32 @@
 //! Rules that need days of ledger time, or the data of an earlier version.
 
 use super::Account;
+use crate::keys::Salt;
 use crate::state::Watch;
 use crate::storage::Storage;
-use crate::{ConnectionSettings, Instruction, Memo, PaymentId, PaymentRequest, Wallet, fuzzing::WalletContent};
+use crate::{
+    ConnectionSettings, Instruction, Memo, PaymentGroup, PaymentId, PaymentRequest, Wallet, fuzzing::WalletContent,
+};
 use septet_crypto::{Amount, BankId};
-use septet_ledger::NetworkFile;
+use septet_ledger::{GenesisContent, NetworkFile, RuleVersion};
 use std::time::{Duration, UNIX_EPOCH};
 use tempfile::TempDir;
 
 const PASSPHRASE: &str = "test passphrase";
 const DAY_MS: u64 = 86_400_000;
+const EARLIER_VERSION_SALT: Salt = [9; 16];
 
 /// Returns a new account, whose banks refuse connections, with its directory.
 fn create_account() -> (Account, TempDir) {
+    create_account_on_ledger(RuleVersion::LATEST)
+}
+
+fn create_account_on_ledger(format_version: RuleVersion) -> (Account, TempDir) {
+    let genesis = GenesisContent { format_version, ..GenesisContent::clone(&septet_fixtures::create_genesis(None)) };
     let network = NetworkFile {
         wallet_urls: BankId::ALL.map(|_| vec!["http://127.0.0.1:0".to_owned()]),
         tls_certificates: Default::default(),
-        genesis: septet_fixtures::create_genesis(None),
+        genesis: genesis.try_into().unwrap(),
         committee_changes: Vec::new(),
     };
     let (directory, mnemonic) = (tempfile::tempdir().unwrap(), crate::generate_mnemonic());
@@ -30,8 +39,21 @@ fn issue_request(account: &mut Account, index: u32) -> PaymentRequest {
     account.issue_request(index, Some(Amount(1)), Memo::default(), 0, Duration::from_mins(15))
 }
 
-fn record_payment(account: &mut Account, instruction: &Instruction, time_ms: u64) {
-    account.record_sent_payment(instruction.transfer.clone(), [0; 16], ("P1-00000000".parse().unwrap(), time_ms), None);
+fn record_payment(account: &mut Account, instruction: &Instruction, salt: Salt, time_ms: u64) {
+    let reference = format!("P{}-00000000", account.state.history.len()).parse().unwrap();
+    account.record_sent_payment(instruction.transfer.clone(), salt, (reference, time_ms), None);
+}
+
+/// Returns instructions that pay different requests with the same terms.
+fn create_instructions<const COUNT: usize>(account: &mut Account) -> [Instruction; COUNT] {
+    std::array::from_fn(|index| Instruction::for_request(&issue_request(account, index as u32), None).unwrap())
+}
+
+/// Returns whether the wallet suspects the last of `rows`, which are named by their indexes, of repeating a payment.
+fn is_suspected(account: &Account, rows: &[&Instruction]) -> bool {
+    let rows =
+        Vec::from_iter(rows.iter().zip(0u8..).map(|(&row, index)| row.clone().with_id(PaymentId::derive(&index))));
+    account.check_converted_payments(&rows, &[rows.len() - 1]).is_err()
 }
 
 /// Returns whether a sync on the fourth day looks up request 0, of which the ledger records `recorded_count`.
@@ -56,14 +78,18 @@ async fn known_issue_watches_a_recorded_index_as_long_as_another_copy_would() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the row is paid again")]
-async fn known_issue_recognizes_a_restored_payment_of_version_0_1_0() {
-    let (mut account, _directory) = create_account();
-    let [paid, reissued] =
-        [0, 1].map(|index| Instruction::for_request(&issue_request(&mut account, index), None).unwrap());
-    record_payment(&mut account, &paid, 0);
-    let result = account.check_converted_payments(&[reissued.with_id(PaymentId::derive("row"))], &[0]);
-    assert!(result.is_err(), "the row is paid again");
+async fn recognizes_a_restored_payment_of_version_0_1_0() {
+    let current_salt = PaymentGroup::generate().generate_salt();
+    for (format_version, salt, expected) in [
+        (RuleVersion::V1, EARLIER_VERSION_SALT, true),
+        (RuleVersion::V1, current_salt, false),
+        (RuleVersion::V2, EARLIER_VERSION_SALT, false),
+    ] {
+        let (mut account, _directory) = create_account_on_ledger(format_version);
+        let [paid, reissued] = create_instructions(&mut account);
+        record_payment(&mut account, &paid, salt, 0);
+        assert_eq!(is_suspected(&account, &[&reissued]), expected, "{format_version} {salt:?}");
+    }
 }
 
 #[tokio::test]
@@ -72,7 +98,12 @@ async fn asks_for_the_ledger_time_a_day_after_an_unacknowledged_payment() {
         let (mut account, directory) = create_account();
         let instruction =
             Instruction::for_withdrawal(BankId::ALL[0], Amount(1), Memo::default(), PaymentId::generate());
-        record_payment(&mut account, &instruction, UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - age_ms);
+        record_payment(
+            &mut account,
+            &instruction,
+            EARLIER_VERSION_SALT,
+            UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - age_ms,
+        );
         account.state.unacknowledged.push(instruction.transfer);
         let (storage, _) = Storage::open::<WalletContent>(directory.path(), PASSPHRASE).unwrap();
         storage.save(&(&account.identity, &account.state)).unwrap();
@@ -83,16 +114,17 @@ async fn asks_for_the_ledger_time_a_day_after_an_unacknowledged_payment() {
 }
 
 #[tokio::test]
-async fn suspects_the_payments_that_the_first_sync_of_a_converted_file_finds() {
-    for has_synced in [false, true] {
-        let (mut account, _directory) = create_account();
-        let [paid, reissued] =
-            [0, 1].map(|index| Instruction::for_request(&issue_request(&mut account, index), None).unwrap());
-        account.state.is_converting = true;
-        account.state.synced_time_ms = has_synced.then_some(1);
-        account.finish_sync(0, 1);
-        record_payment(&mut account, &paid, 0);
-        let result = account.check_converted_payments(&[reissued.with_id(PaymentId::derive("row"))], &[0]);
-        assert_eq!(result.is_ok(), has_synced);
-    }
+async fn suspects_a_payment_only_while_it_is_ambiguous() {
+    let (mut account, _directory) = create_account_on_ledger(RuleVersion::V1);
+    let [paid, confirmed, new] = create_instructions(&mut account);
+    record_payment(&mut account, &paid, EARLIER_VERSION_SALT, 0);
+    assert!(is_suspected(&account, &[&new]));
+    assert!(!is_suspected(&account, &[&paid, &new]), "the payment is that of another row");
+
+    account.add_id_aliases(&[paid.with_id(PaymentId::derive("january"))]);
+    assert!(!is_suspected(&account, &[&new]), "the payment has a name");
+    account.state.id_aliases.clear();
+
+    record_payment(&mut account, &confirmed, PaymentGroup::generate().generate_salt(), 0);
+    assert!(!is_suspected(&account, &[&new]), "a later payment has the same terms");
 }
