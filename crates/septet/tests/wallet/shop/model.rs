@@ -4,17 +4,20 @@
 
 use super::Shop;
 use super::old_copies::get_failure_code;
-use crate::common::{commit_order, wait_until};
+use crate::common::{commit_order, retry_until_ok, wait_until};
+use crate::gateway::{Behavior, Exchange};
 use crate::network::Network;
 use crate::old_copies::{Backup, deliver_payment};
 use crate::user::{User, get_text};
 use rand::{RngExt as _, SeedableRng as _, rngs::StdRng, seq::IndexedRandom as _, seq::SliceRandom as _};
 use septet_console::model::OrderRequest;
+use septet_crypto::{AccountId, OrderId};
 use septet_ledger::{OrderKind, Payment};
-use serde_json::json;
+use serde_json::{Value, json};
 
 const INITIAL_BALANCE: u64 = 100_000;
 const ROUND_COUNT: usize = 3;
+const COMPOUND_ROUND_COUNT: usize = 2;
 
 #[derive(Clone, Copy, Debug)]
 enum Operation {
@@ -26,6 +29,11 @@ enum Operation {
     Sell,
     Refund,
     ReplaceShop,
+    PayReplacedWallet,
+    PayReplacedShop,
+    KillRefund,
+    FreezeShop,
+    RestoreShop,
 }
 
 /// A payment from wallet `payer_index` to the other one. Its index in the model is its `--id`.
@@ -49,6 +57,7 @@ struct Model {
     invoices: Vec<Invoice>,
     delayed_payments: Vec<Payment>,
     merchant: User,
+    merchant_id: AccountId,
     shop: Option<Shop>,
     sales: Vec<Sale>,
     /// The indexes of the sales in the shop's present database.
@@ -112,20 +121,40 @@ impl Model {
         }
     }
 
+    async fn freeze_account(&self, account_id: AccountId) -> OrderId {
+        let freeze = OrderRequest::new_sample(OrderKind::Freeze, &format!("F-{}", rand::random::<u64>()), [account_id]);
+        let order_id = commit_order(&self.network.devnet, &freeze).await;
+        self.network.wait_for_all_banks().await;
+        order_id
+    }
+
+    async fn lift_freeze(&self, order_id: OrderId) {
+        let unfreeze =
+            OrderRequest::new_sample(OrderKind::Unfreeze, &format!("U-{}", rand::random::<u64>()), [order_id]);
+        commit_order(&self.network.devnet, &unfreeze).await;
+        self.network.wait_for_all_banks().await;
+    }
+
+    /// Pays a request after its issuer has been replaced, and has issued and recorded another.
+    async fn pay_replaced_wallet(&mut self, payer_index: usize) {
+        let index = self.add_invoice(payer_index);
+        let arguments = self.create_arguments(index).await;
+        self.replace_wallet(1 - payer_index).await;
+        let other_index = self.add_invoice(payer_index);
+        assert!(self.pay_invoice(other_index).await);
+        let result = self.users[payer_index].run_command(&arguments.each_ref().map(String::as_str)).await;
+        assert_eq!(result["was_already_paid"], false);
+    }
+
     async fn freeze_payment(&mut self, payer_index: usize) {
         let index = self.add_invoice(payer_index);
         let arguments = self.delay_payment(index).await;
         let payer = &self.users[payer_index];
-        let freeze =
-            OrderRequest::new_sample(OrderKind::Freeze, &format!("F-{index}"), [payer.get_address().account_id]);
-        let order_id = commit_order(&self.network.devnet, &freeze).await;
-        self.network.wait_for_all_banks().await;
+        let order_id = self.freeze_account(payer.get_address().account_id).await;
         let code = payer.get_error_code(&arguments.each_ref().map(String::as_str)).await;
         let is_pending = payer.run_command(&["balance"]).await["pending_count"] == 1;
         assert_eq!(code, if is_pending { "pending" } else { "account_frozen" });
-        let unfreeze = OrderRequest::new_sample(OrderKind::Unfreeze, &format!("U-{index}"), [order_id]);
-        commit_order(&self.network.devnet, &unfreeze).await;
-        self.network.wait_for_all_banks().await;
+        self.lift_freeze(order_id).await;
         self.pay_invoice(index).await;
     }
 
@@ -140,6 +169,9 @@ impl Model {
 
     /// Asks for one cent too much, and then for a part of what remains.
     async fn refund_sale(&mut self, customer_index: usize) {
+        if self.known_sale_indexes.is_empty() {
+            self.sell_item(customer_index).await;
+        }
         let index = *self.known_sale_indexes.choose(&mut self.generator).unwrap();
         let remainder = self.sales[index].refundable_minor_units;
         let minor_units = self.generator.random_range(1..=remainder / 2);
@@ -151,6 +183,76 @@ impl Model {
         }
         self.sales[index].refundable_minor_units -= minor_units;
         self.balances[customer_index] += minor_units;
+    }
+
+    /// Pays a request of the shop after its directory has been replaced.
+    async fn pay_replaced_shop(&mut self, customer_index: usize) {
+        let (index, minor_units) = (self.sales.len(), self.generator.random_range(100..1_000));
+        let request = self.get_shop().issue_request(&index.to_string(), minor_units).await;
+        self.known_sale_indexes.push(index);
+        self.replace_shop().await;
+        let payment = self.users[customer_index].run_command(&["pay", &request]).await;
+        self.balances[customer_index] -= minor_units;
+        self.sales.push(Sale { reference: get_text(&payment["reference"]), refundable_minor_units: minor_units });
+    }
+
+    /// Sells an item, and returns the path and the terms of a refund of half of it, which the caller must complete.
+    async fn add_refund(&mut self, customer_index: usize) -> (String, Value) {
+        self.sell_item(customer_index).await;
+        let index = self.sales.len() - 1;
+        let minor_units = self.sales[index].refundable_minor_units / 2;
+        self.sales[index].refundable_minor_units -= minor_units;
+        self.balances[customer_index] += minor_units;
+        let payee = self.users[customer_index].create_request(&format_amount(minor_units), "").await;
+        let terms = json!({ "request_id": index.to_string(), "payee": payee, "minor_units": minor_units });
+        (format!("refunds/sale-{index}"), terms)
+    }
+
+    /// Kills the shop before a bank has its refund, and repeats the refund, possibly in a copy that lacks it.
+    async fn kill_refund(&mut self, customer_index: usize) {
+        let (path, terms) = self.add_refund(customer_index).await;
+        self.shop.take().unwrap().kill_process().await;
+        let (backup, gateways) = (self.merchant.create_backup(), self.merchant.gateways.clone());
+        let shop = Shop::start(&self.merchant).await;
+        shop.wait_for_pool().await;
+        let (sender, receiver) = std::sync::mpsc::channel();
+        gateways.set_policy(move |exchange: &Exchange| {
+            let is_delayed = exchange.is_submission() && sender.send(exchange.body.clone()).is_ok();
+            if is_delayed { Behavior::DropRequest } else { Behavior::Forward }
+        });
+        shop.put_object(&path, &terms).await;
+        let body = retry_until_ok(async || receiver.try_recv()).await;
+        shop.kill_process().await;
+        gateways.set_policy(|_| Behavior::Forward);
+        self.delayed_payments.push(Payment::from_bytes(&body).unwrap());
+        if self.generator.random() {
+            self.merchant.restore_backup(&backup);
+        }
+        if self.generator.random() {
+            self.deliver_payments().await;
+        }
+        self.shop = Some(Shop::start(&self.merchant).await);
+        assert_eq!(self.get_shop().run_transfer(&path, &terms).await["status"], "paid");
+    }
+
+    /// The frozen shop sells, and pays a refund only after the freeze.
+    async fn freeze_shop(&mut self, customer_index: usize) {
+        self.get_shop().wait_for_pool().await;
+        let order_id = self.freeze_account(self.merchant_id).await;
+        let (path, terms) = self.add_refund(customer_index).await;
+        self.get_shop().put_object(&path, &terms).await;
+        wait_until("the shop is frozen", async || self.get_shop().get_object("status").await["is_frozen"] == true)
+            .await;
+        assert_eq!(self.get_shop().get_object(&path).await["status"], "pending");
+        self.lift_freeze(order_id).await;
+        assert_eq!(self.get_shop().run_transfer(&path, &terms).await["status"], "paid");
+    }
+
+    async fn restore_shop(&mut self) {
+        self.shop.take().unwrap().kill_process().await;
+        self.merchant.restore_from_seed().await;
+        self.known_sale_indexes.clear();
+        self.shop = Some(Shop::start(&self.merchant).await);
     }
 
     /// Kills the shop, and starts it from the backup of an earlier stop, if there was one.
@@ -192,8 +294,21 @@ impl Model {
             Operation::Sell => self.sell_item(user_index).await,
             Operation::Refund => self.refund_sale(user_index).await,
             Operation::ReplaceShop => self.replace_shop().await,
+            Operation::PayReplacedWallet => self.pay_replaced_wallet(user_index).await,
+            Operation::PayReplacedShop => self.pay_replaced_shop(user_index).await,
+            Operation::KillRefund => self.kill_refund(user_index).await,
+            Operation::FreezeShop => self.freeze_shop(user_index).await,
+            Operation::RestoreShop => self.restore_shop().await,
         }
         self.deliver_payments().await;
+    }
+
+    async fn run_shuffled_operations(&mut self, mut operations: Vec<Operation>, first_operations: &[Operation]) {
+        operations.shuffle(&mut self.generator);
+        for &operation in first_operations.iter().chain(&operations) {
+            self.run_operation(operation).await;
+            self.check_state().await;
+        }
     }
 
     async fn check_state(&mut self) {
@@ -229,6 +344,7 @@ async fn matches_a_model_through_random_faults() {
         generator: StdRng::seed_from_u64(std::env::var("SEPTET_MODEL_SEED").map_or(1, |text| text.parse().unwrap())),
         balances: [INITIAL_BALANCE; 2],
         backups: users.each_ref().map(|user| vec![user.create_backup()]),
+        merchant_id: merchant.get_address().account_id,
         shop: Some(Shop::start(&merchant).await),
         network,
         users,
@@ -240,11 +356,8 @@ async fn matches_a_model_through_random_faults() {
         shop_backups: Vec::new(),
         feed: Vec::new(),
     };
-    let mut operations =
-        [Pay, RepeatPayment, KillPayment, FreezePayment, ReplaceWallet, Sell, Refund, ReplaceShop].repeat(ROUND_COUNT);
-    operations.shuffle(&mut model.generator);
-    for operation in [Pay, Sell, ReplaceShop].into_iter().chain(operations) {
-        model.run_operation(operation).await;
-        model.check_state().await;
-    }
+    let operations = [Pay, RepeatPayment, KillPayment, FreezePayment, ReplaceWallet, Sell, Refund, ReplaceShop];
+    model.run_shuffled_operations(operations.repeat(ROUND_COUNT), &[Pay, Sell, ReplaceShop]).await;
+    let operations = [PayReplacedWallet, PayReplacedShop, KillRefund, FreezeShop, RestoreShop, Refund];
+    model.run_shuffled_operations(operations.repeat(COMPOUND_ROUND_COUNT), &[]).await;
 }
