@@ -13,6 +13,7 @@ mod error;
 mod model;
 mod monitor;
 mod pool;
+mod pool_record;
 mod records;
 mod spender;
 mod state;

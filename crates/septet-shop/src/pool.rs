@@ -5,13 +5,17 @@
 
 use std::{
     collections::VecDeque,
+    ops::Range,
     time::{Duration, Instant},
 };
 
 use septet_crypto::Amount;
 use septet_wallet::{Memo, ReservedRequest};
 
-use crate::model::{MAX_LIFETIME_SECONDS, NewRequest};
+use crate::{
+    model::{MAX_LIFETIME_SECONDS, NewRequest},
+    pool_record::PoolRecord,
+};
 
 /// A reservation waits in the pool for up to half of this time.
 pub const RESERVATION_LIFETIME: Duration = Duration::from_secs(2 * MAX_LIFETIME_SECONDS);
@@ -35,6 +39,10 @@ pub struct Pool {
     requests: VecDeque<PooledRequest>,
     /// The time of the last refill, and the size of the pool after it.
     last_refill: Option<(Instant, usize)>,
+    /// The consecutive recorded indexes with which the pool ends.
+    last_indexes: Range<u32>,
+    /// Holds `last_indexes` from the first refill on.
+    pub record: Option<PoolRecord>,
     /// What the monitor has yet to watch. These lists are emptied faster than the pool is filled.
     pub unwatched_requests: Vec<ReservedRequest>,
     pub monitor_expiries: Vec<Expiry>,
@@ -47,13 +55,22 @@ impl Pool {
     }
 
     pub fn add_requests(&mut self, requests: Vec<ReservedRequest>, is_recorded: bool) {
+        for index in requests.iter().filter(|_| is_recorded).map(|reserved| reserved.index) {
+            let start = if index == self.last_indexes.end { self.last_indexes.start } else { index };
+            self.last_indexes = start..index + 1;
+        }
+        self.update_record();
         self.requests.extend(requests.into_iter().map(|reserved| PooledRequest { reserved, is_recorded }));
         self.last_refill = Some((Instant::now(), self.requests.len()));
     }
 
-    /// Empties the pool, and returns the indexes that it has not issued.
+    fn update_record(&mut self) {
+        self.record = self.record.take().and_then(|record| record.write_indexes(self.last_indexes.clone()));
+    }
+
+    /// Empties the pool, and returns the indexes that no copy of the wallet has issued.
     pub fn take_indexes(&mut self) -> Vec<u32> {
-        self.requests.drain(..).map(|pooled| pooled.reserved.index).collect()
+        self.requests.drain(..).filter(|pooled| pooled.is_recorded).map(|pooled| pooled.reserved.index).collect()
     }
 
     fn discard_old_requests(&mut self, time_seconds: u64) {
@@ -81,8 +98,13 @@ impl Pool {
         reserved.request.amount = Some(Amount(terms.minor_units));
         reserved.request.memo = memo;
         reserved.request.expiry_seconds = time_seconds + terms.expires_in_seconds;
-        self.monitor_expiries.push((reserved.index, reserved.request.expiry_seconds));
-        self.wallet_expiries.push((reserved.index, reserved.request.expiry_seconds));
+        // Another copy may have issued an unrecorded index with a later expiry.
+        if is_recorded {
+            self.monitor_expiries.push((reserved.index, reserved.request.expiry_seconds));
+            self.wallet_expiries.push((reserved.index, reserved.request.expiry_seconds));
+        }
+        self.last_indexes.start = self.last_indexes.start.max(reserved.index + 1);
+        self.update_record();
         Some(PooledRequest { reserved, is_recorded })
     }
 }

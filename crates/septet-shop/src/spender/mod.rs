@@ -23,6 +23,7 @@ use tokio::{
 use crate::{
     error::ApiError,
     pool::RESERVATION_LIFETIME,
+    pool_record::PoolRecord,
     records::{payments::count_payments, refunds::UngroupedPayment, requests::count_used_indexes},
     state::{Shop, Topic},
 };
@@ -76,6 +77,10 @@ impl Spender {
     ) -> Result<Self> {
         // Version 0.1.0 had no shop, so it has paid none of its ids.
         wallet.confirm_new_payments();
+        if let Some(record) = PoolRecord::open(&wallet) {
+            wallet.cancel_requests(record.read_indexes())?;
+            shop.pool.lock().record = Some(record);
+        }
         shop.stored_payment_count.store(shop.database.run_operation(count_payments).await?, Ordering::Relaxed);
         let mut spender = Self {
             first_unused_index: shop.database.run_operation(count_used_indexes).await?,
@@ -241,7 +246,11 @@ impl Drop for Spender {
         if !std::thread::panicking() {
             let indexes = self.shop.pool.lock().take_indexes();
             self.apply_expiries();
-            self.wallet.cancel_requests(indexes).ok();
+            if self.wallet.cancel_requests(indexes).is_ok()
+                && let Some(record) = self.shop.pool.lock().record.take()
+            {
+                record.delete_file();
+            }
         }
     }
 }

@@ -7,6 +7,7 @@ use crate::network::Network;
 use crate::user::{User, get_text};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+use std::fs;
 
 impl Shop {
     /// Issues the request `id` as soon as the pool has one, and returns its URI.
@@ -182,31 +183,64 @@ async fn issues_only_requests_that_the_ledger_records() {
     assert_eq!((&status["reserved_request_count"], &status["is_ready"]), (&0.into(), &false.into()));
 }
 
-/// Returns the sizes of the wallet file after two runs of a shop without sales, each of which `signal` ends.
-async fn measure_wallet_sizes(signal: Signal) -> [u64; 2] {
+/// Checks the sizes of the wallet file after two runs of a shop without sales, each of which `signal` ends.
+///
+/// With `loses_memory`, the shop's record in shared memory is deleted as by a reboot.
+async fn check_wallet_sizes(signal: Signal, loses_memory: bool) {
     let network = Network::start().await;
     let (merchant, mut sizes) = (User::create(&network, 0).await, [0; 2]);
     for size in &mut sizes {
         let mut shop = Shop::start(&merchant).await;
         shop.wait_for_pool().await;
-        kill_process(Pid::from_raw(shop.process.id().unwrap().cast_signed()).unwrap(), signal).unwrap();
+        let pid = shop.process.id().unwrap();
+        if loses_memory {
+            let links = fs::read_dir(format!("/proc/{pid}/fd")).unwrap();
+            let mut paths = links.filter_map(|link| fs::read_link(link.ok()?.path()).ok());
+            fs::remove_file(paths.find(|path| path.to_string_lossy().contains("/septet-shop-")).unwrap()).unwrap();
+        }
+        kill_process(Pid::from_raw(pid.cast_signed()).unwrap(), signal).unwrap();
         shop.process.wait().await.unwrap();
         *size = merchant.get_path("septet-wallet/wallet.bin").metadata().unwrap().len();
     }
-    sizes
+    assert!(sizes[1] < sizes[0] * 3 / 2, "the wallet file grows with each start: {sizes:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stops_watching_the_pool_of_a_stopped_server() {
-    let sizes = measure_wallet_sizes(Signal::TERM).await;
-    assert!(sizes[1] < sizes[0] * 3 / 2, "the wallet file grows with each start: {sizes:?}");
+    check_wallet_sizes(Signal::TERM, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stops_watching_the_pool_of_a_killed_server() {
+    check_wallet_sizes(Signal::KILL, false).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "the wallet file grows with each start")]
-async fn known_issue_stops_watching_the_pool_of_a_killed_server() {
-    let sizes = measure_wallet_sizes(Signal::KILL).await;
-    assert!(sizes[1] < sizes[0] * 3 / 2, "the wallet file grows with each start: {sizes:?}");
+async fn known_issue_stops_watching_the_pool_after_a_power_loss() {
+    check_wallet_sizes(Signal::KILL, true).await;
+}
+
+/// The copy looks like the directory of a server that was killed before it issued the request.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn watches_a_request_that_followed_the_copy_of_a_running_server() {
+    let network = Network::start_with_notes(100_000).await;
+    let (merchant, customer) = tokio::join!(User::create(&network, 0), User::create(&network, 10_000));
+    let shop = Shop::start(&merchant).await;
+    shop.wait_for_pool().await;
+    let wallet_file = fs::read(merchant.get_path("septet-wallet/wallet.bin")).unwrap();
+    let request = shop.issue_request("later", 1_000).await;
+    shop.kill_process().await;
+    for path in fs::read_dir(merchant.get_path("septet-wallet")).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.file_name().unwrap().to_string_lossy().starts_with("shop.sqlite") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    merchant.write_file("septet-wallet/wallet.bin", wallet_file);
+    let shop = Shop::start(&merchant).await;
+    shop.wait_for_pool().await;
+    let payment = customer.run_command(&["pay", &request]).await;
+    assert_eq!(shop.wait_for_status("payments").await["payments"][0]["reference"], payment["reference"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
