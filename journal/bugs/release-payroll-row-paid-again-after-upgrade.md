@@ -6,8 +6,7 @@ Status: fixed
 
 **Cause.** Version 0.1.0 identified such a row by its request alone, so neither the file nor the ledger has its name.
 
-**Fix.** The conversion notes the last history entry. A named request fails with `possible_duplicate` if the latest payment with
-its terms precedes that. Cost: the first regular payroll after the upgrade needs `--confirm-new`. [Two cases
-remain](payments-of-earlier-versions-lack-names.md).
+**Fix.** A row fails with `possible_duplicate` if the latest payment with its terms [may be of that version](payments-of-earlier-versions-lack-names.md).
+Cost: the first regular payroll after the upgrade needs `--confirm-new`.
 
 **Test.** `check_wallets` of the upgrade test.

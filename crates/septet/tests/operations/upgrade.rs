@@ -130,10 +130,15 @@ impl ReleaseData {
         let pay_rent = format!("wallet pay {} --amount 10 --id rent --wallet payer", get_text(&payee, "address"));
         assert_eq!(self.run(&pay_rent)["was_already_paid"], true);
         let new_request = self.run("wallet request --amount 20 --wallet payee");
-        let pay_salary = format!("wallet pay {} --id salary --wallet payer", get_text(&new_request, "request"));
-        if self.commit == FIRST_RELEASE {
-            self.assert_fails(&pay_salary, "--confirm-new");
-        }
+        let rows = format!("payee,amount\n{},20\n", get_text(&new_request, "request"));
+        fs::write(self.directory.path().join("salary.csv"), rows).unwrap();
+        let pay_salary = "wallet pay --batch salary.csv --id salary --wallet";
+        let assert_is_suspected = |name| {
+            if self.commit == FIRST_RELEASE {
+                self.assert_fails(&format!("{pay_salary} {name}"), "--confirm-new");
+            }
+        };
+        assert_is_suspected("payer");
         let request = self.run("wallet request --amount 125 --wallet payer");
         self.run(&format!("wallet pay {} --wallet payee", get_text(&request, "request")));
         assert_eq!([self.sync_balance("payer"), self.sync_balance("payee")], ["190.00", "5.00"]);
@@ -148,7 +153,9 @@ impl ReleaseData {
             let read_history = |prefix| self.run(&format!("wallet history --wallet {prefix}{name}"));
             assert_eq!(read_history("restored-"), read_history(""));
         }
-        assert_eq!(self.run(&format!("{pay_salary} --confirm-new"))["was_already_paid"], false);
+        assert_is_suspected("restored-payer");
+        let option = if self.commit == FIRST_RELEASE { " --confirm-new" } else { "" };
+        assert_eq!(self.run(&format!("{pay_salary} payer{option}"))["paid_count"], 1);
     }
 
     /// Repeats the deposits around the crash. Each must be credited once, whether or not it had committed.
