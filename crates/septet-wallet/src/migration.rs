@@ -30,10 +30,8 @@ pub(crate) fn upgrade_content(version: u8, plaintext: Plaintext) -> io::Result<P
 fn encode_added_fields() -> Vec<u8> {
     let state = State::default();
     let added_fields = (
-        state.is_converting,
-        state.converted_ids,
         state.due_receipts,
-        state.issued_fingerprints,
+        state.issued_requests,
         state.received_fingerprints,
         state.id_aliases,
         state.unreported_entries,
@@ -50,15 +48,7 @@ fn upgrade_version_2(plaintext: &[u8]) -> io::Result<Plaintext> {
     <(PartialNoteTree, PreviousCohort)>::deserialize(&mut remainder)?;
     let State { paths, cohort, parameters, payment_delay, request_payments, .. } = State::default();
     let new_fields = encode(&(paths, cohort, parameters, payment_delay, request_payments));
-    let upgraded = Zeroizing::new([leading_bytes, &new_fields, remainder, &encode_added_fields()].concat());
-
-    let mut state_bytes = upgraded.as_slice();
-    Identity::deserialize(&mut state_bytes)?;
-    let mut state = State::try_from_slice(state_bytes)?;
-    let pending_ids = state.pending.iter().map(|pending| pending.instruction.transfer.id);
-    state.converted_ids = state.sent.keys().copied().chain(pending_ids).collect();
-    state.is_converting = true;
-    Ok(Zeroizing::new([&upgraded[..upgraded.len() - state_bytes.len()], &Zeroizing::new(encode(&state))].concat()))
+    Ok(Zeroizing::new([leading_bytes, &new_fields, remainder, &encode_added_fields()].concat()))
 }
 
 /// Drops the time until which syncs looked for the payments of other copies, which every sync now does. Resets the

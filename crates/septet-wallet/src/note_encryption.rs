@@ -93,7 +93,7 @@ pub(crate) fn decrypt_request_payment(
     request: &PaymentRequest,
 ) -> Option<(Note, Memo)> {
     let (note, memo, fingerprint) = decrypt_note(keys, output)?;
-    fingerprint.is_none_or(|fingerprint| fingerprint == request.compute_fingerprint()).then_some((note, memo))
+    request.matches_payment(note.amount, &memo, fingerprint).then_some((note, memo))
 }
 
 /// Returns the content of `output` if it pays the wallet, and the decrypted note is the committed one.

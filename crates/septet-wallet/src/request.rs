@@ -57,6 +57,16 @@ impl PaymentRequest {
         RequestFingerprint(hash.0.as_chunks().0[0])
     }
 
+    /// Returns whether a payment with this request's tag is for it, and not for another copy's request with that tag.
+    ///
+    /// Versions up to 0.2.0 send no `fingerprint`, but always the request's amount and memo.
+    pub fn matches_payment(&self, amount: Amount, memo: &Memo, fingerprint: Option<RequestFingerprint>) -> bool {
+        match fingerprint {
+            Some(fingerprint) => fingerprint == self.compute_fingerprint(),
+            None => self.amount.is_none_or(|requested| requested == amount) && self.memo == *memo,
+        }
+    }
+
     fn compute_checksum(&self) -> [u8; 4] {
         hash_value("septet/payment-request/v1", self).0.as_chunks().0[0]
     }

@@ -4,7 +4,7 @@ use crate::freeze::FreezeView;
 use crate::keys::Salt;
 use crate::payment_delay::PaymentDelay;
 use crate::reads::Cohort;
-use crate::{Instruction, Memo, PaymentId, RequestFingerprint, Transfer};
+use crate::{Instruction, Memo, PaymentId, PaymentRequest, RequestFingerprint, Transfer};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Amount, BankId, LedgerId, Note, PartialNoteTree, TILE_WIDTH};
 use septet_ledger::view::{NullifierPrefix, PublicParameters};
@@ -156,14 +156,10 @@ pub(crate) struct State {
     pub unrecorded_positions: BTreeSet<u64>,
     /// The note count at which the restore from the seed ended: 0 for a new seed, and `u64::MAX` until it ends.
     pub restored_note_count: u64,
-    /// Whether the file was converted from format version 2, and has not synced since.
-    pub is_converting: bool,
-    /// The payments that version 0.1.0 may have made: those of the converted file, and those that its first sync found.
-    pub converted_ids: BTreeSet<PaymentId>,
     /// The committed payments to bare addresses whose receipts no command has offered yet.
     pub due_receipts: BTreeSet<PaymentId>,
-    /// The fingerprint of each request that this copy of the wallet has issued, by index.
-    pub issued_fingerprints: BTreeMap<u32, RequestFingerprint>,
+    /// Each request that this copy of the wallet has issued, by index. It has none that a shop has reserved.
+    pub issued_requests: BTreeMap<u32, PaymentRequest>,
     /// The fingerprint in each received payment that has one.
     pub received_fingerprints: BTreeMap<Sequence, RequestFingerprint>,
     /// The ids that give a paid request another caller key, and whether a change record has each.

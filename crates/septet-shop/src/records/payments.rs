@@ -20,13 +20,10 @@ pub fn insert_payments(connection: &Connection, entries: &[FingerprintedEntry]) 
         let sql = "SELECT id, uri, minor_units, received_minor_units, is_recorded FROM requests WHERE tag = ?";
         let row: Option<(String, String, u64, u64, bool)> =
             connection.prepare_cached(sql)?.query_one([tag.0], |row| row.try_into()).optional()?;
-        // Another copy of the wallet may have issued a request with the same tag. Versions up to 0.2.0 send no
-        // fingerprint, but always the request's amount and memo.
+        // Another copy of the wallet may have issued a request with the same tag, unless the ledger recorded it first.
         let row = row.filter(|(_, uri, _, _, is_recorded)| {
-            uri.parse().is_ok_and(|request: PaymentRequest| match fingerprint {
-                Some(fingerprint) => *fingerprint == request.compute_fingerprint(),
-                None => *is_recorded || (request.amount, &request.memo) == (Some(*amount), memo),
-            })
+            let matches_payment = |request: PaymentRequest| request.matches_payment(*amount, memo, *fingerprint);
+            *is_recorded && fingerprint.is_none() || uri.parse().is_ok_and(matches_payment)
         });
         let mut completes_request = false;
         let mut request_id = None;

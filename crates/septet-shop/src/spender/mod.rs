@@ -75,8 +75,6 @@ impl Spender {
         mut wallet: Wallet,
         monitor_sender: oneshot::Sender<RequestMonitor>,
     ) -> Result<Self> {
-        // Version 0.1.0 had no shop, so it has paid none of its ids.
-        wallet.confirm_new_payments();
         if let Some(record) = PoolRecord::open(&wallet) {
             wallet.cancel_requests(record.read_indexes())?;
             shop.pool.lock().record = Some(record);

@@ -5,7 +5,7 @@ use crate::keys::Salt;
 use crate::note_encryption::{ChangeRecord, NoteContent, decrypt_note, read_public_note};
 use crate::reads::LookupKey;
 use crate::request::get_ledger_prefix;
-use crate::state::{PAGE_SIZE, PendingPayment, SCANNED_PREFIX_LENGTH, SentPayment, Watch};
+use crate::state::{PAGE_SIZE, PendingPayment, Requests, SCANNED_PREFIX_LENGTH, SentPayment, State, Watch};
 use crate::{
     Destination, Event, HistoryEntry, Instruction, MAX_REQUEST_LIFETIME, Memo, PaymentGroup, PaymentId, PaymentRequest,
     RequestTag, Transfer,
@@ -72,7 +72,7 @@ impl Account {
     pub(crate) fn find_skipped_request_index(&self) -> Option<u32> {
         let recorded_count = self.state.requests.recorded_count;
         (recorded_count..recorded_count + REQUEST_GAP_LIMIT)
-            .rfind(|index| !self.state.issued_fingerprints.contains_key(index))
+            .rfind(|index| !self.state.issued_requests.contains_key(index))
     }
 
     pub(crate) fn issue_request(
@@ -87,7 +87,7 @@ impl Account {
         let (position, deadline_ms) = (self.state.synced_note_count, compute_watch_deadline(time_ms, lifetime));
         self.watch_requests(index + 1, position, deadline_ms);
         self.extend_request_watch(index, position, deadline_ms);
-        self.state.issued_fingerprints.remove(&index);
+        self.state.issued_requests.remove(&index);
         PaymentRequest {
             address: self.keys.address,
             ledger_prefix: get_ledger_prefix(&self.identity.ledger_id),
@@ -144,7 +144,7 @@ impl Account {
     }
 
     /// Notes the ledger's evidence that `count` requests had been issued by `time_ms`.
-    fn record_request_count(&mut self, count: u32, time_ms: u64) {
+    pub(super) fn record_request_count(&mut self, count: u32, time_ms: u64) {
         let previous_count = self.state.requests.recorded_count;
         if count <= previous_count {
             return;
@@ -156,8 +156,21 @@ impl Account {
         if self.state.is_restoring {
             self.watch_unknown_requests();
         }
-        for (_, deadline_ms) in self.state.requests.deadlines_ms.range_mut(previous_count..count) {
-            *deadline_ms = compute_watch_deadline(time_ms, MAX_REQUEST_LIFETIME).min(*deadline_ms);
+        let State { requests: Requests { deadlines_ms, .. }, watches, issued_requests, synced_note_count, .. } =
+            &mut self.state;
+        let max_deadline_ms = compute_watch_deadline(time_ms, MAX_REQUEST_LIFETIME);
+        for (_, deadline_ms) in deadlines_ms.range_mut(previous_count..count) {
+            *deadline_ms = max_deadline_ms.min(*deadline_ms);
+        }
+        // Until now, another copy could issue these with any lifetime and leave no trace.
+        for index in previous_count..count.min(previous_count + REQUEST_GAP_LIMIT) {
+            watches.entry(Watch::Request(index)).or_insert(*synced_note_count);
+            deadlines_ms.insert(index, max_deadline_ms);
+        }
+        // Without the banks, this copy may have issued an index long after the record of another.
+        for (index, request) in issued_requests.range(previous_count..count) {
+            let own_deadline_ms = compute_watch_deadline(request.expiry_seconds * 1000, Duration::ZERO);
+            deadlines_ms.entry(*index).and_modify(|deadline_ms| *deadline_ms = own_deadline_ms.max(*deadline_ms));
         }
     }
 
@@ -237,9 +250,8 @@ impl Account {
     fn credit_content(&mut self, entry: &BucketEntry, content: NoteContent, request: Option<(u32, NoteTag)>) {
         let (note, memo, fingerprint) = content;
         let request = request.filter(|(index, _)| {
-            fingerprint
-                .zip(self.state.issued_fingerprints.get(index))
-                .is_none_or(|(received, issued)| received == *issued)
+            let issued = self.state.issued_requests.get(index);
+            issued.is_none_or(|issued| issued.matches_payment(note.amount, &memo, fingerprint))
         });
         self.state.received_fingerprints.extend(fingerprint.map(|fingerprint| (entry.reference.sequence, fingerprint)));
         let tag = request.map_or(entry.output.tag, |(_, tag)| tag);
@@ -333,7 +345,6 @@ impl Account {
     ) {
         if transfer.is_outgoing() {
             self.add_due_receipt(transfer.id);
-            self.state.converted_ids.extend(self.state.is_converting.then_some(transfer.id));
             self.state.sent.insert(transfer.id, SentPayment { sequence: reference.sequence, salt, change_position });
             self.state
                 .history
@@ -348,7 +359,6 @@ impl Account {
         let state = &mut self.state;
         let lifetime_ms = self.network.genesis.anchor_lifetime_ms;
         state.is_restoring = false;
-        state.is_converting &= state.synced_time_ms != Some(time_ms);
         state.restored_note_count = state.restored_note_count.min(note_count);
         let deadlines_ms = &mut state.requests.deadlines_ms;
         for deadline_ms in deadlines_ms.values_mut().filter(|deadline_ms| **deadline_ms == u64::MAX) {

@@ -82,7 +82,7 @@ impl Account {
     ///
     /// The payments of 0.2.0 look the same, but only a ledger that 0.1.0 started can have any of 0.1.0.
     pub(crate) fn check_converted_payments(&self, instructions: &[Instruction], indexes: &[usize]) -> Result<()> {
-        if self.are_payments_confirmed || self.get_genesis().format_version != RuleVersion::V1 {
+        if !self.checks_unnamed_payments || self.get_genesis().format_version != RuleVersion::V1 {
             return Ok(());
         }
         let get_terms = |transfer: &Transfer| match &transfer.destination {

@@ -37,8 +37,8 @@ pub struct Account {
     pub(crate) keys: Keys,
     pub(crate) state: State,
     restore_count: u64,
-    /// Whether the user has confirmed that the instructions repeat no payment of version 0.1.0.
-    pub(crate) are_payments_confirmed: bool,
+    /// Whether the instructions may repeat a batch of version 0.1.0.
+    pub(crate) checks_unnamed_payments: bool,
 }
 
 impl Account {
@@ -55,7 +55,7 @@ impl Account {
             identity,
             state,
             restore_count: 0,
-            are_payments_confirmed: false,
+            checks_unnamed_payments: false,
         })
     }
 

@@ -5,10 +5,12 @@ use crate::keys::Salt;
 use crate::state::Watch;
 use crate::storage::Storage;
 use crate::{
-    ConnectionSettings, Instruction, Memo, PaymentGroup, PaymentId, PaymentRequest, Wallet, fuzzing::WalletContent,
+    ConnectionSettings, Event, Instruction, Memo, PaymentGroup, PaymentId, PaymentRequest, RequestTag, Wallet,
+    fuzzing::WalletContent,
 };
-use septet_crypto::{Amount, BankId};
-use septet_ledger::{GenesisContent, NetworkFile, RuleVersion};
+use septet_crypto::{Amount, BankId, Note};
+use septet_ledger::view::{BucketEntry, NullifierPrefix};
+use septet_ledger::{GenesisContent, NetworkFile, NoteCiphertext, OutputNote, RuleVersion};
 use std::time::{Duration, UNIX_EPOCH};
 use tempfile::TempDir;
 
@@ -32,7 +34,7 @@ fn create_account_on_ledger(format_version: RuleVersion) -> (Account, TempDir) {
     let (directory, mnemonic) = (tempfile::tempdir().unwrap(), crate::generate_mnemonic());
     let settings = ConnectionSettings { timeout_seconds: 1, ..Default::default() };
     let wallet = Wallet::create(directory.path(), PASSPHRASE, &network, &settings, &mnemonic, BankId::ALL[0]);
-    (wallet.unwrap().into_account(), directory)
+    (Account { checks_unnamed_payments: true, ..wallet.unwrap().into_account() }, directory)
 }
 
 fn issue_request(account: &mut Account, index: u32) -> PaymentRequest {
@@ -56,25 +58,57 @@ fn is_suspected(account: &Account, rows: &[&Instruction]) -> bool {
     account.check_converted_payments(&rows, &[rows.len() - 1]).is_err()
 }
 
-/// Returns whether a sync on the fourth day looks up request 0, of which the ledger records `recorded_count`.
-fn watches_expired_request(recorded_count: u32) -> bool {
-    let (mut account, _directory) = create_account();
-    issue_request(&mut account, 0);
-    account.state.requests.recorded_count = recorded_count;
-    account.finish_sync(0, 3 * DAY_MS);
+/// Returns whether the sync after one on `day` looks up request 0.
+fn watches_first_request(account: &mut Account, day: u64) -> bool {
+    account.finish_sync(0, day * DAY_MS);
     account.watch_next_requests(0);
     account.state.watches.contains_key(&Watch::Request(0))
 }
 
 #[tokio::test]
 async fn watches_an_unrecorded_index_after_its_expiry() {
-    assert!(watches_expired_request(0));
+    let (mut account, _directory) = create_account();
+    issue_request(&mut account, 0);
+    assert!(watches_first_request(&mut account, 3));
 }
 
 #[tokio::test]
-#[should_panic(expected = "another copy's request with this index can still be paid")]
-async fn known_issue_watches_a_recorded_index_as_long_as_another_copy_would() {
-    assert!(watches_expired_request(1), "another copy's request with this index can still be paid");
+async fn watches_a_recorded_index_as_long_as_another_copy_would() {
+    let (mut account, _directory) = create_account();
+    issue_request(&mut account, 0);
+    account.finish_sync(0, 3 * DAY_MS);
+    account.record_request_count(1, 10 * DAY_MS);
+    assert_eq!([102, 103].map(|day| watches_first_request(&mut account, day)), [true, false]);
+}
+
+#[tokio::test]
+async fn watches_its_own_request_whose_index_another_copy_recorded_long_ago() {
+    let (mut account, _directory) = create_account();
+    let request = account.issue_request(0, None, Memo::default(), 200 * DAY_MS, Duration::from_hours(24));
+    account.state.issued_requests.insert(0, request);
+    account.record_request_count(2, 0);
+    assert_eq!([203, 204].map(|day| watches_first_request(&mut account, day)), [true, false]);
+}
+
+#[tokio::test]
+async fn attributes_no_payment_without_a_fingerprint_that_has_other_terms() {
+    for (amount, memo, expected) in [(1, "", true), (2, "", false), (1, "Order 1", false)] {
+        let (mut account, _directory) = create_account();
+        let request = issue_request(&mut account, 0);
+        account.state.issued_requests.insert(0, request.clone());
+        let note = Note {
+            owner: request.address.account_id,
+            amount: Amount(amount),
+            is_registered: false,
+            blinding: 7.into(),
+        };
+        let tag = RequestTag(request.tag).derive_payment_tag(NullifierPrefix([1; 5]));
+        let output = OutputNote { commitment: note.commit(), tag, ciphertext: NoteCiphertext([0; _]) };
+        let entry = BucketEntry { position: 0, reference: "P1-00000000".parse().unwrap(), time_ms: 0, output };
+        account.credit_payment(&entry, (note, memo.parse().unwrap(), None));
+        let event = &account.list_history().next().unwrap().event;
+        assert_eq!(matches!(event, Event::Received { tag, .. } if *tag == request.tag), expected, "{amount} {memo}");
+    }
 }
 
 #[tokio::test]

@@ -121,9 +121,10 @@ impl Wallet {
         sent.is_some_and(|sent| sent.change_position.unwrap_or(estimated_position) + 1 >= SCANNED_PREFIX_LENGTH)
     }
 
-    /// Declares that the following instructions repeat no payment of version 0.1.0. See [`WalletError::PossibleDuplicate`].
-    pub fn confirm_new_payments(&mut self) {
-        self.account.are_payments_confirmed = true;
+    /// Sets whether the following instructions may repeat a batch of version 0.1.0, which had no other named requests.
+    /// See [`WalletError::PossibleDuplicate`].
+    pub fn set_duplicate_check(&mut self, is_enabled: bool) {
+        self.account.checks_unnamed_payments = is_enabled;
     }
 
     /// Syncs if an unacknowledged payment is old by the local clock, so that [`Self::reuse_unacknowledged_id`] can judge

@@ -78,7 +78,7 @@ impl Wallet {
             }
         };
         let request = self.account.issue_request(index, amount, memo, time_ms, lifetime);
-        self.account.state.issued_fingerprints.insert(index, request.compute_fingerprint());
+        self.account.state.issued_requests.insert(index, request.clone());
         self.save_state()?;
         Ok(request)
     }

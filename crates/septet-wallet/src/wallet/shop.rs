@@ -136,8 +136,8 @@ impl Wallet {
     /// Notes that the reserved request `index` was issued with `expiry_seconds`, so that it is watched no longer than
     /// any other request with that expiry.
     pub fn set_request_expiry(&mut self, index: u32, expiry_seconds: u64) {
-        // Another copy may have issued an unrecorded index with a later expiry.
-        if index < self.count_recorded_requests() {
+        // Another copy may have issued an unrecorded index with a later expiry, and this may be that copy.
+        if index < self.count_recorded_requests() && !self.state.issued_requests.contains_key(&index) {
             self.account.advance_request_deadline(index, expiry_seconds);
         }
     }
@@ -192,7 +192,8 @@ impl Wallet {
         let identity = Identity { seed_phrase: String::new(), seed, ledger_id, home_bank };
         let State { height, synced_note_count, synced_time_ms, ref requests, .. } = self.state;
         let watches = requests.deadlines_ms.keys().map(|&index| (Watch::Request(index), synced_note_count)).collect();
-        let requests = Requests { deadlines_ms: requests.deadlines_ms.clone(), ..*requests };
+        // The monitor takes its deadlines from its caller, so no payment may count as the record of an index.
+        let requests = Requests { deadlines_ms: requests.deadlines_ms.clone(), recorded_count: u32::MAX, ..*requests };
         // Without it, the monitor would download shards of a long freeze list, which show bits of the account id.
         let freeze_view = self.state.freeze_view.clone();
         let state =

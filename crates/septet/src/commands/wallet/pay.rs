@@ -30,8 +30,8 @@ pub struct Pay {
     /// Write each payment's receipt into this directory. The owner of a bare address may need it to find the payment
     #[arg(long, value_name = "DIRECTORY")]
     receipts: Option<PathBuf>,
-    /// Pay a request under --id although version 0.1.0 paid that payee the same amount with the same memo
-    #[arg(long, requires = "id")]
+    /// Pay a row although version 0.1.0 may have paid that payee the same amount with the same memo
+    #[arg(long, requires = "batch")]
     confirm_new: bool,
 }
 
@@ -78,9 +78,6 @@ impl Pay {
         } else if matches!(payee, Payee::Address(_)) {
             wallet.update_unacknowledged_payments().await?;
             wallet.reuse_unacknowledged_id(&mut instruction);
-        }
-        if self.confirm_new {
-            wallet.confirm_new_payments();
         }
         wallet.set_receipt_delivery(self.receipts.is_some());
         pay_instruction(context, wallet, &instruction, self.receipts.as_deref()).await

@@ -20,7 +20,7 @@ pub struct Request {
     /// Up to 64 bytes of text, which no bank sees
     #[arg(long, value_name = "TEXT")]
     memo: Option<Memo>,
-    /// How long the request can be paid, such as 15m, 12h or 90d. Every sync looks for it until then
+    /// How long the request can be paid, such as 15m, 12h or 90d
     #[arg(long, default_value = "30d", value_name = "DURATION", value_parser = parse_duration)]
     expires_in: Duration,
     /// Also draw the QR code in the terminal
