@@ -37,11 +37,9 @@ fn list_read_positions(exchanges: &[Exchange]) -> Vec<u64> {
     positions
 }
 
-/// Returns the number of distinct outputs that `user` has read since the last call. A retry repeats one with new shares.
+/// Returns the number of reads of an output since the last call. Two reads of one output count twice.
 fn count_note_reads(user: &User) -> usize {
-    let exchanges = user.gateways.take_exchanges();
-    let positions = list_read_positions(&exchanges);
-    BTreeSet::from_iter(positions).len()
+    list_read_positions(&user.gateways.take_exchanges()).len()
 }
 
 /// Without the trapdoor of the simulated proofs, this takes 256 times as many hashes for each byte of `prefix`.
@@ -70,6 +68,7 @@ impl Network {
 async fn reads_no_output_with_a_copied_tag() {
     let network = Network::start().await;
     let user = User::create(&network, 1_000).await;
+    user.gateways.prevent_read_retries();
     let request = user.create_requests(1).await.remove(0);
     let sync_wallet = async || (user.sync_balance().await, count_note_reads(&user));
 

@@ -59,6 +59,8 @@ impl Exchange {
 
 pub enum Behavior {
     Forward,
+    /// Forwards to the first bank, and repeats the request until it succeeds.
+    ForwardToFirstBank,
     /// Answers without forwarding.
     Reject(ErrorCode),
     /// Answers without forwarding.
@@ -79,6 +81,7 @@ type Policy = Box<dyn FnMut(&Exchange) -> Behavior + Send>;
 
 pub struct Gateways {
     client: reqwest::Client,
+    first_bank_url: String,
     policy: Mutex<Policy>,
     exchanges: Mutex<Vec<Exchange>>,
 }
@@ -87,8 +90,12 @@ impl Gateways {
     /// Starts one gateway per bank, and points `network` at them.
     pub async fn start(network: &mut NetworkFile) -> Arc<Self> {
         let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-        let gateways =
-            Arc::new(Self { client, policy: Mutex::new(Box::new(|_| Behavior::Forward)), exchanges: Mutex::default() });
+        let gateways = Arc::new(Self {
+            client,
+            first_bank_url: network.wallet_urls[0][0].clone(),
+            policy: Mutex::new(Box::new(|_| Behavior::Forward)),
+            exchanges: Mutex::default(),
+        });
         for (urls, bank) in network.wallet_urls.iter_mut().zip(BankId::ALL) {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let bank_url =
@@ -115,6 +122,14 @@ impl Gateways {
         *self.policy.lock() = Box::new(policy);
     }
 
+    /// Answers all private reads from one state and without errors, so that a loaded machine makes none start again.
+    /// A slow response still causes requests to other banks, which repeat its share.
+    pub fn prevent_read_retries(&self) {
+        self.set_policy(
+            |exchange| if exchange.path == READS.path { Behavior::ForwardToFirstBank } else { Behavior::Forward },
+        );
+    }
+
     /// Returns the exchanges since the last call.
     pub fn take_exchanges(&self) -> Vec<Exchange> {
         std::mem::take(&mut self.exchanges.lock())
@@ -122,8 +137,8 @@ impl Gateways {
 
     async fn handle_request(&self, bank_url: &str, method: Method, exchange: Exchange) -> (StatusCode, Body) {
         let behavior = self.policy.lock()(&exchange);
-        let forward = async {
-            let request = self.client.request(method, format!("{bank_url}{}", exchange.path));
+        let forward = async |bank_url: &str| {
+            let request = self.client.request(method.clone(), format!("{bank_url}{}", exchange.path));
             let response = request.headers(exchange.headers.clone()).body(exchange.body.clone()).send().await.ok()?;
             Some((response.status(), response.bytes().await.ok()?.to_vec()))
         };
@@ -133,7 +148,13 @@ impl Gateways {
             }
             Behavior::Respond(body) => (StatusCode::OK, body.clone()),
             Behavior::DropRequest | Behavior::RespondSlowly => Default::default(),
-            _ => forward.await.unwrap_or((StatusCode::BAD_GATEWAY, Vec::new())),
+            Behavior::ForwardToFirstBank => loop {
+                match forward(&self.first_bank_url).await {
+                    Some(response) if response.0 == StatusCode::OK => break response,
+                    _ => tokio::time::sleep(Duration::from_millis(20)).await,
+                }
+            },
+            _ => forward(bank_url).await.unwrap_or((StatusCode::BAD_GATEWAY, Vec::new())),
         };
         self.exchanges.lock().push(Exchange { response_size: body.len(), ..exchange.clone() });
         match behavior {

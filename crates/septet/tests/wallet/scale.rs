@@ -1,6 +1,6 @@
 //! Large ledgers and large wallets.
 
-use crate::common::{retry_until_ok, wait_until};
+use crate::common::wait_until;
 use crate::gateway::Exchange;
 use crate::network::Network;
 use crate::traffic::{create_output, simulate_proof};
@@ -30,16 +30,11 @@ fn count_bytes(exchanges: &[Exchange]) -> usize {
     BTreeMap::from_iter(exchanges.iter().map(|exchange| (&exchange.body, count_exchange(exchange)))).values().sum()
 }
 
-/// Repeats `run_command`, whose reads may start again under load, until it transfers fewer than `budget_bytes`.
-async fn assert_within_budget(user: &User, budget_bytes: usize, mut run_command: impl AsyncFnMut()) {
-    retry_until_ok(async || {
-        user.gateways.take_exchanges();
-        run_command().await;
-        let byte_count = count_bytes(&user.gateways.take_exchanges());
-        println!("{byte_count} of {budget_bytes} bytes");
-        if byte_count < budget_bytes { Ok(()) } else { Err(byte_count) }
-    })
-    .await;
+/// Checks that the exchanges of `user` since the last call have fewer than `budget_bytes`.
+fn assert_within_budget(user: &User, budget_bytes: usize) {
+    let byte_count = count_bytes(&user.gateways.take_exchanges());
+    println!("{byte_count} of {budget_bytes} bytes");
+    assert!(byte_count < budget_bytes, "{byte_count} of {budget_bytes} bytes");
 }
 
 /// Returns the exchanges of `run_command`, from the first run in which no bank is slow enough to be replaced.
@@ -64,6 +59,7 @@ async fn record_unhedged_run(user: &User, mut run_command: impl AsyncFnMut()) ->
 async fn bounds_requests_and_bytes_on_a_large_ledger() {
     let network = Network::start_with_notes(1_000_000).await;
     let (payer, payee) = tokio::join!(User::create(&network, 1_000_000), User::create(&network, 0));
+    [&payer, &payee].iter().for_each(|user| user.gateways.prevent_read_retries());
     for (unrelated_count, expected) in [(100, "10.00"), (10_000, "20.00")] {
         let mut outputs = Vec::new();
         for request in payee.create_requests(10).await {
@@ -71,15 +67,14 @@ async fn bounds_requests_and_bytes_on_a_large_ledger() {
             outputs.extend(vec![None; unrelated_count / 10]);
         }
         network.commit_outputs(&outputs).await;
-        let wallet_file = fs::read(payee.get_path("septet-wallet/wallet.bin")).unwrap();
-        assert_within_budget(&payee, SYNC_BUDGET_BYTES, async || {
-            payee.write_file("septet-wallet/wallet.bin", &wallet_file);
-            assert_eq!(payee.sync_balance().await, expected);
-        })
-        .await;
+        network.wait_for_anchor().await;
+        payee.gateways.take_exchanges();
+        assert_eq!(payee.sync_balance().await, expected);
+        assert_within_budget(&payee, SYNC_BUDGET_BYTES);
     }
 
     let other_payee = User::create(&network, 0).await;
+    other_payee.gateways.prevent_read_retries();
     other_payee.sync_balance().await;
     let payment = record_unhedged_run(&payer, async || {
         let request = other_payee.create_request("1", "").await;
@@ -90,12 +85,11 @@ async fn bounds_requests_and_bytes_on_a_large_ledger() {
     let first_submission = payment.iter().position(Exchange::is_submission).unwrap();
     assert!(first_submission == 3 && payment[..3].iter().all(Exchange::is_context), "{payment:#?}");
     other_payee.sync_balance().await;
-    assert_within_budget(&other_payee, PAYMENT_BUDGET_BYTES - count_bytes(&payment), async || {
-        payer.run_command(&["pay", &other_payee.create_requests(1).await[0].to_string(), "--amount", "1"]).await;
-        network.wait_for_anchor().await;
-        assert_eq!(other_payee.run_command(&["sync"]).await["new_entries"].as_array().unwrap().len(), 1);
-    })
-    .await;
+    other_payee.gateways.take_exchanges();
+    payer.run_command(&["pay", &other_payee.create_requests(1).await[0].to_string(), "--amount", "1"]).await;
+    network.wait_for_anchor().await;
+    assert_eq!(other_payee.run_command(&["sync"]).await["new_entries"].as_array().unwrap().len(), 1);
+    assert_within_budget(&other_payee, PAYMENT_BUDGET_BYTES - count_bytes(&payment));
 
     for user in [&payer, &payee] {
         let history = user.run_command(&["history"]).await;
