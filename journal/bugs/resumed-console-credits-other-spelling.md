@@ -12,7 +12,7 @@ used. From rule version 3, the ledger also accepts the first 20 bytes of a depos
 digits, and count the committed deposits that share them. Of two deposits that were not compared with each other, the ledger thus
 refuses the second. Its console discards it, or submits it under a new id if it is another reference, as `12/3` is beside `1/23`.
 
-Under earlier rules, two consoles can still credit two spellings that are in flight at the same moment.
+[Earlier rules](simultaneous-spellings-before-rule-version-3.md) lack that second check.
 
 **Attempts.** Refusing to store a deposit without a current ledger broke `commits_interrupted_deposit_once`. An id without the
 punctuation needs no new rule, but a restored console could not tell a lost `1/23` from a new `12/3`.

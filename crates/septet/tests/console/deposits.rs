@@ -2,6 +2,7 @@
 
 use septet_console::{ErrorCode, model::*};
 use septet_crypto::{AccountId, Amount};
+use septet_ledger::RuleVersion;
 
 use crate::consoles::*;
 
@@ -140,22 +141,37 @@ async fn make_deposit(consoles: &Consoles, account_id: AccountId, reference: &st
     get_error_code(consoles.get_maker(1).make_deposit(&request).await)
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn credits_no_other_spelling_of_a_simultaneous_deposit() {
-    let consoles = Consoles::start().await;
+async fn start_under_rules(rule_version: RuleVersion) -> Consoles {
+    Consoles::start_with_options(|options| {
+        options.edit_genesis = Box::new(move |genesis| genesis.format_version = rule_version);
+    })
+    .await
+}
+
+async fn check_simultaneous_spellings(rule_version: RuleVersion) {
+    let consoles = start_under_rules(rule_version).await;
     let account_id = consoles.register_customer(1).await;
     assert_eq!(make_deposit(&consoles, account_id, "INV-2027-0114", 5).await, None);
     hide_deposits(&consoles);
-    assert_eq!(make_deposit(&consoles, account_id, "INV 2027 0114", 5).await, Some(ErrorCode::Conflict));
-    assert_eq!(get_deposited_amount(&consoles, account_id).await, 5);
+    let error_code = make_deposit(&consoles, account_id, "INV 2027 0114", 5).await;
+    assert_eq!(get_deposited_amount(&consoles, account_id).await, 5, "both spellings are credited");
+    assert_eq!(error_code, Some(ErrorCode::Conflict));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn credits_no_other_spelling_of_a_simultaneous_deposit() {
+    check_simultaneous_spellings(RuleVersion::V3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "both spellings are credited")]
+async fn known_issue_credits_no_other_spelling_of_a_simultaneous_deposit_under_rule_version_2() {
+    check_simultaneous_spellings(RuleVersion::V2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn submits_no_stored_deposit_that_repeats_one_of_rule_version_1() {
-    let consoles = Consoles::start_with_options(|options| {
-        options.edit_genesis = Box::new(|genesis| genesis.format_version = septet_ledger::RuleVersion::V1);
-    })
-    .await;
+    let consoles = start_under_rules(RuleVersion::V1).await;
     let account_id = consoles.register_customer(1).await;
     assert_eq!(make_deposit(&consoles, account_id, "INV-2027-0114", 5).await, None);
     crate::committees::commit_resolution(&consoles, "rules --rule-version 2");

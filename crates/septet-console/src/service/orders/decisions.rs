@@ -105,7 +105,8 @@ impl Console {
         );
         // A key replacement that has just committed must not be missed. An approval needs no validator otherwise.
         let _ = tokio::time::timeout(KEY_REFRESH_TIMEOUT, self.refresh_ledger_status()).await;
-        let approval_key = (officer.role == OfficerRole::Checker).then(|| self.read_approval_key()).transpose()?;
+        let read_key = || (officer.role == OfficerRole::Checker).then(|| self.read_approval_key()).transpose();
+        let approval_key = read_key()?;
         let mut outcomes = Vec::from_iter(order_ids.iter().map(|&order_id| ApprovalOutcome { order_id, error: None }));
         // Lifts come last, so that none is submitted before a freeze of the same request has its approval.
         let sql = "SELECT order_id, lifts FROM orders WHERE lifts NOTNULL AND sequence IS NULL";
@@ -117,6 +118,8 @@ impl Console {
             outcomes.iter_mut().partition(|outcome| lifts.contains_key(&outcome.order_id));
         self.store_approvals(officer, approval_key.as_ref(), &mut other_outcomes, &HashMap::new())?;
         let blocked_lifts = self.find_blocked_lifts(&lifts).await;
+        // The bank may have replaced its key during that wait.
+        let approval_key = if lifts.is_empty() { approval_key } else { read_key()? };
         self.store_approvals(officer, approval_key.as_ref(), &mut lift_outcomes, &blocked_lifts)?;
         Ok(outcomes)
     }

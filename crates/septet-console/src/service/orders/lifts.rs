@@ -40,9 +40,13 @@ impl Console {
             let rules = timeout(INTERACTIVE_QUERY_TIMEOUT, self.query_ledger(GetRules)).await;
             let is_upgrading = matches!(rules, Ok(Ok(rules)) if rules.current < RuleVersion::V3);
             let unread_banks = if is_upgrading { Vec::new() } else { self.list_unread_banks().await };
+            let waiting_freezes = self.list_waiting_freezes(&unread_banks, QUORUM);
             errors.clear();
             for (&lift_id, &lifted_id) in lifts {
-                let result = self.check_no_waiting_freeze(lifted_id, &unread_banks, QUORUM).await;
+                let result = match &waiting_freezes {
+                    Ok(freeze_ids) => self.check_lift_order(lifted_id, freeze_ids, &unread_banks).await,
+                    Err(error) => Err(error.clone()),
+                };
                 errors.extend(result.err().map(|error| (lift_id, error)));
             }
             if errors.is_empty() || Instant::now() >= deadline {
@@ -57,24 +61,22 @@ impl Console {
     pub(super) async fn check_lift_submission(&self, lifted_id: OrderId) -> Result<()> {
         // More than MAX_FAULTY_BANKS of the lift's approvers have approved such a freeze too, and their feeds are read up
         // to the lift. Faulty banks alone cannot reach that count.
-        self.check_no_waiting_freeze(lifted_id, &[], MAX_FAULTY_BANKS + 1).await
+        self.check_lift_order(lifted_id, &self.list_waiting_freezes(&[], MAX_FAULTY_BANKS + 1)?, &[]).await
     }
 
-    /// Fails while a freeze that shares an account with `lifted_id` may have five approvals and commit after the lift.
+    fn format_bank_names(&self, banks: &[BankId]) -> String {
+        Vec::from_iter(banks.iter().map(|&bank| self.get_bank_name(bank))).join(", ")
+    }
+
+    /// Lists the uncommitted freezes that have five approvals if each of `unread_banks` has approved them.
     ///
-    /// Each of `unread_banks` may have approved any order. An order that is not downloaded yet counts as such a freeze
-    /// from `min_download_approvals` approvals.
-    async fn check_no_waiting_freeze(
-        &self,
-        lifted_id: OrderId,
-        unread_banks: &[BankId],
-        min_download_approvals: usize,
-    ) -> Result<()> {
-        let unread_names = Vec::from_iter(unread_banks.iter().map(|&bank| self.get_bank_name(bank))).join(", ");
+    /// Fails if an unknown order may be one, or one that has `min_download_approvals` and is not downloaded yet.
+    fn list_waiting_freezes(&self, unread_banks: &[BankId], min_download_approvals: usize) -> Result<Vec<OrderId>> {
         require!(
             unread_banks.len() < QUORUM,
             Unavailable,
-            "the lift waits for the consoles of {unread_names}, which may have approved a freeze of its accounts"
+            "the lift waits for the consoles of {}, which may have approved a freeze of its accounts",
+            self.format_bank_names(unread_banks)
         );
         let (mask, unread_count) = (unread_banks.iter().map(|bank| 1 << bank.get()).sum::<u32>(), unread_banks.len());
         let (is_downloading, freeze_ids): (_, Vec<OrderId>) = self.storage.records.read(|connection| {
@@ -99,6 +101,16 @@ impl Console {
             Unavailable,
             "the lift waits for the download of an order that may be an approved freeze"
         );
+        Ok(freeze_ids)
+    }
+
+    /// Fails while one of `freeze_ids` shares an account with `lifted_id`, and could commit after its lift.
+    async fn check_lift_order(
+        &self,
+        lifted_id: OrderId,
+        freeze_ids: &[OrderId],
+        unread_banks: &[BankId],
+    ) -> Result<()> {
         if freeze_ids.is_empty() {
             return Ok(());
         }
@@ -107,9 +119,12 @@ impl Console {
         let Some(OrderAction::Freeze { accounts: lifted_accounts }) = lifted else { return Ok(()) };
         let state = match unread_banks {
             [] => "has five approvals".to_owned(),
-            _ => format!("may have five approvals, counting the unreachable consoles of {unread_names}"),
+            _ => format!(
+                "may have five approvals, counting the unreachable consoles of {}",
+                self.format_bank_names(unread_banks)
+            ),
         };
-        for freeze_id in freeze_ids {
+        for &freeze_id in freeze_ids {
             if let OrderAction::Freeze { accounts } = self.load_proposal(freeze_id)?.proposal.order.action {
                 require!(
                     accounts.is_disjoint(&lifted_accounts) || self.is_ordered_before_lifts(freeze_id).await?,
