@@ -16,7 +16,7 @@ pub(crate) const DAY_MS: u64 = 24 * HOUR_MS;
 pub(crate) const MAX_TIME_MS: u64 = 253_370_764_800_000;
 
 /// A running ledger's newest block is much younger than this.
-const MAX_CLOCK_LEAD_MS: u64 = MINUTE_MS;
+pub(crate) const MAX_CLOCK_LEAD_MS: u64 = MINUTE_MS;
 
 static CLOCK_OFFSET_MS: AtomicU64 = AtomicU64::new(0);
 /// The time of the newest certified block that this process has seen, or 0.
@@ -44,6 +44,11 @@ pub(crate) fn get_token_time_ms() -> u64 {
 /// Like [`get_time_ms`], but at least the newest block's time, by which the ledger ends an approval period.
 pub(crate) fn get_ledger_time_ms() -> u64 {
     get_system_time_ms().max(BLOCK_TIME_MS.load(Ordering::Relaxed)) + CLOCK_OFFSET_MS.load(Ordering::Relaxed)
+}
+
+/// Returns the time of the newest block, which no clock of this machine affects, or 0 if the process has seen none.
+pub(crate) fn get_block_time_ms() -> u64 {
+    BLOCK_TIME_MS.load(Ordering::Relaxed) + CLOCK_OFFSET_MS.load(Ordering::Relaxed)
 }
 
 /// Returns the number of the current UTC day. The newest block bounds it, so that a wrong clock renews no limit.

@@ -140,6 +140,7 @@ impl Console {
         self.follow_feeds();
         self.spawn_task(self.clone().run_anchor_loop(anchor_delay));
         self.spawn_task(self.clone().follow_revocations());
+        self.spawn_task(self.clone().follow_token_times());
         self.reset_missing_results()?;
         self.resume_jobs()
     }

@@ -1,17 +1,21 @@
 //! Browser sessions, API tokens and invitations. The database holds only their hashes.
 
+use std::{sync::Arc, time::Duration};
+
 use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::hash_value;
+use tokio::time::sleep;
 
 use super::{Console, Officer};
 use crate::{
     ErrorCode, Result,
     model::{IssuedToken, Secret, define_text_enum},
     storage::RowExt as _,
-    time::{MINUTE_MS, get_token_time_ms},
+    time::{MAX_CLOCK_LEAD_MS, MINUTE_MS, get_block_time_ms, get_token_time_ms},
 };
 
 const SESSION_IDLE_TIMEOUT_MS: u64 = 30 * MINUTE_MS;
+const TIME_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 pub(crate) const TOKEN_BYTES: usize = 32;
 
 define_text_enum! {
@@ -39,7 +43,8 @@ pub(super) fn insert_token(
 ) -> Result<IssuedToken> {
     let now_ms = get_token_time_ms();
     let expires_ms = now_ms + lifetime_ms;
-    connection.execute("DELETE FROM tokens WHERE expires_ms <= ?", [now_ms])?;
+    // A token that has expired only by a fast clock is valid again once that clock is corrected.
+    connection.execute("DELETE FROM tokens WHERE expires_ms <= ?", [get_block_time_ms()])?;
     connection.execute(
         "INSERT INTO tokens (token_hash, kind, username, expires_ms, last_used_ms, created_ms)
          VALUES (?1, ?2, ?3, ?4, ?5, ?5)",
@@ -112,5 +117,35 @@ impl Console {
             Ok(connection.execute("DELETE FROM tokens WHERE token_hash = ?", [hash_token(token)]).map(drop)?)
         })?;
         self.anchor_log().await
+    }
+
+    /// Moves back the times of tokens that were issued or used under a fast clock, so that they last no longer.
+    pub(super) async fn follow_token_times(self: Arc<Self>) {
+        loop {
+            sleep(TIME_CHECK_INTERVAL).await;
+            if let Err(error) = self.correct_token_times().await {
+                tracing::debug!(%error, "cannot compare the tokens' times with block time");
+            }
+        }
+    }
+
+    async fn correct_token_times(&self) -> Result<()> {
+        let sql = "SELECT 1 FROM tokens WHERE max(created_ms, last_used_ms) > ?";
+        let max_time_ms = get_block_time_ms() + MAX_CLOCK_LEAD_MS;
+        if !self.storage.records.read(|connection| Ok(connection.prepare_cached(sql)?.exists([max_time_ms])?))? {
+            return Ok(());
+        }
+        // A correct clock is ahead of the newest block too, while the ledger is behind or has stopped.
+        let min_time_ms = self.wait_for_current_ledger().await?.time_ms + TIME_CHECK_INTERVAL.as_millis() as u64 / 2;
+        sleep(TIME_CHECK_INTERVAL).await;
+        if self.wait_for_current_ledger().await?.time_ms < min_time_ms {
+            return Ok(());
+        }
+        let sql =
+            "UPDATE tokens SET expires_ms = expires_ms - max(created_ms - ?1, 0), created_ms = min(created_ms, ?1),
+                                     last_used_ms = min(last_used_ms, ?1)
+                   WHERE max(created_ms, last_used_ms) > ?1 + ?2";
+        let values = (get_block_time_ms(), MAX_CLOCK_LEAD_MS);
+        self.storage.records.write(|connection| Ok(connection.execute(sql, values).map(drop)?))
     }
 }

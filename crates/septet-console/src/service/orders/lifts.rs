@@ -18,7 +18,7 @@ use crate::{
     error::require,
     service::Console,
     storage::{RowExt as _, query_rows},
-    time::get_time_ms,
+    time::get_block_time_ms,
 };
 
 /// Exceeds the longest time for which the ledger queues a freeze by default.
@@ -93,7 +93,7 @@ impl Console {
                      AND (unexpired_status = 'approved'
                          OR unexpired_status IN ('pending', 'rejected') AND approval_deadline_ms >= ?4)"
             );
-            let values = (mask, unread_count, QUORUM, get_time_ms());
+            let values = (mask, unread_count, QUORUM, get_block_time_ms());
             Ok((is_downloading, query_rows(connection, &sql, values, |row| row.parse_column("order_id"))?))
         })?;
         require!(

@@ -145,6 +145,20 @@ async fn anchors_overdue_log_at_start() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn shortens_tokens_that_a_fast_clock_has_issued() {
+    let consoles = Consoles::start().await;
+    // Under a clock that is nine hours ahead, the maker gets a token for 1 ms, and the checker one for an hour.
+    let sql = "UPDATE tokens SET created_ms = get_time_ms() + 32400000,
+                                 expires_ms = get_time_ms() + 32400000 + iif(username = 'maker-1', 1, 3600000)
+               WHERE username IN ('maker-1', 'checker-1')";
+    execute_sql(&consoles, sql);
+    let is_expired =
+        async || get_error_code(consoles.get_maker(1).get_profile().await) == Some(ErrorCode::Unauthenticated);
+    crate::common::wait_until("the maker's token has expired", is_expired).await;
+    consoles.get_checker(1).get_profile().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn keeps_revocation_that_release_has_not_anchored() {
     let mut consoles = Consoles::start().await;
     create_backup(&consoles, "backup");
