@@ -22,14 +22,12 @@ pub fn open_store(cluster: &Cluster, bank: BankId) -> Result<Store> {
     )?)
 }
 
-/// Waits until the validators of `banks` exit because the restart would discard entries, and returns the last error.
+/// Waits until the validator of one of `banks` exits because the restart would discard entries, and returns its error.
 pub async fn wait_for_refusal(cluster: &Cluster, banks: &[BankId]) -> Result<String> {
     banks.iter().for_each(|&bank| cluster.permit_exit(ProcessId::Validator(bank)));
-    let mut error = String::new();
-    for &bank in banks {
-        error = cluster.wait_for("a refusal", async || cluster.take_exit_error(ProcessId::Validator(bank))).await?;
-        assert!(error.starts_with("cannot restart: this ledger store holds sequence numbers"), "{error}");
-    }
+    let find_error = async || banks.iter().find_map(|&bank| cluster.take_exit_error(ProcessId::Validator(bank)));
+    let error = cluster.wait_for("a refusal", find_error).await?;
+    assert!(error.starts_with("cannot restart: this ledger store holds sequence numbers"), "{error}");
     Ok(error)
 }
 

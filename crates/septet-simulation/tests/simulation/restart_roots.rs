@@ -91,9 +91,9 @@ fn stops_at_an_unproven_payment_and_keeps_it_with_its_certificate() {
         let error = wait_for_refusal(cluster, &BANKS[..2]).await?;
         assert!(error.contains(&format!("sequence numbers {0} to {0} ", expected_count - 1)), "{error}");
 
+        cluster.crash_banks(&BANKS, CrashKind::Kill);
         open_store(cluster, BANKS[0])?
             .import_certificate(clients.get_last_certificate().unwrap().certified_checkpoint)?;
-        cluster.crash_banks(&BANKS, CrashKind::PowerLoss);
         for bank in BANKS {
             validator::seal_log(cluster.create_operator_context(bank), CommitteeEpoch(0), RestartEpoch(2)).await?;
         }

@@ -3,7 +3,7 @@
 //! A sealed validator's store grows only to certified heights. The result therefore depends on the seven stores alone,
 //! and not on the time at which a bank reads their reports.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::StreamExt as _;
 use septet_crypto::{BANK_COUNT, BankId, MAX_FAULTY_BANKS};
@@ -13,6 +13,8 @@ use septet_messages::validator::{Request, Response, StoreReport};
 use septet_store::StoreError;
 
 use super::{Orderer, startup::REPORT_POLL_INTERVAL};
+
+const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 type StoreReports = BTreeMap<BankId, StoreReport>;
 
@@ -61,8 +63,19 @@ impl<E: Environment> Orderer<E> {
         let mut reports = StoreReports::from([(self.config.bank, self.create_store_report(heights.into()).await?)]);
         let request = Request::GetStoreReport { heights: heights.into() };
         let mut responses = self.peers.poll_peers(&self.context, request, REPORT_POLL_INTERVAL);
+        let mut log_timer = Box::pin(self.context.sleep(LOG_INTERVAL));
         while reports.len() < BANK_COUNT {
-            let Some((bank, Response::StoreReport(mut report))) = responses.next().await else { continue };
+            let response = tokio::select! {
+                biased;
+                () = &mut log_timer => {
+                    let banks = BankId::ALL.into_iter().filter(|bank| !reports.contains_key(bank)).map(|bank| bank.get());
+                    tracing::warn!(banks = ?Vec::from_iter(banks), "the restart waits for the store reports of these banks");
+                    log_timer = Box::pin(self.context.sleep(LOG_INTERVAL));
+                    continue;
+                }
+                response = responses.next() => response,
+            };
+            let Some((bank, Response::StoreReport(mut report))) = response else { continue };
             let key = self.config.get_committee().get_bank(bank).consensus_key;
             report
                 .signed_checkpoints
