@@ -4,7 +4,7 @@ use std::{collections::HashSet, fmt::Display, io::Write, sync::Arc, time::Durati
 
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension as _, Row};
-use septet_crypto::{Digest, Signature, SigningKey, hash_value};
+use septet_crypto::{Digest, PublicKey, Signature, SigningKey, hash_value};
 
 use super::{Console, Officer, Permission, results::ExportedFile};
 use crate::{
@@ -83,6 +83,20 @@ fn read_entry(row: &Row<'_>) -> rusqlite::Result<AuditEntry> {
         hash: Digest(row.get("hash")?),
         signature: Signature(row.get("signature")?),
     })
+}
+
+/// Fails unless one of `console_keys` has signed the last entry. An entry under an older key would break the chain.
+pub(super) fn check_last_signer(connection: &Connection, console_keys: &[PublicKey]) -> Result<()> {
+    let sql = "SELECT * FROM audit_log ORDER BY number DESC LIMIT 1";
+    let Some(entry) = connection.query_one(sql, (), read_entry).optional()? else { return Ok(()) };
+    require!(
+        console_keys.iter().any(|key| key.verify(&entry.hash, &entry.signature)),
+        Conflict,
+        "entry {} of the audit log is signed by a console key that committees.bin does not list; start the bank, \
+         which fetches that file, and wait until its console is ready",
+        entry.number
+    );
+    Ok(())
 }
 
 impl Console {

@@ -5,7 +5,7 @@ use septet_config::{BankDirectory, files};
 use septet_ledger::Role;
 
 use super::{
-    audit_log::AuditWriter,
+    audit_log::{AuditWriter, check_last_signer},
     officers::{insert_officer, replace_credentials},
     restored_access::check_database_file,
     sign_in::{MAX_TOKEN_LIFETIME_HOURS, StoredFactors},
@@ -38,6 +38,8 @@ fn store_officers(directory: &BankDirectory, officers: &[(OfficerRole, Credentia
     let storage = Storage::open(directory)?;
     let console_key = directory.read_signing_key(Role::Console)?;
     let log = AuditWriter { key: &console_key, empty_head: AuditHead::new(&directory.genesis, directory.get_bank()) };
+    let console_keys = AuditHead::list_console_keys(&directory.committees, directory.get_bank());
+    storage.records.read(|connection| check_last_signer(connection, &console_keys))?;
     check_database_file(directory, &storage, &log)?;
     Ok(storage.records.write(|connection| {
         for (role, Credentials { username, api_token, password, totp_secret, .. }) in officers {

@@ -62,9 +62,9 @@ impl Console {
 
     /// `start_ms` keeps the block time at which the ledger was first known to be current.
     async fn attempt_reconciliation(&self, start_ms: &mut Option<u64>) -> Result<Duration> {
-        check_database_file(&self.directory, &self.storage, &self.get_audit_writer())?;
-        // The validator may have been restored too.
+        // The validator may have been restored too. The others answer no replaced console key, which thus signs no entry.
         let block_time_ms = self.wait_for_current_ledger().await?.time_ms;
+        check_database_file(&self.directory, &self.storage, &self.get_audit_writer())?;
         if start_ms.is_none() {
             self.storage.import_previous_databases()?;
         }

@@ -14,6 +14,7 @@ pub(super) const RECORDS_STEPS: &[&str] = &[
     include_str!("schema/records_customers.sql"),
     include_str!("schema/records_recovery.sql"),
     include_str!("schema/records_relays.sql"),
+    include_str!("schema/records_former_keys.sql"),
 ];
 
 /// The steps of `content.sqlite`.

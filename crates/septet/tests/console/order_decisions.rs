@@ -477,6 +477,23 @@ async fn recovers_own_pending_orders_after_a_key_replacement_and_a_restore() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn recovers_a_rejection_that_only_a_replaced_console_key_has_signed() {
+    let mut consoles = Consoles::start().await;
+    let order_id = consoles.propose_order(&create_freeze(1), &[2]).await;
+    consoles.wait_until(1, order_id, |_| true).await;
+    run_command(&consoles, "bank-1", "console backup --output backup");
+    consoles.get_checker(1).reject_order(order_id, "Forged").await.unwrap();
+    for bank in 2..=4 {
+        consoles.wait_until(bank, order_id, |detail| detail.order.rejection_count == 1).await;
+    }
+    consoles.kill_console(1);
+    commit_resolution(&consoles, "bank-1", "member --keys console --name Renamed");
+    wait_for_name(&consoles, 2..=7, "Renamed").await;
+    restore_console(&mut consoles).await;
+    consoles.wait_until(1, order_id, |detail| detail.banks[0].reason.as_deref() == Some("Forged")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn counts_unregistered_accounts_on_a_current_ledger() {
     let consoles = Consoles::start().await;
     let account_id = AccountId::derive(&create_registration(1).account_key, to_bank(1));

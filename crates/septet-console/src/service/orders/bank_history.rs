@@ -1,6 +1,6 @@
 //! Who operated a bank when an order was committed. A successor has its predecessor's number, but not its past.
 
-use septet_crypto::BankId;
+use septet_crypto::{BankId, PublicKey};
 use septet_evidence::has_successor_since;
 
 use crate::{model::OrderRecord, service::Console};
@@ -16,6 +16,18 @@ impl Console {
         let committees = &self.directory.committees;
         let epoch = committees.get_changes().partition_point(|change| change.certificate.entry.sequence.0 < sequence);
         &committees.get_committees()[epoch].get_bank(bank).name
+    }
+
+    /// Lists the console keys that the current operator of `bank` has had.
+    pub(super) fn list_operator_console_keys(&self, bank: BankId) -> Vec<PublicKey> {
+        let (committees, takeover_sequence) = (&self.directory.committees, self.get_takeover_sequence_of(bank));
+        let epoch =
+            committees.get_changes().partition_point(|change| change.get_checkpoint().entry_count <= takeover_sequence);
+        let mut keys = Vec::from_iter(
+            committees.get_committees()[epoch..].iter().map(|committee| committee.get_bank(bank).console_key),
+        );
+        keys.dedup();
+        keys
     }
 
     /// Returns whether this bank's current operator may read the result of `order`.

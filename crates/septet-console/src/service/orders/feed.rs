@@ -6,7 +6,7 @@ use std::{
 };
 
 use rusqlite::{Connection, OptionalExtension as _};
-use septet_crypto::{BankId, OrderId, PublicKey, Signature, encode};
+use septet_crypto::{BankId, MAX_FAULTY_BANKS, OrderId, PublicKey, Signature, encode, hash_value};
 use septet_ledger::Order;
 use septet_messages::console::{
     ConsoleRequest, ConsoleResponse, FEED_POLL_TIMEOUT, FeedCursor, MAX_FEED_PAGE_SIZE, SignedStatement, Statement,
@@ -204,6 +204,18 @@ impl Console {
         let mut jobs = Vec::new();
         let mut submissions = Vec::new();
         self.storage.records.write(|connection| {
+            // The server pays for what it causes with a statement that no current key verifies.
+            for signed in invalid_statements {
+                let order_id = signed.statement.order_id;
+                if check_capacity(connection, server).is_err() {
+                    break;
+                } else if !matches!(signed.statement.kind, StatementKind::Approval(_)) {
+                    page.statements.extend(self.confirm_former_statement(connection, source, signed)?);
+                } else if find_order(connection, order_id)?.is_none() {
+                    // An approval under a replaced key may be all that names a pending order.
+                    jobs.push(request_download(connection, order_id, server)?);
+                }
+            }
             let mut new_count = 0;
             for signed_statement in &page.statements {
                 if self.store_statement(connection, source, signed_statement)? {
@@ -214,15 +226,6 @@ impl Console {
                         }
                         job => jobs.extend(job),
                     }
-                }
-            }
-            // An approval under a replaced key may be all that names a pending order. Its sender pays for the download.
-            for Statement { order_id, kind } in invalid_statements.iter().map(|signed| &signed.statement) {
-                if matches!(kind, StatementKind::Approval(_))
-                    && find_order(connection, *order_id)?.is_none()
-                    && check_capacity(connection, server).is_ok()
-                {
-                    jobs.push(request_download(connection, *order_id, server)?);
                 }
             }
             // A relay could repeat statements to exhaust their author's quota.
@@ -240,6 +243,37 @@ impl Console {
         self.get_approval_key(bank).is_some_and(|key| key.verify(&Order::derive_approval_digest(&order_id), signature))
     }
 
+    /// Returns whether `signed` is a well-formed rejection or withdrawal under `console_key`.
+    fn has_signed_reason(&self, signed: &SignedStatement, console_key: &PublicKey) -> bool {
+        let (StatementKind::Rejection(reason) | StatementKind::Withdrawal(reason)) = &signed.statement.kind else {
+            return false;
+        };
+        normalize_reason(reason).as_ref() == Ok(reason)
+            && signed.verify_signature(&self.genesis.get_ledger_id(), console_key)
+    }
+
+    /// Returns a statement under a replaced console key once three relays have served it. One of them is honest, so a
+    /// console has received it while the key was valid.
+    fn confirm_former_statement(
+        &self,
+        connection: &Connection,
+        FeedSource { server, author }: FeedSource,
+        signed: SignedStatement,
+    ) -> Result<Option<SignedStatement>> {
+        let console_keys = self.list_operator_console_keys(author);
+        if !console_keys.iter().rev().skip(1).any(|key| self.has_signed_reason(&signed, key)) {
+            return Ok(None);
+        }
+        let statement_hash = hash_value("septet/console/statement/v1", &signed.statement).0;
+        let sql = "INSERT OR IGNORE INTO former_key_statements VALUES (?, ?, ?)";
+        let row_count = connection.prepare_cached(sql)?.execute((author.get(), statement_hash, server.get()))?;
+        charge_quota(connection, server, row_count * BYTES_CHARGED_PER_STATEMENT)?;
+        let sql = "SELECT count(*) FROM former_key_statements WHERE author = ? AND statement_hash = ?";
+        let relay_count: usize =
+            connection.prepare_cached(sql)?.query_one((author.get(), statement_hash), |row| row.get(0))?;
+        Ok((relay_count > MAX_FAULTY_BANKS).then_some(signed))
+    }
+
     /// Returns the removed statements.
     async fn remove_invalid_statements(
         &self,
@@ -249,10 +283,7 @@ impl Console {
         let console_key = &self.directory.get_committee().get_bank(author).console_key;
         let is_valid = |signed: &SignedStatement| match &signed.statement.kind {
             StatementKind::Approval(signature) => self.is_valid_approval(author, signed.statement.order_id, signature),
-            StatementKind::Rejection(reason) | StatementKind::Withdrawal(reason) => {
-                normalize_reason(reason).as_ref() == Ok(reason)
-                    && signed.verify_signature(&self.genesis.get_ledger_id(), console_key)
-            }
+            StatementKind::Rejection(_) | StatementKind::Withdrawal(_) => self.has_signed_reason(signed, console_key),
         };
         if tokio::task::block_in_place(|| statements.iter().all(is_valid)) {
             return Ok(Vec::new());

@@ -1,7 +1,7 @@
 //! Restores that meet a new result key.
 
 use septet_bench::simulator::PROVING_KEY;
-use septet_config::BankDirectory;
+use septet_config::{BankDirectory, files};
 use septet_console::{ConsoleClient, open_records};
 
 use super::*;
@@ -137,4 +137,47 @@ async fn installs_restored_approval_key_and_is_unready_without_it() {
     let response = client.get(format!("http://{address}/ready")).send().await.unwrap();
     assert_eq!(response.status(), 503);
     assert!(response.text().await.unwrap().contains("approval key"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn signs_no_audit_entry_with_a_key_of_outdated_committees() {
+    let mut consoles = Consoles::start().await;
+    let proposal =
+        run_command(&consoles, 1, "resolution propose member --keys console --name Renamed --output member.json");
+    let bank_path = consoles.devnet.banks[0].path.clone();
+    let secret_paths = fs::read_dir(bank_path.join("secrets/console")).unwrap().map(|entry| entry.unwrap().path());
+    let secrets = Vec::from_iter(secret_paths.map(|path| (fs::read(&path).unwrap(), path)));
+    for bank in 2..=6 {
+        let id = proposal["id"].as_str().unwrap();
+        run_command(&consoles, bank, &format!("resolution approve member.json --expected-id {id}"));
+    }
+    run_command(&consoles, 2, "resolution submit member.json");
+    let has_name =
+        async || consoles.get_maker(1).get_health().await.is_ok_and(|health| health.banks[0].name == "Renamed");
+    wait_until("the console is in the new epoch", has_name).await;
+    consoles.register_customer(1).await;
+    create_backup(&consoles, "backup");
+
+    // The machine is rebuilt from a key backup that has the former key and the staged one.
+    consoles.cluster.kill_bank(to_bank(1));
+    fs::remove_file(bank_path.join("committees.bin")).unwrap();
+    fs::remove_dir_all(bank_path.join("data")).unwrap();
+    fs::remove_dir_all(bank_path.join("secrets/console")).unwrap();
+    files::create_private_directory(&bank_path.join("secrets/console")).unwrap();
+    secrets.iter().for_each(|(bytes, path)| files::write_private_file(path, bytes).unwrap());
+    install_backup(&mut consoles, "backup");
+    let provision_auditor =
+        |url: String| provision_officer(&BankDirectory::open(&bank_path)?, &url, "observer", OfficerRole::Auditor);
+    let url = consoles.devnet.get_console_url(to_bank(1));
+    let error = provision_auditor(url.clone()).unwrap_err();
+    assert!(error.to_string().contains("committees.bin"), "{error:#}");
+    consoles.start_console(1);
+    let is_listening =
+        async || consoles.get_maker(1).get_profile().await.unwrap_err().message.contains("compared its records");
+    wait_until("the console waits for the ledger", is_listening).await;
+    consoles.cluster.kill_bank(to_bank(1));
+    consoles.cluster.start_bank(to_bank(1)).unwrap();
+    consoles.cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    let auditor = ConsoleClient::new(&provision_auditor(url).unwrap()).unwrap();
+    auditor.verify_audit_log().await.unwrap();
 }
