@@ -1,5 +1,7 @@
 //! Finds records by the names in a header row.
 
+use std::collections::BTreeSet;
+
 use crate::{
     Exclusion, Field, ReportedRow, RowLocation, Table, TableError,
     table::{Row, format_column_letters},
@@ -143,6 +145,15 @@ fn check_split_numbers(row: Row<'_>, header: Row<'_>, column_indexes: &[Option<u
     Ok(())
 }
 
+/// Returns whether an unquoted delimiter between the required columns could have moved the last one's value to the right.
+/// One before them all would make the first one's value invalid.
+fn could_be_shifted(row: Row<'_>, required_indexes: &BTreeSet<u32>) -> bool {
+    required_indexes.first().zip(required_indexes.last()).is_some_and(|(&first, &last)| {
+        (last - first) as usize >= required_indexes.len()
+            && row.iter_cells().any(|(index, text)| index > last && text.contains(char::is_numeric))
+    })
+}
+
 impl Table {
     /// Classifies the rows by the first displayed row that names all required `columns`. Other columns are ignored.
     pub fn select_columns<const N: usize>(&self, columns: &[Column<'_>; N]) -> Result<Records<'_, N>, TableError> {
@@ -151,6 +162,8 @@ impl Table {
         for (column_index, column) in column_indexes.iter_mut().zip(columns) {
             *column_index = column.find_index(header)?;
         }
+        let required = column_indexes.iter().zip(columns).filter(|(_, column)| column.is_required);
+        let required_indexes = BTreeSet::from_iter(required.filter_map(|(index, _)| *index));
         let get_last_index = |row: Row<'_>| row.iter_cells().next_back().map(|(column_index, _)| column_index);
         let last_header_index = get_last_index(header);
         let create_record = |row| Record {
@@ -187,6 +200,9 @@ impl Table {
                 }
                 check_exclusions(row, &column_indexes)?;
                 check_split_numbers(row, header, &column_indexes)?;
+                if row.is_wider_than(header) && could_be_shifted(row, &required_indexes) {
+                    return Err(TableError::ExcessCells(row.get_location()));
+                }
                 selection.records.extend((!is_blank).then(|| create_record(row)));
             }
         }

@@ -32,6 +32,7 @@ pub(crate) fn read_text(bytes: &[u8]) -> Result<Table, TableError> {
     let delimiter = select_delimiter(&text);
     let mut reader = create_reader(&text, delimiter);
     let (mut table, mut record) = (Table::default(), csv::StringRecord::new());
+    table.is_comma_separated = delimiter == b',';
     loop {
         let start = reader.position().clone();
         if !reader.read_record(&mut record).map_err(|_| TableError::UnsupportedFormat)? {
@@ -46,9 +47,7 @@ pub(crate) fn read_text(bytes: &[u8]) -> Result<Table, TableError> {
         for (column_index, cell) in (0..).zip(&record) {
             table.push_cell(row_number, column_index, Field { text: strip_quotes(cell), number: None }, None)?;
         }
-        if delimiter == b',' {
-            table.set_comma_count(row_number, record.len().saturating_sub(1) as u32);
-        }
+        table.set_delimiter_count(row_number, record.len().saturating_sub(1) as u32);
     }
 }
 

@@ -108,8 +108,8 @@ struct StoredRow {
     sheet_index: u32,
     row_number: u32,
     cells: Range<u32>,
-    /// The number of commas that delimit cells, including empty cells.
-    comma_count: u32,
+    /// The number of delimiters in a text file's row, including those of empty cells.
+    delimiter_count: u32,
     follows_blank_row: bool,
 }
 
@@ -118,6 +118,7 @@ struct StoredRow {
 pub struct Table {
     /// Empty for a text file.
     pub(crate) sheet_names: Vec<Arc<str>>,
+    pub(crate) is_comma_separated: bool,
     text: String,
     cells: Vec<StoredCell>,
     /// The values of the numeric cells, in the order of their keys, which are indexes into `cells`.
@@ -198,7 +199,7 @@ impl Table {
             _ => {
                 let follows_blank_row = row_number - 1 > self.last_row_number;
                 let cells = cell_index..cell_index + 1;
-                self.rows.push(StoredRow { sheet_index, row_number, cells, comma_count: 0, follows_blank_row });
+                self.rows.push(StoredRow { sheet_index, row_number, cells, delimiter_count: 0, follows_blank_row });
                 self.last_row_number = row_number;
             }
         }
@@ -209,10 +210,10 @@ impl Table {
         check_limit(self.rows.len(), MAX_ROW_COUNT, "rows")
     }
 
-    /// Sets the `comma_count` of the row that was just read, unless that row is blank.
-    pub(crate) fn set_comma_count(&mut self, row_number: u32, comma_count: u32) {
+    /// Sets the `delimiter_count` of the row that was just read, unless that row is blank.
+    pub(crate) fn set_delimiter_count(&mut self, row_number: u32, delimiter_count: u32) {
         if let Some(row) = self.rows.last_mut().filter(|row| row.row_number == row_number) {
-            row.comma_count = comma_count;
+            row.delimiter_count = delimiter_count;
         }
     }
 
@@ -240,7 +241,12 @@ impl<'a> Row<'a> {
     }
 
     pub fn get_comma_count(self) -> u32 {
-        self.stored.comma_count
+        if self.table.is_comma_separated { self.stored.delimiter_count } else { 0 }
+    }
+
+    /// Returns whether both rows are of a text file, and this one has more cells, counting empty ones.
+    pub fn is_wider_than(self, other: Self) -> bool {
+        self.stored.delimiter_count > other.stored.delimiter_count
     }
 
     pub fn get_location(self) -> RowLocation {

@@ -121,17 +121,14 @@ fn select_candidates(
 
 /// Returns whether an unquoted delimiter may have moved an item out of the selected columns of a text file's `row`.
 fn is_shifted<T>(row: Row<'_>, extent: &Extent<'_>, format: &ListFormat<T>) -> bool {
-    let get_width = |row: Row<'_>| (row.get_comma_count(), row.iter_cells().next_back().map(|(index, _)| index));
+    let get_last_index = |row: Row<'_>| row.iter_cells().next_back().map(|(index, _)| index);
     let is_moved_item = |(index, text)| {
         // Nothing can shift the first column.
         let follows_selected_column = |position| extent.column_indexes[..position].last() > Some(&0);
         extent.column_indexes.binary_search(&index).is_err_and(follows_selected_column)
             && format.parse_cell(text).is_ok()
     };
-    let is_wider = |header| {
-        let [(comma_count, last_index), (header_comma_count, header_last_index)] = [row, header].map(get_width);
-        comma_count > header_comma_count || last_index > header_last_index
-    };
+    let is_wider = |header| row.is_wider_than(header) || get_last_index(row) > get_last_index(header);
     extent.header.is_some_and(is_wider) && row.iter_cells().any(is_moved_item)
 }
 
