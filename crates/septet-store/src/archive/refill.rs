@@ -90,18 +90,19 @@ impl Archiver {
         Ok(())
     }
 
-    /// Starts a request that tells whether the storage has the object of a segment.
+    /// Starts a request that tells whether the storage has the object of a segment, up to its last byte.
     fn find_object(
         &self,
         segment_index: u64,
     ) -> Result<impl Future<Output = Result<bool, ArchiveError>> + use<>, ArchiveError> {
         let catalog = &self.reader.get_tables().archive.catalog;
-        let name = catalog.read_segment(segment_index)?.format_name(&catalog.ledger_id);
-        let response = self.storage.start_read(&name, 0..1);
+        let segment = catalog.read_segment(segment_index)?;
+        let (name, size) = (segment.format_name(&catalog.ledger_id), segment.get_object_size());
+        let response = self.storage.start_read(&name, size - 1..size);
         Ok(async move {
             match response.await {
                 Err(cause) if is_missing_object(&cause) => Ok(false),
-                result => result.map(|_| true).map_err(|cause| ArchiveError::Read { name, cause }),
+                result => result.map(|bytes| !bytes.is_empty()).map_err(|cause| ArchiveError::Read { name, cause }),
             }
         })
     }

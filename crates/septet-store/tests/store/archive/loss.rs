@@ -135,6 +135,23 @@ fn rewrites_segments_and_proofs_whose_reads_fail() {
 }
 
 #[test]
+fn refills_a_truncated_segment() {
+    let (_, reference) = create_history();
+    let (bank, storage) = create_archived_bank(&reference);
+    let objects = storage.objects.lock().clone();
+    let (name, object) = storage.list_segments().remove(1);
+    let probe_name = format!("{}/probe", bank.genesis.get_ledger_id());
+    storage.objects.lock().extend([(name, object.slice(..object.len() - 1)), (probe_name, "refill".into())]);
+    let mut archiver = create_archiver(&bank, &storage);
+    archiver.probe_storage().unwrap();
+    while bank.store.get_reader().is_refilling_archive() {
+        archiver.run_refill_step().unwrap();
+        run_repairs(&archiver, &reference);
+    }
+    assert!(*storage.objects.lock() == objects);
+}
+
+#[test]
 fn refills_a_lost_or_outdated_archive_without_reads_and_across_a_restart() {
     let (_, reference) = create_history();
     for is_lost in [true, false] {
