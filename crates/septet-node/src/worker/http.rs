@@ -35,7 +35,6 @@ const IMMUTABLE: &str = "public, max-age=31536000, immutable";
 
 struct Api<E: Environment> {
     worker: Arc<Worker<E>>,
-    directory: BankDirectory,
     submission_permits: Semaphore,
     proving_keys: Mutex<BTreeMap<Digest, Bytes>>,
     error_counters: BTreeMap<ErrorCode, Counter>,
@@ -57,13 +56,12 @@ impl<E: Environment> FromRequestParts<Arc<Api<E>>> for Call<E> {
     }
 }
 
-/// Returns the routes of the wallet API of `worker`. Proving keys are read from `directory`.
+/// Returns the routes of the wallet API of `worker`.
 pub fn create_router<E: Environment>(worker: Arc<Worker<E>>, directory: &BankDirectory) -> Router {
     let create_counter =
         |&code: &ErrorCode| (code, counter!("septet_worker_api_errors_total", "code" => code.to_string()));
     let api = Api {
         worker,
-        directory: directory.clone(),
         submission_permits: Semaphore::new(MAX_OPEN_SUBMISSIONS),
         proving_keys: Mutex::default(),
         error_counters: ErrorCode::ALL.iter().map(create_counter).collect(),
@@ -211,10 +209,7 @@ impl<E: Environment> Call<E> {
         let mut keys = self.api.proving_keys.lock().await;
         let key = match keys.get(&hash) {
             Some(key) => key.clone(),
-            None => tokio::fs::read(self.api.directory.get_proving_key_path(&hash))
-                .await
-                .map_err(|_| ErrorCode::NotFound)?
-                .into(),
+            None => self.api.worker.read_proving_key(hash).await.ok_or(ErrorCode::NotFound)?.into(),
         };
         keys.insert(hash, key.clone());
         Ok(create_response(BINARY_MEDIA_TYPE, IMMUTABLE, key))

@@ -10,6 +10,7 @@ use septet_messages::{
     proving_key::{ProvingKeyPart, download_proving_key},
     worker::WorkerResponse,
 };
+use septet_proof::ProvingKey;
 use tokio::io::{AsyncReadExt as _, AsyncSeekExt as _};
 
 use super::Worker;
@@ -50,6 +51,21 @@ impl<E: Environment> Worker<E> {
     pub(super) async fn serve_proving_key(&self, bank: BankId, hash: Digest, offset: u64) -> Option<ProvingKeyPart> {
         let read = async { self.proving_keys.read_part(hash, offset).await.ok_or(()) };
         self.read_limits[bank.to_index()].run_read(&self.context, read).await.ok()
+    }
+
+    /// Returns a whole stored key. It removes a damaged one, which [`Self::fetch_proving_keys`] then replaces.
+    pub(super) async fn read_proving_key(&self, hash: Digest) -> Option<Vec<u8>> {
+        let path = self.proving_keys.get_path(&hash)?;
+        let read_file = move || {
+            let key = std::fs::read(&path).ok()?;
+            if ProvingKey::hash_bytes(&key) != hash {
+                tracing::error!(path = %path.display(), "a proving key is damaged; downloading it again");
+                std::fs::remove_file(&path).ok();
+                return None;
+            }
+            Some(key)
+        };
+        run_blocking(&self.context, read_file).await
     }
 
     /// Takes the next part of the key that the own bank's ceremony has produced.
