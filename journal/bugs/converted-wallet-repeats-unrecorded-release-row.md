@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** Only the history at the conversion counted as paid by 0.1.0.
 
-**Fix.** The pending payments, and all that the first sync finds, count too.
+**Fix.** A payment's own salt [shows its version](payments-of-earlier-versions-lack-names.md), whenever the wallet finds it.
 
-**Test.** `suspects_the_payments_that_the_first_sync_of_a_converted_file_finds` for the backup. Only a script with version 0.1.0
+**Test.** `recognizes_a_restored_payment_of_version_0_1_0` for the backup. Only a script with version 0.1.0
 has shown the pending payment.

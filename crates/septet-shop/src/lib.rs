@@ -8,6 +8,7 @@
 //!   every payment in the wallet's history, so the monitor needs no state that survives a crash.
 
 mod api;
+mod clock;
 mod database;
 mod error;
 mod model;

@@ -8,7 +8,7 @@ use std::{convert::Infallible, mem::take, sync::Arc, time::Duration};
 use septet_wallet::RequestMonitor;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::state::Shop;
+use crate::{clock::LocalTime, state::Shop};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// On an idle ledger, the synced time advances at this interval.
@@ -19,7 +19,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 pub async fn run_monitor(shop: Arc<Shop>, mut monitor: RequestMonitor) -> anyhow::Result<Infallible> {
     let mut entries = Vec::new();
     loop {
-        let next_poll_time = Instant::now() + MIN_POLL_INTERVAL;
+        let (start, next_poll_time) = (LocalTime::now(), Instant::now() + MIN_POLL_INTERVAL);
         apply_pool_changes(&shop, &mut monitor);
         match monitor.fetch_payments().await {
             // A request that was reserved during the fetch can have an earlier payment than these.
@@ -29,7 +29,7 @@ pub async fn run_monitor(shop: Arc<Shop>, mut monitor: RequestMonitor) -> anyhow
                 if shop.record_payments(take(&mut entries)).await? > 0 {
                     shop.spender_signal.notify_one();
                 }
-                shop.advance_synced_time(time_ms);
+                shop.advance_synced_time(time_ms, start.advance_to(LocalTime::now()));
                 if shop.estimate_ledger_time_ms().is_some() {
                     // The next fetch reports any lasting failure.
                     monitor.wait_for_notes(IDLE_TIMEOUT).await.ok();

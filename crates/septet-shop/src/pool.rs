@@ -39,6 +39,8 @@ pub struct Pool {
     requests: VecDeque<PooledRequest>,
     /// The time of the last refill, and the size of the pool after it.
     last_refill: Option<(Instant, usize)>,
+    /// The index above those that the pool has issued.
+    issued_count: u32,
     /// The consecutive recorded indexes with which the pool ends.
     last_indexes: Range<u32>,
     /// Holds `last_indexes` from the first refill on.
@@ -62,6 +64,11 @@ impl Pool {
         self.update_record();
         self.requests.extend(requests.into_iter().map(|reserved| PooledRequest { reserved, is_recorded }));
         self.last_refill = Some((Instant::now(), self.requests.len()));
+    }
+
+    /// Returns the index above all issued ones, unless the pool holds any more.
+    pub fn count_used_indexes(&self) -> Option<u32> {
+        self.requests.is_empty().then_some(self.issued_count)
     }
 
     fn update_record(&mut self) {
@@ -103,6 +110,7 @@ impl Pool {
             self.monitor_expiries.push((reserved.index, reserved.request.expiry_seconds));
             self.wallet_expiries.push((reserved.index, reserved.request.expiry_seconds));
         }
+        self.issued_count = reserved.index + 1;
         self.last_indexes.start = self.last_indexes.start.max(reserved.index + 1);
         self.update_record();
         Some(PooledRequest { reserved, is_recorded })

@@ -6,7 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ use tokio::sync::{
 };
 
 use crate::{
+    clock::LocalTime,
     database::Database,
     error::{ErrorCode, Result},
     model::{Failure, Status},
@@ -50,9 +51,9 @@ pub struct Shop {
     wallet_status: Mutex<(Status, usize)>,
     /// The number of payments in the database. The monitor stores them before the wallet has their notes.
     pub stored_payment_count: AtomicUsize,
-    /// The latest ledger time in milliseconds that the monitor has reached, and when it did. The first has no instant,
+    /// The latest ledger time in milliseconds that the monitor has reached, and when it did. The first has no local time,
     /// because it can be from a ledger that has stalled.
-    synced_time: Mutex<Option<(u64, Option<Instant>)>>,
+    synced_time: Mutex<Option<(u64, Option<LocalTime>)>>,
     changes: broadcast::Sender<Arc<HashSet<Topic>>>,
     long_poll_permits: Semaphore,
 }
@@ -98,19 +99,21 @@ impl Shop {
         Status {
             unmerged_note_count: wallet_status.unmerged_note_count + unsynced_count,
             is_ready: reserved_request_count > 0
-                && synced_time.and_then(|(_, time)| time).is_some_and(|time| time.elapsed() < MAX_SYNC_AGE),
+                && synced_time
+                    .and_then(|(_, time)| time)
+                    .is_some_and(|time| time.measure_duration(LocalTime::now()) < MAX_SYNC_AGE),
             reserved_request_count,
             synced_time_ms: synced_time.map(|(time_ms, _)| time_ms),
             ..wallet_status
         }
     }
 
-    /// Records that every payment of an open request up to ledger time `time_ms` is stored.
-    pub fn advance_synced_time(&self, time_ms: u64) {
+    /// Records that every payment of an open request up to ledger time `time_ms` is stored as of `local_time`.
+    pub fn advance_synced_time(&self, time_ms: u64, local_time: LocalTime) {
         let mut synced_time = self.synced_time.lock();
         let previous_time = *synced_time;
         if previous_time.is_none_or(|(previous_ms, _)| previous_ms < time_ms) {
-            *synced_time = Some((time_ms, previous_time.map(|_| Instant::now())));
+            *synced_time = Some((time_ms, previous_time.and(Some(local_time))));
         }
         if previous_time.is_some_and(|(_, time)| time.is_none()) {
             self.announce_changes([Topic::Pool]);
@@ -122,9 +125,11 @@ impl Shop {
         self.synced_time.lock().map_or(0, |(time_ms, _)| time_ms)
     }
 
-    /// Returns the present ledger time, without trusting the local time of day.
+    /// Returns the present ledger time, from the local time that has passed since the last poll.
     pub fn estimate_ledger_time_ms(&self) -> Option<u64> {
-        self.synced_time.lock().and_then(|(time_ms, time)| Some(time_ms + time?.elapsed().as_millis() as u64))
+        self.synced_time
+            .lock()
+            .and_then(|(time_ms, time)| Some(time_ms + time?.measure_duration(LocalTime::now()).as_millis() as u64))
     }
 
     pub fn announce_changes(&self, topics: impl IntoIterator<Item = Topic>) {

@@ -56,6 +56,8 @@ pub struct Spender {
     unreleased_requests: Vec<ReservedRequest>,
     /// The index above those in the database and the pool. An old copy of the wallet file can reserve lower ones.
     first_unused_index: u32,
+    /// The index above those in the database at the start.
+    stored_index_count: u32,
     /// The wallet's restore count for which `unreleased_requests` and the next two fields hold.
     restore_count: u64,
     /// Whether the failed transfers have been compared with the payments of other copies of the wallet.
@@ -80,8 +82,10 @@ impl Spender {
             shop.pool.lock().record = Some(record);
         }
         shop.stored_payment_count.store(shop.database.run_operation(count_payments).await?, Ordering::Relaxed);
+        let stored_index_count = shop.database.run_operation(count_used_indexes).await?;
         let mut spender = Self {
-            first_unused_index: shop.database.run_operation(count_used_indexes).await?,
+            first_unused_index: stored_index_count,
+            stored_index_count,
             restore_count: wallet.get_restore_count(),
             shop,
             wallet,
@@ -197,6 +201,10 @@ impl Spender {
         let missing_count = self.shop.pool.lock().count_missing_requests(time_seconds);
         let restorable_count = self.wallet.count_restorable_requests();
         if self.wallet.is_frozen() {
+            // The pool discards old reservations, and a frozen account has no other indexes to replace them.
+            if let Some(used_count) = self.shop.pool.lock().count_used_indexes() {
+                self.first_unused_index = used_count.max(self.stored_index_count);
+            }
             if self.first_unused_index < restorable_count {
                 let requests =
                     self.wallet.reserve_unrecorded_requests(self.first_unused_index, RESERVATION_LIFETIME)?;
