@@ -312,3 +312,23 @@ async fn keeps_the_id_of_a_request_that_is_pending() {
     let result = payer.run_command(&["pay", &payee.create_request("120", "").await, "--id", "first"]).await;
     assert_eq!(result["balance"]["available"], "380.00");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refuses_a_paid_row_with_another_payee() {
+    let network = Network::start().await;
+    let (payer, first, second) =
+        tokio::join!(User::create(&network, 50_000), User::create(&network, 0), User::create(&network, 0));
+    let backup = payer.create_backup();
+    let paid_request = first.create_request("80", "").await;
+    payer.write_batch([(paid_request.as_str(), 80)]);
+    payer.pay_batch("first").await;
+    let address = second.get_address().to_string();
+    for payee in [&second.create_request("80", "").await, &address] {
+        payer.write_batch([(payee.as_str(), 80)]);
+        assert_eq!(payer.get_error_code(&["pay", "--batch", "batch.csv", "--id", "first"]).await, "id_conflict");
+        payer.restore_backup(&backup);
+    }
+    payer.write_batch([(address.as_str(), 80), (&paid_request, 80)]);
+    assert_eq!(payer.pay_batch("first").await, 1);
+    assert_eq!(payer.sync_balance().await, "340.00");
+}

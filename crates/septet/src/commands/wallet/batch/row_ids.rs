@@ -1,8 +1,8 @@
 //! The ids of a batch's rows, which number the rows of each payee.
 
 use septet_crypto::AccountId;
-use septet_wallet::{Account, Destination, Instruction, PaymentId, Transfer};
-use std::collections::HashMap;
+use septet_wallet::{Account, Destination, Instruction, Memo, PaymentId, Transfer};
+use std::collections::{HashMap, HashSet};
 
 /// How many more rows a payee may have had in an earlier run of the batch.
 const MAX_REMOVED_ROWS: usize = 16;
@@ -21,7 +21,7 @@ struct Row<'a> {
 /// the file. The other rows take the lowest remaining ids, so an edited row conflicts with its payment.
 pub(super) fn match_paid_rows(account: &Account, instructions: &mut [Instruction], batch_name: &str) {
     let (transfers, mut rows_by_payee) = (account.index_transfers(), HashMap::<_, Vec<_>>::new());
-    for instruction in instructions {
+    for instruction in instructions.iter_mut() {
         if let Destination::Account { recipient, .. } = instruction.transfer().destination {
             let request_payment_id = account.find_request_transfer(instruction).map(|transfer| transfer.id);
             rows_by_payee.entry(recipient).or_default().push(Row { instruction, request_payment_id });
@@ -48,6 +48,51 @@ pub(super) fn match_paid_rows(account: &Account, instructions: &mut [Instruction
             });
         }
         rows.into_iter().zip(ids).for_each(|(row, id)| set_id(row, id));
+    }
+    match_replaced_payees(account, &transfers, instructions, batch_name);
+}
+
+/// Returns the recipient of a payment to an account, and its amount and memo.
+fn split_terms(transfer: &Transfer) -> Option<(AccountId, (u64, Memo))> {
+    let Destination::Account { recipient, memo } = &transfer.destination else { return None };
+    Some((*recipient, (transfer.amount.0, memo.clone())))
+}
+
+/// Gives an unpaid row the id of a paid one with its amount and memo that the file no longer has. That is the same row
+/// with another payee, and so conflicts with its payment.
+fn match_replaced_payees(
+    account: &Account,
+    transfers: &HashMap<[u8; 8], &Transfer>,
+    instructions: &mut [Instruction],
+    batch_name: &str,
+) {
+    let find_transfer = |instruction: &Instruction| {
+        let find_by_name = || transfers.get(&instruction.transfer().id.get_caller_key()).copied();
+        account.find_request_transfer(instruction).or_else(find_by_name)
+    };
+    let listed_ids: HashSet<_> = instructions.iter().filter_map(find_transfer).map(|transfer| transfer.id).collect();
+    let mut payment_counts = HashMap::<_, usize>::new();
+    for (recipient, _) in transfers.values().filter_map(|transfer| split_terms(transfer)) {
+        *payment_counts.entry(recipient).or_default() += 1;
+    }
+    let mut removed_ids = HashMap::<_, Vec<_>>::new();
+    for (recipient, payment_count) in payment_counts {
+        for id in
+            (0..(payment_count + MAX_REMOVED_ROWS) as u32).map(|index| derive_row_id(batch_name, recipient, index))
+        {
+            if let Some(transfer) = transfers.get(&id.get_caller_key())
+                && !listed_ids.contains(&transfer.id)
+                && let Some((_, terms)) = split_terms(transfer)
+            {
+                removed_ids.entry(terms).or_default().push(id);
+            }
+        }
+    }
+    for instruction in instructions.iter_mut().filter(|instruction| find_transfer(instruction).is_none()) {
+        if let Some(id) = split_terms(instruction.transfer()).and_then(|(_, terms)| removed_ids.get_mut(&terms)?.pop())
+        {
+            *instruction = instruction.clone().with_id(id);
+        }
     }
 }
 

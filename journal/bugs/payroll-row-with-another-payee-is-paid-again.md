@@ -1,0 +1,13 @@
+# A paid row was paid again after its payee's account was replaced
+
+Status: fixed
+
+**Found** by a model testing payrolls. An employee sent a request from a second wallet. The batch ran again with the same `--id`, and paid that row a second time.
+
+**Cause.** A row's id derives from its payee's account, and only the accounts in the file were compared with the batch's payments.
+
+**Fix.** The batch finds its payments to all accounts. An unpaid row with the amount and memo of a paid row that the file no longer has fails with `id_conflict`.
+
+**Cost.** To add a row with the terms of a paid one, the paid one must stay in the file.
+
+**Test.** `refuses_a_paid_row_with_another_payee`.
