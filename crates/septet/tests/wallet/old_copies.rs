@@ -266,7 +266,8 @@ async fn keeps_the_paid_rows_of_a_refused_batch() {
     let (request, address) = (payee.create_request("120", "").await, payee.get_address().to_string());
     payer.run_command(&["pay", &request]).await;
     payer.write_batch([(request.as_str(), 120), (&address, 900)]);
-    assert_eq!(payer.get_error_code(&["pay", "--batch", "batch.csv", "--id", "first"]).await, "insufficient_funds");
+    let error = payer.try_command(&["pay", "--batch", "batch.csv", "--id", "first"]).await.unwrap_err();
+    assert!(error["code"] == "partly_paid" && get_text(&error["message"]).contains("the balance is 380.00"), "{error}");
     network.wait_for_anchor().await;
     payer.restore_from_seed().await;
     payer.write_batch([(payee.create_request("120", "").await.as_str(), 120), (&address, 90)]);
@@ -325,7 +326,8 @@ async fn refuses_a_paid_row_with_another_payee() {
     let address = second.get_address().to_string();
     for payee in [&second.create_request("80", "").await, &address] {
         payer.write_batch([(payee.as_str(), 80)]);
-        assert_eq!(payer.get_error_code(&["pay", "--batch", "batch.csv", "--id", "first"]).await, "id_conflict");
+        let error = payer.try_command(&["pay", "--batch", "batch.csv", "--id", "first"]).await.unwrap_err();
+        assert!(error["code"] == "id_conflict" && get_text(&error["message"]).starts_with("0 of 1 rows"), "{error}");
         payer.restore_backup(&backup);
     }
     payer.write_batch([(address.as_str(), 80), (&paid_request, 80)]);

@@ -39,9 +39,14 @@ async fn reports_a_partly_paid_batch_with_its_receipts() {
     let request = get_text(&payee.run_command(&["request", "--expires-in", "1ms"]).await["request"]);
     network.wait_for_all_banks().await;
     payer.write_batch([(address.as_str(), 1), (&request, 2)]);
-    for expected in ["partly_paid", "expired_request"] {
+    // The second run pays nothing itself.
+    for _ in 0..2 {
         let error = payer.try_command(&arguments).await.unwrap_err();
-        assert!(error["code"] == expected && get_text(&error["message"]).contains("1 of 2 rows are paid"), "{error}");
+        let has_text = |text| get_text(&error["message"]).contains(text);
+        assert!(
+            error["code"] == "partly_paid" && has_text("1 of 2 rows are paid") && has_text("has expired"),
+            "{error}"
+        );
         assert_eq!(fs::read_dir(payer.get_path("receipts")).unwrap().count(), 1);
     }
 }

@@ -12,12 +12,17 @@ use super::{Context, create_input_error, receipt};
 use crate::output::CodedError;
 use anyhow::Result;
 use septet_table::{RowLocation, Table};
-use septet_wallet::{Account, WalletError};
+use septet_wallet::{Account, Event, Instruction, WalletError};
 use serde_json::json;
 use std::path::Path;
 
-/// Adds the row and `summary` to `error`. Once the command `has_paid` a row, no code may mean that nothing was started.
-fn describe_error(error: WalletError, locations: &[RowLocation], summary: String, has_paid: bool) -> anyhow::Error {
+/// Adds the row and `summary` to `error`. If the batch `is_partly_paid`, no code may mean that nothing was started.
+fn describe_error(
+    error: WalletError,
+    locations: &[RowLocation],
+    summary: String,
+    is_partly_paid: bool,
+) -> anyhow::Error {
     let description = match error {
         WalletError::IdConflict { index } => {
             format!("{summary}; {} differs from what this batch paid (a new batch needs a new --id)", locations[index])
@@ -27,7 +32,7 @@ fn describe_error(error: WalletError, locations: &[RowLocation], summary: String
         | WalletError::PossibleDuplicate { index, .. } => format!("{summary}; {}", locations[index]),
         _ => summary,
     };
-    if has_paid && (error.is_refusal() || matches!(error, WalletError::IdConflict { .. })) {
+    if is_partly_paid && (error.is_refusal() || matches!(error, WalletError::IdConflict { .. })) {
         let message = format!("{description}: {error}. Repeat the batch with the same --id to pay the other rows");
         return CodedError { code: "partly_paid".to_owned(), message }.into();
     }
@@ -57,8 +62,11 @@ pub(super) async fn pay_file(
     let result = wallet.pay_generated_batch(&generate_instructions).await;
     let instructions = wallet.resolve_ids(&generate_instructions(&wallet));
     drop(progress);
-    let entries: Vec<_> =
-        instructions.iter().filter_map(|row| wallet.find_payment(&row.transfer().id)).cloned().collect();
+    // A changed row has the id of a payment with other terms.
+    let find_entry = |row: &Instruction| {
+        wallet.find_payment(&row.transfer().id).filter(|entry| entry.event == Event::Sent(row.transfer().clone()))
+    };
+    let entries: Vec<_> = instructions.iter().filter_map(find_entry).cloned().collect();
     let summary = format!("{} of {} rows are paid", entries.len(), instructions.len());
     let paid_count = match result {
         Ok(paid_count) => paid_count,
@@ -67,7 +75,9 @@ pub(super) async fn pay_file(
                 instructions.into_iter().filter(|row| wallet.is_newly_paid(&row.transfer().id)).collect();
             // The repeated command writes any receipt that fails here.
             receipt::write_receipts(context, &mut wallet, receipt_directory, &new_rows).await.ok();
-            return Err(describe_error(error, &locations, summary, !new_rows.is_empty()));
+            // `id_conflict` already says that an earlier run has paid.
+            let is_partly_paid = !new_rows.is_empty() || error.is_refusal() && !entries.is_empty();
+            return Err(describe_error(error, &locations, summary, is_partly_paid));
         }
     };
     let receipts = receipt::write_receipts(context, &mut wallet, receipt_directory, &instructions).await;
