@@ -4,7 +4,7 @@ A model that wrote none of the wallet put a logging relay before each of seven l
 payments, syncs and a restore. It then read the wallet's code. This is a model's review and not an audit. Each figure is from one run.
 
 **The aim is not met.** It was that no two banks can narrow a payment to fewer than 10,000 of 25 million accounts, or link a
-wallet's payments, at 3,000 payments/s. The shares hide the row, but the names of the tables link requests. [The last section](#an-observer-of-candidate-sets)
+wallet's payments, at 3,000 payments/s. The shares hide the row, but the names of the tables link requests. [The last section](#closing-times-merges-and-restores)
 has the newest check.
 
 ## What the logs showed
@@ -136,3 +136,51 @@ The margins are small: 10,240 for a window and 13,500 for the delay. Banks whose
   the lowest level of each connection, but the release sent each tile on its own. Both were corrected after the release's run, whose log was scored again, and before the other runs reported here.
 - Load hides leaks. At a load average of 203, `sync` and then `pay` on `44ee3c9` gave 5,308 at p = 0.007, which the test does not accept. No run had an idle machine.
 - A second `pay` was expected to read no window. Under load, some synced first or looked up the previous payment's change, and no delay followed that lookup. It has one now.
+
+## Closing times, merges and restores
+
+A model that wrote none of the fixes added the closing times of connections, the parts of a cover, and `rare_scenario.py`. The figures in this section are from
+development runs of 6 to 8 trials, at 1,000 to 1,500 payments/s and a load average above 300. [The README](../tools/observer/README.md#results) has those of full runs.
+
+### The baseline of the pattern rule
+
+The rule counted false matches among all other trials' syncs. The author of the fixes objected that this flags every wallet, and proposed the syncs whose lookups cover the marked notes.
+**The objection is right.** A sync that ended before the notes existed cannot match, so about half of the baseline fails whatever the wallet reads. By calculation, 24 hits of a wallet that downloads
+the whole ledger give a set size near 5,000, which is a leak at p < 10^-7. Leaving out only those syncs is not enough, because a wallet whose previous sync followed the notes has no reason to read them again.
+
+**The proposal was not adopted.** The wallet under test would choose its own baseline, since lookups that showed a tag's prefix would remove nearly every other sync from it. It also leaves a few syncs or none
+for each trial, and it still flags a wallet that reads all of its period.
+
+The rule now needs no other trial. Its rate of false matches is the chance that the sync's own reads contain three random notes of its **period**, the positions between the wallet's previous sync and this one.
+The scenario records the period, so no request affects it. The rate is 1 only if the reads cover the whole period, and then they say nothing about the marked notes. The scale and the test are unchanged.
+
+These are the set sizes from the same logs. The first two rows replace the reads of the run of 0.2.0.
+
+| Reads | All other syncs | Syncs with covering lookups | Random notes of the period |
+|---|--:|--:|--:|
+| The whole ledger, which shows nothing | 4,287 | 10,001 | 10,001 |
+| The whole period, which shows nothing | **1,430** | **1** | 10,001 |
+| 0.2.0, with the marks in a period of a few windows | 1,430 | 7,779 | 4,973 |
+| 0.2.0, after two minutes or more | **1** | **1** | **24** |
+| `b0d03c3`, with the marks in a period of a few windows | 3,601 | 5,084 | 10,688 |
+| `b0d03c3`, after two minutes or more | **1** | **1** | **11** |
+
+Three windows are a large part of a short period, so the new rule gives a larger set there than the old one. To stay as strict, the observer also asks about a sync after two minutes and about restores.
+It needs those anyway: the wallet reads every window of a range of up to 32, and the only marked sync had such a range. **That fix passes the old scenario, but does not apply to a sync after more than 109 s.**
+
+No single connection of `b0d03c3` matched a pattern in a late sync or a restore, where those of 0.2.0 did. All connections of the command together still match. Banks can group those only by time, among other
+wallets' reads, which the load does not make. [The open bug](bugs/paid-request-marks-sync.md#what-stays-open) calculates what remains of it then.
+
+### Suspicions from an earlier check
+
+| Suspicion | Question or rule |
+|---|---|
+| Connections close when the payment starts | The close of each kind of connection is an event of the timing rule. |
+| The merges of a round share an anchor | `pay with merges`: 300 candidates in 0.2.0 (7 of 7), and 15,000 in `b0d03c3` |
+| `pay` reads the previous payment's window and the cohort, after a pause or a slow bank | `pay after a freeze`, and `pay after a killed first pay`. On the overloaded machine, 4 of 6 payments of `b0d03c3` still made both reads, in separate sessions with delays. |
+| `pay` sends its freeze version just before the payment | `pay after a freeze`. The workload has a freeze every minute. |
+| A restore's shortest directory shows the age of a payment | `restore after pay`, and the rule of the shortest lookup |
+| The lookup after an interrupted first payment starts at the registration | `pay after a killed first pay` |
+| A wallet pays itself directly after it finds a payment to its bare address | `receive`. The same after `sync --scan` is not run, because each scan would download about 1 GB. |
+| A withdrawal names the home bank | Not run. It is public, and leaves a seventh of the accounts. |
+| A wrong clock, banks that age an anchor by lying, the first command after 0.1.0, and the mode of a QR file | Not run. The observer has one build, one clock and honest answers, and sees no files. |

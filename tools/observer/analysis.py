@@ -2,16 +2,16 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 
 from network import Note, Payment
 from positions import Bucket, Session
-from scenario import Log, Trials
+from scenario import Log, PatternTrial, Trials
 
 PAYMENTS_PER_S = 3_000
 MIN_CANDIDATE_COUNT = 10_000
-# A run scores about 200 pairs of a question and a rule.
+# A run scores about 1,000 pairs of a question and a rule.
 SIGNIFICANCE_LEVEL = 1e-4
 BOUND_RADIUS = 1_024
 INTERVAL_WIDTHS_MS = (100, 300, 1_000, 2_000, 5_000)
@@ -78,10 +78,16 @@ def select_candidates(log: Log) -> dict[str, list[Bucket]]:
         candidates["reads"] = [tile for tile in tiles if tile.count_payments() == min_count]
     for session in sessions:
         candidates["reads"] += session.windows
+        candidates["single outputs"] += session.single_outputs
+        candidates["windows with shares"] += session.windows_with_shares
         candidates["lookups"] += session.lookups
         candidates["bounds"] += [Bucket(0, 0, bound - BOUND_RADIUS, bound + BOUND_RADIUS) for bound in session.bounds]
     intersections = [session.intersections for session in sessions if session.intersections]
     candidates["reads within lookups"] = min(intersections, key=count_payments, default=[])
+    candidates["shortest lookup"] = sorted(candidates["lookups"], key=Bucket.count_payments)[:1]
+    reads = [[window for window in session.windows if window not in session.single_outputs] for session in sessions]
+    candidates["shortest read"] = min(filter(None, reads), key=count_payments, default=[])
+    candidates["last windows"] = [windows[-1] for windows in reads if windows]
     return {rule: merge_buckets(buckets) for rule, buckets in candidates.items() if sessions}
 
 
@@ -96,11 +102,20 @@ def guess_positions(trials: list[tuple[Log, list[Note]]]) -> dict[str, list[Gues
 
 def list_event_times_ms(source: Log | Payment) -> dict[str, float]:
     if isinstance(source, Payment):
-        return {"previous commit": source.change.time_ms}
+        return {"previous commit": source.change.time_ms, "previous anchor": source.anchor_time_ms}
     times_ms = {}
     for session in sorted(map(Session, source), key=lambda session: session.end_time_s):
-        if session.has_cohort or session.has_key_download:
-            times_ms["sync" if session.has_cohort else "key download"] = 1000 * session.end_time_s
+        is_present_by_event = {
+            "sync": session.has_cohort,
+            "key download": session.has_key_download and not session.has_cohort,
+            "lookup": bool(session.lookups),
+            "note read": bool(session.windows),
+            "freeze version": session.has_freeze_version,
+        }
+        for event in filter(is_present_by_event.get, is_present_by_event):
+            times_ms[event] = 1000 * session.end_time_s
+            if session.close_time_s is not None:
+                times_ms[f"close of {event}"] = 1000 * session.close_time_s
     return times_ms
 
 
@@ -126,17 +141,31 @@ def guess_times(trials: list[tuple[Log | Payment, Payment]]) -> dict[str, list[G
     return guesses
 
 
-def guess_syncs(trials: list[tuple[list[Note], Log]]) -> dict[str, list[Guess]]:
-    """Select the syncs that read the window of every note with the tag.
+def list_pooled_reads(log: Log) -> list[list[Bucket]]:
+    return [select_candidates(log).get("reads", [])]
 
-    The other trials' syncs give the rate of false matches, which is scaled to MIN_CANDIDATE_COUNT syncs.
+
+def list_reads_by_connection(log: Log) -> list[list[Bucket]]:
+    return [reads for connection in log for reads in list_pooled_reads([connection])]
+
+
+def compute_match_rate(reads: list[Bucket], period: range, note_count: int) -> float:
+    """Return the probability that the disjoint `reads` contain `note_count` random positions of `period`."""
+    overlaps = (range(max(bucket.start, period.start), min(bucket.end, period.stop)) for bucket in reads)
+    return (sum(map(len, overlaps)) / len(period)) ** note_count
+
+
+def guess_syncs(trials: list[PatternTrial], list_reads: Callable[[Log], list[list[Bucket]]]) -> dict[str, list[Guess]]:
+    """Select the syncs that read the window of every marked note, within one of the groups from `list_reads`.
+
+    The rate of false matches is that of random notes in the sync's period. It is scaled to MIN_CANDIDATE_COUNT syncs.
     """
-    reads = [select_candidates(log).get("reads", []) for _, log in trials]
     guesses = []
-    for index, (notes, _) in enumerate(trials):
-        matches = [all(any(note in bucket for bucket in buckets) for note in notes) for buckets in reads]
-        is_correct = matches.pop(index)
-        guesses.append(Guess(is_correct + MIN_CANDIDATE_COUNT * sum(matches) / len(matches), is_correct))
+    for notes, log, period in trials:
+        groups = list_reads(log)
+        is_correct = any(all(any(note in bucket for bucket in reads) for note in notes) for reads in groups)
+        match_rate = max((compute_match_rate(reads, period, len(notes)) for reads in groups), default=0)
+        guesses.append(Guess(is_correct + MIN_CANDIDATE_COUNT * match_rate, is_correct))
     return {"pattern of windows": guesses}
 
 
@@ -152,10 +181,11 @@ def select_best_score(guesses_by_rule: dict[str, list[Guess]]) -> Score:
     return min(list(filter(Score.is_leak, scores)) or frequent_scores, key=Score.compute_set_size)
 
 
-def score_trials(trials: Trials) -> dict[tuple[str, str], Score]:
+def score_trials(trials: Trials) -> dict[tuple[str, str], Score | None]:
+    """Return the best score of each question, or None if the two banks observed too few of its trials."""
     guesses = {question: guess_positions(rows) for question, rows in trials.positions.items()}
     guesses |= {question: guess_times(rows) for question, rows in trials.timing.items()}
-    guesses |= {question: guess_syncs(rows) for question, rows in trials.patterns.items()}
-    if unobserved := [question for question, guesses_by_rule in guesses.items() if not guesses_by_rule]:
-        raise RuntimeError(f"the two banks observed too few trials of {unobserved}")
-    return {question: select_best_score(guesses_by_rule) for question, guesses_by_rule in guesses.items()}
+    for (command, subject), rows in trials.patterns.items():
+        guesses[command, f"{subject}, by one connection"] = guess_syncs(rows, list_reads_by_connection)
+        guesses[command, f"{subject}, by all connections"] = guess_syncs(rows, list_pooled_reads)
+    return {question: select_best_score(by_rule) if by_rule else None for question, by_rule in guesses.items()}

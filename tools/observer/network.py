@@ -12,10 +12,15 @@ from pathlib import Path
 
 WORKLOAD_PATH = Path(__file__).resolve().with_name("workload.toml")
 START_TIMEOUT_S = 120
+COMMIT_TIMEOUT_S = 30
 # Every wallet downloads this many outputs from position 0, and treats only a longer ledger as large.
 SCANNED_NOTE_COUNT = 65_536
 # In a committed payment, after the version, two variant bytes, the ledger id and the circuit version.
 ANCHOR_TIME_OFFSET = 36
+# In a submission, after the version, the ledger id, the circuit version, the anchor and the freeze root.
+FIRST_NULLIFIER_BYTES = slice(106, 138)
+# In the status of a spent nullifier, after the version, two variant bytes and the payment's body.
+SEQUENCE_OFFSET = 821
 
 
 @dataclass(frozen=True)
@@ -43,10 +48,13 @@ def start_process(stack: ExitStack, log_name: str, *arguments: object) -> subpro
 @dataclass(frozen=True)
 class Network:
     base_port: int
+    # The factor for the workload's 3,000 payments/s.
+    rate_scale: float
 
     def start_processes(self, stack: ExitStack) -> None:
         """Start the banks and the load in the working directory. Closing `stack` ends them."""
-        options = ["--directory=net", f"--base-port={self.base_port}", *["--bank=127.0.0.1"] * 7]
+        rate_option = f"--rate-scale={self.rate_scale}"
+        options = ["--directory=net", f"--base-port={self.base_port}", rate_option, *["--bank=127.0.0.1"] * 7]
         subprocess.check_output(["septet-bench", "prepare", WORKLOAD_PATH, *options])
         for bank in range(1, 8):
             start_process(stack, "banks.log", "septet", "bank", "run", f"--directory=net/bank-{bank}")
@@ -57,7 +65,7 @@ class Network:
                 if time.monotonic() > deadline:
                     raise RuntimeError(f"bank {bank} is not ready after {START_TIMEOUT_S} s")
                 time.sleep(0.5)
-        load = start_process(stack, "load.log", "septet-bench", "run", WORKLOAD_PATH, "--network=net")
+        load = start_process(stack, "load.log", "septet-bench", "run", WORKLOAD_PATH, "--network=net", rate_option)
         while "Running the workload" not in (log := Path("load.log").read_text()) or (
             self.fetch_note_count() <= SCANNED_NOTE_COUNT
         ):
@@ -74,6 +82,9 @@ class Network:
 
     def fetch_note_count(self) -> int:
         return int(json.loads(self.fetch_resource("checkpoint"))["checkpoint"]["note_count"])
+
+    def fetch_freeze_root(self) -> str:
+        return str(json.loads(self.fetch_resource("checkpoint"))["checkpoint"]["freeze_root"])
 
     def fetch_note(self, position: int) -> Note:
         bucket = self.fetch_resource(f"buckets/0/0/{position}/{position + 1}")
@@ -93,3 +104,16 @@ class Network:
         operation = self.fetch_resource(f"operations/{change.sequence}")
         [anchor_time_ms] = struct.unpack_from("<Q", operation, ANCHOR_TIME_OFFSET)
         return Payment(change, self.fetch_note(change.position + 1), anchor_time_ms)
+
+    def find_submitted_payment(self, submission: bytes) -> Payment:
+        """Return the committed payment with the first nullifier of `submission`. No command lists merges."""
+        path, deadline = f"nullifiers/{submission[FIRST_NULLIFIER_BYTES].hex()}", time.monotonic() + COMMIT_TIMEOUT_S
+        while len(status := self.fetch_resource(path)) < SEQUENCE_OFFSET:
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"{path} is unspent after {COMMIT_TIMEOUT_S} s")
+            time.sleep(0.1)
+        [sequence] = struct.unpack_from("<Q", status, SEQUENCE_OFFSET)
+        payment = self.find_payment(f"P{sequence}")
+        if payment.change.tag not in status:
+            raise RuntimeError(f"entry {sequence} is not the payment of {path}")
+        return payment

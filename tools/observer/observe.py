@@ -2,68 +2,81 @@
 
 import argparse
 import os
+import pickle
+import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, chdir
 from pathlib import Path
 
 from analysis import score_trials
 from network import Network
+from rare_scenario import RareScenario
 from scenario import Scenario, Trials
 
-SCENARIO_INTERVAL_S = 10
+SCENARIO_INTERVAL_S = 8
 
 
 def record_trials(network: Network, trial_count: int) -> Trials:
-    def run_scenario(index: int) -> None:
-        time.sleep(index * SCENARIO_INTERVAL_S)
-        Scenario(network, index, trials).run_steps()
+    def run_scenario(scenario_type: type[Scenario | RareScenario], index: int, delay_s: float) -> None:
+        time.sleep(index * SCENARIO_INTERVAL_S + delay_s)
+        try:
+            scenario_type(network, index, trials).run_steps()
+        except Exception as error:
+            trials.errors.append(f"{scenario_type.__name__} {index} omitted its remaining trials: {error!r}")
 
     trials, start_time_s, start_note_count = Trials(), time.monotonic(), network.fetch_note_count()
-    with ThreadPoolExecutor(trial_count) as executor:
-        scenarios = [executor.submit(run_scenario, index) for index in range(trial_count)]
-    for index, scenario in enumerate(scenarios):
-        if error := scenario.exception():
-            print(f"Scenario {index} omitted its remaining trials: {error!r}")
+    with ThreadPoolExecutor(2 * trial_count) as executor:
+        for index in range(trial_count):
+            executor.submit(run_scenario, Scenario, index, 0)
+            executor.submit(run_scenario, RareScenario, index, SCENARIO_INTERVAL_S / 2)
     duration_s = time.monotonic() - start_time_s
     rate_per_s = (network.fetch_note_count() - start_note_count) / 2 / duration_s
-    print(f"{rate_per_s:,.0f} payments/s for {duration_s:.0f} s, at a load average of {os.getloadavg()[1]:.0f}\n")
+    load_average = os.getloadavg()[1]
+    trials.summary = f"{rate_per_s:,.0f} payments/s for {duration_s:.0f} s, at a load average of {load_average:.0f}"
     return trials
 
 
-def print_scores(trials: Trials) -> None:
+def print_scores(trials: Trials) -> bool:
+    """Print one row for each question. Return whether all were observed, and none has a leak."""
     print("| Command | Subject | Best rule | Hits | Set size | p | Leak |\n|---|---|---|--:|--:|--:|---|")
-    for question, score in score_trials(trials).items():
-        hits, size = f"{score.count_hits()} of {len(score.guesses)}", f"{score.compute_set_size():,.0f}"
-        cells = [
-            *question,
-            score.rule,
-            hits,
-            size,
-            f"{score.compute_p_value():.1g}",
-            "yes" if score.is_leak() else "no",
-        ]
-        print(f"| {' | '.join(cells)} |")
+    scores = score_trials(trials)
+    for question, score in sorted(scores.items()):
+        cells = ["", "", "", "", "too few trials"]
+        if score:
+            hits, size = f"{score.count_hits()} of {len(score.guesses)}", f"{score.compute_set_size():,.0f}"
+            cells = [score.rule, hits, size, f"{score.compute_p_value():.1g}", "yes" if score.is_leak() else "no"]
+        print(f"| {' | '.join([*question, *cells])} |")
+    return bool(scores) and all(score and not score.is_leak() for score in scores.values())
+
+
+def run_network(arguments: argparse.Namespace) -> Trials:
+    os.environ.update(
+        PATH=f"{arguments.source.resolve()}{os.pathsep}{os.environ['PATH']}",
+        SEPTET_CREDENTIALS="net/bank-1/officers/maker-1.json",
+        SEPTET_WALLET_PASSPHRASE="observed wallet",
+    )
+    network = Network(arguments.base_port, arguments.rate_scale)
+    with ExitStack() as stack:
+        stack.enter_context(chdir(stack.enter_context(tempfile.TemporaryDirectory())))
+        network.start_processes(stack)
+        return record_trials(network, arguments.trial_count)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("binary_directory", type=Path, help="the directory of septet and septet-bench")
+    parser.add_argument("source", type=Path, help="the directory of septet and septet-bench, or a saved --log-file")
+    parser.add_argument("--log-file", type=Path, help="save the trials as a pickle, which runs code when it is loaded")
     parser.add_argument("--trial-count", type=int, default=24)
+    parser.add_argument("--rate-scale", type=float, default=1, help="for development: the scores are valid only at 1")
     parser.add_argument("--base-port", type=int, default=7000)
     arguments = parser.parse_args()
-    os.environ.update(
-        PATH=f"{arguments.binary_directory.resolve()}{os.pathsep}{os.environ['PATH']}",
-        SEPTET_CREDENTIALS="net/bank-1/officers/maker-1.json",
-        SEPTET_WALLET_PASSPHRASE="observed wallet",
-    )
-    network = Network(arguments.base_port)
-    with ExitStack() as stack:
-        os.chdir(stack.enter_context(tempfile.TemporaryDirectory()))
-        network.start_processes(stack)
-        trials = record_trials(network, arguments.trial_count)
-    print_scores(trials)
+    trials = run_network(arguments) if arguments.source.is_dir() else pickle.loads(arguments.source.read_bytes())
+    if arguments.log_file:
+        arguments.log_file.write_bytes(pickle.dumps(trials))
+    print(*trials.errors, trials.summary, "", sep="\n")
+    sys.exit(0 if print_scores(trials) and not trials.errors else 1)
 
 
 if __name__ == "__main__":

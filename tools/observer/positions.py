@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 from network import SCANNED_NOTE_COUNT, Note
 from relay import Connection, Request
 
-ENDPOINTS_WITHOUT_POSITIONS = {"payments", "status", "freeze-list"}
+ENDPOINTS_WITHOUT_POSITIONS = {"payments", "status"}
 TILE_WIDTH = 256
 
 
@@ -50,18 +50,22 @@ class Session:
     """A decoded connection. An unknown request or field raises ValueError, so that none goes unexamined."""
 
     def __init__(self, connection: Connection) -> None:
-        self.end_time_s = connection.end_time_s
+        self.end_time_s, self.close_time_s = connection.end_time_s, connection.close_time_s
         # Where the wallet searched for tags.
         self.lookups: list[Bucket] = []
         self.sync_start_index = 0
         # Where it read notes or their paths.
         self.windows: list[Bucket] = []
         self.tiles: list[Bucket] = []
+        # The windows of one position. A wallet reads them for the times that delimit a cover.
+        self.single_outputs: list[Bucket] = []
+        # The windows that did not repeat the shares of the previous one, such as the first of a cover.
+        self.windows_with_shares: list[Bucket] = []
         # The parts of the windows that the same sync had searched. A shop's connection carries many syncs.
         self.intersections: list[Bucket] = []
         # Single positions, such as the start of a search.
         self.bounds: list[int] = []
-        self.has_cohort = self.has_key_download = False
+        self.has_cohort = self.has_key_download = self.has_freeze_version = False
         for request in connection.parse_requests():
             self.decode_request(request)
 
@@ -76,6 +80,8 @@ class Session:
                 self.tiles.append(Bucket(0, 0, int(index) * size, (int(index) + 1) * size))
             case ["proving-keys", _]:
                 self.has_key_download = True
+            case ["freeze-list", *_]:
+                self.has_freeze_version = True
             case [endpoint, *_] if endpoint in ENDPOINTS_WITHOUT_POSITIONS:
                 pass
             case _:
@@ -104,9 +110,12 @@ class Session:
                 self.sync_start_index = len(self.lookups)
                 reader.read_integer(32 * reader.read_integer(1))
         for _ in range(reader.read_integer(4)):
+            window_count = len(self.windows)
             self.decode_table(reader)
-            for _ in range(reader.read_integer(4)):
+            for _ in range(share_count := reader.read_integer(4)):
                 reader.skip_share()
+            if share_count and self.windows[window_count:] and self.windows[-1] not in self.single_outputs:
+                self.windows_with_shares.append(self.windows[-1])
         if rest := reader.read():
             raise ValueError(f"a read request has {len(rest)} bytes of unknown fields")
 
@@ -124,9 +133,12 @@ class Session:
             case 2:  # Outputs
                 if (bucket := Bucket(0, 0, reader.read_integer(8), reader.read_integer(8))).end > SCANNED_NOTE_COUNT:
                     self.add_window(bucket)
+                    if bucket.end - bucket.start == 1:
+                        self.single_outputs.append(bucket)
             case 3:  # Change, whose sequence number is that of the connection's own payment
                 self.bounds.append([reader.read_integer(size) for size in (8, 8, 1)][1])
             case 4:  # FreezeUpdate
+                self.has_freeze_version = True
                 reader.read_integer(8)
                 reader.read_integer(32 * reader.read_integer(1))
             case 6:  # Directory

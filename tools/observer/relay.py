@@ -54,16 +54,20 @@ def parse_http2(data: bytes) -> Iterator[Request]:
 
 @dataclass
 class Connection:
-    """One connection in a bank's log: what the wallet sent, and the Unix time of the bank's last response."""
+    """One connection in a bank's log: what the wallet sent, and the Unix times of the last response and the close."""
 
     data: bytearray = field(default_factory=bytearray)
     end_time_s: float = field(default_factory=time.time)
+    close_time_s: float | None = None
 
     def record_response(self, _: bytes) -> None:
         self.end_time_s = time.time()
 
     def parse_requests(self) -> Iterator[Request]:
         return (parse_http2 if self.data.startswith(b"PRI ") else parse_http1)(bytes(self.data))
+
+    def list_submissions(self) -> list[bytes]:
+        return [request.body for request in self.parse_requests() if request.path.startswith("/v1/payments")]
 
 
 def copy_stream(source: socket.socket, destination: socket.socket, record_chunk: Callable[[bytes], None]) -> None:
@@ -86,6 +90,7 @@ def start_relay(bank_port: int, log: list[Connection]) -> int:
                 arguments = (bank, self.request, connection.record_response)
                 threading.Thread(target=copy_stream, args=arguments, daemon=True).start()
                 copy_stream(self.request, bank, connection.data.extend)
+            connection.close_time_s = time.time()
 
     server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler)
     threading.Thread(target=server.serve_forever, daemon=True).start()

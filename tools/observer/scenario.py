@@ -10,10 +10,10 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 from urllib.parse import parse_qsl, urlencode
 
-from network import Network, Note, Payment, start_process
+from network import FIRST_NULLIFIER_BYTES, SCANNED_NOTE_COUNT, Network, Note, Payment, start_process
 from relay import Connection, start_relay
 
 OBSERVED_BANKS = (1, 2)
@@ -22,6 +22,13 @@ BECH32_ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
 STEP_INTERVALS_S = (4, 7)
 
 Log = list[Connection]
+
+
+class PatternTrial(NamedTuple):
+    notes: list[Note]
+    log: Log
+    # The positions that any wallet with the same times of syncs would have had to search. The log does not affect them.
+    period: range
 
 
 class Trials:
@@ -33,7 +40,9 @@ class Trials:
         # Which payment follows this log, or this earlier payment?
         self.timing: dict[tuple[str, str], list[tuple[Log | Payment, Payment]]] = defaultdict(list)
         # Which sync is by the wallet that looks for the tag of these notes?
-        self.patterns: dict[tuple[str, str], list[tuple[list[Note], Log]]] = defaultdict(list)
+        self.patterns: dict[tuple[str, str], list[PatternTrial]] = defaultdict(list)
+        self.errors: list[str] = []
+        self.summary = ""
 
 
 def run_septet(*arguments: object) -> Any:
@@ -59,20 +68,24 @@ def alter_request(request: str, **changes: str) -> str:
 class Wallet:
     """A new wallet with relays of its own, which attribute each connection to a command for the scoring."""
 
-    def __init__(self, network: Network, name: str) -> None:
-        self.network, self.name = network, name
+    def __init__(self, network: Network, name: str, *, records_all_banks: bool = False) -> None:
+        self.network, self.name, self.directory = network, name, name
         self.connections: Log = []
+        # The other banks' connections, which supply only true answers.
+        self.unobserved_connections: Log = []
+        self.synced_note_count = network.fetch_note_count()
         self.last_log: Log = []
         description = json.loads(Path("net/network.json").read_text())
-        for bank in OBSERVED_BANKS:
-            port = start_relay(network.get_wallet_port(bank), self.connections)
+        for bank in range(1, 8) if records_all_banks else OBSERVED_BANKS:
+            log = self.connections if bank in OBSERVED_BANKS else self.unobserved_connections
+            port = start_relay(network.get_wallet_port(bank), log)
             description["wallet_urls"][bank - 1] = [f"http://127.0.0.1:{port}"]
         Path(f"{name}.json").write_text(json.dumps(description))
         self.account = self.run_command("init", "--home-bank=1", f"--network={name}.json")
 
-    def run_command(self, *arguments: object, directory: str | None = None) -> Any:
+    def run_command(self, *arguments: object) -> Any:
         start_index = len(self.connections)
-        result = run_septet("wallet", f"--wallet={directory or self.name}", *arguments)
+        result = run_septet("wallet", f"--wallet={self.directory}", *arguments)
         self.last_log = self.connections[start_index:]
         return result
 
@@ -80,8 +93,9 @@ class Wallet:
         identity = ["--name=Customer", "--date-of-birth=1990-01-31", f"--identity-number={self.name}", "--address=A"]
         run_septet("customer", "register", "--account-key", self.account["account_key"], *identity)
 
-    def deposit_funds(self) -> None:
-        run_septet("customer", "deposit", "--account", self.account["address"], "--amount=99", "--reference", self.name)
+    def deposit_funds(self, reference_suffix: str = "") -> None:
+        options = ["--account", self.account["address"], "--amount=99", f"--reference={self.name}{reference_suffix}"]
+        run_septet("customer", "deposit", *options)
 
     def create_request(self) -> str:
         return str(self.run_command("request", "--amount=1")["request"])
@@ -90,7 +104,7 @@ class Wallet:
         return self.network.find_payment(self.run_command("pay", *arguments)["reference"])
 
     def list_references(self, *kinds: str) -> list[str]:
-        history = run_septet("wallet", f"--wallet={self.name}", "history")
+        history = run_septet("wallet", f"--wallet={self.directory}", "history")
         return [row["reference"] for row in history if row["kind"] in kinds]
 
     def find_notes(self, *kinds: str) -> list[Note]:
@@ -98,7 +112,30 @@ class Wallet:
 
     def record_sync(self) -> Log:
         self.run_command("sync")
+        self.synced_note_count = self.network.fetch_note_count()
         return self.last_log
+
+    def record_marked_sync(self, notes: list[Note]) -> PatternTrial:
+        period = range(self.synced_note_count, self.network.fetch_note_count())
+        return PatternTrial(notes, self.record_sync(), period)
+
+    def record_restore(self) -> Log:
+        """Restore the seed into a new directory, which later commands do not use."""
+        seed_path, directory = Path(f"{self.name}.seed"), self.directory
+        seed_path.write_text(self.account["seed_phrase"])
+        self.directory = self.get_restored_directory()
+        self.run_command("restore", f"--seed-file={seed_path}", f"--network={self.name}.json")
+        self.directory = directory
+        return self.last_log
+
+    def get_restored_directory(self) -> str:
+        return f"{self.name}-restored"
+
+    def collect_submissions(self) -> dict[bytes, bytes]:
+        """Return all payments that any recorded bank has received from this wallet, by their first nullifiers."""
+        connections = self.connections + self.unobserved_connections
+        bodies = (body for connection in connections for body in connection.list_submissions())
+        return {body[FIRST_NULLIFIER_BYTES]: body for body in bodies}
 
 
 class Scenario:
@@ -169,14 +206,15 @@ class Scenario:
             notes.append(self.third.make_payment(request).output)
             if notes[-1].tag != notes[0].tag:
                 raise RuntimeError(f"the copy has tag {notes[-1].tag.hex()}, expected {notes[0].tag.hex()}")
-        self.trials.patterns["sync", "payee of a payment whose tag is copied"].append((notes, self.payee.record_sync()))
+        trial = self.payee.record_marked_sync(notes)
+        self.trials.patterns["sync", "payee of a payment whose tag is copied"].append(trial)
 
     def pay_request_repeatedly(self) -> None:
         request, notes = self.payee.create_request(), []
         for amount in "123":
             wait_for_next_window()
             notes.append(self.third.make_payment(alter_request(request, minor_units=amount)).output)
-        self.trials.patterns["sync", "issuer of a request that banks pay"].append((notes, self.payee.record_sync()))
+        self.trials.patterns["sync", "issuer of a request that banks pay"].append(self.payee.record_marked_sync(notes))
 
     def pay_batch(self) -> None:
         path = Path(f"{self.payer.name}.csv")
@@ -203,11 +241,11 @@ class Scenario:
         self.trials.positions["receive", "received payment"].append((self.third.last_log, [payment.output]))
 
     def restore_payer(self) -> None:
-        name = self.payer.name
-        Path(f"{name}.seed").write_text(self.payer.account["seed_phrase"])
-        self.payer.run_command("restore", f"--seed-file={name}.seed", f"--network={name}.json", directory=f"{name}-2")
+        period, log = range(SCANNED_NOTE_COUNT, self.network.fetch_note_count()), self.payer.record_restore()
+        notes = self.payer.find_notes("sent")[:3]
+        self.trials.patterns["restore", "payer of three payments"].append(PatternTrial(notes, log, period))
         for subject, kinds in ("sent payments", ["sent"]), ("registration or deposit", ["registration", "deposit"]):
-            self.trials.positions["restore", subject].append((self.payer.last_log, self.payer.find_notes(*kinds)))
+            self.trials.positions["restore", subject].append((log, self.payer.find_notes(*kinds)))
 
     def call_shop(self, path: str, body: bytes | None = None) -> Any:
         headers = {"Authorization": f"Bearer {Path(self.third.name, 'shop-token').read_text().strip()}"}
