@@ -1,0 +1,100 @@
+#!/usr/bin/env python3
+"""Checks a record against all rules. Exits with 1 on a violation."""
+
+from __future__ import annotations
+
+import argparse
+import json
+import lzma
+import sys
+from collections import Counter, defaultdict
+
+import ledger_format
+import ledger_rules
+import operation_rules
+import order_rules
+import payment_rules
+import shop_rules
+from history import History
+from ledger_format import Json
+from seeded_violations import SEEDED_VIOLATIONS
+
+# A check uses the facts that earlier ones have derived.
+CHECKS = [
+    ledger_rules.check_ledger,
+    payment_rules.check_payments,
+    ledger_rules.check_polls,
+    ledger_rules.check_submissions,
+    shop_rules.check_shop,
+    payment_rules.check_histories,
+    shop_rules.check_refunds,
+    shop_rules.check_failed_transfers,
+    payment_rules.check_payouts,
+    order_rules.check_orders,
+    operation_rules.check_availability,
+    operation_rules.check_command_errors,
+    operation_rules.check_generator,
+]
+
+
+def check_history(events: dict[str, list[Json]], verifier: ledger_format.QuorumVerifier) -> History:
+    history = History(events, verifier)
+    for check in CHECKS:
+        check(history)
+    return history
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record", help="a record file, optionally compressed with xz")
+    parser.add_argument("--seed-violations", action="store_true", help="also check altered copies of the record")
+    parser.add_argument("--print-counts", action="store_true", help="print how often each rule was evaluated")
+    arguments = parser.parse_args()
+    events: defaultdict[str, list[Json]] = defaultdict(list)
+    with lzma.open(arguments.record, "rt") if arguments.record.endswith(".xz") else open(arguments.record) as file:
+        for event in map(json.loads, file):
+            events[event["type"]].append(event)
+    changes = (
+        ledger_format.decode_chain(bytes.fromhex(events["committees"][-1]["chain"])[1:])[0]
+        if events["committees"]
+        else []
+    )
+    verifier = ledger_format.QuorumVerifier(
+        events["genesis"][0]["genesis"], bytes.fromhex(events["genesis"][0]["ledger_id"]), changes
+    )
+    history = check_history(events, verifier)
+    violations = history.violations
+    print(
+        "start time:",
+        history.start_time,
+        "committed intents:",
+        dict(Counter(history.intents[memo]["kind"] for memo in history.commits)),
+    )
+    print(
+        f"{len(history.ledger)} entries, {len(history.checkpoints)} heights, "
+        f"{len(changes)} committee changes, {len(events['order_wait'])} orders"
+    )
+    print("faults:", dict(Counter(fault["name"] for fault in events["fault"])))
+    for rule, count in sorted(history.counts.items()) if arguments.print_counts else ():
+        print(f"{count:8} {rule}")
+    for rule, messages in violations.items():
+        print(f"VIOLATION {rule} ({len(messages)})", *messages[:4], sep="\n    ")
+    print(f"{len(violations)} of {len(history.counts)} rules violated", flush=True)
+    results = defaultdict(list)
+    for rule_name, (event_type, seed_violation) in SEEDED_VIOLATIONS.items() if arguments.seed_violations else ():
+        altered = defaultdict(list, events | {event_type: json.loads(json.dumps(events[event_type]))})
+        try:
+            seed_violation(altered[event_type], history)
+        except (StopIteration, IndexError):
+            results["not applicable"].append(rule_name)
+            continue
+        violation_count = len(check_history(altered, verifier).violations.get(rule_name, ()))
+        is_detected = violation_count > len(violations.get(rule_name, ()))
+        results["detected" if is_detected else "NOT DETECTED"].append(rule_name)
+    for outcome, rule_names in results.items():
+        print(f"seeded violations {outcome} ({len(rule_names)}): {', '.join(rule_names)}")
+    return bool(violations or "NOT DETECTED" in results)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

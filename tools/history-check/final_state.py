@@ -1,0 +1,120 @@
+"""Settles all open work after the load, and records the state of every wallet and bank."""
+
+from __future__ import annotations
+
+import random
+import shutil
+import time
+
+import ledger_format
+from clients import Clients
+from ledger_format import BANKS, Json
+from recorder import names_former_operator
+from wallet import Wallet
+
+
+def read_bank(clients: Clients, bank: int, entry_count: int, order_deadline: float) -> None:
+    """Reads every acknowledged operation and a seventh of the whole ledger, every order, and the audits."""
+    connection, deadline = clients.connect_to_bank(bank), time.time() + 90
+    acknowledged = set(map(ledger_format.parse_sequence, clients.references))
+    sequences = {
+        item for item in range(bank - 1, entry_count, 7) if item not in clients.preloaded_sequences or item % 100 == 0
+    }
+    for sequence in sorted(acknowledged | sequences):
+        while (response := connection.send_request(f"/v1/operations/{sequence}"))[0] != 200 and time.time() < deadline:
+            time.sleep(0.5)
+        status, data = response
+        fields: Json = {"bank": bank, "sequence": sequence, "status": status}
+        if status == 200 and data[1:3] == b"\1\0":
+            body = data[3 : 3 + ledger_format.BODY_SIZE]
+            fields |= {
+                "body_hash": ledger_format.hash_body(body).hex(),
+                "nullifiers": [item[:16].hex() for item in ledger_format.list_nullifiers(body)],
+            }
+            if sequence in acknowledged:
+                fields |= {"certificate": "01" + data[3 + ledger_format.BODY_SIZE :].hex(), "body": body.hex()}
+        clients.recorder.write_event("final_read", **fields)
+        if status != 200:
+            break
+    for order in clients.officers.orders:
+        is_complete = clients.officers.read_order(order, bank, order_deadline if order.get("is_committed") else 0)
+        clients.recorder.write_event("final_order", is_complete=is_complete, order_id=order["order_id"], bank=bank)
+        if order.get("is_committed") and bank in order["recipients"]:
+            path = clients.cluster.work_directory / f"{order['order_id']}-{bank}.evidence"
+            result = clients.recorder.run_command(
+                "download",
+                "order",
+                "download",
+                order["order_id"],
+                "evidence",
+                "--output",
+                path,
+                *clients.cluster.select_officer(bank, "maker"),
+                bank=bank,
+                order_id=order["order_id"],
+            )
+            if names_former_operator(result):
+                continue
+            clients.recorder.run_command(
+                "evidence",
+                "audit",
+                "verify",
+                path,
+                "--genesis",
+                clients.cluster.get_directory(bank) / "genesis.json",
+                bank=bank,
+                order_id=order["order_id"],
+            )
+    clients.recorder.run_command(
+        "ledger_audit",
+        "audit",
+        "ledger",
+        "--directory",
+        clients.cluster.get_directory(bank),
+        "--work-directory",
+        clients.cluster.work_directory / f"audit-{bank}",
+        bank=bank,
+    )
+    shutil.rmtree(clients.cluster.work_directory / f"audit-{bank}", ignore_errors=True)
+    clients.recorder.run_command(
+        "log_check", "officer", "check-log", *clients.cluster.select_officer(bank, "auditor"), bank=bank
+    )
+    clients.recorder.run_command(
+        "key_status", "key", "status", "--directory", clients.cluster.get_directory(bank), bank=bank
+    )
+    clients.recorder.run_command(
+        "final_payouts",
+        "customer",
+        "payouts",
+        "--limit",
+        10_000,
+        *clients.cluster.select_officer(bank, "maker"),
+        bank=bank,
+    )
+
+
+def read_final_state(clients: Clients) -> None:
+    def read_wallet(wallet: Wallet) -> None:
+        wallet.import_receipts()
+        wallet.sync_wallet(*["--full"] * (wallet.name in ("double", "held")), is_final=True)
+        wallet.paid_commands = []
+        wallet.restore_from_seed()
+        wallet.sync_wallet(is_final=True)
+
+    clients.cluster.wait_until_ready()
+    for intent in clients.replayed_intents:
+        clients.submit_payment(intent, random.choice(BANKS))
+    clients.recorder.run_tasks([(wallet.repeat_deferred_payments,) for wallet in clients.payers])
+    clients.recorder.run_tasks([(clients.shop.read_final_state,)])
+    claims = {*clients.officers.paid_claims, *clients.officers.claims.queue}
+    clients.recorder.run_tasks(
+        [(clients.officers.pay_out_claim, bank, claim, reference) for bank, claim, reference in claims]
+    )
+    time.sleep(2)
+    clients.recorder.run_tasks([(read_wallet, wallet) for wallet in clients.wallets.values()])
+    entry_count = clients.read_entry_count()
+    clients.recorder.write_event(
+        "committees", chain=clients.connect_to_bank(1).send_request("/v1/committees/0")[1].hex()
+    )
+    order_deadline = time.time() + 60
+    clients.recorder.run_tasks([(read_bank, clients, bank, entry_count, order_deadline) for bank in BANKS])

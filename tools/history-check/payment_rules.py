@@ -1,0 +1,176 @@
+"""Rules for payments, deposits, payouts, and the wallets' histories and balances."""
+
+from __future__ import annotations
+
+from collections import Counter, defaultdict
+
+from history import History, RunningMaximum, parse_amount, parse_time_ms
+from ledger_format import Json, parse_sequence
+from recorder import get_error_code
+
+
+def check_payments(history: History) -> None:
+    start_times: dict[str, float] = {}
+    for event in history.events["pay"]:
+        for memo in event["memos"]:
+            start_times.setdefault(memo, event["start"])
+    for event in history.list_successes("pay"):
+        result = event["result"]
+        rows = result.get("payments", [result])
+        history.require(
+            sorted(row["memo"] for row in rows) == sorted(event["memos"]),
+            "wrong_payment_result",
+            event["memos"],
+            event,
+        )
+        if all(memo in history.acknowledgement_times for memo in event["memos"]):
+            history.require(
+                result.get("was_already_paid") or result.get("paid_count") == 0,
+                "repeated_payment_reported_as_new",
+                event["memos"],
+                event,
+            )
+        if "certificate" in result:
+            history.check_certificate(result["certificate"], result["body_hash"], event)
+        for row in rows:
+            history.require(
+                parse_amount(row["amount"]) == -history.intents[row["memo"]]["amount"],
+                "wrong_payment_result",
+                row,
+                event,
+            )
+            history.record_commit(row["memo"], row["reference"], event)
+    acknowledged = RunningMaximum((time, history.commits[memo]) for memo, time in history.acknowledgement_times.items())
+    for memo, sequence in history.commits.items():
+        history.require(
+            sequence > acknowledged.get_value(start_times[memo]),
+            "real_time_order",
+            f"{memo} at sequence {sequence}",
+        )
+    for memo in start_times:
+        history.require(memo in history.commits, "incomplete_payment", history.intents[memo])
+    new_counts: Counter[str] = Counter()
+    for event in history.events["deposit"]:
+        if not get_error_code(event["result"]):
+            history.require(event["result"]["sequence"] is not None, "success_without_effect", event["memo"], event)
+            history.record_commit(event["memo"], f"P{event['result']['sequence'] or 0}", event)
+            new_counts[event["memo"]] += not event["result"]["is_repeat"]
+            history.require(new_counts[event["memo"]] <= 1, "repeated_deposit_reported_as_new", event["memo"], event)
+        elif get_error_code(event["result"]) == "conflict":
+            history.require(
+                history.was_restored(event["bank"], 0, event["end"]), "false_conflict", event["result"], event
+            )
+
+
+def check_histories(history: History) -> None:
+    histories, final_balances = history.list_successes("history"), {}
+    deposits = {
+        (intent["payee"], intent["amount"]): memo
+        for memo, intent in history.intents.items()
+        if intent["kind"] == "deposit"
+    }
+    known_sequences = set(history.commits.values())
+    for event in histories:
+        for row in event["result"]:
+            history.commit_times_ms.setdefault(sequence := parse_sequence(row["reference"]), parse_time_ms(row["time"]))
+            if row["memo"] in history.intents:
+                history.record_commit(row["memo"], row["reference"], event)
+            elif sequence not in known_sequences and (
+                memo := deposits.get((event["wallet"], parse_amount(row["amount"])))
+            ):
+                history.record_commit(memo, row["reference"], event)
+    for memo in deposits.values():
+        history.require(memo in history.commits, "lost_deposit", history.intents[memo])
+    expected_rows: defaultdict[str | None, dict[tuple[int, int], Json]] = defaultdict(dict)
+    for memo, sequence in history.commits.items():
+        intent = history.intents[memo]
+        expected_rows[intent["payer"]][sequence, -intent["amount"]] = intent
+        expected_rows[intent["payee"]][sequence, intent["amount"]] = intent
+        if body := history.bodies.get(sequence):
+            secrets = [
+                memo.encode().hex(),
+                history.accounts[intent["payer"]],
+                history.accounts.get(intent["payee"], "none"),
+            ]
+            history.require(not any(secret in body for secret in secrets), "plaintext_on_ledger", memo)
+    for event in histories:
+        name, balance = event["wallet"], event["balance"]
+        rows = Counter(
+            (parse_sequence(row["reference"]), amount)
+            for row in event["result"]
+            if (amount := parse_amount(row["amount"]))
+        )
+        extra = rows - Counter(list(expected_rows[name]))
+        history.require(not extra, "unknown_history_row", f"{name} has {list(extra)}", event)
+        synced_time_ms = parse_time_ms(balance["synced_time"])
+        missing = [
+            (key, intent["kind"], intent["memo"])
+            for key, intent in expected_rows[name].items()
+            if key not in rows
+            and (
+                event["is_final"]
+                or (
+                    history.commit_times_ms.get(key[0], synced_time_ms) < synced_time_ms
+                    and (intent["kind"] != "address" or key[1] < 0)
+                )
+            )
+        ]
+        history.require(not missing, "missing_history_row", f"{name} lacks {missing}", event)
+        actual, expected = (
+            parse_amount(balance["available"]) + parse_amount(balance["pending"]),
+            sum(amount for _, amount in rows.elements()),
+        )
+        history.require(
+            actual == expected,
+            "wrong_balance",
+            f"{name} has {actual}, and its history totals {expected}: {balance}",
+            event,
+        )
+        history.require(
+            not balance["is_current"] or synced_time_ms / 1000 > event["sync_start"] - 31,
+            "stale_balance",
+            name,
+            event,
+        )
+        if event["is_final"]:
+            final_balances[name] = actual
+            history.require(
+                not (balance["pending_count"] or balance["is_frozen"] or balance["unrecorded"]),
+                "unsettled_wallet",
+                f"{name}: {balance}",
+            )
+    supply = sum(intent["amount"] * (1 if intent["payee"] else -1) for intent in expected_rows[None].values())
+    history.require(
+        sum(final_balances.values()) == supply,
+        "supply_changed",
+        f"balances total {sum(final_balances.values())}, expected {supply}",
+    )
+    tags: dict[str, str] = {}
+    for event in history.list_successes("request"):
+        first = tags.setdefault(event["result"]["tag"], event["memo"])
+        history.require(first == event["memo"], "reused_tag", f"{event['wallet']}: {first} and {event['memo']}", event)
+
+
+def check_payouts(history: History) -> None:
+    intents = {sequence: history.intents[memo] for memo, sequence in history.commits.items()}
+    payouts: defaultdict[str, list[Json]] = defaultdict(list)
+    for event in history.list_successes("payout"):
+        intent, earlier = intents.get(parse_sequence(event["reference"])), payouts[event["reference"]]
+        history.require(
+            intent and intent["amount"] == event["result"]["amount"], "wrong_payout", event["result"], event
+        )
+        if event.get("finding") != "sent":
+            history.require(not earlier, "paid_out_twice", f"{event['reference']} at bank {event['bank']}", event)
+            earlier.append(event)
+    listed = Counter(
+        parse_sequence(item["reference"])
+        for event in history.list_successes("final_payouts")
+        for item in event["result"]["items"]
+    )
+    for memo, sequence in history.commits.items():
+        if history.intents[memo]["kind"] == "withdrawal":
+            history.require(
+                listed[sequence] == 1,
+                "wrong_payout_count",
+                f"sequence {sequence} has {listed[sequence]} payouts",
+            )
