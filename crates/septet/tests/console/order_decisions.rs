@@ -228,6 +228,19 @@ async fn submits_a_lift_after_a_freeze_that_was_approved_with_it() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn returns_a_committed_lift_that_is_entered_again() {
+    let consoles = Consoles::start().await;
+    let freeze_id = consoles.propose_order(&create_freeze(1), &[1, 2, 3, 4, 5]).await;
+    consoles.wait_for_status(1, freeze_id, OrderStatus::Committed).await;
+    let request = OrderRequest::new_sample(OrderKind::Unfreeze, "U-1", [freeze_id]);
+    let lift_id = consoles.propose_order(&request, &[1, 2, 3, 4, 5]).await;
+    consoles.wait_for_status(1, lift_id, OrderStatus::Committed).await;
+    assert_eq!(consoles.get_maker(1).propose_order(&request).await.unwrap().order_id, lift_id);
+    let other_request = OrderRequest { case_number: "U-2".into(), ..request };
+    assert_eq!(get_error_code(consoles.get_maker(1).propose_order(&other_request).await), Some(ErrorCode::Conflict));
+}
+
 /// Waits until `sql` selects a row in the records of `bank`.
 async fn wait_for_row(consoles: &Consoles, bank: u8, sql: &str) {
     let records = open_records(consoles.devnet.get_bank(to_bank(bank))).unwrap();

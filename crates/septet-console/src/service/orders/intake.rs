@@ -134,6 +134,13 @@ fn find_repeated_order(connection: &Connection, prepared: &PreparedOrder) -> Res
     Ok(query_rows(connection, sql, keys, read_order)?.into_iter().find(|order| !is_void(order)))
 }
 
+fn parse_unfreeze(target: &[u8]) -> Result<OrderAction> {
+    let freeze_order_id = String::from_utf8_lossy(target).trim().parse().map_err(|_| {
+        ErrorCode::InvalidInput.with_message("the target of an unfreeze is the 64-digit id of one freeze order")
+    })?;
+    Ok(OrderAction::Unfreeze { freeze_order_id })
+}
+
 fn check_request(request: &OrderRequest) -> Result<()> {
     let (kind, now_ms) = (request.kind, get_time_ms());
     require!(!request.document.is_empty(), InvalidInput, "the court's document is missing or empty");
@@ -215,7 +222,7 @@ impl Console {
         let (order_id, signature) = (proposal.order.compute_id(), self.console_key.sign(&proposal.compute_digest()));
         let intake_hash = compute_intake_hash(&proposal.order);
         let signed_proposal = SignedProposal { proposal, signature };
-        Ok(PreparedOrder {
+        let prepared = PreparedOrder {
             preview,
             locations: targets.locations,
             intake_hash,
@@ -227,12 +234,19 @@ impl Console {
                 targets: targets.labels,
                 document: Some(request.document.clone()),
             },
-        })
+        };
+        // A lift that is entered again may itself have ended its freeze.
+        if let OrderAction::Unfreeze { freeze_order_id } = prepared.get_proposal().order.action
+            && self.storage.records.read(|connection| find_repeated_order(connection, &prepared))?.is_none()
+        {
+            self.check_active_freeze(freeze_order_id).await?;
+        }
+        Ok(prepared)
     }
 
     async fn read_action(&self, request: &OrderRequest) -> Result<(OrderAction, TargetList)> {
         let limit = match request.kind {
-            OrderKind::Unfreeze => return Ok((self.read_unfreeze(&request.targets).await?, TargetList::default())),
+            OrderKind::Unfreeze => return Ok((parse_unfreeze(&request.targets)?, TargetList::default())),
             OrderKind::Freeze => MAX_FREEZE_ACCOUNTS,
             OrderKind::Reveal | OrderKind::Identify => MAX_DISCLOSURE_TARGETS,
         };
@@ -249,10 +263,7 @@ impl Console {
         Ok((build_action(request.kind, &targets.labels, &targets.resolved_targets, recipients), targets))
     }
 
-    async fn read_unfreeze(&self, target: &[u8]) -> Result<OrderAction> {
-        let freeze_order_id: OrderId = String::from_utf8_lossy(target).trim().parse().map_err(|_| {
-            ErrorCode::InvalidInput.with_message("the target of an unfreeze is the 64-digit id of one freeze order")
-        })?;
+    async fn check_active_freeze(&self, freeze_order_id: OrderId) -> Result<()> {
         let check_active = || -> Result<()> {
             let freeze = self.storage.records.read(|connection| load_order(connection, freeze_order_id))?;
             let is_active = freeze.kind == OrderKind::Freeze && freeze.sequence.is_some() && freeze.lifted_by.is_none();
@@ -263,7 +274,7 @@ impl Console {
             self.wait_for_synchronization().await?;
             check_active()?;
         }
-        Ok(OrderAction::Unfreeze { freeze_order_id })
+        Ok(())
     }
 
     fn build_proposal(&self, request: &OrderRequest, action: OrderAction, excluded_row_count: u32) -> Result<Proposal> {
