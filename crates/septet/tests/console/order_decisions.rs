@@ -516,8 +516,10 @@ async fn counts_unregistered_accounts_on_a_current_ledger() {
     let validator = ProcessId::new(to_bank(7), Role::Validator);
     let (_, pid) = consoles.cluster.list_pids().into_iter().find(|(process, _)| *process == validator).unwrap();
     kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::STOP).unwrap();
-    consoles.register_customer(1).await;
-    // The review logs its view and then asks the validator, which answers before it has executed the registration.
+    for number in (1..=10).rev() {
+        consoles.register_customer(number).await;
+    }
+    // The review logs its view and then asks the validator, which answers before it has executed the last of those blocks.
     let resume_validator = async {
         wait_for_row(&consoles, 7, "SELECT 1 FROM audit_log WHERE action = 'view_order' AND officer = 'checker-1'")
             .await;
