@@ -182,6 +182,13 @@ impl ReleaseData {
             crate::flip_last_bit(&path);
         }
         self.run(arguments);
+
+        // A bank that lacks its current key must still be able to back up and propose a new one.
+        let path = self.directory.path().join("devnet/bank-7/secrets/custodian/decryption.key");
+        crate::flip_last_bit(&path);
+        self.run("key generate --directory devnet/bank-7");
+        self.run("key backup --directory devnet/bank-7 --output replacement.backup");
+        crate::flip_last_bit(&path);
     }
 
     fn check_reveals(&self) {

@@ -46,7 +46,9 @@ pub fn find_damaged_decryption_key(directory: &BankDirectory) -> Result<Option<P
     let state = query_ledger(directory, Role::Custodian, fetch)?.key_state;
     let listed_keys =
         Vec::from_iter(super::status::list_required_keys(&state, directory.get_bank()).map(|(.., key)| key));
+    // Once a newer key exists, the backup serves its proposal, and the ledger no longer tells an outdated key from a damaged one.
+    let is_being_replaced = files.last().is_some_and(|file| !SecretStore::lacks_checksum(&file.path));
     let is_complete = listed_keys.iter().all(|key| files.iter().any(|file| file.key.get_encryption_key() == *key));
     let unlisted = candidates.find(|file| !listed_keys.contains(&file.key.get_encryption_key()));
-    Ok(unlisted.filter(|_| !is_complete).map(|file| file.path.clone()))
+    Ok(unlisted.filter(|_| !is_complete && !is_being_replaced).map(|file| file.path.clone()))
 }
