@@ -194,7 +194,11 @@ fn requires_selection_among_columns_that_no_delimiter_separates() {
         }
         assert_eq!(get_items(&extract_list(text, Some("all")).unwrap()), [1, 2, 3, 4]);
     }
-    for text in ["#1 #2 #3 #4", "Name,Item\nDoe,#1 #2\nRoe,#3 #4", "Item\n\"#1\n#2\"\n\"#3\n#4\""] {
+    for text in ["Sender  Recipient\n1.\t#1  #2\n2.\t#3  #4", "#1 #2;a\n#3 #4;b", "#1 #2\n#3\n#4 #5\n#6"] {
+        assert!(matches!(extract_list(text, None), Err(TableError::UnseparatedColumns { .. })), "{text:?}");
+    }
+    assert_eq!(get_items(&extract_list("Name,Item\nDoe,#1 #2\nRoe,#3 #4", Some("Item")).unwrap()), [1, 2, 3, 4]);
+    for text in ["#1 #2 #3 #4", "Name,Item\nDoe,#1 #2\nRoe,#3\nPoe,#4", "Item\n\"#1\n#2\"\n\"#3\n#4\""] {
         assert_eq!(get_items(&extract_list(text, None).unwrap()), [1, 2, 3, 4], "{text:?}");
     }
 }
@@ -210,15 +214,26 @@ fn ignores_another_delimiter_at_the_end_of_each_line() {
 
 #[test]
 fn reports_a_row_whose_cells_an_unquoted_delimiter_has_shifted() {
-    for text in [
-        "Name;Sender;Recipient\nRoe;#1;#2\nDoe; John;#3;#4",
-        "Name,Sender,Recipient,Note\nRoe,#1,#2,\nDoe, John,#3,#4,",
+    for (text, column, expected) in [
+        ("Name;Sender;Recipient\nRoe;#1;#2\nDoe; John;#3;#4", "Recipient", &[2][..]),
+        ("Name;Sender;Recipient;Note\nRoe;#1;#2;\nDoe; John;#3;#4;", "Recipient", &[2]),
+        ("Name,Sender,Recipient\nDoe, John,#3,\nRoe,#1,#2", "Recipient", &[2]),
+        ("Name,Sender,Recipient,Note\nRoe,#1,#2\nDoe, John,#3,#4x", "Recipient", &[2]),
+        ("Roe,#1,#2\nDoe, John,#3,#4", "C", &[2]),
+        ("Name,Sender,Recipient\nDoe, John,#3,#4", "Recipient", &[]),
     ] {
-        let list = extract_list(text, Some("Recipient")).unwrap();
-        assert_eq!((get_items(&list), list.invalid_rows.len()), (vec![2], 1), "{text:?}");
+        let list = extract_list(text, Some(column)).unwrap();
+        assert_eq!((&get_items(&list)[..], list.invalid_rows.len()), (expected, 1), "{text:?}");
     }
-    let list = extract_list("Name,Item\nRoe,#1,urgent\nDoe,#2", None).unwrap();
-    assert_eq!((get_items(&list), list.invalid_rows), (vec![1, 2], vec![]));
+    for (text, column) in [
+        ("Name,Item\nRoe,#1,urgent\nDoe,#2", "Item"),
+        ("Name,Recipient,Sender\nRoe,#1,#3,\nDoe,#2,#4,urgent", "Recipient"),
+        ("Name,Sender,Recipient\nRoe,#3,#1\nDoe,cash,#2", "Recipient"),
+        ("Case 12, annex B\nRoe,#1,#3\nDoe,#2,#4", "B"),
+    ] {
+        let list = extract_list(text, Some(column)).unwrap();
+        assert_eq!((get_items(&list), list.invalid_rows), (vec![1, 2], vec![]), "{text:?}");
+    }
 }
 
 #[test]

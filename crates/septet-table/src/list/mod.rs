@@ -2,11 +2,16 @@
 
 mod format;
 mod margins;
+mod shift;
 
 use std::collections::BTreeMap;
 
 pub use self::format::ListFormat;
-use self::{format::split_words, margins::Extent};
+use self::{
+    format::split_words,
+    margins::Extent,
+    shift::{SHIFTED_ROW_CAUSE, ShiftDetector},
+};
 use crate::{
     Exclusion, ReportedRow, RowLocation, Table, TableError,
     table::{Row, format_column_letters, truncate_text},
@@ -17,7 +22,6 @@ pub const ALL_COLUMNS: &str = "all";
 const MAX_LISTED_CANDIDATES: usize = 20;
 /// The number of rows without items among which a header is searched.
 const MAX_TITLE_ROWS: usize = 100;
-const SHIFTED_ROW_CAUSE: &str = "the row has more cells than the header, so its columns may be shifted; put quotation marks around values that contain the delimiter";
 
 /// The classification of every non-blank row of a file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,7 +42,7 @@ struct Candidate<'a> {
     last_row: Row<'a>,
     header: Option<Row<'a>>,
     row_count: usize,
-    /// The number of rows whose only cell has several items in one line.
+    /// The number of rows whose cell has several items in one line.
     unseparated_row_count: usize,
 }
 
@@ -54,6 +58,12 @@ impl Candidate<'_> {
         let heading = truncate_text(heading.trim_end_matches([';', '|']).chars());
         let description = if heading.is_empty() { address.clone() } else { format!("{address} ({heading})") };
         [address, heading, description]
+    }
+
+    /// Returns whether so many cells have several items that they could be several columns.
+    fn is_unseparated(&self) -> bool {
+        let count = self.unseparated_row_count;
+        count == self.row_count || count > 1 && 2 * count >= self.row_count
     }
 
     fn has_name(&self, column_index: u32, name: &str) -> bool {
@@ -108,28 +118,17 @@ fn select_candidates(
         return Ok(());
     }
     let selected = selection.map_or(Ok(()), |selection| retain_named_candidates(candidates, selection, item_name));
+    // The name of a line's only cell is no decision for all of its items.
+    let is_undecided = |candidate: &Candidate<'_>| selection.is_none() || candidate.first_row.iter_cells().count() == 1;
     if is_one_line {
         selected
-    } else if candidates.values().any(|candidate| 2 * candidate.unseparated_row_count > candidate.row_count) {
-        Err(TableError::UnseparatedColumns { item_name })
     } else if selection.is_none() && candidates.len() > 1 {
         Err(TableError::AmbiguousColumn { item_name, candidates: describe_candidates(candidates.iter()) })
+    } else if candidates.values().any(|candidate| candidate.is_unseparated() && is_undecided(candidate)) {
+        Err(TableError::UnseparatedColumns { item_name })
     } else {
         selected
     }
-}
-
-/// Returns whether an unquoted delimiter may have moved an item out of the selected columns of a text file's `row`.
-fn is_shifted<T>(row: Row<'_>, extent: &Extent<'_>, format: &ListFormat<T>) -> bool {
-    let get_last_index = |row: Row<'_>| row.iter_cells().next_back().map(|(index, _)| index);
-    let is_moved_item = |(index, text)| {
-        // Nothing can shift the first column.
-        let follows_selected_column = |position| extent.column_indexes[..position].last() > Some(&0);
-        extent.column_indexes.binary_search(&index).is_err_and(follows_selected_column)
-            && format.parse_cell(text).is_ok()
-    };
-    let is_wider = |header| row.is_wider_than(header) || get_last_index(row) > get_last_index(header);
-    extent.header.is_some_and(is_wider) && row.iter_cells().any(is_moved_item)
 }
 
 impl Table {
@@ -139,7 +138,11 @@ impl Table {
     /// [`ALL_COLUMNS`].
     pub fn extract_list<T>(&self, format: &ListFormat<T>, column: Option<&str>) -> Result<List<T>, TableError> {
         let mut columns = self.find_candidates(format);
+        let first_rows = columns.iter().map(|(key, candidate)| (key.1, candidate.first_row)).collect();
         select_candidates(&mut columns, self.iter_rows().next(), column, format.item_name)?;
+        let shift_detector = column
+            .filter(|_| self.sheet_names.is_empty())
+            .and_then(|selection| ShiftDetector::new(&first_rows, &columns, selection));
         let mut extents = BTreeMap::new();
         for (&(sheet_index, column_index), column) in &columns {
             extents.entry(sheet_index).or_insert_with(|| Extent::new(column)).include_column(column_index, column);
@@ -161,7 +164,7 @@ impl Table {
             let is_adjacent = follows_list_row && !row.follows_blank_row();
             follows_list_row =
                 format.resembles_data(row) || extent.is_some_and(|extent| extent.contains_row(row, is_adjacent));
-            if self.sheet_names.is_empty() && extent.is_some_and(|extent| is_shifted(row, extent, format)) {
+            if shift_detector.as_ref().is_some_and(|detector| detector.is_shifted(row, format)) {
                 list.invalid_rows.push(row.create_report(SHIFTED_ROW_CAUSE));
             } else if follows_list_row {
                 let header = extent.and_then(|extent| extent.header);
@@ -200,7 +203,6 @@ impl Table {
                 text_rows.clear();
             }
             let mut has_item = false;
-            let has_one_cell = row.iter_cells().nth(1).is_none();
             for (column_index, text) in row.iter_cells() {
                 let Ok(items) = format.parse_cell(text) else { continue };
                 has_item = true;
@@ -212,7 +214,7 @@ impl Table {
                     candidates.entry((row.get_sheet_index(), column_index)).or_insert_with(create_candidate);
                 candidate.last_row = row;
                 candidate.row_count += 1;
-                candidate.unseparated_row_count += usize::from(has_one_cell && items.len() > 1 && !text.contains('\n'));
+                candidate.unseparated_row_count += usize::from(items.len() > 1 && !text.contains('\n'));
             }
             if !has_item && !format.resembles_data(row) && text_rows.len() < MAX_TITLE_ROWS {
                 text_rows.push(row);
