@@ -3,7 +3,6 @@
 use std::{
     convert::Infallible,
     fs,
-    path::Path,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -50,12 +49,8 @@ struct ArchiveTask<E> {
 }
 
 /// Marks the archive of a restored store as unconfirmed, and requests a refill if the default one was lost with the disk.
-///
-/// The consensus log at `log_path` is then missing too. An unmounted volume leaves that log and its mount point.
-pub(super) fn refill_after_disk_loss(directory: &BankDirectory, log_path: &Path) -> Result<()> {
-    if fs::exists(log_path).with_context(|| format!("cannot read {}", log_path.display()))? {
-        return Ok(());
-    }
+/// An unmounted volume leaves its mount point.
+pub(super) fn refill_after_disk_loss(directory: &BankDirectory) -> Result<()> {
     write_private_file(&get_store_directory(directory).join(Archiver::UNCONFIRMED_FILE_NAME), &[])?;
     let archive = &directory.config.archive;
     let path = archive.get_directory(&directory.path);

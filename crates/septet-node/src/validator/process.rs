@@ -105,8 +105,8 @@ pub fn get_store_directory(directory: &BankDirectory) -> PathBuf {
 /// Locks the store's directory. It must precede the opening of the consensus log, whose absence shows a lost disk.
 fn open_disk(directory: &BankDirectory) -> Result<LocalDisk> {
     let disk = LocalDisk::open(&get_store_directory(directory))?;
-    if !disk.list_files()?.is_empty() {
-        refill_after_disk_loss(directory, &get_data_directory(directory).join("consensus"))?;
+    if !disk.list_files()?.is_empty() && !get_data_directory(directory).join("consensus").try_exists()? {
+        refill_after_disk_loss(directory)?;
     }
     Ok(disk)
 }
@@ -132,7 +132,13 @@ pub fn agree_to_restart(directory: &BankDirectory, epoch: RestartEpoch) -> Resul
 
 /// Prepares a validator whose disk was restored from a copy. See [`mark_log_incomplete`].
 pub fn prepare_rejoin(directory: &BankDirectory) -> Result<()> {
-    run_offline(directory, mark_log_incomplete)
+    run_offline(directory, async |context| {
+        // The operator has restored the disk, and the archive may be older or lost.
+        if get_store_directory(directory).join("archive").try_exists()? {
+            refill_after_disk_loss(directory)?;
+        }
+        mark_log_incomplete(context).await
+    })
 }
 
 /// Reads the consensus log of a stopped validator.
