@@ -165,7 +165,8 @@ def omit_sale(events: list[Json], _: History) -> None:
 @register_violation("paid_status_reverted", "shop_call")
 def revert_paid_status(events: list[Json], _: History) -> None:
     event = next(event for event in events if event["result"].get("status") == "paid")
-    events.append(event | {"result": event["result"] | {"status": "open"}})
+    # A later restore of an old copy could remove the object, so the altered answer follows at once.
+    events.insert(events.index(event) + 1, event | {"result": event["result"] | {"status": "open"}})
 
 
 @register_violation("excess_refund", "intent")
