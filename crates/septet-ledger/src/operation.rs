@@ -37,7 +37,7 @@ pub struct Deposit {
 
 impl Deposit {
     /// The length of the prefix of `deposit_id` that is unique from rule version 3. The rest can hold a bank's own data.
-    pub const UNIQUE_ID_BYTES: usize = 20;
+    pub const UNIQUE_ID_BYTES: usize = 16;
 }
 
 /// What one bank may do alone.

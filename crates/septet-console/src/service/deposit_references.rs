@@ -1,8 +1,11 @@
 //! Decides whether a deposit's reference has been used, in any spelling.
 //!
-//! A deposit's id has a constant, a hash of the reference's letters and digits, the number of committed deposits that
-//! share those, and a hash that includes the punctuation. The ledger accepts the first three parts once. Of two
-//! deposits that were not compared with each other, it therefore refuses the second, whatever its spelling.
+//! A deposit's id has a constant, a hash of the reference's letters and digits, and a hash that includes the
+//! punctuation. From rule version 3, the ledger accepts the first two parts once, so it refuses any further spelling.
+//! If that is another reference, its deposit gets a second id, whose constant includes the number of committed deposits
+//! with those letters and digits. Of two deposits that were not compared with each other, the ledger thus refuses one.
+
+use std::ops::Range;
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_crypto::Digest;
@@ -23,8 +26,10 @@ use crate::{
 
 /// The start of each id that derives from a reference's key. Release 0.1.0 derived the id from the exact spelling.
 const DEPOSIT_ID_PREFIX: [u8; 8] = *b"septet/2";
-/// The length of the start that the ids of two references with the same letters and digits have in common.
-const COMMON_ID_BYTES: usize = 16;
+/// The bytes of [`DEPOSIT_ID_PREFIX`] that a second id combines with a number.
+const NUMBER_BYTES: Range<usize> = 4..8;
+/// The bytes that the ids of two references with the same letters and digits have in common.
+const CHARACTER_HASH_BYTES: Range<usize> = DEPOSIT_ID_PREFIX.len()..Deposit::UNIQUE_ID_BYTES;
 /// Of a lost reference, the console tries every punctuation between this many pairs of digits.
 const MAX_GUESSED_SEPARATORS: usize = 12;
 /// Ends the refusal that `confirm_new_deposit` overrules.
@@ -71,13 +76,9 @@ impl EarlierDeposit {
     }
 }
 
-/// Returns whether `deposit_ids` has `deposit_id`, with any number of earlier deposits in it.
+/// Returns whether `deposit_id` is one of `deposit_ids`, or a second id of one.
 pub(super) fn contains_deposit_id(deposit_ids: &[Digest], deposit_id: Digest) -> bool {
-    let has_equal_hashes = |id: &Digest| {
-        id.0[..COMMON_ID_BYTES] == deposit_id.0[..COMMON_ID_BYTES]
-            && id.0[Deposit::UNIQUE_ID_BYTES..] == deposit_id.0[Deposit::UNIQUE_ID_BYTES..]
-    };
-    deposit_ids.iter().any(has_equal_hashes)
+    deposit_ids.iter().any(|id| id.0[NUMBER_BYTES.end..] == deposit_id.0[NUMBER_BYTES.end..])
 }
 
 /// Lists the letters and digits of `reference` with each choice of hyphens between its digits.
@@ -100,18 +101,25 @@ impl Console {
         let mut deposit_ids = key.list_hashes("septet/console/deposit-id/v2", &format_digit_groups(reference));
         let characters_hashes = key.list_hashes("septet/console/deposit-characters/v1", &list_characters(reference));
         for (deposit_id, characters_hash) in deposit_ids.iter_mut().zip(characters_hashes) {
-            deposit_id.0[..COMMON_ID_BYTES].copy_from_slice(&characters_hash.0[..COMMON_ID_BYTES]);
+            deposit_id.0[CHARACTER_HASH_BYTES].copy_from_slice(&characters_hash.0[CHARACTER_HASH_BYTES]);
             deposit_id.0[..DEPOSIT_ID_PREFIX.len()].copy_from_slice(&DEPOSIT_ID_PREFIX);
         }
         deposit_ids
     }
 
     /// The id derives from the reference, so that a restored console finds the reference's deposit on the ledger.
-    pub(super) fn derive_deposit_id(&self, connection: &Connection, reference: &str) -> Result<Digest> {
+    pub(super) fn derive_deposit_id(&self, reference: &str) -> Digest {
+        self.hash_reference(&fold_scripts(reference))[0]
+    }
+
+    /// Returns the id for `reference` after the ledger has refused an earlier one.
+    pub(super) fn derive_second_deposit_id(&self, connection: &Connection, reference: &str) -> Result<Digest> {
         let deposits = self.list_similar_deposits(connection, reference)?;
         let committed_count = deposits.iter().filter(|deposit| deposit.record.sequence.is_some()).count() as u32;
-        let mut deposit_id = self.hash_reference(&fold_scripts(reference))[0];
-        deposit_id.0[COMMON_ID_BYTES..Deposit::UNIQUE_ID_BYTES].copy_from_slice(&committed_count.to_be_bytes());
+        let mut deposit_id = self.derive_deposit_id(reference);
+        for (byte, count_byte) in deposit_id.0[NUMBER_BYTES].iter_mut().zip(committed_count.to_be_bytes()) {
+            *byte ^= count_byte;
+        }
         Ok(deposit_id)
     }
 
@@ -134,14 +142,15 @@ impl Console {
         let sql = "SELECT * FROM deposit_states WHERE replace(reference_key, '-', '') = ?";
         let mut deposits = query_rows(connection, sql, [derive_identity_key(reference)], read_row)?;
         let deposit_ids = self.list_deposit_ids(reference);
-        let mut id_starts: Vec<_> = deposit_ids.iter().map(|id| hex::encode(&id.0[..COMMON_ID_BYTES])).collect();
-        id_starts.sort();
-        id_starts.dedup();
-        for id_start in id_starts {
+        let mut character_hashes: Vec<_> =
+            deposit_ids.iter().map(|id| hex::encode(&id.0[CHARACTER_HASH_BYTES])).collect();
+        character_hashes.sort();
+        character_hashes.dedup();
+        for character_hash in character_hashes {
             let sql = "SELECT NULL AS reference, NULL AS maker, NULL AS checker, *
                        FROM recovered_deposits JOIN operations USING (operation_id)
-                       WHERE deposit_id BETWEEN ?1 AND ?1 || 'g' AND reference_key IS NULL";
-            for mut deposit in query_rows(connection, sql, [id_start], read_row)? {
+                       WHERE substr(deposit_id, 17, 16) = ? AND +reference_key IS NULL";
+            for mut deposit in query_rows(connection, sql, [character_hash], read_row)? {
                 let has_id = |ids: &[Digest]| deposit.deposit_id.is_some_and(|id| contains_deposit_id(ids, id));
                 deposit.reference_key = if has_id(&deposit_ids) {
                     Some(derive_reference_key(reference))
@@ -194,7 +203,8 @@ impl Console {
     pub(super) fn check_lost_spellings(&self, connection: &Connection, transfer: &Transfer) -> Result<()> {
         let sql = "SELECT min(created_ms) FROM recovered_deposits
                    WHERE account_id = ? AND amount = ? AND reference_key IS NULL AND instr(deposit_id, ?) != 1";
-        let values = (&transfer.payee, transfer.amount.to_string(), hex::encode(DEPOSIT_ID_PREFIX));
+        let values =
+            (&transfer.payee, transfer.amount.to_string(), hex::encode(&DEPOSIT_ID_PREFIX[..NUMBER_BYTES.start]));
         let Some(created_ms) = connection.query_one(sql, values, |row| row.get(0))? else { return Ok(()) };
         Err(ErrorCode::Conflict.with_message(format_args!(
             "nothing was credited, because {:?} may be the lost reference of this account's deposit of {} at {}; enter \

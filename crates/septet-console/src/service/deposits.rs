@@ -52,8 +52,7 @@ impl Console {
         account_id: AccountId,
     ) -> Result<Digest> {
         let Transfer { reference, payee, amount, .. } = transfer;
-        let deposit_id = self.derive_deposit_id(connection, reference)?;
-        let deposit = Deposit { deposit_id, account_id, amount: *amount };
+        let deposit = Deposit { deposit_id: self.derive_deposit_id(reference), account_id, amount: *amount };
         let operation_id = self.insert_operation(connection, BankAction::Deposit(deposit))?;
         let (maker, checker) = authorization.get_usernames();
         connection.execute(
@@ -113,8 +112,8 @@ impl Console {
         let mut new_operation_id = None;
         let is_kept = self.storage.records.write(|connection| {
             let sql = "SELECT reference, sequence NOTNULL FROM deposits JOIN operations USING (operation_id)
-                       WHERE account_id = ? AND operation_id = ?";
-            let row = connection.query_one(sql, [&account_id, &operation_id], |row| row.try_into()).optional()?;
+                       WHERE operation_id = ?";
+            let row = connection.query_one(sql, [&operation_id], |row| row.try_into()).optional()?;
             let Some((reference, false)) = row else { return Ok(row.is_some()) };
             let transfer =
                 Transfer { kind: TransferKind::Deposit, reference, payee: account_id.clone(), amount: deposit.amount };
@@ -123,7 +122,7 @@ impl Console {
             if !is_used && !is_id_refused {
                 return Ok(true);
             }
-            let deposit_id = self.derive_deposit_id(connection, reference)?;
+            let deposit_id = self.derive_second_deposit_id(connection, reference)?;
             if is_used || deposit_id == deposit.deposit_id {
                 connection.execute("DELETE FROM deposits WHERE reference = ?", [reference])?;
                 let detail =

@@ -91,13 +91,14 @@ impl Console {
 
     /// Records the bank's actions up to the end of the ledger. At the start, a lost one reveals a restore.
     pub(super) async fn read_own_actions(&self, is_start: bool) -> Result<()> {
+        // With the end from before the wait, the first of many concurrent callers does the work of all.
+        let end_sequence = self.query_status().await?.certified_checkpoint.checkpoint.entry_count;
         let _lock = self.own_actions_lock.lock().await;
         let (mut first_sequence, newest_known_sequence): (u64, Option<u64>) =
             self.storage.records.read(|connection| {
                 let sql = "SELECT next_sequence, (SELECT max(sequence) FROM operations) FROM console_state";
                 Ok(connection.query_one(sql, (), |row| row.try_into())?)
             })?;
-        let end_sequence = self.query_status().await?.certified_checkpoint.checkpoint.entry_count;
         while first_sequence < end_sequence {
             let query = ListBankActions {
                 bank: self.bank,

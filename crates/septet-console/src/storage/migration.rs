@@ -15,6 +15,7 @@ pub(super) const RECORDS_STEPS: &[&str] = &[
     include_str!("schema/records_recovery.sql"),
     include_str!("schema/records_relays.sql"),
     include_str!("schema/records_former_keys.sql"),
+    include_str!("schema/records_deposit_ids.sql"),
 ];
 
 /// The steps of `content.sqlite`.

@@ -137,7 +137,7 @@ fn refuses_a_withheld_reduction_after_the_activation() {
 fn accepts_each_deposit_id_prefix_once() {
     let results = run_under_both_versions(|mut bank| {
         bank.assert_accepted(&bank.create_registration(0));
-        let [first, same_prefix, other_prefix, later] = [31, 20, 19, 21].map(|index| {
+        let [first, same_prefix, other_prefix, later] = [31, 16, 15, 17].map(|index| {
             let mut deposit_id = Digest::default();
             deposit_id.0[index] = 1;
             let deposit = Deposit { deposit_id, account_id: derive_account(0), amount: Amount(1) };

@@ -1,8 +1,8 @@
 //! Deposits that are interrupted or need a checker.
 
 use septet_console::{ErrorCode, model::*};
-use septet_crypto::{AccountId, Amount};
-use septet_ledger::RuleVersion;
+use septet_crypto::{AccountId, Amount, hash_value};
+use septet_ledger::{BankAction, Deposit, RuleVersion};
 
 use crate::consoles::*;
 
@@ -169,6 +169,26 @@ async fn known_issue_credits_no_other_spelling_of_a_simultaneous_deposit_under_r
     check_simultaneous_spellings(RuleVersion::V2).await;
 }
 
+/// A console of that release may still run, and relies on the ledger to refuse a reference's id.
+#[tokio::test(flavor = "multi_thread")]
+async fn derives_the_deposit_ids_of_release_0_2_0() {
+    let consoles = start_under_rules(RuleVersion::V2).await;
+    let (directory, account_id) = (&consoles.devnet.banks[0], consoles.register_customer(1).await);
+    let seed = directory.secrets.read_seed(septet_config::SecretName::Result).unwrap();
+    let hashing_key = hash_value("septet/console/hashing-key/v1", &*seed);
+    for (reference, amount) in [("1-23", 1), ("12-3", 2)] {
+        assert_eq!(make_deposit(&consoles, account_id, reference, amount).await, None);
+        let mut deposit_id = hash_value("septet/console/deposit-id/v2", &(hashing_key, reference));
+        let characters_hash = hash_value("septet/console/deposit-characters/v1", &(hashing_key, "123"));
+        deposit_id.0[..16].copy_from_slice(&[b"septet/2", &characters_hash.0[8..16]].concat());
+        let action = BankAction::Deposit(Deposit { deposit_id, account_id, amount: Amount(amount) });
+        let expected = action.compute_id(&directory.genesis.get_ledger_id(), to_bank(1)).to_string();
+        let sql = "SELECT operation_id FROM deposits WHERE reference = ?";
+        let records = septet_console::open_records(directory).unwrap();
+        assert_eq!(records.query_one(sql, [reference], |row| row.get::<_, String>(0)).unwrap(), expected);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn submits_no_stored_deposit_that_repeats_one_of_rule_version_1() {
     let consoles = start_under_rules(RuleVersion::V1).await;
@@ -187,12 +207,21 @@ async fn submits_no_stored_deposit_that_repeats_one_of_rule_version_1() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn credits_simultaneous_references_with_the_same_digits() {
-    let consoles = Consoles::start().await;
+    let mut consoles = Consoles::start().await;
     let account_id = consoles.register_customer(1).await;
     let deposits = [("1/234", 1), ("12/34", 2), ("123/4", 4)];
     for _ in 0..2 {
         let requests = deposits.map(|(reference, amount)| make_deposit(&consoles, account_id, reference, amount));
         assert_eq!(futures::future::join_all(requests).await, [None; 3]);
+    }
+    // A console that has lost its records recognizes the second ids too.
+    consoles.kill_console(1);
+    std::fs::remove_dir_all(consoles.get_data_directory(1)).unwrap();
+    consoles.provision_officers(1);
+    consoles.restart_console(1).await;
+    for (reference, amount) in deposits {
+        assert_eq!(make_deposit(&consoles, account_id, reference, amount).await, None);
+        assert_eq!(make_deposit(&consoles, account_id, reference, 8).await, Some(ErrorCode::Conflict));
     }
     assert_eq!(get_deposited_amount(&consoles, account_id).await, 7);
 }
