@@ -55,6 +55,7 @@ async fn serve_console(context: TokioContext, directory: &BankDirectory) -> anyh
     let tls = config.tls.as_ref().map(|tls| TlsIdentity::load(&tls.certificate, &tls.private_key)).transpose()?;
     let server = HttpServer::bind(config.web_listen, tls, HttpLimits::default())?;
 
+    crate::storage::StorageKey::add_checksums(&directory.secrets)?;
     let console = Arc::new(Console::open(context.child("console"), directory)?);
     console.serve_peers(config.listen).await?;
     let router = api::create_router()

@@ -85,6 +85,18 @@ impl StorageKey {
         SecretStore::write_seed_file(&directory.join(format!("{ANCHOR_KEY_PREFIX}{id:.16}.key")), &self.encryption_key)
     }
 
+    /// Gives a checksum to the ledger keys that release 0.2.0 has saved. No public key shows a changed bit in them.
+    pub fn add_checksums(secrets: &SecretStore) -> anyhow::Result<()> {
+        for path in SecretStore::list_key_files(&secrets.get_role_directory(Role::Console))? {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            let prefixes = [HASHING_KEY_FILE_NAME, FALLBACK_KEY_PREFIX, ANCHOR_KEY_PREFIX];
+            if prefixes.iter().any(|prefix| name.starts_with(prefix)) && SecretStore::lacks_checksum(&path) {
+                SecretStore::write_seed_file(&path, &SecretStore::read_seed_file(&path)?)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns how many result keys this operator has replaced while it had them.
     pub fn count_former_keys(&self) -> usize {
         self.former_encryption_keys.len()

@@ -268,5 +268,12 @@ async fn opens_all_data_of_the_second_release() {
     SecretStore::write_seed_file(&key_path, &SecretStore::read_seed_file(&key_path).unwrap()).unwrap();
     data.run("key restore keys.backup --directory devnet/bank-1");
     data.run("console restore console-backup --directory devnet/bank-1");
+    // Release 0.2.0 wrote this file when it replaced the result key.
+    let hashing_key_path = data.directory.path().join("devnet/bank-2/secrets/console/hashing.key");
+    septet_config::files::write_private_file(&hashing_key_path, &[&b"septet-secret-v1\n"[..], &[7; 32]].concat())
+        .unwrap();
     data.run("devnet up --directory devnet");
+    assert_eq!(*SecretStore::read_seed_file(&hashing_key_path).unwrap(), [7; 32]);
+    crate::flip_last_bit(&hashing_key_path);
+    data.assert_fails("key backup --directory devnet/bank-2 --output hashing.backup", "hashing.key");
 }
