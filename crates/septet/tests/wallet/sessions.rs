@@ -14,6 +14,7 @@ use septet_crypto::{AccountId, Amount};
 use septet_ledger::{OrderKind, Payment};
 use septet_wallet::{Banks, ConnectionSettings, Instruction, Memo, PaymentId, SyncOptions};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use tokio::net::TcpListener;
 
@@ -89,16 +90,23 @@ fn assert_single_purposes(connections: &[Connection]) {
             assert!(payments.len() == 1 && !has_other_read, "{} payments and {tables:?}", payments.len());
         }
         if connection.has_table(is_window) {
-            let is_boundary =
-                |table: &Table| matches!(table, Table::Outputs { positions } if positions.end == positions.start + 1);
+            let windows = BTreeSet::from_iter(reads.iter().filter_map(|read| match &read.table {
+                Table::Notes { bucket, note_count } => {
+                    Some((*note_count, bucket.positions.start, bucket.positions.end))
+                }
+                _ => None,
+            }));
+            let is_one_cover =
+                windows.iter().zip(windows.iter().skip(1)).all(|(left, right)| (left.0, left.2) == (right.0, right.1));
+            assert!(is_one_cover, "the windows have a gap or different anchors: {windows:?}");
+            let note_count = windows.first().unwrap().0;
+            let is_boundary = |table: &Table| {
+                let Table::Outputs { positions: Range { start, end } } = *table else { return false };
+                end == start + 1
+                    && (start.is_multiple_of(WINDOW_SIZE) || end.is_multiple_of(WINDOW_SIZE) || end == note_count)
+            };
             let is_expected = |&(table, share_count)| share_count == 1 && (is_window(table) || is_boundary(table));
             assert!(tables.iter().all(is_expected), "a window has other reads: {tables:?}");
-            let window_reads = reads.iter().filter(|read| is_window(&read.table));
-            let note_counts = BTreeSet::from_iter(window_reads.map(|read| match read.table {
-                Table::Notes { note_count, .. } => note_count,
-                _ => unreachable!("the table is a window"),
-            }));
-            assert_eq!(note_counts.len(), 1, "the windows have different anchors: {tables:?}");
         }
     }
     assert!(connections.iter().any(|connection| connection.has_table(is_window)));
