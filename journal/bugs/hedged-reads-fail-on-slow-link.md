@@ -7,7 +7,8 @@ Status: fixed
 **Cause.** A large read went to more banks while the first responses were still arriving. They divided the link until none gained the 32 KiB that restarted a
 request's timeout. At 32 kbit/s, even three responses gained too little.
 
-**Fix.** No further bank is asked while three are sending. One of three is honest, so two slow faulty banks are still replaced. A timeout restarts after 4 KiB.
+**Fix.** While a bank is sending, at most three are asked. One of three is honest, so two slow faulty banks are still replaced. A timeout restarts after 4 KiB.
+A first fix counted only the banks that were sending, and still failed at 32 kbit/s, where the first 16 KiB of a response arrive after the next hedge.
 
 **Cost.** While no three banks answer, a faulty one needs only 4 KiB in 15 s to delay the error, for at most 30 minutes as before.
 

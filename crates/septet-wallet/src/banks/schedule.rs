@@ -97,13 +97,16 @@ impl Schedule {
         attempts
     }
 
-    /// Postpones the attempts that are due at `now` while three active banks send responses, as `is_sending` tells.
+    /// Limits the active banks to three at `now` while one of them sends its response, as `is_sending` tells.
     ///
-    /// One of three is honest, so the wallet's own link is slow, and further responses would only divide it.
+    /// One of three is honest. If it is slow too, so is the wallet's own link, which more responses would only divide.
     pub fn limit_transfers(&mut self, now: Instant, is_sending: impl Fn(BankId) -> bool) {
-        if now >= self.due_time && self.active_banks.iter().filter(|&&bank| is_sending(bank)).count() >= AGREEMENT_COUNT
-        {
-            self.due_time = now + POSTPONEMENT;
+        if now < self.due_time || !self.active_banks.iter().any(|&bank| is_sending(bank)) {
+            return;
+        }
+        match AGREEMENT_COUNT.saturating_sub(self.active_banks.len()) {
+            0 => self.due_time = now + POSTPONEMENT,
+            free_count => self.due_count = self.due_count.min(free_count),
         }
     }
 

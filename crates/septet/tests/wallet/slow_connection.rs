@@ -79,14 +79,14 @@ fn compute_response(table: &RowTable, request: &ReadRequest) -> Vec<u8> {
     encode_response(&ReadResponse { context: None, tables: vec![answer] })
 }
 
-/// Sends `response` in chunks of `bytes_per_second`, each of which occupies one of `links` for its transfer time.
-fn send_slowly(response: &[u8], bytes_per_second: usize, links: Arc<Semaphore>) -> Response {
-    let chunks = stream::iter(Vec::from_iter(response.chunks(bytes_per_second).map(<[u8]>::to_vec)));
-    let send_chunk = move |chunk| {
+/// Sends `response` in chunks of `chunk_size`, each of which occupies one of `links` for its transfer time.
+fn send_slowly(response: &[u8], chunk_size: usize, bytes_per_second: usize, links: Arc<Semaphore>) -> Response {
+    let chunks = stream::iter(Vec::from_iter(response.chunks(chunk_size).map(<[u8]>::to_vec)));
+    let send_chunk = move |chunk: Vec<u8>| {
         let links = links.clone();
         async move {
             let _permit = links.acquire().await;
-            sleep(Duration::from_secs(1)).await;
+            sleep(Duration::from_secs(chunk.len() as u64) / bytes_per_second as u32).await;
             Ok::<_, Infallible>(chunk)
         }
     };
@@ -94,10 +94,10 @@ fn send_slowly(response: &[u8], bytes_per_second: usize, links: Arc<Semaphore>) 
 }
 
 /// Starts banks that answer every read with `row`, and send `bytes_per_second` of up to `link_count` responses at a time.
-fn start_banks(row: Vec<u8>, bytes_per_second: usize, link_count: usize) -> Banks {
+fn start_banks(row: Vec<u8>, chunk_size: usize, bytes_per_second: usize, link_count: usize) -> Banks {
     let (links, table) = (Arc::new(Semaphore::new(link_count)), RowTable::from_rows([row]));
     start_mock_banks(move |_, request| {
-        ready(send_slowly(&compute_response(&table, &request), bytes_per_second, links.clone()))
+        ready(send_slowly(&compute_response(&table, &request), chunk_size, bytes_per_second, links.clone()))
     })
 }
 
@@ -111,7 +111,8 @@ fn create_excerpt() -> FreezeExcerpt {
 async fn times_out_only_without_progress() {
     let excerpt = create_excerpt();
     for (bytes_per_second, is_received, expected_seconds) in [(10_000, true, 100..130), (100, false, 20..21)] {
-        let (banks, start) = (start_banks(encode(&excerpt), bytes_per_second, Semaphore::MAX_PERMITS), Instant::now());
+        let (banks, start) =
+            (start_banks(encode(&excerpt), bytes_per_second, bytes_per_second, Semaphore::MAX_PERMITS), Instant::now());
         let result = banks.fetch_freeze_excerpt(QUERY).await;
         assert_eq!(result.as_ref().is_ok_and(|received| *received == excerpt), is_received, "{:?}", result.err());
         assert!(expected_seconds.contains(&start.elapsed().as_secs()), "{:?}", start.elapsed());
@@ -121,8 +122,11 @@ async fn times_out_only_without_progress() {
 #[tokio::test(start_paused = true)]
 async fn completes_a_read_on_a_slow_shared_link() {
     let row = encode(&create_excerpt());
-    for bytes_per_second in [8_000, 4_000, 2_000] {
-        let (banks, start) = (start_banks(row.clone(), bytes_per_second, 1), Instant::now());
+    // TLS delivers whole records of up to 16 KiB.
+    for (chunk_size, bytes_per_second) in
+        [(8_000, 8_000), (4_000, 4_000), (2_000, 2_000), (1 << 14, 8_000), (1 << 14, 4_000)]
+    {
+        let (banks, start) = (start_banks(row.clone(), chunk_size, bytes_per_second, 1), Instant::now());
         let result = banks.fetch_freeze_excerpt(QUERY).await;
         assert!(result.is_ok(), "the read fails at {bytes_per_second} bytes/s: {:?}", result.err());
         // At most three banks send the row at a time.
@@ -137,7 +141,7 @@ async fn replaces_two_banks_that_keep_sending_slowly() {
     let banks = start_mock_banks(move |index, request| {
         let is_faulty = index < 2;
         ready(match is_faulty {
-            true => send_slowly(&[0; 1 << 20], 1_000, links.clone()),
+            true => send_slowly(&[0; 1 << 20], 1_000, 1_000, links.clone()),
             false => compute_response(&table, &request).into_response(),
         })
     });
