@@ -12,8 +12,11 @@ by 0.2.0. A refund that 0.2.0 paid after a backup did not count toward its sale 
 
 | What stops | Until |
 |---|---|
-| A row, on a ledger that 0.1.0 started, if the latest payment with its payee, amount and memo is unmarked and of no other row | The original request gives that payment a name, or the row is paid with `--confirm-new` |
+| A row, on a ledger that 0.1.0 started, if a payment with its payee, amount and memo is unmarked and of no other row | The original request gives that payment a name, or such a row is paid with `--confirm-new`, which its salt records |
 | A refund that would exceed its sale together with the later unmarked payments that the database lacks | Their `PUT`s are repeated, or the refund has `confirm_new` |
+
+A model testing this fix found that any later payment with equal terms ended the suspicion, that a row with an address was exempt, and that pending refunds hid a larger one
+of 0.2.0. These are fixed too.
 
 **Cost.** On such a ledger, a payroll with unchanged memos needs `--confirm-new` once, even after payments of 0.2.0. The confirmation is not asked for again, because
 every later payroll would look the same. One in 65,536 refunds of 0.2.0 has a marker by chance.

@@ -106,15 +106,22 @@ impl PaymentGroup {
     const MARKER: [u8; 2] = [0x67, 0x01];
     /// Starts the salt of a payment without a group. The salts of versions up to 0.2.0 are entirely random.
     const UNGROUPED_MARKER: [u8; 4] = [0x67, 0x02, 0, 0];
+    /// Replaces it in a row that the user has confirmed as new.
+    const CONFIRMED_MARKER: [u8; 4] = [0x67, 0x02, 0, 1];
 
     /// Generates the value that the attempts at a payment without a group share.
-    pub(crate) fn generate() -> Self {
-        Self([Self::UNGROUPED_MARKER, rand::random()].as_flattened().as_chunks().0[0])
+    pub(crate) fn generate(is_confirmed: bool) -> Self {
+        let marker = if is_confirmed { Self::CONFIRMED_MARKER } else { Self::UNGROUPED_MARKER };
+        Self([marker, rand::random()].as_flattened().as_chunks().0[0])
+    }
+
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.0.starts_with(&Self::CONFIRMED_MARKER)
     }
 
     /// Returns whether a version up to 0.2.0 made the first attempt at the payment.
     pub(crate) fn is_unmarked(&self) -> bool {
-        !self.is_derived() && !self.0.starts_with(&Self::UNGROUPED_MARKER)
+        !self.is_derived() && !self.is_confirmed() && !self.0.starts_with(&Self::UNGROUPED_MARKER)
     }
 
     /// Derives a group from the caller's own name for it.

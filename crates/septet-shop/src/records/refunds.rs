@@ -68,7 +68,7 @@ impl CommittedRefunds {
         if refund.is_confirmed || self.ungrouped_payments.iter().any(|other| other.id.get_caller_key() == caller_key) {
             return Ok(());
         }
-        let payments = self.list_possible_refunds(connection, &sale.id, remainder)?;
+        let payments = self.list_possible_refunds(connection, sale)?;
         let total: u128 = payments.iter().map(|payment| u128::from(payment.minor_units)).sum();
         if total <= (remainder - refund.minor_units).into() {
             return Ok(());
@@ -84,16 +84,14 @@ impl CommittedRefunds {
         )))
     }
 
-    /// Returns the ungrouped payments that the database lacks, and that fit the `remainder` of the sale `request_id`.
-    fn list_possible_refunds(
-        &self,
-        connection: &Connection,
-        request_id: &str,
-        remainder: u64,
-    ) -> Result<Vec<&UngroupedPayment>> {
+    /// Returns the ungrouped payments that the database lacks, and that fit the payments of `sale`.
+    /// Its other refunds do not limit them, since those may have been accepted later.
+    fn list_possible_refunds(&self, connection: &Connection, sale: &Request) -> Result<Vec<&UngroupedPayment>> {
         let mut statement = connection.prepare_cached("SELECT min(time_ms) FROM payments WHERE request_id = ?")?;
-        let sale_time_ms = statement.query_one([request_id], |row| row.get::<_, Option<u64>>(0))?.unwrap_or_default();
-        let fits = |payment: &&UngroupedPayment| payment.time_ms >= sale_time_ms && payment.minor_units <= remainder;
+        let sale_time_ms = statement.query_one([&sale.id], |row| row.get::<_, Option<u64>>(0))?.unwrap_or_default();
+        let fits = |payment: &&UngroupedPayment| {
+            payment.time_ms >= sale_time_ms && payment.minor_units <= sale.received_minor_units
+        };
         let mut payments = Vec::from_iter(self.ungrouped_payments.iter().filter(fits));
         if !payments.is_empty() {
             let sql = "SELECT id FROM transfers WHERE kind = 'refund' AND error_code IS NULL";

@@ -126,6 +126,7 @@ fn counts_a_refund_of_version_0_2_0_that_the_database_lacks() {
     assert_eq!(run_refunds((2, 60), &[("a", 101, true), ("a", 100, true)]), (vec![excess, None], true));
     let refunds = [("lost", 60, false), ("a", 41, false), ("a", 40, false)];
     assert_eq!(run_refunds((2, 60), &refunds).0, [None, excess, None]);
+    assert_eq!(run_refunds((2, 100), &[("a", 40, true), ("b", 40, false)]).0, [None, duplicate]);
     for unrelated_payment in [(0, 60), (2, 101)] {
         assert_eq!(run_refunds(unrelated_payment, &[("a", 100, false)]).0, [None]);
     }

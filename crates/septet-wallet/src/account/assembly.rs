@@ -56,7 +56,8 @@ impl Account {
         let transfer = &instruction.transfer;
         let previous_attempt = self.state.pending.iter().find(|pending| pending.instruction.transfer.id == transfer.id);
         let group = previous_attempt.map(|pending| PaymentGroup::from_salt(&pending.salt)).or(instruction.group);
-        let salt = group.unwrap_or_else(PaymentGroup::generate).generate_salt();
+        let salt =
+            group.unwrap_or_else(|| PaymentGroup::generate(self.is_batch_confirmed == Some(true))).generate_salt();
         let witness = self.build_witness(context, transfer, inputs, &salt)?;
         let effects = witness.compute_effects(&context.escrow_key);
         let [change_commitment, commitment] = effects.outputs.map(|note| note.commit());

@@ -78,11 +78,11 @@ impl Account {
     }
 
     /// Version 0.1.0 identified the payment of a request by the request alone. Fails if an instruction at `indexes` may
-    /// repeat such a payment with another request, because that is the latest payment with its terms.
+    /// repeat such a payment, because it has the same terms and no confirmed row with those has followed.
     ///
     /// The payments of 0.2.0 look the same, but only a ledger that 0.1.0 started can have any of 0.1.0.
     pub(crate) fn check_converted_payments(&self, instructions: &[Instruction], indexes: &[usize]) -> Result<()> {
-        if !self.checks_unnamed_payments || self.get_genesis().format_version != RuleVersion::V1 {
+        if self.is_batch_confirmed != Some(false) || self.get_genesis().format_version != RuleVersion::V1 {
             return Ok(());
         }
         let get_terms = |transfer: &Transfer| match &transfer.destination {
@@ -90,19 +90,20 @@ impl Account {
             _ => None,
         };
         let batch_ids: HashSet<_> = self.resolve_ids(instructions).iter().map(|other| other.transfer.id).collect();
-        let sent_terms = self.list_history().filter_map(|entry| match &entry.event {
-            Event::Sent(transfer) if !batch_ids.contains(&transfer.id) => {
-                Some((get_terms(transfer)?, (transfer.id, entry.reference)))
+        let mut references = HashMap::new();
+        for entry in self.list_history() {
+            let Event::Sent(transfer @ Transfer { id, .. }) = &entry.event else { continue };
+            let Some((terms, sent)) = get_terms(transfer).zip(self.state.sent.get(id)) else { continue };
+            let has_name =
+                batch_ids.contains(id) || self.state.id_aliases.range(id.to_request_range()).next().is_some();
+            if PaymentGroup::from_salt(&sent.salt).is_confirmed() {
+                references.remove(&terms);
+            } else if self.is_from_earlier_version(id) && !has_name {
+                references.insert(terms, entry.reference);
             }
-            _ => None,
-        });
-        let latest_references: HashMap<_, _> = sent_terms.collect();
+        }
         for &index in indexes {
-            if let Some(terms) = get_terms(&instructions[index].transfer)
-                && let Some(&(id, reference)) = latest_references.get(&terms)
-                && self.is_from_earlier_version(&id)
-                && self.state.id_aliases.range(id.to_request_range()).next().is_none()
-                && instructions[index].is_named_request()
+            if let Some(&reference) = get_terms(&instructions[index].transfer).and_then(|terms| references.get(&terms))
             {
                 return Err(WalletError::PossibleDuplicate { index, reference });
             }

@@ -37,8 +37,8 @@ pub struct Account {
     pub(crate) keys: Keys,
     pub(crate) state: State,
     restore_count: u64,
-    /// Whether the instructions may repeat a batch of version 0.1.0.
-    pub(crate) checks_unnamed_payments: bool,
+    /// In a batch, whether the user has confirmed that it repeats no payment of version 0.1.0.
+    pub(crate) is_batch_confirmed: Option<bool>,
 }
 
 impl Account {
@@ -55,7 +55,7 @@ impl Account {
             identity,
             state,
             restore_count: 0,
-            checks_unnamed_payments: false,
+            is_batch_confirmed: None,
         })
     }
 

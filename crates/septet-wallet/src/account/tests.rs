@@ -34,7 +34,7 @@ fn create_account_on_ledger(format_version: RuleVersion) -> (Account, TempDir) {
     let (directory, mnemonic) = (tempfile::tempdir().unwrap(), crate::generate_mnemonic());
     let settings = ConnectionSettings { timeout_seconds: 1, ..Default::default() };
     let wallet = Wallet::create(directory.path(), PASSPHRASE, &network, &settings, &mnemonic, BankId::ALL[0]);
-    (Account { checks_unnamed_payments: true, ..wallet.unwrap().into_account() }, directory)
+    (Account { is_batch_confirmed: Some(false), ..wallet.unwrap().into_account() }, directory)
 }
 
 fn issue_request(account: &mut Account, index: u32) -> PaymentRequest {
@@ -113,7 +113,7 @@ async fn attributes_no_payment_without_a_fingerprint_that_has_other_terms() {
 
 #[tokio::test]
 async fn recognizes_a_restored_payment_of_version_0_1_0() {
-    let current_salt = PaymentGroup::generate().generate_salt();
+    let current_salt = PaymentGroup::generate(false).generate_salt();
     for (format_version, salt, expected) in [
         (RuleVersion::V1, EARLIER_VERSION_SALT, true),
         (RuleVersion::V1, current_salt, false),
@@ -150,15 +150,21 @@ async fn asks_for_the_ledger_time_a_day_after_an_unacknowledged_payment() {
 #[tokio::test]
 async fn suspects_a_payment_only_while_it_is_ambiguous() {
     let (mut account, _directory) = create_account_on_ledger(RuleVersion::V1);
-    let [paid, confirmed, new] = create_instructions(&mut account);
-    record_payment(&mut account, &paid, EARLIER_VERSION_SALT, 0);
-    assert!(is_suspected(&account, &[&new]));
-    assert!(!is_suspected(&account, &[&paid, &new]), "the payment is that of another row");
+    let [january, february, single, confirmed, new] = create_instructions(&mut account);
+    record_payment(&mut account, &january, EARLIER_VERSION_SALT, 0);
+    let address_row =
+        Instruction::for_address(&account.get_address(), Amount(1), Memo::default(), PaymentId::generate());
+    assert!(is_suspected(&account, &[&new]) && is_suspected(&account, &[&address_row]));
+    assert!(!is_suspected(&account, &[&january, &new]), "the payment is that of another row");
 
-    account.add_id_aliases(&[paid.with_id(PaymentId::derive("january"))]);
-    assert!(!is_suspected(&account, &[&new]), "the payment has a name");
+    record_payment(&mut account, &february, EARLIER_VERSION_SALT, 0);
+    account.add_id_aliases(&[february.with_id(PaymentId::derive("february"))]);
+    record_payment(&mut account, &single, PaymentGroup::generate(false).generate_salt(), 0);
+    assert!(is_suspected(&account, &[&new]), "later payments hide the first");
+    account.add_id_aliases(&[january.with_id(PaymentId::derive("january"))]);
+    assert!(!is_suspected(&account, &[&new]), "both payments have a name");
     account.state.id_aliases.clear();
 
-    record_payment(&mut account, &confirmed, PaymentGroup::generate().generate_salt(), 0);
-    assert!(!is_suspected(&account, &[&new]), "a later payment has the same terms");
+    record_payment(&mut account, &confirmed, PaymentGroup::generate(true).generate_salt(), 0);
+    assert!(!is_suspected(&account, &[&new]), "a confirmed row has the same terms");
 }

@@ -121,10 +121,10 @@ impl Wallet {
         sent.is_some_and(|sent| sent.change_position.unwrap_or(estimated_position) + 1 >= SCANNED_PREFIX_LENGTH)
     }
 
-    /// Sets whether the following instructions may repeat a batch of version 0.1.0, which had no other named requests.
-    /// See [`WalletError::PossibleDuplicate`].
-    pub fn set_duplicate_check(&mut self, is_enabled: bool) {
-        self.account.checks_unnamed_payments = is_enabled;
+    /// Declares that the following instructions are the rows of a file, which version 0.1.0 may have paid without their ids.
+    /// Unless the batch `is_confirmed` as new, they can fail with [`WalletError::PossibleDuplicate`].
+    pub fn set_batch_confirmation(&mut self, is_confirmed: bool) {
+        self.account.is_batch_confirmed = Some(is_confirmed);
     }
 
     /// Syncs if an unacknowledged payment is old by the local clock, so that [`Self::reuse_unacknowledged_id`] can judge

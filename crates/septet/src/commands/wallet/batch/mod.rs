@@ -51,7 +51,7 @@ pub(super) async fn pay_file(
     let Payroll { instructions, locations, skipped_rows } =
         Payroll::read(&table, &wallet.get_genesis().currency, batch_name).map_err(create_input_error)?;
 
-    wallet.set_duplicate_check(!confirms_new_payments);
+    wallet.set_batch_confirmation(confirms_new_payments);
     wallet.set_receipt_delivery(receipt_directory.is_some());
     let progress = context.show_progress(&mut wallet, "Paying");
     let generate_instructions = |account: &Account| {
