@@ -136,6 +136,13 @@ async fn completes_a_read_on_a_slow_shared_link() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the read fails with whole TLS records at 16 kbit/s")]
+async fn known_issue_completes_a_read_whose_records_outlast_the_timeout() {
+    let result = start_banks(encode(&create_excerpt()), 1 << 14, 2_000, 1).fetch_freeze_excerpt(QUERY).await;
+    assert!(result.is_ok(), "the read fails with whole TLS records at 16 kbit/s: {:?}", result.err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn replaces_two_banks_that_keep_sending_slowly() {
     let (links, table) = (Arc::new(Semaphore::new(BANK_COUNT)), RowTable::from_rows([encode(&create_excerpt())]));
     let banks = start_mock_banks(move |index, request| {
