@@ -441,18 +441,50 @@ async fn signs_no_lift_before_the_ledger_has_an_approved_freeze() {
     assert_eq!(consoles.wait_until(5, lift_id, |_| true).await.order.approval_count, 4);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn signs_no_lift_while_an_unreachable_bank_may_have_approved_a_freeze() {
-    let mut consoles = Consoles::start().await;
+async fn check_lift_without_the_fifth_approver(rule_version: RuleVersion) {
+    let mut consoles = Consoles::start_with_options(|options| {
+        options.edit_genesis = Box::new(move |genesis| genesis.format_version = rule_version);
+    })
+    .await;
     let [freeze_id, lift_id] = approve_unsubmitted_freeze(&mut consoles).await;
     consoles.kill_console(5);
     [1, 2, 3, 4, 6, 7].into_iter().for_each(|bank| consoles.start_console(bank));
     retry_until_ok(async || consoles.get_maker(6).approve_order(lift_id).await).await;
-    assert_eq!(get_error_code(consoles.get_checker(6).approve_order(lift_id).await), Some(ErrorCode::Unavailable));
+    let error_code = get_error_code(consoles.get_checker(6).approve_order(lift_id).await);
+    assert!(error_code.is_some(), "the lift is signed before the approved freeze");
+    assert_eq!(error_code, Some(ErrorCode::Unavailable));
     consoles.start_console(5);
     retry_until_ok(async || consoles.get_checker(6).approve_order(lift_id).await).await;
     let lift = consoles.wait_for_status(6, lift_id, OrderStatus::Committed).await.order;
     assert!(consoles.wait_for_status(6, freeze_id, OrderStatus::Committed).await.order.sequence < lift.sequence);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn signs_no_lift_while_an_unreachable_bank_may_have_approved_a_freeze() {
+    check_lift_without_the_fifth_approver(RuleVersion::V3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the lift is signed before the approved freeze")]
+async fn known_issue_signs_no_lift_before_an_unread_freeze_approval_under_rule_version_2() {
+    check_lift_without_the_fifth_approver(RuleVersion::V2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commits_a_lift_without_two_consoles_once_five_banks_have_decided_on_a_freeze() {
+    let mut consoles = Consoles::start().await;
+    let first_id = consoles.propose_order(&create_freeze(1), &[1, 2, 3, 4, 5]).await;
+    consoles.wait_for_status(1, first_id, OrderStatus::Committed).await;
+    (6..=7).for_each(|bank| consoles.kill_console(bank));
+    let request = OrderRequest::new_sample(OrderKind::Freeze, "F-2", [AccountId(1.into())]);
+    let second_id = consoles.propose_order(&request, &[1, 2, 3]).await;
+    for bank in 4..=5 {
+        consoles.wait_until(bank, second_id, |_| true).await;
+        consoles.get_checker(bank).reject_order(second_id, "Not served").await.unwrap();
+    }
+    let request = OrderRequest::new_sample(OrderKind::Unfreeze, "U-1", [first_id]);
+    let lift_id = consoles.propose_order(&request, &[1, 2, 3, 4, 5]).await;
+    consoles.wait_for_status(1, lift_id, OrderStatus::Committed).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

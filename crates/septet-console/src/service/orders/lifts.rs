@@ -26,8 +26,14 @@ const FREEZE_WAIT_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// The number of banks that have approved the row `candidate`, or that are in the bit mask `?1` and so may have.
-const POSSIBLE_APPROVAL_COUNT: &str = "?2 + (
-    SELECT count(approval) FROM statements WHERE order_id = candidate.order_id AND (?1 >> bank) & 1 = 0
+///
+/// The latter do not count once five banks have approved or rejected it, so that two banks cannot stall a lift.
+const POSSIBLE_APPROVAL_COUNT: &str = "(
+    SELECT iif(
+        count(coalesce(approval, rejection_reason)) >= 5,
+        count(approval),
+        ?2 + count(approval) FILTER (WHERE (?1 >> bank) & 1 = 0)
+    ) FROM statements WHERE order_id = candidate.order_id
 )";
 
 impl Console {
@@ -68,7 +74,7 @@ impl Console {
         Vec::from_iter(banks.iter().map(|&bank| self.get_bank_name(bank))).join(", ")
     }
 
-    /// Lists the uncommitted freezes that have five approvals if each of `unread_banks` has approved them.
+    /// Lists the uncommitted freezes that have five approvals, or may have them with those of `unread_banks`.
     ///
     /// Fails if an unknown order may be one, or one that has `min_download_approvals` and is not downloaded yet.
     fn list_waiting_freezes(&self, unread_banks: &[BankId], min_download_approvals: usize) -> Result<Vec<OrderId>> {
@@ -120,7 +126,7 @@ impl Console {
         let state = match unread_banks {
             [] => "has five approvals".to_owned(),
             _ => format!(
-                "may have five approvals, counting the unreachable consoles of {}",
+                "may have five approvals, counting the unreachable consoles of {}, until five banks have approved or rejected it",
                 self.format_bank_names(unread_banks)
             ),
         };
