@@ -348,6 +348,11 @@ impl Cluster {
         self.monitor.lock().served_height
     }
 
+    /// Permits validators that start from now on to serve lower heights, after a loss of certified blocks.
+    pub fn reset_served_height(&self) {
+        self.monitor.lock().served_height = Height::ZERO;
+    }
+
     /// Returns the bank that made the last proposal.
     pub fn get_leader(&self) -> Option<BankId> {
         self.monitor.lock().last_proposal.as_ref().map(|(bank, _)| *bank)

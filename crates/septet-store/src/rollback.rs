@@ -8,7 +8,9 @@ impl Store {
     pub fn import_certificate(&self, certified: CertifiedCheckpoint) -> Result<()> {
         let (height, last_height) = (certified.checkpoint.height, self.get_checkpoint().height);
         if height > last_height {
-            let cause = format!("the certificate has height {height}, but this store ends at height {last_height}");
+            let cause = format!(
+                "the certificate has height {height}, but this store ends at height {last_height}; use a certificate from before the store was copied, such as the one that the payer received"
+            );
             return Err(StoreError::InvalidInput(cause));
         }
         self.get_reader().sync_blocks()?;

@@ -25,6 +25,7 @@ use septet_store::{Reader, Store};
 
 use super::{
     Services,
+    progress::is_superseded,
     timers::{get_elapsed_time, record_stage},
 };
 
@@ -280,32 +281,44 @@ impl<E: Environment> Certifier<E> {
     pub async fn poll_peer_checkpoints(self: Arc<Self>) -> anyhow::Result<Infallible> {
         let Services { config, peers, faults, progress } = &self.services;
         let mut responses = peers.poll_peers(&self.context, Request::GetCertifiedCheckpoint, PEER_POLL_INTERVAL);
+        let mut abandoned_checkpoints = BTreeMap::new();
         loop {
             let Some((bank, Response::CertifiedCheckpoint(Some(certified)))) = responses.next().await else { continue };
             let known = progress.read().clone();
             let is_executed = certified.checkpoint.height <= known.executed_height;
             let known_certified = if is_executed { known.certified } else { known.peer_certified };
-            if known_certified.is_some_and(|known| known.checkpoint == certified.checkpoint) {
+            if known_certified.is_some_and(|known| known.checkpoint == certified.checkpoint)
+                || abandoned_checkpoints.get(&bank) == Some(&certified.checkpoint)
+            {
                 continue;
             }
             if certified.verify(&config.get_current_committee()).is_err() {
                 faults.report_misbehavior(bank, "its certified checkpoint is invalid");
-            } else {
-                self.adopt_certificate(certified).await?;
+            } else if !self.adopt_certificate(certified.clone()).await? {
+                let certificate = encode_hex(&*certified);
+                tracing::warn!(%bank, certificate, "ignoring a certificate of a block that a later one has replaced, as after an all-bank restart that lost blocks");
+                abandoned_checkpoints.insert(bank, certified.checkpoint);
             }
         }
     }
 
     /// Records the verified `certified` if its block is executed, and otherwise makes it the target of state transfer.
-    pub async fn adopt_certificate(&self, certified: Arc<CertifiedCheckpoint>) -> anyhow::Result<()> {
+    ///
+    /// Returns `false`, and records nothing, if the store has a later block at its height.
+    pub async fn adopt_certificate(&self, certified: Arc<CertifiedCheckpoint>) -> anyhow::Result<bool> {
         if certified.checkpoint.height > self.services.progress.read().executed_height {
             self.services.progress.raise_peer_certified(certified);
-        } else {
-            let reader = self.reader.clone();
-            let record = move || record_certificate(&reader, &certified).map(|()| certified);
-            self.publish_recorded(run_blocking(&self.context, record).await?);
+            return Ok(true);
         }
-        Ok(())
+        let reader = self.reader.clone();
+        // `record_certificate` repeats this read, and handles its errors.
+        let record = move || match reader.get_checkpoint(certified.checkpoint.height) {
+            Ok(Some(own)) if is_superseded(&certified.checkpoint, &own) => Ok(None),
+            _ => record_certificate(&reader, &certified).map(|()| Some(certified)),
+        };
+        let Some(recorded) = run_blocking(&self.context, record).await? else { return Ok(false) };
+        self.publish_recorded(recorded);
+        Ok(true)
     }
 }
 

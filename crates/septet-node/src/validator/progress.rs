@@ -26,7 +26,7 @@ pub struct Progress {
     readable_height: Height,
     /// The highest certified checkpoint that this validator has executed.
     pub certified: Option<Arc<CertifiedCheckpoint>>,
-    /// The highest certified checkpoint that a peer has shown.
+    /// The highest certified checkpoint that a peer has shown, unless a known certificate supersedes it.
     pub peer_certified: Option<Arc<CertifiedCheckpoint>>,
     /// Height of the finalized block that holds this process's startup nonce.
     pub nonce_height: Option<Height>,
@@ -38,6 +38,13 @@ pub struct Progress {
 
 fn get_height(certified: &Option<Arc<CertifiedCheckpoint>>) -> Height {
     certified.as_ref().map_or(Height::ZERO, |certified| certified.checkpoint.height)
+}
+
+/// Returns whether `checkpoint` belongs to blocks that an all-bank restart has lost, given the final `other`.
+///
+/// Time increases with height along a chain, so the two are on different chains, and the restart began the later one.
+pub fn is_superseded(checkpoint: &Checkpoint, other: &Checkpoint) -> bool {
+    checkpoint.height >= other.height && checkpoint.time_ms < other.time_ms
 }
 
 impl Progress {
@@ -69,6 +76,7 @@ impl Progress {
 
     fn raise_certified(&mut self, certified: Arc<CertifiedCheckpoint>) {
         if certified.checkpoint.height > self.get_certified_height() {
+            self.peer_certified.take_if(|peer| is_superseded(&peer.checkpoint, &certified.checkpoint));
             self.certified = Some(certified);
         }
     }
@@ -167,7 +175,12 @@ impl ProgressTracker {
 
     pub fn raise_peer_certified(&self, certified: Arc<CertifiedCheckpoint>) {
         self.update(|progress| {
-            if certified.checkpoint.height > progress.get_highest_certified_height() {
+            let checkpoint = &certified.checkpoint;
+            let is_newest = progress.get_highest_certified().map(|highest| &highest.checkpoint).is_none_or(|highest| {
+                is_superseded(highest, checkpoint)
+                    || (checkpoint.height > highest.height && !is_superseded(checkpoint, highest))
+            });
+            if is_newest {
                 progress.peer_certified = Some(certified);
             }
         });

@@ -1,6 +1,6 @@
 //! The root of an all-bank restart after the five banks that ran last have lost their consensus logs.
 
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result};
 use commonware_codec::DecodeExt as _;
@@ -8,11 +8,13 @@ use commonware_consensus::simplex::{scheme::ed25519::Scheme, types::Vote};
 use commonware_cryptography::sha256;
 use commonware_runtime::{Clock as _, Supervisor as _, deterministic};
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use septet_crypto::BankId;
-use septet_ledger::CommitteeEpoch;
+use septet_ledger::{CommitteeEpoch, view::GetEntries};
 use septet_messages::validator::{EngineChannel, PeerMessage, Response, RestartEpoch};
 use septet_node::validator::{self, Hooks};
-use septet_simulation::{Clients, Cluster, CrashKind, ProcessId};
+use septet_simulation::{Clients, Cluster, CrashKind, DiskImages, ProcessId};
+use septet_store::StoreError;
 
 use crate::{
     BANKS,
@@ -21,7 +23,7 @@ use crate::{
 };
 
 /// Erases the disks of banks 1 to 5, except the first `store_count` ledger stores, and seals all seven logs.
-async fn erase_and_seal_logs(cluster: &Cluster, store_count: usize) -> Result<()> {
+pub async fn erase_and_seal_logs(cluster: &Cluster, store_count: usize) -> Result<()> {
     // The monitor counts signatures under a block's digest and under its checkpoint's hash as two blocks.
     BANKS[..5].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
     cluster.crash_banks(&BANKS, CrashKind::Kill);
@@ -99,6 +101,120 @@ fn stops_at_an_unproven_payment_and_keeps_it_with_its_certificate() {
         }
         cluster.start_banks(&BANKS);
         assert_entry_count(cluster, expected_count).await
+    });
+}
+
+/// Imports the certificate that a client fetched a few blocks after the end of the only store with its payment.
+fn import_later_certificate(check_result: impl FnOnce(Result<(), StoreError>)) {
+    run_scenario(0, async |cluster, clients| {
+        clients.settle_payment().await?;
+        cluster.context.sleep(Duration::from_millis(200)).await;
+        let images = cluster.copy_disks();
+        cluster.context.sleep(Duration::from_secs(3)).await;
+        let sequences = vec![clients.get_last_certificate().unwrap().entry.sequence];
+        let query = GetEntries { sequences, certified_checkpoint: None };
+        let proven = cluster.get_validator(BANKS[1]).run_query(query, Duration::from_secs(1)).await?;
+        cluster.replace_disks(&BANKS[..1], &images);
+        check_result(open_store(cluster, BANKS[0])?.import_certificate(proven.certified_checkpoint));
+        cluster.replace_disks(&BANKS[..1], &DiskImages::default());
+        Ok(())
+    });
+}
+
+#[test]
+fn names_the_certificates_that_can_replace_one_above_the_store() {
+    import_later_certificate(|result| {
+        let error = result.unwrap_err().to_string();
+        assert!(error.contains("such as the one that the payer received"), "{error}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "but this store ends at height")]
+fn known_issue_imports_a_certificate_whose_checkpoint_is_above_the_store() {
+    import_later_certificate(Result::unwrap);
+}
+
+/// Restarts from the logs of banks 6 and 7, which hold a block whose batch only the lost disks had.
+async fn restart_with_lost_batch(cluster: &Arc<Cluster>, clients: &Arc<Clients>) -> Result<()> {
+    cluster.context.sleep(Duration::from_secs(1)).await;
+    for &bank in &BANKS[5..] {
+        ProcessId::list_workers(bank).for_each(|id| cluster.crash_process(id, CrashKind::Kill));
+    }
+    clients.select_banks(&BANKS[..5]);
+    cluster.filter_messages(|_, _, message| !matches!(message, PeerMessage::CheckpointSignature { .. }));
+    clients.start_payments(1);
+    cluster.context.sleep(Duration::from_secs(2)).await;
+    erase_and_seal_logs(cluster, 0).await?;
+    cluster.start_banks(&BANKS);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "timed out waiting for bank 1 to be ready")]
+fn known_issue_resumes_although_a_logged_block_has_lost_its_batch() {
+    run_scenario(0, restart_with_lost_batch);
+}
+
+#[test]
+fn resumes_below_a_lost_batch_once_all_consensus_logs_are_deleted() {
+    run_scenario(0, async |cluster, clients| {
+        restart_with_lost_batch(cluster, clients).await?;
+        cluster.context.sleep(Duration::from_secs(15)).await;
+        let status = cluster.get_status(BANKS[5]).await.unwrap();
+        assert!(status.finalized_height > status.executed_height + 1, "{status:?}");
+        let mut images = cluster.copy_disks();
+        images.retain_ledgers(&BANKS);
+        cluster.replace_disks(&BANKS, &images);
+        for bank in BANKS {
+            validator::seal_log(cluster.create_operator_context(bank), CommitteeEpoch(0), RestartEpoch(2)).await?;
+        }
+        cluster.start_banks(&BANKS);
+        cluster.wait_until_ready(&BANKS).await?;
+        assert!(cluster.get_status(BANKS[0]).await.unwrap().certified_height > status.executed_height);
+        Ok(())
+    });
+}
+
+/// Answers no request for a store report, like version 0.2.0.
+struct MissingStoreReports;
+
+impl Hooks for MissingStoreReports {
+    fn edit_response<'a>(&'a self, _: BankId, response: &'a mut Response) -> BoxFuture<'a, ()> {
+        if matches!(response, Response::StoreReport(_)) { Box::pin(std::future::pending()) } else { Box::pin(async {}) }
+    }
+}
+
+#[derive(Clone, Default)]
+struct LogBuffer(Arc<Mutex<Vec<u8>>>);
+
+impl io::Write for LogBuffer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.lock().write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn names_the_bank_whose_store_report_is_missing_and_continues_when_it_arrives() {
+    run_scenario(0, async |cluster, _| {
+        let log = LogBuffer::default();
+        let writer = log.clone();
+        let subscriber = tracing_subscriber::fmt().with_ansi(false).with_max_level(tracing::Level::WARN);
+        let _guard = tracing::subscriber::set_default(subscriber.with_writer(move || writer.clone()).finish());
+        cluster.set_hooks(BANKS[6], Arc::new(MissingStoreReports));
+        erase_and_seal_logs(cluster, 5).await?;
+        cluster.start_banks(&BANKS);
+        let expected = "the restart waits for the store reports of these banks, which must be running and newer than version 0.2.0 banks=[7]";
+        let is_logged = async || String::from_utf8_lossy(&log.0.lock()).contains(expected).then_some(());
+        cluster.wait_for("a warning that names bank 7", is_logged).await?;
+        cluster.set_hooks(BANKS[6], Arc::new(()));
+        cluster.crash_banks(&BANKS[6..], CrashKind::Kill);
+        cluster.start_banks(&BANKS[6..]);
+        cluster.wait_until_ready(&BANKS).await
     });
 }
 

@@ -43,7 +43,10 @@ pub enum RecoveryCommand {
     ImportCertificate {
         #[command(flatten)]
         directory: DirectoryOption,
-        /// The commit certificate of an operation in those blocks or a later one, as for `septet audit certificate`
+        /// A commit certificate whose checkpoint is in the store, as for `septet audit certificate`
+        ///
+        /// It proves the blocks up to that checkpoint. A certificate that was fetched after the store was copied has a
+        /// later checkpoint, and is refused.
         certificate: PathBuf,
     },
     /// Remove the last blocks of a stopped validator's ledger store, which nothing proves, so that a restart can continue

@@ -64,6 +64,13 @@ impl<E: Environment> Orderer<E> {
         }
         let nonce = self.nonce.lock().value;
         if let Some(block) = blocks.iter().find(|block| block.nonces.contains(&nonce)) {
+            if block.height <= self.nonce.lock().stored_height {
+                let reason = format!(
+                    "a new block was finalized at height {}, where the ledger store has an older one",
+                    block.height
+                );
+                return self.faults.halt_bank(reason);
+            }
             self.nonce.update(|nonce| _ = nonce.block.get_or_insert(block.clone()));
             self.progress.set_nonce_height(block.height);
         }

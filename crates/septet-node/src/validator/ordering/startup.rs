@@ -16,6 +16,7 @@ use std::{
 
 use futures::StreamExt as _;
 use septet_crypto::{BANK_COUNT, BankId, Digest, QUORUM};
+use septet_ledger::Height;
 use septet_link::{Environment, run_with_timeout};
 use septet_messages::validator::{
     EngineChannel, PeerMessage, Request, Response, RestartEpoch, SignedRestart, View, VoteReport, VotingMode,
@@ -37,6 +38,8 @@ const STALL_TIMEOUT_MS: u64 = 750;
 #[derive(Default)]
 pub(super) struct StartupNonce {
     pub value: Digest,
+    /// The store's height when `value` was drawn. Every block that holds `value` is higher, unless the store has diverged.
+    pub stored_height: Height,
     /// The finalized block that holds `value`.
     pub block: Option<Arc<HashedBlock>>,
 }
@@ -57,7 +60,8 @@ impl<E: Environment> Orderer<E> {
             }
             let mut value = Digest::default();
             self.context.child("rng").fill_bytes(&mut value.0);
-            self.nonce.update(|nonce| *nonce = StartupNonce { value, block: None });
+            let stored_height = self.progress.read().executed_height;
+            self.nonce.update(|nonce| *nonce = StartupNonce { value, stored_height, block: None });
             // This bank may be the leader when it starts to vote.
             self.receive_nonce(self.config.bank, value);
             self.progress.set_mode(VotingMode::Observing);

@@ -13,6 +13,7 @@ use septet_messages::validator::{Request, Response, StoreReport};
 use septet_store::StoreError;
 
 use super::{Orderer, startup::REPORT_POLL_INTERVAL};
+use crate::validator::progress::is_superseded;
 
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -69,7 +70,7 @@ impl<E: Environment> Orderer<E> {
                 biased;
                 () = &mut log_timer => {
                     let banks = BankId::ALL.into_iter().filter(|bank| !reports.contains_key(bank)).map(|bank| bank.get());
-                    tracing::warn!(banks = ?Vec::from_iter(banks), "the restart waits for the store reports of these banks");
+                    tracing::warn!(banks = ?Vec::from_iter(banks), "the restart waits for the store reports of these banks, which must be running and newer than version 0.2.0");
                     log_timer = Box::pin(self.context.sleep(LOG_INTERVAL));
                     continue;
                 }
@@ -102,6 +103,9 @@ impl<E: Environment> Orderer<E> {
             let mut certificates =
                 Vec::from_iter(reports.into_values().flat_map(|report| report.certificates).flatten());
             certificates.extend(final_checkpoint.clone().filter(|candidate| candidate.signatures.has_quorum()));
+            let checkpoints = Vec::from_iter(certificates.iter().map(|certified| certified.checkpoint));
+            certificates
+                .retain(|certified| !checkpoints.iter().any(|other| is_superseded(&certified.checkpoint, other)));
             certificates.sort_by_key(|certified| certified.checkpoint.height);
             let stored = certificates.iter().rfind(|certified| certified.checkpoint.height <= stored_height);
             let certified_height = stored.map_or(Height::ZERO, |certified| certified.checkpoint.height);
