@@ -67,25 +67,43 @@ struct ClientState {
     healthy_banks: Mutex<Option<HealthyBanks>>,
     /// The total size of all [`PartialBody`] values.
     partial_size: AtomicUsize,
+    /// The number of [`PartialBody`] values, and so of requests in flight.
+    request_count: AtomicUsize,
 }
 
 /// The received part of a response.
 struct PartialBody<'a> {
     size: usize,
-    total_size: &'a AtomicUsize,
+    client: &'a ClientState,
 }
 
-impl PartialBody<'_> {
+impl<'a> PartialBody<'a> {
+    fn new(client: &'a ClientState) -> Self {
+        client.request_count.fetch_add(1, Ordering::Relaxed);
+        client.connection.received_size.store(0, Ordering::Relaxed);
+        Self { size: 0, client }
+    }
+
     fn add_chunk(&mut self, chunk_size: usize) {
         self.size += chunk_size;
-        self.total_size.fetch_add(chunk_size, Ordering::Relaxed);
+        self.client.partial_size.fetch_add(chunk_size, Ordering::Relaxed);
     }
 }
 
 impl Drop for PartialBody<'_> {
     fn drop(&mut self) {
-        self.total_size.fetch_sub(self.size, Ordering::Relaxed);
+        self.client.partial_size.fetch_sub(self.size, Ordering::Relaxed);
+        self.client.connection.received_size.store(0, Ordering::Relaxed);
+        self.client.request_count.fetch_sub(1, Ordering::Relaxed);
     }
+}
+
+/// The time limit of one request.
+struct Deadline {
+    start: Instant,
+    time: Instant,
+    /// The result of [`ApiClient::count_stream_bytes`] when `time` was set.
+    stream_size: usize,
 }
 
 impl fmt::Debug for ApiClient {
@@ -111,6 +129,7 @@ impl ApiClient {
             timeout,
             healthy_banks: Mutex::default(),
             partial_size: AtomicUsize::new(0),
+            request_count: AtomicUsize::new(0),
         }))
     }
 
@@ -126,12 +145,18 @@ impl ApiClient {
 
     /// Returns the number of bytes that have arrived of the responses which are still incomplete.
     pub fn count_partial_bytes(&self) -> usize {
-        self.0.partial_size.load(Ordering::Relaxed)
+        self.0.partial_size.load(Ordering::Relaxed).max(self.count_stream_bytes())
+    }
+
+    /// Returns the bytes of the only request in flight, including those of an incomplete frame, or zero if there are several.
+    fn count_stream_bytes(&self) -> usize {
+        let is_only_request = self.0.request_count.load(Ordering::Relaxed) == 1;
+        if is_only_request { self.0.connection.received_size.load(Ordering::Relaxed) } else { 0 }
     }
 
     /// Connects ahead of the first request, and sends none.
     pub async fn open_connection(&self) -> Result<(), ClientError> {
-        self.run_with_timeout(Instant::now() + self.0.timeout, self.0.connection.open()).await
+        self.run_with_timeout(&mut self.create_deadline(), self.0.connection.open()).await
     }
 
     /// Submits `payment` and returns its unverified certificate. Submitting again, to any bank, is always safe.
@@ -200,24 +225,23 @@ impl ApiClient {
         }
         let request = request.body(Bytes::from(body.unwrap_or_default()).into());
         let request = request.map_err(|error| ClientError::Configuration(error.to_string()))?;
-        let start = Instant::now();
-        let mut deadline = start + self.0.timeout;
-        let response = self.run_with_timeout(deadline, self.0.connection.send_request(request)).await?;
+        let mut partial_body = PartialBody::new(&self.0);
+        let mut deadline = self.create_deadline();
+        let response = self.run_with_timeout(&mut deadline, self.0.connection.send_request(request)).await?;
         let (head, mut frames) = response.into_parts();
         if let Some(banks) = HealthyBanks::from_headers(&head.headers) {
             *self.0.healthy_banks.lock() = Some(banks);
         }
         let (size_limit, total_size, mut bytes) = (endpoint.max_response_bytes, frames.size_hint().exact(), Vec::new());
-        let mut partial_body = PartialBody { size: 0, total_size: &self.0.partial_size };
         while let next_frame = async { frames.frame().await.transpose().map_err(convert_transport_error) }
-            && let Some(frame) = self.run_with_timeout(deadline, next_frame).await?
+            && let Some(frame) = self.run_with_timeout(&mut deadline, next_frame).await?
         {
             let chunk = frame.into_data().unwrap_or_default();
             if bytes.len() + chunk.len() > size_limit {
                 return Err(ClientError::InvalidResponse(format!("the body exceeds {size_limit} bytes")));
             }
             if bytes.len() % MIN_PROGRESS_BYTES + chunk.len() >= MIN_PROGRESS_BYTES {
-                deadline = Instant::now().min(start + MAX_TRANSFER_TIME) + self.0.timeout;
+                self.restart_deadline(&mut deadline);
             }
             partial_body.add_chunk(chunk.len());
             bytes.extend_from_slice(&chunk);
@@ -226,15 +250,32 @@ impl ApiClient {
         if head.status == 200 { Ok(bytes) } else { Err(decode_error(head.status.as_u16(), &bytes)) }
     }
 
+    fn create_deadline(&self) -> Deadline {
+        let start = Instant::now();
+        Deadline { start, time: start + self.0.timeout, stream_size: self.count_stream_bytes() }
+    }
+
+    fn restart_deadline(&self, deadline: &mut Deadline) {
+        deadline.time = Instant::now().min(deadline.start + MAX_TRANSFER_TIME) + self.0.timeout;
+        deadline.stream_size = self.count_stream_bytes();
+    }
+
     /// A timeout also discards the connection, which may have broken silently.
     async fn run_with_timeout<T>(
         &self,
-        deadline: Instant,
+        deadline: &mut Deadline,
         future: impl Future<Output = Result<T, ClientError>>,
     ) -> Result<T, ClientError> {
-        timeout_at(deadline, future).await.unwrap_or_else(|_| {
-            self.0.connection.discard();
-            Err(ClientError::Transport("operation timed out".to_owned()))
-        })
+        let mut future = std::pin::pin!(future);
+        loop {
+            if let Ok(result) = timeout_at(deadline.time, &mut future).await {
+                return result;
+            }
+            if self.count_stream_bytes() < deadline.stream_size + MIN_PROGRESS_BYTES {
+                self.0.connection.discard();
+                return Err(ClientError::Transport("operation timed out".to_owned()));
+            }
+            self.restart_deadline(deadline);
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! One HTTP/2 connection, which opens on demand and carries all requests of a client.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicUsize};
 
 use bytes::Bytes;
 use http_body_util::Full;
@@ -27,13 +27,15 @@ enum Sender {
 pub(crate) struct Connection {
     pub route: Arc<Route>,
     circuit: CircuitId,
+    /// The bytes that have arrived on any of its streams since this value was reset.
+    pub received_size: Arc<AtomicUsize>,
     /// Held while connecting, so that concurrent requests open one connection.
     sender: Mutex<Option<http2::SendRequest<Body>>>,
 }
 
 impl Connection {
     pub fn new(route: Arc<Route>) -> Self {
-        Self { route, circuit: CircuitId::generate(), sender: Mutex::default() }
+        Self { route, circuit: CircuitId::generate(), received_size: Arc::default(), sender: Mutex::default() }
     }
 
     /// Connects, unless the connection is open.
@@ -74,7 +76,7 @@ impl Connection {
         if let Some(sender) = shared_sender.as_ref().filter(|sender| !sender.is_closed()) {
             return Ok(Sender::Http2(sender.clone()));
         }
-        let stream = self.route.open_stream(self.circuit).await;
+        let stream = self.route.open_counted_stream(self.circuit, self.received_size.clone()).await;
         let WorkerStream { stream, supports_http2 } =
             stream.map_err(|error| ClientError::Connection(error.to_string()))?;
         let stream = TokioIo::new(stream);

@@ -1,6 +1,7 @@
 //! The path from a client to one worker: a byte stream, TLS, and one HTTP connection.
 
 mod connection;
+mod counting;
 mod dialer;
 mod tls;
 
@@ -8,12 +9,16 @@ pub(crate) use connection::Connection;
 pub use dialer::{ByteStream, CircuitId, Dialer, create_dialer};
 pub use tls::seed_tls_generator;
 
-use std::{error::Error, io, iter, sync::Arc};
+use std::{
+    error::Error,
+    io, iter,
+    sync::{Arc, OnceLock, atomic::AtomicUsize},
+};
 
 use hyper::Uri;
 use url::{Host, Url};
 
-use self::tls::TlsSettings;
+use self::{counting::CountingStream, tls::TlsSettings};
 use crate::{ClientError, ClientOptions};
 
 /// An open stream to a worker, after any TLS handshake.
@@ -58,7 +63,24 @@ impl Route {
 
     /// Connects through `circuit`. A worker without TLS is expected to accept HTTP/2.
     pub async fn open_stream(&self, circuit: CircuitId) -> io::Result<WorkerStream> {
-        let stream = self.dialer.open_stream(self.destination.clone(), circuit).await?;
+        self.perform_handshake(self.dialer.open_stream(self.destination.clone(), circuit).await?).await
+    }
+
+    /// Like [`Self::open_stream`], and adds the bytes that arrive after the handshake to `received_size`.
+    async fn open_counted_stream(
+        &self,
+        circuit: CircuitId,
+        received_size: Arc<AtomicUsize>,
+    ) -> io::Result<WorkerStream> {
+        let (stream, counter) =
+            (self.dialer.open_stream(self.destination.clone(), circuit).await?, Arc::new(OnceLock::new()));
+        let stream =
+            self.perform_handshake(Box::new(CountingStream { stream, received_size: counter.clone() })).await?;
+        counter.get_or_init(|| received_size);
+        Ok(stream)
+    }
+
+    async fn perform_handshake(&self, stream: Box<dyn ByteStream>) -> io::Result<WorkerStream> {
         match &self.tls {
             Some(tls) => tls.perform_handshake(stream).await,
             None => Ok(WorkerStream { stream, supports_http2: true }),

@@ -12,6 +12,8 @@ use tokio::time::{Instant, sleep_until};
 
 /// Time after which a request fails if too few banks accept a connection.
 const RECONNECT_PERIOD: Duration = Duration::from_millis(500);
+/// A bank that has sent fewer bytes may have sent only settings, session tickets and headers.
+const MIN_SENDING_BYTES: usize = 1024;
 /// Time without a result after which the [`DelayHandler`](super::DelayHandler) is called.
 pub(super) const DELAY_REPORT_TIME: Duration = Duration::from_secs(2);
 
@@ -44,7 +46,7 @@ impl Banks {
             if report_time.take_if(|time| *time <= now).is_some() {
                 self.report_delay(&failures);
             }
-            schedule.limit_transfers(now, |bank| self.count_partial_bytes(bank) > 0);
+            schedule.limit_transfers(now, |bank| self.count_partial_bytes(bank) >= MIN_SENDING_BYTES);
             for attempt in schedule.start_attempts(now) {
                 failures.record_attempt(attempt);
                 calls.push(self.call_bank(attempt, &request));

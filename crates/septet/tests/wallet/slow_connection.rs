@@ -16,7 +16,7 @@ use septet_wallet::{Banks, ConnectionSettings};
 use std::future::{pending, ready};
 use std::sync::{Arc, LazyLock};
 use std::{convert::Infallible, io, time::Duration};
-use tokio::io::{DuplexStream, duplex};
+use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _, DuplexStream, copy, duplex, split};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
 
@@ -31,12 +31,36 @@ static NETWORK: LazyLock<NetworkFile> = LazyLock::new(|| {
     std::thread::spawn(create_files).join().unwrap().network
 });
 
-struct MemoryDialer(mpsc::Sender<DuplexStream>);
+struct MemoryDialer {
+    streams: mpsc::Sender<DuplexStream>,
+    /// The download rate that all connections share.
+    link: Option<(usize, Arc<Semaphore>)>,
+}
+
+/// Forwards the responses of `client` in packets, each of which occupies `link` for its transfer time.
+fn limit_download_rate(client: DuplexStream, bytes_per_second: usize, link: Arc<Semaphore>) -> DuplexStream {
+    let (limited_client, far_end) = duplex(1 << 16);
+    let ((mut responses, mut upload), (mut requests, mut download)) = (split(client), split(far_end));
+    let forward_responses = async move {
+        let mut packet = [0; 1_400];
+        while let size @ 1.. = responses.read(&mut packet).await? {
+            let _permit = link.acquire().await;
+            sleep(Duration::from_secs(size as u64) / bytes_per_second as u32).await;
+            download.write_all(&packet[..size]).await?;
+        }
+        io::Result::Ok(())
+    };
+    tokio::spawn(async move { tokio::try_join!(copy(&mut requests, &mut upload), forward_responses) });
+    limited_client
+}
 
 impl Dialer for MemoryDialer {
     fn open_stream(&self, _: Uri, _: CircuitId) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
-        let (client, server) = duplex(1 << 16);
-        self.0.send(server).map(|_| Ok(Box::new(client) as _)).boxed()
+        let (mut client, server) = duplex(1 << 16);
+        if let Some((bytes_per_second, link)) = self.link.clone() {
+            client = limit_download_rate(client, bytes_per_second, link);
+        }
+        self.streams.send(server).map(|_| Ok(Box::new(client) as _)).boxed()
     }
 }
 
@@ -60,6 +84,7 @@ impl Listener for MemoryListener {
 
 /// Starts banks whose response to a read is `respond(bank index, request)`.
 fn start_mock_banks<F: Future<Output = Response> + Send + 'static>(
+    link_bytes_per_second: Option<usize>,
     respond: impl Fn(usize, ReadRequest) -> F + Send + Sync + 'static,
 ) -> Banks {
     let mut network = NETWORK.clone();
@@ -70,7 +95,9 @@ fn start_mock_banks<F: Future<Output = Response> + Send + 'static>(
     };
     let (sender, receiver) = mpsc::channel(8);
     tokio::spawn(axum::serve(MemoryListener(receiver), Router::new().fallback(answer_read)).into_future());
-    Banks::with_dialer(network.into(), ConnectionSettings::default(), Arc::new(MemoryDialer(sender))).unwrap()
+    let link = link_bytes_per_second.map(|rate| (rate, Arc::new(Semaphore::new(1))));
+    Banks::with_dialer(network.into(), ConnectionSettings::default(), Arc::new(MemoryDialer { streams: sender, link }))
+        .unwrap()
 }
 
 fn compute_response(table: &RowTable, request: &ReadRequest) -> Vec<u8> {
@@ -96,7 +123,7 @@ fn send_slowly(response: &[u8], chunk_size: usize, bytes_per_second: usize, link
 /// Starts banks that answer every read with `row`, and send `bytes_per_second` of up to `link_count` responses at a time.
 fn start_banks(row: Vec<u8>, chunk_size: usize, bytes_per_second: usize, link_count: usize) -> Banks {
     let (links, table) = (Arc::new(Semaphore::new(link_count)), RowTable::from_rows([row]));
-    start_mock_banks(move |_, request| {
+    start_mock_banks(None, move |_, request| {
         ready(send_slowly(&compute_response(&table, &request), chunk_size, bytes_per_second, links.clone()))
     })
 }
@@ -136,16 +163,21 @@ async fn completes_a_read_on_a_slow_shared_link() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the read fails with whole TLS records at 16 kbit/s")]
-async fn known_issue_completes_a_read_whose_records_outlast_the_timeout() {
-    let result = start_banks(encode(&create_excerpt()), 1 << 14, 2_000, 1).fetch_freeze_excerpt(QUERY).await;
-    assert!(result.is_ok(), "the read fails with whole TLS records at 16 kbit/s: {:?}", result.err());
+async fn completes_a_read_whose_frames_outlast_the_timeout() {
+    let mut excerpt = create_excerpt();
+    excerpt.shards[0].truncate(10_000);
+    for bytes_per_second in [16_000, 8_000, 4_000, 2_000] {
+        let table = RowTable::from_rows([encode(&excerpt)]);
+        let respond = move |_, request| ready(compute_response(&table, &request).into_response());
+        let result = start_mock_banks(Some(bytes_per_second), respond).fetch_freeze_excerpt(QUERY).await;
+        assert!(result.is_ok(), "the read fails at {bytes_per_second} bytes/s: {:?}", result.err());
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn replaces_two_banks_that_keep_sending_slowly() {
     let (links, table) = (Arc::new(Semaphore::new(BANK_COUNT)), RowTable::from_rows([encode(&create_excerpt())]));
-    let banks = start_mock_banks(move |index, request| {
+    let banks = start_mock_banks(None, move |index, request| {
         let is_faulty = index < 2;
         ready(match is_faulty {
             true => send_slowly(&[0; 1 << 20], 1_000, 1_000, links.clone()),
@@ -167,7 +199,7 @@ async fn reads_a_table_beside_two_stopped_and_two_lagging_banks() {
     for ((is_silent, old_versions), latencies_ms) in
         cases.into_iter().flat_map(|case| latencies_ms.map(|list| (case, list)))
     {
-        let banks = start_mock_banks(move |index, request| async move {
+        let banks = start_mock_banks(None, move |index, request| async move {
             let version = match index {
                 0 | 1 if is_silent => pending().await,
                 0 | 1 => return StatusCode::BAD_GATEWAY.into_response(),
