@@ -46,7 +46,7 @@ impl Banks {
             if report_time.take_if(|time| *time <= now).is_some() {
                 self.report_delay(&failures);
             }
-            schedule.limit_transfers(now, |bank| self.count_partial_bytes(bank) >= MIN_SENDING_BYTES);
+            schedule.limit_transfers(now, |bank| self.is_sending(bank));
             for attempt in schedule.start_attempts(now) {
                 failures.record_attempt(attempt);
                 calls.push(self.call_bank(attempt, &request));
@@ -76,6 +76,11 @@ impl Banks {
     /// Returns the number of bytes that have arrived of the incomplete responses of `bank`.
     fn count_partial_bytes(&self, bank: BankId) -> usize {
         self.workers[bank.to_index()].lock().iter().map(ApiClient::count_partial_bytes).sum()
+    }
+
+    /// Returns whether a response of `bank` is arriving.
+    pub(super) fn is_sending(&self, bank: BankId) -> bool {
+        self.count_partial_bytes(bank) >= MIN_SENDING_BYTES
     }
 
     /// Updates the `partial_sizes` of each bank's incomplete responses, and returns whether one has grown enough.

@@ -44,6 +44,8 @@ struct Assignment {
     responses: Vec<ShareResponse>,
     /// Whether only responses with the same roots count together, so that a lagging bank displaces no slower one.
     requires_same_roots: bool,
+    /// Whether the shares went first to banks that had answered. A slow response then shows a slow link, and is awaited.
+    has_restarted: bool,
     /// When a bank last got its first share.
     last_assignment_time: Option<Instant>,
 }
@@ -160,11 +162,11 @@ impl Banks {
         combine: impl Fn([ReadResponse; SHARE_COUNT]) -> Result<T, ClientError>,
     ) -> Result<T> {
         let (mut deadline, mut last_failure) = (Instant::now() + self.get_timeout(), "too few banks answer".to_owned());
-        let mut requires_same_roots = false;
+        let (mut requires_same_roots, mut has_restarted) = (false, false);
         for failure_count in 1.. {
-            let start = Instant::now();
-            if let Some(mut responses) = self.collect_responses(allowance, split_request(), requires_same_roots).await?
-            {
+            let (start, assignment) =
+                (Instant::now(), Assignment { requires_same_roots, has_restarted, ..Default::default() });
+            if let Some(mut responses) = self.collect_responses(allowance, split_request(), assignment).await? {
                 requires_same_roots |= !responses.iter().all(|response| has_same_roots(&response.2, &responses[0].2));
                 let group: Group = std::array::from_fn(|index| responses[index].1);
                 responses.sort_by_key(|response| response.0);
@@ -189,6 +191,9 @@ impl Banks {
                         return Ok(result);
                     }
                 }
+            } else if !std::mem::replace(&mut has_restarted, true) && !allowance.is_zero() {
+                // On a slow link, the first start can take longer than the timeout.
+                deadline += start.elapsed();
             }
             if Instant::now() >= deadline {
                 break;
@@ -233,9 +238,9 @@ impl Banks {
         &self,
         allowance: Duration,
         requests: [ReadRequest; SHARE_COUNT],
-        requires_same_roots: bool,
+        assignment: Assignment,
     ) -> Result<Option<Vec<ShareResponse>>> {
-        let (assignment, requests) = (&Mutex::new(Assignment { requires_same_roots, ..Default::default() }), &requests);
+        let (assignment, requests) = (&Mutex::new(assignment), &requests);
         let failure = &Notify::new();
         let restart_time = Instant::now() + RESTART_DELAY + 2 * allowance;
         let request = |bank, client: ApiClient| async move {
@@ -255,7 +260,10 @@ impl Banks {
                 return Ok(Some((index, response?)));
             }
             sleep_until(restart_time).await;
-            while !assignment.lock().may_be_stuck() {
+            let has_restarted = assignment.lock().has_restarted;
+            while !assignment.lock().may_be_stuck()
+                || has_restarted && BankId::ALL.iter().any(|&bank| self.is_sending(bank))
+            {
                 sleep(RETRY_DELAY).await;
             }
             Ok(None)

@@ -174,6 +174,17 @@ async fn completes_a_read_whose_frames_outlast_the_timeout() {
     }
 }
 
+/// On a congested link the handshakes with further banks time out, so only one bank can send the row.
+#[tokio::test(start_paused = true)]
+async fn awaits_a_slow_response_while_further_banks_fail() {
+    let table = RowTable::from_rows([encode(&create_excerpt())]);
+    let banks = start_mock_banks(Some(8_000), move |index, request| {
+        let response = compute_response(&table, &request);
+        ready(if index < 3 { response.into_response() } else { StatusCode::BAD_GATEWAY.into_response() })
+    });
+    banks.fetch_freeze_excerpt(QUERY).await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn replaces_two_banks_that_keep_sending_slowly() {
     let (links, table) = (Arc::new(Semaphore::new(BANK_COUNT)), RowTable::from_rows([encode(&create_excerpt())]));
