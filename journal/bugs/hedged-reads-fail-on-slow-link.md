@@ -8,7 +8,7 @@ Status: fixed
 request's timeout. At 32 kbit/s, even three responses gained too little.
 
 **Fix.** While a bank is sending, at most three are asked. One of three is honest, so two slow faulty banks are still replaced. A timeout restarts after 4 KiB.
-Counting only the banks that are sending let too many start. [Large records](large-records-outlast-request-timeout.md) can still fail a read at 32 kbit/s.
+Counting only the banks that are sending let too many start. [Large records](large-records-outlast-request-timeout.md) needed a second fix.
 
 **Cost.** While no three banks answer, a faulty one needs only 4 KiB in 15 s to delay the error, for at most 30 minutes as before.
 
