@@ -1,6 +1,7 @@
 //! Backups, and consoles whose database is older than the ledger.
 
 mod access;
+mod identity_secrets;
 mod keys;
 mod random;
 mod records;
