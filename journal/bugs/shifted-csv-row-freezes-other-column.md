@@ -7,8 +7,8 @@ its sender, and was not reported as invalid.
 
 **Cause.** Lists, unlike payrolls, never compared a row's width with the header's.
 
-**Fix.** A text row is invalid if it lacks a target in a preceding column of targets, and is wider than a row that has one. If all rows are shifted, a target beyond
-the last heading shows it. A first version compared each row with the header only. A second model showed that it missed rows with an empty recipient, and refused
+**Fix.** A text row is invalid if it lacks a target in a preceding column of targets, and is wider than the header or than a row that has one. If all rows are shifted, their
+width and a target after the selected column show it. A first version compared each row with the header only. A second model showed that it missed rows with an empty recipient, and refused
 rows that merely ended in a comma.
 
 **Test.** `reports_a_row_whose_cells_an_unquoted_delimiter_has_shifted`, which failed without the fix.

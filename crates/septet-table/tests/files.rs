@@ -221,6 +221,10 @@ fn reports_a_row_whose_cells_an_unquoted_delimiter_has_shifted() {
         ("Name,Sender,Recipient,Note\nRoe,#1,#2\nDoe, John,#3,#4x", "Recipient", &[2]),
         ("Roe,#1,#2\nDoe, John,#3,#4", "C", &[2]),
         ("Name,Sender,Recipient\nDoe, John,#3,#4", "Recipient", &[]),
+        ("Name,Sender,Recipient,Note\nDoe, John,#3,#4,", "Recipient", &[]),
+        ("Name,Sender,Agent,Recipient\nRoe,#1,#5,#2\nDoe, John,#3,#6,#4", "Recipient", &[2]),
+        ("Name,Sender,Recipient\nRoe,#1,#2,urgent\nDoe, John,#3,#4", "Recipient", &[2]),
+        ("Name,Sender,Recipient,Note\nRoe,#1,#2,urgent, see page 2\nDoe, John,#3,#4,", "Recipient", &[2]),
     ] {
         let list = extract_list(text, Some(column)).unwrap();
         assert_eq!((&get_items(&list)[..], list.invalid_rows.len()), (expected, 1), "{text:?}");
