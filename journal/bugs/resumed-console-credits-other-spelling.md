@@ -7,7 +7,7 @@ there.
 
 **Cause.** A new deposit was compared with the database alone. The two spellings have different ids, so the ledger accepted both.
 
-**Fix.** A console compares a stored deposit with a current ledger before each submission, and discards it if its reference is
+**Fix.** A console compares a stored deposit with the ledger before each submission, and discards it if its reference is
 used. From rule version 3, the ledger also accepts the first 16 bytes of a deposit id once, which hash the reference's letters and
 digits. The console discards a refused deposit, unless it is another reference, as `12/3` is beside `1/23`. That gets a second id, whose
 first bytes count the committed deposits with those letters and digits, so the ledger again accepts only one of two that race.
@@ -18,8 +18,8 @@ first bytes count the committed deposits with those letters and digits, so the l
 punctuation needs no new rule, but a restored console could not tell a lost `1/23` from a new `12/3`. With the count in every
 id, a resumed console of 0.2.0 derived another id for the same spelling and credited it again, as a model testing the upgrade found.
 
-**Cost.** Two status requests to each validator for a deposit, and one more key in the index. A deposit is submitted only while
-the console reaches five validators.
+**Cost.** Two status requests to each validator for a deposit, and one more key in the index. Before rule version 3, a deposit is
+submitted only while the console reaches five validators.
 
 **Tests.** `tests/cases/resumed_console_credits_other_spelling.sh`, `credits_no_other_spelling_of_a_simultaneous_deposit`,
 `derives_the_deposit_ids_of_release_0_2_0` and

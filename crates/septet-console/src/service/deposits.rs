@@ -5,7 +5,10 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Context as _;
 use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_crypto::{AccountId, Amount, Digest};
-use septet_ledger::{BankAction, Deposit, view::GetIssuance};
+use septet_ledger::{
+    BankAction, Deposit, RuleVersion,
+    view::{GetIssuance, GetRules},
+};
 
 use super::{
     Console, Officer, Permission, deposit_references::contains_deposit_id, jobs::Job, normalize_text,
@@ -50,9 +53,11 @@ impl Console {
         authorization: Authorization<'_>,
         transfer: &Transfer,
         account_id: AccountId,
+        rule_version: RuleVersion,
     ) -> Result<Digest> {
         let Transfer { reference, payee, amount, .. } = transfer;
-        let deposit = Deposit { deposit_id: self.derive_deposit_id(reference), account_id, amount: *amount };
+        let deposit =
+            Deposit { deposit_id: self.derive_deposit_id(reference, rule_version), account_id, amount: *amount };
         let operation_id = self.insert_operation(connection, BankAction::Deposit(deposit))?;
         let (maker, checker) = authorization.get_usernames();
         connection.execute(
@@ -107,7 +112,12 @@ impl Console {
         operation_id: Digest,
         is_id_refused: bool,
     ) -> Result<()> {
-        self.read_current_actions().await?;
+        // From rule version 3, the ledger itself refuses a reference that it has credited since its activation.
+        let rule_version = self.query_ledger(GetRules).await?.current;
+        if is_id_refused || rule_version < RuleVersion::V3 {
+            self.wait_for_current_ledger().await?;
+        }
+        self.read_own_actions(false).await?;
         let [account_id, operation_id] = [deposit.account_id.to_string(), operation_id.to_string()];
         let mut new_operation_id = None;
         let is_kept = self.storage.records.write(|connection| {
@@ -122,7 +132,7 @@ impl Console {
             if !is_used && !is_id_refused {
                 return Ok(true);
             }
-            let deposit_id = self.derive_second_deposit_id(connection, reference)?;
+            let deposit_id = self.derive_second_deposit_id(connection, reference, rule_version)?;
             if is_used || deposit_id == deposit.deposit_id {
                 connection.execute("DELETE FROM deposits WHERE reference = ?", [reference])?;
                 let detail =
@@ -183,8 +193,11 @@ impl Console {
             let _ = tokio::time::timeout(CURRENT_LEDGER_TIMEOUT, self.wait_for_current_ledger()).await;
             self.read_own_actions(false).await?;
         }
+        // A repetition stores no deposit, and needs no validator.
+        let mut rule_version = RuleVersion::LATEST;
         if find_earlier_deposit()?.is_none() {
             self.check_deposit(account_id, transfer.amount).await?;
+            rule_version = self.query_ledger(GetRules).await?.current;
         }
         let (mut operation_id, mut is_repeat) = self.storage.records.write(|connection| {
             if let Some(earlier) = self.find_deposit(connection, transfer)? {
@@ -203,7 +216,7 @@ impl Console {
             if let Err(error) = self.authorize_transfer(connection, authorization, transfer)? {
                 return Ok(Err(error));
             }
-            Ok(Ok((self.insert_deposit(connection, authorization, transfer, account_id)?, false)))
+            Ok(Ok((self.insert_deposit(connection, authorization, transfer, account_id, rule_version)?, false)))
         })??;
         while let Err(error) = self.commit_operation(operation_id).await {
             if error != create_discard_error() {

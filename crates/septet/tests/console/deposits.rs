@@ -176,10 +176,11 @@ async fn derives_the_deposit_ids_of_release_0_2_0() {
     let (directory, account_id) = (&consoles.devnet.banks[0], consoles.register_customer(1).await);
     let seed = directory.secrets.read_seed(septet_config::SecretName::Result).unwrap();
     let hashing_key = hash_value("septet/console/hashing-key/v1", &*seed);
-    for (reference, amount) in [("1-23", 1), ("12-3", 2)] {
+    for (reference, amount) in [("1-23", 1), ("12-3", 2), ("счет1", 3)] {
         assert_eq!(make_deposit(&consoles, account_id, reference, amount).await, None);
         let mut deposit_id = hash_value("septet/console/deposit-id/v2", &(hashing_key, reference));
-        let characters_hash = hash_value("septet/console/deposit-characters/v1", &(hashing_key, "123"));
+        let characters_hash =
+            hash_value("septet/console/deposit-characters/v1", &(hashing_key, reference.replace('-', "")));
         deposit_id.0[..16].copy_from_slice(&[b"septet/2", &characters_hash.0[8..16]].concat());
         let action = BankAction::Deposit(Deposit { deposit_id, account_id, amount: Amount(amount) });
         let expected = action.compute_id(&directory.genesis.get_ledger_id(), to_bank(1)).to_string();

@@ -1,0 +1,12 @@
+# A resumed console of 0.2.0 credited a Cyrillic reference again
+
+Status: fixed
+
+A model testing the upgrade paused a console of 0.2.0, credited `СЧЕТ-1` on a standby with this version, and credited it again on the resumed one.
+
+**Cause.** This version folded look-alike letters of other scripts before it hashed a reference, so the two consoles derived different ids.
+
+**Fix.** The id is that of 0.2.0 until rule version 3, which all banks must have upgraded for. Until then, a console that has lost a deposit recognizes
+its reference only in the same script, as 0.2.0 does.
+
+**Test.** `derives_the_deposit_ids_of_release_0_2_0`. The tester's script showed the failure; the added reference was not run without the fix.
