@@ -30,3 +30,17 @@ which is 3,000 payments/s, with the reveal reduced to 10,000 payments and the pr
 
 The median p50 grew by 19 ms, near the one-way delay of 15 ms, and the validators' CPU by 9%. The p99 is within the earlier range. The host was contended in the last run.
 No run had a violation. The simulated wallets make none of the reads that the wallet's fixes added.
+
+## With timeouts that follow measured delays
+
+The same load and kind of machine, after the fixes to the view timeout, restarts and deposit ids.
+
+| Three runs each | `4463f72` | `23a8866` |
+|---|---|---|
+| p50 in ms | 140, 138, 137 | 144, 138, 139 |
+| p99 in ms | 453, 382, 360 | 485, 381, 362 |
+| Longest commit gap in ms | 417, 394, 353 | 457, 348, 344 |
+| CPU of all workers per payment in µs | 4,755, 4,691, 4,685 | 4,856, 4,722, 4,697 |
+| CPU of all validators per payment in µs | 1,422, 1,347, 1,369 | 1,438, 1,387, 1,353 |
+
+Every median is within the earlier range, and no run had a violation. These wallets make no reads either.
