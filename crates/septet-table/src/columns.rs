@@ -1,11 +1,14 @@
 //! Finds records by the names in a header row.
 
-use std::collections::BTreeSet;
+use std::ops::Range;
 
 use crate::{
     Exclusion, Field, ReportedRow, RowLocation, Table, TableError,
     table::{Row, format_column_letters},
 };
+
+/// The number of cells in which a row is compared with another.
+const MAX_COMPARED_CELLS: usize = 64;
 
 /// A column that the caller expects. Headings match regardless of letter case, spaces and punctuation.
 #[derive(Clone, Copy, Debug)]
@@ -145,13 +148,22 @@ fn check_split_numbers(row: Row<'_>, header: Row<'_>, column_indexes: &[Option<u
     Ok(())
 }
 
-/// Returns whether an unquoted delimiter between the required columns could have moved the last one's value to the right.
-/// One before them all would make the first one's value invalid.
-fn could_be_shifted(row: Row<'_>, required_indexes: &BTreeSet<u32>) -> bool {
-    required_indexes.first().zip(required_indexes.last()).is_some_and(|(&first, &last)| {
-        (last - first) as usize >= required_indexes.len()
-            && row.iter_cells().any(|(index, text)| index > last && text.contains(char::is_numeric))
-    })
+/// Returns whether `text` is a number with at most a currency's code.
+fn resembles_amount(text: &str) -> bool {
+    text.contains(char::is_numeric) && text.matches(char::is_alphabetic).count() <= 3
+}
+
+/// Returns whether an unquoted delimiter in one of `inner_indexes` could have moved the amount after them to the right.
+///
+/// If rows omit empty last cells, such a row is only wider than `narrowest_row`, and has text where that has a number.
+fn could_be_shifted(row: Row<'_>, inner_indexes: &Range<u32>, header: Row<'_>, narrowest_row: Row<'_>) -> bool {
+    let lacks_number = || {
+        let mut cells = row.iter_cells().filter(|(index, _)| inner_indexes.contains(index)).take(MAX_COMPARED_CELLS);
+        cells.any(|(index, text)| !resembles_amount(text) && resembles_amount(narrowest_row.get_cell(index)))
+    };
+    !inner_indexes.is_empty()
+        && row.iter_cells().any(|(index, text)| index > inner_indexes.end && resembles_amount(text))
+        && (row.is_wider_than(header) || row.is_wider_than(narrowest_row) && lacks_number())
 }
 
 impl Table {
@@ -163,7 +175,15 @@ impl Table {
             *column_index = column.find_index(header)?;
         }
         let required = column_indexes.iter().zip(columns).filter(|(_, column)| column.is_required);
-        let required_indexes = BTreeSet::from_iter(required.filter_map(|(index, _)| *index));
+        let required_indexes = Vec::from_iter(required.filter_map(|(index, _)| *index));
+        // A shift before the first required column makes that column's value invalid.
+        let inner_indexes = required_indexes.iter().min().zip(required_indexes.iter().max());
+        let inner_indexes = inner_indexes.map_or(0..0, |(first, &last)| first + 1..last);
+        let narrowest_row = self
+            .iter_rows()
+            .filter(|row| inner_indexes.end > 0 && resembles_amount(row.get_cell(inner_indexes.end - 1)))
+            .reduce(|narrowest, row| if narrowest.is_wider_than(row) { row } else { narrowest })
+            .unwrap_or(header);
         let get_last_index = |row: Row<'_>| row.iter_cells().next_back().map(|(column_index, _)| column_index);
         let last_header_index = get_last_index(header);
         let create_record = |row| Record {
@@ -200,7 +220,7 @@ impl Table {
                 }
                 check_exclusions(row, &column_indexes)?;
                 check_split_numbers(row, header, &column_indexes)?;
-                if row.is_wider_than(header) && could_be_shifted(row, &required_indexes) {
+                if could_be_shifted(row, &inner_indexes, header, narrowest_row) {
                     return Err(TableError::ExcessCells(row.get_location()));
                 }
                 selection.records.extend((!is_blank).then(|| create_record(row)));

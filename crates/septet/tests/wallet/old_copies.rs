@@ -324,7 +324,7 @@ async fn refuses_a_paid_row_with_another_payee() {
     payer.write_batch([(paid_request.as_str(), 80)]);
     payer.pay_batch("first").await;
     let address = second.get_address().to_string();
-    for payee in [&second.create_request("80", "").await, &address] {
+    for payee in [&second.create_request("80", "").await, &second.create_request("80", "January").await, &address] {
         payer.write_batch([(payee.as_str(), 80)]);
         let error = payer.try_command(&["pay", "--batch", "batch.csv", "--id", "first"]).await.unwrap_err();
         assert!(error["code"] == "id_conflict" && get_text(&error["message"]).starts_with("0 of 1 rows"), "{error}");

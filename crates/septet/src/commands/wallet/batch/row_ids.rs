@@ -1,7 +1,7 @@
 //! The ids of a batch's rows, which number the rows of each payee.
 
 use septet_crypto::AccountId;
-use septet_wallet::{Account, Destination, Instruction, Memo, PaymentId, Transfer};
+use septet_wallet::{Account, Destination, Instruction, PaymentId, Transfer};
 use std::collections::{HashMap, HashSet};
 
 /// How many more rows a payee may have had in an earlier run of the batch.
@@ -52,14 +52,8 @@ pub(super) fn match_paid_rows(account: &Account, instructions: &mut [Instruction
     match_replaced_payees(account, &transfers, instructions, batch_name);
 }
 
-/// Returns the recipient of a payment to an account, and its amount and memo.
-fn split_terms(transfer: &Transfer) -> Option<(AccountId, (u64, Memo))> {
-    let Destination::Account { recipient, memo } = &transfer.destination else { return None };
-    Some((*recipient, (transfer.amount.0, memo.clone())))
-}
-
-/// Gives an unpaid row the id of a paid one with its amount and memo that the file no longer has. That is the same row
-/// with another payee, and so conflicts with its payment.
+/// Gives an unpaid row the id of a paid one with its amount that the file no longer has. That is the same row with
+/// another payee, and so conflicts with its payment. The memo does not count, because the payee's request sets it.
 fn match_replaced_payees(
     account: &Account,
     transfers: &HashMap<[u8; 8], &Transfer>,
@@ -72,8 +66,10 @@ fn match_replaced_payees(
     };
     let listed_ids: HashSet<_> = instructions.iter().filter_map(find_transfer).map(|transfer| transfer.id).collect();
     let mut payment_counts = HashMap::<_, usize>::new();
-    for (recipient, _) in transfers.values().filter_map(|transfer| split_terms(transfer)) {
-        *payment_counts.entry(recipient).or_default() += 1;
+    for transfer in transfers.values() {
+        if let Destination::Account { recipient, .. } = transfer.destination {
+            *payment_counts.entry(recipient).or_default() += 1;
+        }
     }
     let mut removed_ids = HashMap::<_, Vec<_>>::new();
     for (recipient, payment_count) in payment_counts {
@@ -82,15 +78,13 @@ fn match_replaced_payees(
         {
             if let Some(transfer) = transfers.get(&id.get_caller_key())
                 && !listed_ids.contains(&transfer.id)
-                && let Some((_, terms)) = split_terms(transfer)
             {
-                removed_ids.entry(terms).or_default().push(id);
+                removed_ids.entry(transfer.amount.0).or_default().push(id);
             }
         }
     }
     for instruction in instructions.iter_mut().filter(|instruction| find_transfer(instruction).is_none()) {
-        if let Some(id) = split_terms(instruction.transfer()).and_then(|(_, terms)| removed_ids.get_mut(&terms)?.pop())
-        {
+        if let Some(id) = removed_ids.get_mut(&instruction.transfer().amount.0).and_then(Vec::pop) {
             *instruction = instruction.clone().with_id(id);
         }
     }
