@@ -162,11 +162,11 @@ impl Banks {
         combine: impl Fn([ReadResponse; SHARE_COUNT]) -> Result<T, ClientError>,
     ) -> Result<T> {
         let (mut deadline, mut last_failure) = (Instant::now() + self.get_timeout(), "too few banks answer".to_owned());
-        let (mut requires_same_roots, mut has_restarted) = (false, false);
+        let (mut requires_same_roots, mut has_restarted, mut answering_banks) = (false, false, BTreeSet::new());
         for failure_count in 1.. {
             let (start, assignment) =
-                (Instant::now(), Assignment { requires_same_roots, has_restarted, ..Default::default() });
-            if let Some(mut responses) = self.collect_responses(allowance, split_request(), assignment).await? {
+                (Instant::now(), Mutex::new(Assignment { requires_same_roots, has_restarted, ..Default::default() }));
+            if let Some(mut responses) = self.collect_responses(allowance, split_request(), &assignment).await? {
                 requires_same_roots |= !responses.iter().all(|response| has_same_roots(&response.2, &responses[0].2));
                 let group: Group = std::array::from_fn(|index| responses[index].1);
                 responses.sort_by_key(|response| response.0);
@@ -191,9 +191,15 @@ impl Banks {
                         return Ok(result);
                     }
                 }
-            } else if !std::mem::replace(&mut has_restarted, true) && !allowance.is_zero() {
-                // On a slow link, the first start can take longer than the timeout.
-                deadline += start.elapsed();
+            } else {
+                // On a slow link, each start can take longer than the timeout. A new bank's answer is progress.
+                let previous_count = answering_banks.len();
+                answering_banks.append(&mut assignment.lock().answering_banks);
+                let has_progress =
+                    !std::mem::replace(&mut has_restarted, true) || answering_banks.len() > previous_count;
+                if has_progress && !allowance.is_zero() {
+                    deadline += start.elapsed();
+                }
             }
             if Instant::now() >= deadline {
                 break;
@@ -238,9 +244,9 @@ impl Banks {
         &self,
         allowance: Duration,
         requests: [ReadRequest; SHARE_COUNT],
-        assignment: Assignment,
+        assignment: &Mutex<Assignment>,
     ) -> Result<Option<Vec<ShareResponse>>> {
-        let (assignment, requests) = (&Mutex::new(assignment), &requests);
+        let requests = &requests;
         let failure = &Notify::new();
         let restart_time = Instant::now() + RESTART_DELAY + 2 * allowance;
         let request = |bank, client: ApiClient| async move {
