@@ -1,6 +1,6 @@
 //! The replacement of a member, and the chain of committees.
 
-use crate::{consortium::*, keys::recover_share, test_bank::*};
+use crate::{consortium::*, keys::recover_share, rule_versions::create_bank, test_bank::*};
 use septet_crypto::{BankId, Digest, KeyEpoch};
 use septet_escrow::{BadShareEvidence, ChunkTargets, DecryptionKey};
 use septet_ledger::{
@@ -164,7 +164,12 @@ fn lets_no_withheld_or_later_resolution_undo_a_replacement() {
 
 #[test]
 fn refuses_evidence_by_a_replaced_key_without_suspending_the_accuser() {
-    let mut bank = TestBank::with_escrow_key();
+    check_evidence_by_a_replaced_key(RuleVersion::V2, Rejection::InvalidEvidence);
+    check_evidence_by_a_replaced_key(RuleVersion::V3, Rejection::InadmissibleEvidence);
+}
+
+fn check_evidence_by_a_replaced_key(rule_version: RuleVersion, expected: Rejection) {
+    let mut bank = create_bank(rule_version);
     let share = recover_share(&bank, BANK_7, &derive_decryption_key(BANK_7));
     let points = vec![share.get_key_set().public_key, bank.encrypt_identity(0).ephemeral_key];
     let targets = ChunkTargets::new(Digest::default(), points).unwrap();
@@ -180,7 +185,7 @@ fn refuses_evidence_by_a_replaced_key_without_suspending_the_accuser() {
     bank.assert_accepted(&Operation::Order(add_approvals(order)));
     bank.assert_accepted(&bank.create_replacement(BANK_7, list_successor_keys(BANK_7)));
 
-    bank.assert_rejected(&by_old_key, Rejection::InadmissibleEvidence);
+    bank.assert_rejected(&by_old_key, expected);
     bank.assert_accepted(&by_new_key);
 }
 
