@@ -220,6 +220,7 @@ fn reports_a_row_whose_cells_an_unquoted_delimiter_has_shifted() {
     for (text, column, expected) in [
         ("Name;Sender;Recipient\nRoe;#1;#2\nDoe; John;#3;#4", "Recipient", &[2][..]),
         ("Name;Sender;Recipient;Note\nRoe;#1;#2;\nDoe; John;#3;#4;", "Recipient", &[2]),
+        ("Name,Sender,Recipient,Note\nRoe,#1,#2,\nDoe, John,#3,#4,", "Recipient", &[2]),
         ("Name,Sender,Recipient\nDoe, John,#3,\nRoe,#1,#2", "Recipient", &[2]),
         ("Name,Sender,Recipient,Note\nRoe,#1,#2\nDoe, John,#3,#4x", "Recipient", &[2]),
         ("Roe,#1,#2\nDoe, John,#3,#4", "C", &[2]),
@@ -241,6 +242,8 @@ fn reports_a_row_whose_cells_an_unquoted_delimiter_has_shifted() {
         let list = extract_list(text, Some(column)).unwrap();
         assert_eq!((get_items(&list), list.invalid_rows), (vec![1, 2], vec![]), "{text:?}");
     }
+    let list = extract_list("Name,Item\nRoe,#1,urgent\nDoe,#2", None).unwrap();
+    assert_eq!((get_items(&list), list.invalid_rows), (vec![1, 2], vec![]));
 }
 
 #[test]
