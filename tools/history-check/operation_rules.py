@@ -148,7 +148,7 @@ def is_byzantine_evidence(history: History, kind: str, evidence: str) -> bool:
 
 def check_generator(history: History) -> None:
     for event in history.events["generator"]:
-        # The log has the first occurrence of each kind of violation, and the report has the first ten.
+        # The log has the first occurrence of each kind of violation, and the report also has each bank's first.
         occurrences = re.findall(r"VIOLATION +\w+ (\w+)(?: \(\d+ times\): )?(.*)", event["log"])
         for violation in event.get("violations", []):
             kind = violation["rule"].title().replace("_", "")

@@ -94,7 +94,7 @@ impl<'a> OrderChecker<'a> {
 
     pub fn finish(self, violations: &mut Violations) {
         let reported_banks = self.records.values().flat_map(|record| &record.blamed_banks);
-        for bank in self.blamed_banks.iter().chain(reported_banks) {
+        for bank in BTreeSet::from_iter(self.blamed_banks.iter().chain(reported_banks)) {
             require!(violations, self.assumptions.blamable_banks.contains(bank), HonestBankBlamed, "bank {bank}");
         }
         for (order_id, record) in &self.records {

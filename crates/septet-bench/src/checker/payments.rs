@@ -141,14 +141,18 @@ impl<'a> PaymentChecker<'a> {
             Response::Certified(sequence) => {
                 require!(violations, actual == Some(*sequence), LostPayment, "{submission:?} is at {actual:?}");
             }
-            Response::Invalid(_) => {
-                require!(violations, is_faulty, InvalidResponse, "{submission:?}");
+            Response::Invalid(_) if !is_faulty => {
+                violations.add_for_bank(Rule::InvalidResponse, submission.bank, format_args!("{submission:?}"));
             }
-            Response::Rejected(code) => {
-                let is_justified = is_faulty || self.justifies_rejection(record, actual, code);
-                require!(violations, is_justified, WrongRejection, "{:?} payment: {submission:?}", record.kind);
+            Response::Rejected(code) if !is_faulty && !self.justifies_rejection(record, actual, code) => {
+                let evidence = format_args!("{:?} payment: {submission:?}", record.kind);
+                violations.add_for_bank(Rule::WrongRejection, submission.bank, evidence);
             }
-            Response::Refused(_) | Response::Disconnected | Response::Abandoned => {}
+            Response::Invalid(_)
+            | Response::Rejected(_)
+            | Response::Refused(_)
+            | Response::Disconnected
+            | Response::Abandoned => {}
         }
     }
 

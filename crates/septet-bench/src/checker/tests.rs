@@ -152,6 +152,10 @@ impl Scenario {
 
     /// Returns the broken rules if `edit_ledger` changes the ledger of bank 1.
     fn list_broken_rules(self, edit_ledger: impl FnOnce(&mut Vec<LedgerRow>)) -> Vec<Rule> {
+        self.list_violations(edit_ledger).iter().map(|violation| violation.rule).collect()
+    }
+
+    fn list_violations(self, edit_ledger: impl FnOnce(&mut Vec<LedgerRow>)) -> Vec<Violation> {
         let assumptions = Assumptions {
             blamable_banks: &self.faulty_banks | &self.corrupting_banks,
             faulty_banks: self.faulty_banks,
@@ -166,7 +170,7 @@ impl Scenario {
         let mut checker = Checker::new(&histories, &assumptions);
         checker.check_pages(&first_pages.map(|(bank, rows)| (bank, rows.into())));
         checker.check_pages(&second_pages);
-        checker.finish().iter().map(|violation| violation.rule).collect()
+        checker.finish()
     }
 }
 
@@ -210,6 +214,21 @@ fn accepts_a_correct_run_and_the_lies_of_a_faulty_bank() {
         run.add_response(Response::Invalid("false certificate".into()));
         run.add_response(Response::Rejected("spent_nullifier".into()));
     });
+}
+
+#[test]
+fn keeps_evidence_against_each_bank_after_many_violations_of_another() {
+    let mut run = Scenario::new();
+    for response in [Response::Invalid("four signatures".into()), Response::Rejected("invalid_proof".into())] {
+        (0..21).for_each(|_| run.add_response(response.clone()));
+        run.history.payments[0].submissions.last_mut().unwrap().bank = Some(BANKS[2]);
+    }
+    let violations = run.list_violations(|_| {});
+    assert_eq!(violations.len(), 2);
+    for Violation { occurrence_count, evidence, .. } in violations {
+        assert_eq!((occurrence_count, evidence.len()), (21, 11));
+        assert!(evidence[10].contains("Submission { bank: Some(BankId(3))"), "{evidence:?}");
+    }
 }
 
 #[test]

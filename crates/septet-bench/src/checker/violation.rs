@@ -1,7 +1,11 @@
 //! The rules that the checker enforces.
 
+use septet_crypto::BankId;
 use serde::Serialize;
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 const MAX_EVIDENCE_COUNT: usize = 10;
 
@@ -89,25 +93,33 @@ pub struct Violation {
     pub promise: Promise,
     pub rule: Rule,
     pub occurrence_count: u64,
-    /// Descriptions of the first occurrences.
+    /// Descriptions of the first occurrences, and of each further bank's first wrong answer.
     pub evidence: Vec<String>,
 }
 
 #[derive(Default)]
-pub(super) struct Violations(BTreeMap<Rule, Violation>);
+pub(super) struct Violations {
+    by_rule: BTreeMap<Rule, Violation>,
+    banks_with_evidence: BTreeSet<(Rule, Option<BankId>)>,
+}
 
 impl Violations {
     pub fn add(&mut self, rule: Rule, evidence: fmt::Arguments) {
+        self.add_for_bank(rule, None, evidence);
+    }
+
+    /// Always keeps the first `evidence` of `bank`, so that one bank's many violations cannot hide another's.
+    pub fn add_for_bank(&mut self, rule: Rule, bank: Option<BankId>, evidence: fmt::Arguments) {
         let empty = Violation { promise: rule.get_promise(), rule, occurrence_count: 0, evidence: Vec::new() };
-        let violation = self.0.entry(rule).or_insert(empty);
+        let violation = self.by_rule.entry(rule).or_insert(empty);
         violation.occurrence_count += 1;
-        if violation.evidence.len() < MAX_EVIDENCE_COUNT {
+        if self.banks_with_evidence.insert((rule, bank)) || violation.evidence.len() < MAX_EVIDENCE_COUNT {
             violation.evidence.push(evidence.to_string());
         }
     }
 
     pub fn into_list(self) -> Vec<Violation> {
-        self.0.into_values().collect()
+        self.by_rule.into_values().collect()
     }
 }
 
