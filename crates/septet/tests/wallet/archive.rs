@@ -178,7 +178,7 @@ async fn serves_and_repairs_archived_history_and_pays_without_an_archive() {
     })
     .await;
 
-    // Two banks lose their disks with their archives, the last restores its store, and a third loses an object.
+    // Bank 2 loses an object. Banks 6 and 7 lose their disks with their archives twice, and bank 7 then restores its store.
     let object_path = find_first_object(&network, &banks[1]);
     let object = fs::read(&object_path).unwrap();
     // The restart empties the bank's cache of pages.
@@ -186,24 +186,30 @@ async fn serves_and_repairs_archived_history_and_pays_without_an_archive() {
     fs::remove_file(&object_path).unwrap();
     network.cluster.start_bank(banks[1].get_bank()).unwrap();
     network.cluster.wait_until_ready(TIMEOUT).await.unwrap();
-    for bank in &BankId::ALL[5..] {
-        network.cluster.kill_bank(*bank);
-        let directory = &banks[bank.to_index()];
-        let (store_path, copy_path) = (get_store_directory(directory), directory.path.join("store-copy"));
-        fs::rename(&store_path, &copy_path).unwrap();
-        network.cluster.wipe_bank(*bank).unwrap();
-        if *bank == BankId::ALL[6] {
-            fs::create_dir_all(&store_path).unwrap();
-            fs::rename(&copy_path, &store_path).unwrap();
+    for restores_store in [false, true] {
+        for bank in &BankId::ALL[5..] {
+            network.cluster.kill_bank(*bank);
+            let directory = &banks[bank.to_index()];
+            let (store_path, copy_path) = (get_store_directory(directory), directory.path.join("store-copy"));
+            fs::rename(&store_path, &copy_path).unwrap();
+            network.cluster.wipe_bank(*bank).unwrap();
+            if restores_store && *bank == BankId::ALL[6] {
+                fs::create_dir_all(&store_path).unwrap();
+                fs::rename(&copy_path, &store_path).unwrap();
+            } else {
+                fs::remove_dir_all(&copy_path).unwrap();
+            }
+            network.cluster.start_bank(*bank).unwrap();
         }
-        network.cluster.start_bank(*bank).unwrap();
-    }
-    network.cluster.wait_until_ready(TIMEOUT).await.unwrap();
-    wait_until_archived(&network, &banks, filler_account).await;
-    for bank in [&banks[1], home_bank, &banks[5], &banks[6]] {
-        retry_until_ok(async || audit_ledger(bank).await).await;
-        wait_until("the bank has the object", async || fs::read(find_first_object(&network, bank)).unwrap() == object)
+        network.cluster.wait_until_ready(TIMEOUT).await.unwrap();
+        wait_until_archived(&network, &banks, filler_account).await;
+        for bank in [&banks[1], home_bank, &banks[5], &banks[6]] {
+            retry_until_ok(async || audit_ledger(bank).await).await;
+            wait_until("the bank has the object", async || {
+                fs::read(find_first_object(&network, bank)).unwrap() == object
+            })
             .await;
+        }
     }
     for bank in [&banks[1], home_bank] {
         wait_for_metric(bank, "septet_store_history_repairs_total", 1.0).await;

@@ -164,8 +164,7 @@ async fn completes_a_read_on_a_slow_shared_link() {
 
 #[tokio::test(start_paused = true)]
 async fn completes_a_read_whose_frames_outlast_the_timeout() {
-    let mut excerpt = create_excerpt();
-    excerpt.shards[0].truncate(10_000);
+    let excerpt = create_excerpt();
     for bytes_per_second in [16_000, 8_000, 4_000, 2_000] {
         let table = RowTable::from_rows([encode(&excerpt)]);
         let respond = move |_, request| ready(compute_response(&table, &request).into_response());
