@@ -27,7 +27,12 @@ fn count_bytes(exchanges: &[Exchange]) -> usize {
         let bank_count = if exchange.is_submission() { 3 } else { 1 + usize::from(is_empty_share) };
         bank_count * (exchange.body.len() + exchange.response_size)
     };
-    BTreeMap::from_iter(exchanges.iter().map(|exchange| (&exchange.body, count_exchange(exchange)))).values().sum()
+    let sizes = exchanges.iter().map(|exchange| {
+        // Only its path identifies a GET request. The paths of one payment's submissions differ in `hold_ms`.
+        let key = if exchange.body.is_empty() { exchange.path.as_bytes() } else { &exchange.body };
+        (key, count_exchange(exchange))
+    });
+    BTreeMap::from_iter(sizes).values().sum()
 }
 
 /// Checks that the exchanges of `user` since the last call have fewer than `budget_bytes`.
