@@ -1,0 +1,39 @@
+# The review of changed tests
+
+**A model's review, not an audit.** A model that wrote none of the changes read every removed or changed line of tests and
+checkers from release 0.2.0 (`a4e529d`) to `90c1b31`, also those of tests that were added in between. The product passes every
+restored check.
+
+## Weakened, and restored
+
+| Test | Weakened by | Now |
+|---|---|---|
+| A wallet's byte budgets | `7bc87a7` deduplicated requests by body, so all GET requests counted as one | Each path counts |
+| Archived history | `1ffea51` let one of two wiped banks keep its store | Both start empty first |
+| A read whose frames outlast the timeout | `3846fa2` cut the row to a third while it fixed the bug | The whole row |
+| Evidence by a replaced key | `57ba4f7` moved it to rule version 3 | Versions 2 and 3 |
+| Shifted rows | `aa637ab` dropped two inputs | Both are back |
+| The history check's exemption of Byzantine banks | Their violations could fill the benchmark's ten pieces of evidence | The report has evidence against each bank |
+
+That exemption still lasts for the whole run, also while the bank is honest.
+
+## Justified by a change of behavior
+
+| Change | Cause |
+|---|---|
+| Two latency limits rose by 15 ms, and a power loss repeats until no store has the block | Only final blocks are signed, which costs one delay |
+| Byte budgets rose from 200 to 520 kB and from 40 to 60 kB. A sync may use more than three connections | Covers, and a session per note |
+| 1,000 rows take 1,000 rounds, not 48 | Batches are paid one at a time |
+| Recent tiles are not expected in the archive | They stay local. A larger ledger tests archived ones |
+| The observer has another rate of false matches | See the [privacy check](privacy-check.md#the-baseline-of-the-pattern-rule) |
+| Some error codes, and the rejection of a withheld reduction | More exact answers, and rule version 3 |
+
+The other changes are as strict or stricter. `ef91cc2` moved a seeded violation to where it violates its rule, and changed no rule.
+The checker detects all 26 seeded violations in two records.
+
+## Scripts that were wrong
+
+- **[The identity secret](bugs/identity-secret-survives-result-key.md).** The script gives the thief the new result key, with which an
+  operator must be able to recover those records. Its two replacements pass, and both fail if a restored database keeps its secret.
+- **Padding shares.** `request` now syncs, so the script's sync had nothing to read. With the reads of `request` dropped, syncs with 33,
+  41 and 64 requests omit 2, 1 and 0 tables' shares in 0.2.0, and none now.
