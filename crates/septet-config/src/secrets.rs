@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use rand::CryptoRng;
 use septet_crypto::{BankId, SigningKey, hash_value};
 use septet_escrow::{DecryptionKey, ResultSecretKey};
-use septet_ledger::{BankDescriptor, Role};
+use septet_ledger::{BankDescriptor, KeyId, Role};
 use std::path::{Path, PathBuf};
 use zeroize::Zeroizing;
 
@@ -101,6 +101,23 @@ impl SecretStore {
         seed
     }
 
+    /// Generates the seed of a key `name` that only `owner` can take. The `owner` of a court's key is `None`.
+    pub fn generate_owned_seed(name: SecretName, owner: Option<BankId>, rng: &mut impl CryptoRng) -> Seed {
+        loop {
+            let seed = Self::generate_seed(rng);
+            let key_id = match name {
+                SecretName::Link(_) | SecretName::Approval => {
+                    KeyId::new(&SigningKey::from_seed(&seed).get_public_key())
+                }
+                SecretName::Decryption => KeyId::new(&DecryptionKey::from_seed(&seed).get_encryption_key()),
+                SecretName::Result => KeyId::new(&ResultSecretKey::from_seed(&seed).get_public_key()),
+            };
+            if key_id.get_owner() == owner {
+                return seed;
+            }
+        }
+    }
+
     /// Reads the seed of `name`.
     pub fn read_seed(&self, name: SecretName) -> Result<Seed> {
         Self::read_seed_file(&self.get_path(name))
@@ -135,7 +152,7 @@ impl SecretStore {
         Role::ALL.into_iter().try_for_each(|role| files::create_private_directory(&self.get_role_directory(role)))?;
         let other_names = [SecretName::Approval, SecretName::Decryption, SecretName::Result];
         for name in Role::ALL.map(SecretName::Link).into_iter().chain(other_names) {
-            Self::write_seed_file(&self.get_path(name), &Self::generate_seed(rng))?;
+            Self::write_seed_file(&self.get_path(name), &Self::generate_owned_seed(name, Some(bank), rng))?;
         }
         let read_public_key = |role| self.read_signing_key(role).map(|key| key.get_public_key());
         Ok(BankDescriptor {

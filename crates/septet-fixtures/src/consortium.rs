@@ -6,8 +6,12 @@ use septet_ledger::{BankDescriptor, CircuitParameters, Currency, Genesis, Genesi
 
 pub const ISSUANCE_LIMIT: Amount = Amount(1_000);
 
-/// The genesis lists the keys whose `purpose` is "approval" or the name of a role.
+/// The genesis lists the keys whose `purpose` is "approval" or the name of a role. The prefix "successor " selects
+/// [`crate::derive_successor_key`].
 pub fn derive_signing_key(purpose: &str, bank: BankId) -> SigningKey {
+    if let Some(purpose) = purpose.strip_prefix("successor ") {
+        return crate::derive_successor_key(purpose, bank);
+    }
     SigningKey::from_seed(&hash_value("test/key", &(purpose, bank)).0)
 }
 

@@ -1,27 +1,37 @@
 //! A new operator for a bank.
 
 use crate::{APPROVAL_DEADLINE_MS, derive_signing_key};
-use septet_crypto::{BankId, Digest, SigningKey, hash_value};
+use septet_crypto::{BankId, SigningKey, hash_value};
 use septet_escrow::{DecryptionKey, ResultSecretKey};
-use septet_ledger::{Committee, MemberReplacement, NewKeys, Resolution, ResolutionAction};
+use septet_ledger::{Committee, KeyId, MemberReplacement, NewKeys, Resolution, ResolutionAction};
 
 const PURPOSES: [&str; 5] = ["validator", "worker", "custodian", "console", "approval"];
 
+/// Returns the first seed of `purpose` whose key, according to `derive_id`, names `bank` as its owner.
+fn derive_owned_seed(purpose: &str, bank: BankId, derive_id: fn(&[u8; 32]) -> KeyId) -> [u8; 32] {
+    let mut seeds = (0_u32..).map(|attempt| hash_value("test/successor", &(purpose, bank, attempt)).0);
+    seeds.find(|seed| derive_id(seed).get_owner() == Some(bank)).expect("one key in eight names the bank")
+}
+
 /// Returns the key that replaces `derive_signing_key(purpose, bank)`.
 pub fn derive_successor_key(purpose: &str, bank: BankId) -> SigningKey {
-    derive_signing_key(&format!("successor {purpose}"), bank)
+    let derive_id = |seed: &_| KeyId::new(&SigningKey::from_seed(seed).get_public_key());
+    SigningKey::from_seed(&derive_owned_seed(purpose, bank, derive_id))
+}
+
+/// Returns a decryption key that `bank` can take. Each `purpose` has its own.
+pub fn derive_new_decryption_key(purpose: &str, bank: BankId) -> DecryptionKey {
+    let derive_id = |seed: &_| KeyId::new(&DecryptionKey::from_seed(seed).get_encryption_key());
+    DecryptionKey::from_seed(&derive_owned_seed(purpose, bank, derive_id))
 }
 
 pub fn derive_successor_decryption_key(bank: BankId) -> DecryptionKey {
-    DecryptionKey::from_seed(&derive_successor_seed(bank).0)
+    derive_new_decryption_key("decryption", bank)
 }
 
 pub fn derive_successor_result_key(bank: BankId) -> ResultSecretKey {
-    ResultSecretKey::from_seed(&derive_successor_seed(bank).0)
-}
-
-fn derive_successor_seed(bank: BankId) -> Digest {
-    hash_value("test/successor", &bank)
+    let derive_id = |seed: &_| KeyId::new(&ResultSecretKey::from_seed(seed).get_public_key());
+    ResultSecretKey::from_seed(&derive_owned_seed("result", bank, derive_id))
 }
 
 /// Returns all seven public keys of the successor of `bank`.

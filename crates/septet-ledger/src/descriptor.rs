@@ -14,8 +14,15 @@ pub struct KeyId([u8; 32]);
 
 impl KeyId {
     /// Returns the id of a signing, encryption or result key.
-    pub(crate) fn new(key: &impl BorshSerialize) -> Self {
+    pub fn new(key: &impl BorshSerialize) -> Self {
         Self(*encode(key).first_chunk().expect("the encoding of every public key starts with its 32-byte point"))
+    }
+
+    /// Returns the only bank that may take the key from rule version 3: the number in the point's three lowest bits.
+    ///
+    /// A generator draws keys until one names its bank, or no bank for a court. No other bank can then claim that key.
+    pub fn get_owner(self) -> Option<BankId> {
+        BankId::try_from(self.0[0] & 0b111).ok()
     }
 }
 

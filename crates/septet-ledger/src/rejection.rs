@@ -96,6 +96,8 @@ pub enum Rejection {
     ResharingOpen,
     #[error("the result key or court key is not the canonical encoding of an X25519 point of prime order")]
     NonCanonicalKey,
+    #[error("a new key was generated for another bank, or by version 0.2.0 or earlier; generate and propose a new one")]
+    ForeignKey,
 }
 
 impl Rejection {

@@ -4,7 +4,8 @@ use crate::workload::{Action, Workload};
 use anyhow::Result;
 use rand::{SeedableRng, rngs::StdRng};
 use septet_config::{
-    BankDirectory, BankLayout, DescriptorFile, Membership, SecretName, Seed, create_bank, files, join_as_successor,
+    BankDirectory, BankLayout, DescriptorFile, Membership, SecretName, SecretStore, Seed, create_bank, files,
+    join_as_successor,
 };
 use septet_crypto::{BankId, SigningKey, hash_value};
 use septet_devnet::Devnet;
@@ -26,7 +27,8 @@ pub fn get_successor_path(path: &Path, bank: BankId) -> PathBuf {
 }
 
 fn derive_seed(workload: &Workload, bank: BankId, name: SecretName) -> Seed {
-    Seed::new(hash_value("septet/bench-staged-key/v1", &(workload.seed, bank, format!("{name:?}"))).0)
+    let digest = hash_value("septet/bench-staged-key/v1", &(workload.seed, bank, format!("{name:?}")));
+    SecretStore::generate_owned_seed(name, Some(bank), &mut StdRng::from_seed(digest.0))
 }
 
 /// Returns the public and the signing keys of a `replace_keys` event.

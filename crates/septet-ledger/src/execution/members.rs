@@ -95,6 +95,11 @@ impl LedgerState {
         require(is_canonical || self.get_rule_version() < RuleVersion::V3, Rejection::NonCanonicalKey)
     }
 
+    /// From rule version 3, checks that `key` names `bank`, which therefore has not copied it from another's proposal.
+    fn check_key_owner(&self, bank: BankId, key: KeyId) -> Result<(), Rejection> {
+        require(key.get_owner() == Some(bank) || self.get_rule_version() < RuleVersion::V3, Rejection::ForeignKey)
+    }
+
     /// Runs `replace_key`, which gives `bank` the key `new_key` within the epoch. From rule version 2, that key must
     /// never have been in use, and the one that it replaces never returns.
     pub(super) fn replace_single_key(
@@ -107,6 +112,7 @@ impl LedgerState {
             return replace_key(self);
         }
         require(!self.list_used_keys(genesis).contains(&new_key), Rejection::KeyInUse)?;
+        self.check_key_owner(bank, new_key)?;
         let previous = self.get_descriptor(genesis, bank);
         replace_key(self)?;
         Arc::make_mut(&mut self.extension.membership).former_keys.extend(previous.list_key_ids());
@@ -135,6 +141,7 @@ impl LedgerState {
         require(!is_superseded, Rejection::StaleMember)?;
         require(!self.is_epoch_ended(), Rejection::EpochEnded)?;
         keys.result_key.iter().try_for_each(|key| self.check_result_key(key))?;
+        keys.list_ids().try_for_each(|(_, key)| self.check_key_owner(*bank, key))?;
         if self.get_rule_version() >= RuleVersion::V3 && keys.encryption_key.is_some() {
             // A successor has no share to deal. Three of them in one key epoch would leave four dealers.
             require(!self.keys.has_new_receiver(*bank), Rejection::ResharingOpen)?;

@@ -104,7 +104,7 @@ fn serves_orders_from_before_and_after_approval_key_replacement() {
                 .ledger
                 .commit_resolution(ResolutionAction::SetIssuanceLimit { bank: get_bank(1), limit: Amount(limit) });
         }
-        let seed = SecretStore::generate_seed(&mut rand::rng());
+        let seed = SecretStore::generate_owned_seed(SecretName::Approval, Some(get_bank(2)), &mut rand::rng());
         let approval_key = SigningKey::from_seed(&seed).get_public_key();
         network.ledger.commit_resolution(ResolutionAction::ReplaceApprovalKey { bank: get_bank(2), approval_key });
         SecretStore::write_seed_file(&network.ledger.banks[1].secrets.get_path(SecretName::Approval), &seed).unwrap();

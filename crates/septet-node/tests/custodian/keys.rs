@@ -1,7 +1,7 @@
 //! Key generation and resharing over the ledger.
 
 use crate::network::*;
-use septet_config::SecretStore;
+use septet_config::{SecretName, SecretStore};
 use septet_crypto::KeyEpoch;
 use septet_escrow::{CHUNK_SIZE, Dealing, DealingContext, DecryptionKey, KeyGeneration};
 use septet_ledger::view::*;
@@ -89,7 +89,7 @@ fn destroys_old_share_and_replaced_key_after_resharing() {
         let (bank, secrets) = (get_bank(3), &network.ledger.banks[2].secrets);
         let list_generations =
             || Vec::from_iter(secrets.list_decryption_keys().into_iter().flatten().map(|file| file.generation));
-        let seed = SecretStore::generate_seed(&mut rand::rng());
+        let seed = SecretStore::generate_owned_seed(SecretName::Decryption, Some(bank), &mut rand::rng());
         let file = secrets.add_decryption_key(&seed).unwrap();
         let unused_file = secrets.add_decryption_key(&SecretStore::generate_seed(&mut rand::rng())).unwrap();
         let encryption_key = file.key.get_encryption_key();

@@ -1,7 +1,7 @@
 //! The rules for dealings, resolutions and blame.
 
 use crate::{consortium::*, test_bank::*};
-use septet_crypto::{Amount, BankId, Digest, KeyEpoch};
+use septet_crypto::{Amount, BankId, Digest, KeyEpoch, SigningKey};
 use septet_escrow::{BadShareEvidence, ChunkTargets, DecryptionKey, KeyShare};
 use septet_evidence::VerifiedOrder;
 use septet_ledger::{
@@ -72,7 +72,7 @@ fn completes_key_generation_and_names_two_bad_dealers() {
 fn reshares_to_replaced_encryption_key_and_keeps_escrow_key() {
     let mut bank = TestBank::with_escrow_key();
     let escrow_key = bank.store.get_state().parameters.escrow_key;
-    let new_key = DecryptionKey::from_seed(&[100; 32]);
+    let new_key = derive_successor_decryption_key(BANK_1);
     let forged = create_key_replacement(&bank, &new_key, BANK_2);
     bank.assert_rejected(&approve_resolution(forged), Rejection::InvalidSignature);
     let repeated = create_key_replacement(&bank, &derive_decryption_key(BANK_2), BANK_1);
@@ -95,7 +95,7 @@ fn reshares_to_replaced_encryption_key_and_keeps_escrow_key() {
 #[test]
 fn rejects_replayed_request_for_a_replaced_encryption_key() {
     let mut bank = TestBank::with_escrow_key();
-    let keys = [100, 101].map(|byte| DecryptionKey::from_seed(&[byte; 32]));
+    let keys = ["first", "second"].map(|purpose| derive_new_decryption_key(purpose, BANK_1));
     let [first, second] = keys.each_ref().map(|key| create_key_replacement(&bank, key, BANK_1));
     let sequence = bank.assert_accepted(&approve_resolution(first.clone()));
     bank.assert_accepted(&approve_resolution(second));
@@ -109,10 +109,10 @@ fn rejects_replayed_request_for_a_replaced_encryption_key() {
 #[test]
 fn rejects_withheld_replacement_after_a_later_one() {
     let mut bank = TestBank::with_escrow_key();
-    let [withheld, later] = [100, 101].map(|byte| {
+    let [withheld, later] = ["withheld", "later"].map(|purpose| {
         bank.commit_block(1, Vec::new());
-        let resolution = create_key_replacement(&bank, &DecryptionKey::from_seed(&[byte; 32]), BANK_1);
-        let approval_key = septet_crypto::SigningKey::from_seed(&[byte; 32]).get_public_key();
+        let resolution = create_key_replacement(&bank, &derive_new_decryption_key(purpose, BANK_1), BANK_1);
+        let approval_key = derive_successor_key(purpose, BankId::ALL[6]).get_public_key();
         let action = ResolutionAction::ReplaceApprovalKey { bank: BankId::ALL[6], approval_key };
         [Resolution { action, ..resolution }, resolution].map(approve_resolution)
     });
@@ -149,12 +149,13 @@ fn rejects_withheld_issuance_limit_after_a_later_one_of_the_same_bank() {
 #[test]
 fn replaces_approval_key_from_the_next_block() {
     let mut bank = TestBank::with_escrow_key();
-    let create_replacement = |purpose, owner| {
-        let approval_key = derive_signing_key(purpose, owner).get_public_key();
-        ResolutionAction::ReplaceApprovalKey { bank: BANK_1, approval_key }
-    };
-    bank.assert_rejected(&bank.create_resolution(create_replacement("approval", BANK_2)), Rejection::KeyInUse);
-    let resolution = bank.create_resolution(create_replacement("replacement", BANK_1));
+    let create_replacement =
+        |key: SigningKey| ResolutionAction::ReplaceApprovalKey { bank: BANK_1, approval_key: key.get_public_key() };
+    bank.assert_rejected(
+        &bank.create_resolution(create_replacement(derive_signing_key("approval", BANK_2))),
+        Rejection::KeyInUse,
+    );
+    let resolution = bank.create_resolution(create_replacement(derive_successor_key("replacement", BANK_1)));
     let executed = bank.commit_block(1, vec![resolution.clone(), bank.create_registration(0)]);
     assert_eq!(executed.outcomes, [to_accepted(5), to_accepted(6)]);
 
@@ -168,7 +169,7 @@ fn replaces_approval_key_from_the_next_block() {
 fn verifies_orders_approved_in_the_block_of_a_key_replacement() {
     let mut bank = TestBank::with_escrow_key();
     let [first_replacement, second_replacement] = [BANK_1, BANK_2].map(|owner| {
-        let approval_key = derive_signing_key("replacement", owner).get_public_key();
+        let approval_key = derive_successor_key("replacement", owner).get_public_key();
         bank.create_resolution(ResolutionAction::ReplaceApprovalKey { bank: owner, approval_key })
     });
     let recipients = Recipients { banks: BankId::ALL.into(), court_key: None };
@@ -176,7 +177,7 @@ fn verifies_orders_approved_in_the_block_of_a_key_replacement() {
         OrderAction::Reveal(Disclosure { target_count: 1, chunk_digests: vec![Digest::default()], recipients });
     let [order, mut later_order] = [0, 1].map(|number| add_approvals(bank.create_order(number, reveal.clone())));
     for owner in [BANK_1, BANK_2] {
-        let approval = later_order.content.sign_approval(&derive_signing_key("replacement", owner));
+        let approval = later_order.content.sign_approval(&derive_successor_key("replacement", owner));
         later_order.approvals.0.insert(owner, approval);
     }
     let executed = bank.commit_block(1, vec![first_replacement, second_replacement, Operation::Order(order)]);

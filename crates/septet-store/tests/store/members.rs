@@ -2,7 +2,7 @@
 
 use crate::{consortium::*, keys::recover_share, rule_versions::create_bank, test_bank::*};
 use septet_crypto::{BankId, Digest, KeyEpoch};
-use septet_escrow::{BadShareEvidence, ChunkTargets, DecryptionKey};
+use septet_escrow::{BadShareEvidence, ChunkTargets};
 use septet_ledger::{
     Approvable, BankAction, CertificateError, CertifiedCheckpoint, Checkpoint, CommitCertificate, Committee,
     CommitteeChain, CommitteeEpoch, CurrentCommittee, Disclosure, Endpoints, GenesisContent, LedgerEntry,
@@ -139,9 +139,9 @@ fn lets_no_withheld_or_later_resolution_undo_a_replacement() {
         let approval_key = derive_signing_key(purpose, owner).get_public_key();
         approve_now(bank, |_| ResolutionAction::ReplaceApprovalKey { bank: owner, approval_key })
     };
-    let encryption_key = DecryptionKey::from_seed(&[100; 32]).get_encryption_key();
+    let encryption_key = derive_new_decryption_key("withheld", BANK_7).get_encryption_key();
     let withheld = [
-        replace_approval_key(&bank, BANK_7, "withheld"),
+        replace_approval_key(&bank, BANK_7, "successor withheld"),
         approve_now(&bank, |deadline_ms| {
             let digest =
                 Resolution::compute_owner_digest(&bank.genesis.get_ledger_id(), deadline_ms, BANK_7, &encryption_key);
@@ -154,10 +154,10 @@ fn lets_no_withheld_or_later_resolution_undo_a_replacement() {
     withheld.iter().for_each(|resolution| bank.assert_rejected(resolution, Rejection::InvalidResolution));
 
     bank.assert_rejected(&replace_approval_key(&bank, BANK_7, "approval"), Rejection::KeyInUse);
-    for purpose in ["second", "third"] {
+    for purpose in ["successor second", "successor third"] {
         bank.assert_accepted(&replace_approval_key(&bank, BANK_6, purpose));
     }
-    bank.assert_rejected(&replace_approval_key(&bank, BANK_6, "second"), Rejection::KeyInUse);
+    bank.assert_rejected(&replace_approval_key(&bank, BANK_6, "successor second"), Rejection::KeyInUse);
     // The fixture's deadline precedes those of the two accepted resolutions.
     bank.assert_rejected(&bank.create_replacement(BANK_6, list_successor_keys(BANK_6)), Rejection::StaleMember);
 }

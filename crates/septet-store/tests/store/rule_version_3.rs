@@ -7,7 +7,7 @@ use crate::{
     test_bank::*,
 };
 use septet_crypto::{AccountId, Amount, BankId, Digest, FREEZE_TREE_CAPACITY, OrderId, decode, encode};
-use septet_escrow::{BadShareEvidence, CHUNK_SIZE, ChunkTargets, DecryptionKey};
+use septet_escrow::{BadShareEvidence, CHUNK_SIZE, ChunkTargets};
 use septet_ledger::{
     BankAction, Deposit, MAX_FREEZE_ACCOUNTS, NewKeys, Operation, OrderAction, Rejection, Resolution, ResolutionAction,
     RuleVersion,
@@ -172,19 +172,45 @@ fn known_issue_refuses_a_deposit_id_of_version_1() {
     );
 }
 
-#[test]
-#[should_panic(expected = "the ledger accepts a copy of another bank's proposed encryption key")]
-fn known_issue_refuses_a_copied_encryption_key() {
-    let mut bank = TestBank::with_escrow_key();
-    // Bank 2 uses only the public key, which it can read in the proposal of another bank.
-    let encryption_key = DecryptionKey::from_seed(&[100; 32]).get_encryption_key();
-    let (ledger_id, approval_deadline_ms) = (bank.genesis.get_ledger_id(), APPROVAL_DEADLINE_MS);
-    let digest = Resolution::compute_owner_digest(&ledger_id, approval_deadline_ms, BANK_2, &encryption_key);
+/// Bank 2 proposes the public keys of a pending proposal of bank 7, in each kind of resolution.
+fn check_copied_keys(rule_version: RuleVersion) {
+    let mut bank = create_bank(rule_version);
+    let (keys, none) = (list_successor_keys(BANK_7), NewKeys::default());
+    let encryption_key = keys.encryption_key.unwrap();
+    let digest =
+        Resolution::compute_owner_digest(&bank.genesis.get_ledger_id(), APPROVAL_DEADLINE_MS, BANK_2, &encryption_key);
     let owner_signature = derive_signing_key("custodian", BANK_2).sign(&digest);
+    let copy_as_approval_key = |key: Option<_>| {
+        bank.create_resolution(ResolutionAction::ReplaceApprovalKey { bank: BANK_2, approval_key: key.unwrap() })
+    };
     let action = ResolutionAction::ReplaceEncryptionKey { bank: BANK_2, encryption_key, owner_signature };
-    let copy = Operation::Resolution(add_approvals(Resolution { ledger_id, approval_deadline_ms, action }));
-    let rejection = to_rejection(bank.submit_operation(&copy));
-    assert!(rejection.is_some(), "the ledger accepts a copy of another bank's proposed encryption key");
+    let ledger_id = bank.genesis.get_ledger_id();
+    for copy in [
+        Operation::Resolution(add_approvals(Resolution {
+            ledger_id,
+            approval_deadline_ms: APPROVAL_DEADLINE_MS,
+            action,
+        })),
+        copy_as_approval_key(keys.approval_key),
+        copy_as_approval_key(keys.consensus_key),
+        bank.create_replacement(BANK_2, NewKeys { encryption_key: keys.encryption_key, ..none }),
+        bank.create_replacement(BANK_2, NewKeys { result_key: keys.result_key, ..none }),
+    ] {
+        let rejection = to_rejection(bank.submit_operation(&copy));
+        assert_eq!(rejection, Some(Rejection::ForeignKey), "the ledger accepts a copy of another bank's proposed key");
+    }
+    bank.assert_accepted(&bank.create_replacement(BANK_7, keys));
+}
+
+#[test]
+fn refuses_a_copied_key() {
+    check_copied_keys(RuleVersion::V3);
+}
+
+#[test]
+#[should_panic(expected = "the ledger accepts a copy of another bank's proposed key")]
+fn known_issue_refuses_a_copied_key_under_version_2() {
+    check_copied_keys(RuleVersion::V2);
 }
 
 #[test]

@@ -48,8 +48,9 @@ impl MemberChanges {
             replacement.endpoints = Some(convert_to_endpoints(file));
         }
         let (mut seeds, mut signers) = (Vec::new(), Vec::new());
+        let generate_seed = |name| SecretStore::generate_owned_seed(name, Some(directory.get_bank()), &mut rand::rng());
         for kind in BTreeSet::from_iter(&self.keys) {
-            let (seed, keys) = (SecretStore::generate_seed(&mut rand::rng()), &mut replacement.keys);
+            let keys = &mut replacement.keys;
             let (name, public_key) = match kind {
                 KeyKind::Consensus => (SecretName::Link(Role::Validator), &mut keys.consensus_key),
                 KeyKind::Worker => (SecretName::Link(Role::Worker), &mut keys.worker_key),
@@ -57,11 +58,13 @@ impl MemberChanges {
                 KeyKind::Console => (SecretName::Link(Role::Console), &mut keys.console_key),
                 KeyKind::Approval => (SecretName::Approval, &mut keys.approval_key),
                 KeyKind::Result => {
+                    let seed = generate_seed(SecretName::Result);
                     keys.result_key = Some(ResultSecretKey::from_seed(&seed).get_public_key());
                     seeds.push((SecretName::Result, seed));
                     continue;
                 }
             };
+            let seed = generate_seed(name);
             let signer = SigningKey::from_seed(&seed);
             *public_key = Some(signer.get_public_key());
             signers.push(signer);

@@ -367,7 +367,11 @@ impl Proposal {
             }
             &Self::CircuitRetirement { circuit_version, .. } => ResolutionAction::RetireCircuit { circuit_version },
             Self::ApprovalKey(_) => {
-                let seed = SecretStore::generate_seed(&mut rand::rng());
+                let seed = SecretStore::generate_owned_seed(
+                    SecretName::Approval,
+                    Some(directory.get_bank()),
+                    &mut rand::rng(),
+                );
                 let approval_key = SigningKey::from_seed(&seed).get_public_key();
                 directory.secrets.stage_seed(SecretName::Approval, &seed)?;
                 ResolutionAction::ReplaceApprovalKey { bank: directory.get_bank(), approval_key }

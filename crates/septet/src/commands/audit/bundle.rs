@@ -4,7 +4,7 @@ use super::{GenesisOption, describe_network, format_banks};
 use crate::output::{CodedError, Output};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use septet_config::SecretStore;
+use septet_config::{SecretName, SecretStore};
 use septet_escrow::ResultSecretKey;
 use septet_evidence::format_time;
 use septet_evidence::{BundleReport, Row, open_bundle, verify_bundle};
@@ -40,7 +40,8 @@ impl CourtKeyOptions {
     pub fn run(self, output: Output) -> Result<()> {
         let is_new = !self.key.exists();
         if is_new {
-            SecretStore::write_seed_file(&self.key, &SecretStore::generate_seed(&mut rand::rng()))?;
+            let seed = SecretStore::generate_owned_seed(SecretName::Result, None, &mut rand::rng());
+            SecretStore::write_seed_file(&self.key, &seed)?;
         }
         let public_key = read_result_key(&self.key)?.get_public_key();
         let (action, path) = (if is_new { "Created" } else { "Read" }, self.key.display());

@@ -8,6 +8,7 @@ use super::{bank::DirectoryOption, resolution::ProposalOptions};
 use crate::{output::Output, passphrase::PassphraseSource};
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
+use septet_config::{SecretName, SecretStore};
 use septet_ledger::{Resolution, ResolutionAction, Role};
 use std::path::{Path, PathBuf};
 
@@ -46,7 +47,9 @@ impl KeyCommand {
 }
 
 fn generate_key(bank: &DirectoryOption, output: Output) -> Result<()> {
-    let file = bank.open()?.secrets.add_decryption_key(&septet_config::SecretStore::generate_seed(&mut rand::rng()))?;
+    let directory = bank.open()?;
+    let seed = SecretStore::generate_owned_seed(SecretName::Decryption, Some(directory.get_bank()), &mut rand::rng());
+    let file = directory.secrets.add_decryption_key(&seed)?;
     output.print(
         &serde_json::json!({ "path": file.path, "encryption_key": file.key.get_encryption_key() }),
         format!("Created {}. Next run `septet key backup`, then `septet key propose`.", file.path.display()),
