@@ -12,7 +12,7 @@ use septet_ledger::{
     Committee, CommitteeChain, Role,
     view::{GetCircuitHistory, GetStatus},
 };
-use septet_process::{BankConnection, Participant};
+use septet_process::{BankConnection, Participant, run_with_current_keys};
 use septet_proof::circuit::Circuit;
 use std::{
     path::{Path, PathBuf},
@@ -92,8 +92,9 @@ fn run_participant(
     turn_timeout: Duration,
     output: Output,
 ) -> Result<()> {
-    BankConnection::run(directory, Role::Console, async |connection| {
-        let report_progress = output.start_progress_log();
+    let report_progress = output.start_progress_log();
+    run_with_current_keys(directory, async |context, directory| {
+        let connection = BankConnection::connect(context, directory, Role::Console)?;
         let mut participant =
             Participant::join_ceremony(directory, connection, circuit_version, Circuit::SUPPORTED, &report_progress)
                 .await?;

@@ -16,7 +16,7 @@ use septet_ledger::{
     view::{GetCourtKeys, GetRules, GetStatus, PublicParameters, TypedQuery},
 };
 use septet_messages::worker::SubmitError;
-use septet_process::BankConnection;
+use septet_process::{BankConnection, connect_validators, run_with_current_keys, wait_for_current_ledger};
 use septet_proof::circuit::Circuit;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -406,6 +406,33 @@ async fn install_approval_key(directory: &BankDirectory, connection: &BankConnec
     Ok(directory.secrets.read_approval_key().is_ok_and(|key| key.get_public_key() == expected))
 }
 
+/// Returns the key with which to approve `resolution`. If the ledger may already list a staged one, it asks the ledger.
+fn select_approval_key(directory: &BankDirectory, resolution: &Resolution) -> Result<SigningKey> {
+    let proposed_key = match &resolution.action {
+        ResolutionAction::ReplaceApprovalKey { approval_key, .. } => Some(*approval_key),
+        _ => resolution.get_replacement().and_then(|replacement| replacement.keys.approval_key),
+    };
+    // The prefix covers the installed key, and the staged ones of every release.
+    let mut keys = SecretStore::read_seed_files(&directory.secrets.get_role_directory(Role::Console), "approval")?;
+    keys.retain(|seed| Some(SigningKey::from_seed(seed).get_public_key()) != proposed_key);
+    if keys.len() > 1 {
+        let is_installed = run_with_current_keys(directory, async |context, directory| {
+            let connection = BankConnection::connect(context, directory, Role::Console)?;
+            let validators = connect_validators(context, directory, &directory.read_signing_key(Role::Console)?);
+            let fetch_checkpoint =
+                || async { anyhow::Ok(query_validator(&connection, GetStatus).await?.certified_checkpoint.checkpoint) };
+            wait_for_current_ledger(&validators, fetch_checkpoint).await??;
+            install_approval_key(directory, &connection).await
+        });
+        let context = "this bank has proposed a new approval key, and only the ledger tells which key counts";
+        ensure!(
+            is_installed.context(context)?,
+            "this machine lacks the approval key that the ledger lists; restore it with `septet key restore`"
+        );
+    }
+    directory.secrets.read_approval_key()
+}
+
 fn submit_resolution(options: &FileOptions, other_files: &[PathBuf], output: Output) -> Result<()> {
     let directory = options.bank.open()?;
     let Approved { content, approvals } = read_resolution(&directory, &options.file)?.resolution;
@@ -493,7 +520,8 @@ impl ResolutionCommand {
         file.check_approvable(&directory)?;
         if let Self::Approve { expected_id, .. } = self {
             check_resolution_id(&file.resolution.content, expected_id)?;
-            let approval = file.resolution.content.sign_approval(&directory.secrets.read_approval_key()?);
+            let content = &file.resolution.content;
+            let approval = content.sign_approval(&select_approval_key(&directory, content)?);
             file.resolution.approvals.0.insert(directory.get_bank(), approval);
             files::write_json(&options.file, &file)?;
         }

@@ -102,3 +102,22 @@ async fn keeps_records_and_results_under_new_keys() {
     let result = consoles.get_maker(1).make_deposit(&DepositRequest { amount: Amount(6), ..deposit }).await;
     assert_eq!(get_error_code(result), Some(ErrorCode::Conflict));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn approves_resolution_with_the_key_that_the_ledger_listed_while_the_bank_was_paused() {
+    let mut consoles = Consoles::start().await;
+    consoles.kill_console(1);
+    run_command(&consoles, 1, "resolution propose approval-key --output key.json");
+    consoles.cluster.pause_bank(to_bank(1));
+    // A bank needs no ledger to approve the proposal of its only staged key.
+    for bank in 1..=5 {
+        run_command(&consoles, bank, "resolution approve key.json");
+    }
+    run_command(&consoles, 2, "resolution submit key.json");
+    run_command(&consoles, 2, "resolution propose issuance-limit --bank 2 --limit 5 --output limit.json");
+    consoles.cluster.resume_bank(to_bank(1));
+    for bank in 1..=5 {
+        run_command(&consoles, bank, "resolution approve limit.json");
+    }
+    run_command(&consoles, 2, "resolution submit limit.json");
+}

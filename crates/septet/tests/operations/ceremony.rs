@@ -102,7 +102,12 @@ fn run_with_cheating_banks(directories: &[BankDirectory], circuit_version: u8) -
 
 /// Writes the resolution `file` with five approvals, and returns the arguments that submit it.
 fn approve_proposal(path: &Path, proposal: &str, file: &str) -> String {
-    let resolution = run_successfully(path, &format!("resolution propose {proposal} --output {file} --directory 1"));
+    approve_proposal_of(path, 1, proposal, file)
+}
+
+fn approve_proposal_of(path: &Path, proposer: u8, proposal: &str, file: &str) -> String {
+    let resolution =
+        run_successfully(path, &format!("resolution propose {proposal} --output {file} --directory {proposer}"));
     let id = resolution["id"].as_str().unwrap();
     for bank in 1..=5 {
         run_successfully(path, &format!("resolution approve {file} --expected-id {id} --directory {bank}"));
@@ -110,9 +115,9 @@ fn approve_proposal(path: &Path, proposal: &str, file: &str) -> String {
     format!("resolution submit {file} --directory 1")
 }
 
-/// Replaces the console key of bank 1, and returns its directory once every validator runs in the new epoch.
-fn replace_console_key(path: &Path) -> BankDirectory {
-    run_successfully(path, &approve_proposal(path, "member --keys console", "member.json"));
+/// Replaces the console key of `owner`, and returns its directory once every validator runs in the new epoch.
+fn replace_console_key(path: &Path, owner: u8) -> BankDirectory {
+    run_successfully(path, &approve_proposal_of(path, owner, "member --keys console", "member.json"));
     let open_directory = |bank: u8| BankDirectory::open(&path.join(bank.to_string())).unwrap();
     let fetch_epoch = |bank| {
         BankConnection::run(&open_directory(bank), Role::Custodian, async |connection| {
@@ -125,7 +130,7 @@ fn replace_console_key(path: &Path) -> BankDirectory {
             scope.spawn(move || wait_until(|| fetch_epoch(bank).is_ok_and(|epoch| epoch.0 == 1)));
         }
     });
-    open_directory(1)
+    open_directory(owner)
 }
 
 #[tokio::test]
@@ -149,7 +154,7 @@ async fn replaces_a_circuit_while_two_banks_cheat_in_each_ceremony() {
     let retirement = approve_proposal(path, "circuit-retirement --circuit-version 3", "retirement.json");
     assert_fails(path, &retirement, "is the only accepted circuit");
     // The other participants learn this change from the ledger, and the late one below needs the old key.
-    directories[0] = replace_console_key(path);
+    directories[0] = replace_console_key(path, 1);
     open_small_ceremony(path, &directories, 4);
     run_with_cheating_banks(&directories, 4);
     let cutoff = run_successfully(path, &retirement)["sequence"].clone();
@@ -164,6 +169,31 @@ async fn replaces_a_circuit_while_two_banks_cheat_in_each_ceremony() {
     let late_result = thread::scope(|scope| scope.spawn(|| run_honest_participant(&directories[1], 3)).join().unwrap());
     assert!(late_result.unwrap().0 == expected_transcript);
     assert_fails(path, "ceremony verify 2/parameters/ceremony-3.transcript", "this software lacks the circuit");
+}
+
+#[tokio::test]
+async fn follows_the_ceremony_after_its_console_key_is_replaced() {
+    let consortium = create_consortium();
+    let path = consortium.get_path();
+    let _cluster = consortium.start_banks([1, 2, 3, 4, 5, 6, 7]).await;
+    let open_ceremony = |version| {
+        let proposal = format!("ceremony --circuit-version {version}");
+        run_successfully(path, &approve_proposal(path, &proposal, &format!("ceremony-{version}.json")));
+        wait_for_status(path, "/open_ceremony/circuit_version", json!(version));
+    };
+    open_ceremony(2);
+    // Bank 1 has the first turn and never takes it, so bank 7 only reads.
+    let log_path = path.join("ceremony.log");
+    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_septet"));
+    command.args("ceremony run --circuit-version 2 --turn-timeout-s 3600 --directory 7".split(' '));
+    command.current_dir(path).env("TMPDIR", path);
+    let mut child = command.stderr(fs::File::create(&log_path).unwrap()).kill_on_drop(true).spawn().unwrap();
+    let read_log = || fs::read_to_string(&log_path).unwrap();
+    wait_until(|| read_log().contains("Reading the ceremony"));
+    replace_console_key(path, 7);
+    open_ceremony(3);
+    tokio::time::timeout(CEREMONY_TIMEOUT, child.wait()).await.unwrap().unwrap();
+    assert!(read_log().contains("closed this ceremony before it was complete"), "{}", read_log());
 }
 
 #[test]
