@@ -1,8 +1,11 @@
 //! Ed25519 signatures over domain-separated digests.
 
-use crate::{DecodeError, Digest};
+use crate::{DecodeError, Digest, hash_value};
 use borsh::{BorshDeserialize, BorshSerialize};
-use ed25519_dalek::Signer;
+use ed25519_dalek::{
+    Signer,
+    hazmat::{ExpandedSecretKey, raw_sign},
+};
 use rand_core::CryptoRng;
 use std::{cmp::Ordering, fmt, io};
 use zeroize::Zeroizing;
@@ -37,6 +40,15 @@ impl SigningKey {
     /// Signs the 32 bytes of `digest`, whose hash domain states what the signature means.
     pub fn sign(&self, digest: &Digest) -> Signature {
         Signature(self.0.sign(&digest.0).to_bytes())
+    }
+
+    /// Like [`Self::sign`], but each `salt` gives another signature, by which holders of one key can be told apart.
+    ///
+    /// The nonce still derives from the secret key and `digest`, so `salt` need be neither secret nor unique.
+    pub fn sign_with_salt(&self, digest: &Digest, salt: &[u8; 32]) -> Signature {
+        let mut key = ExpandedSecretKey::from(self.0.as_bytes());
+        key.hash_prefix = hash_value("septet/salted-nonce-prefix/v1", &(&key.hash_prefix, salt)).0;
+        Signature(raw_sign::<sha2::Sha512>(&key, &digest.0, &self.0.verifying_key()).to_bytes())
     }
 }
 
@@ -115,6 +127,19 @@ mod tests {
         assert!(key.get_public_key().verify(&Digest([2; 32]), &signature));
         assert!(!key.get_public_key().verify(&Digest([3; 32]), &signature));
         assert!(!SigningKey::from_seed(&[4; 32]).get_public_key().verify(&Digest([2; 32]), &signature));
+    }
+
+    #[test]
+    fn derives_a_salted_nonce_from_the_key_the_digest_and_the_salt() {
+        let compute_nonce_point = |[seed, digest, salt]: [u8; 3]| {
+            let (key, digest) = (SigningKey::from_seed(&[seed; 32]), Digest([digest; 32]));
+            let signature = key.sign_with_salt(&digest, &[salt; 32]);
+            assert!(key.get_public_key().verify(&digest, &signature));
+            signature.0[..32].to_vec()
+        };
+        let points = [[1, 1, 1], [2, 1, 1], [1, 2, 1], [1, 1, 2]].map(compute_nonce_point);
+        assert_eq!(std::collections::BTreeSet::from_iter(&points).len(), 4);
+        assert_eq!(compute_nonce_point([1, 1, 1]), points[0]);
     }
 
     #[test]

@@ -6,12 +6,12 @@ use anyhow::Context as _;
 use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_crypto::{AccountId, Amount, Digest};
 use septet_ledger::{
-    BankAction, Deposit, RuleVersion,
-    view::{GetIssuance, GetRules},
+    BankAction, Deposit, Operation, RuleVersion, Sequence,
+    view::{GetIssuance, GetRules, GetWalletOperation},
 };
 
 use super::{
-    Console, Officer, Permission, deposit_references::contains_deposit_id, jobs::Job, normalize_text,
+    Console, Officer, Permission, deposit_references::contains_deposit_id, jobs::Job, normalize_text, to_ledger_error,
     transfers::Authorization,
 };
 use crate::{
@@ -230,7 +230,23 @@ impl Console {
             operation_id = earlier.operation_id;
         }
         let record = find_earlier_deposit()?.context("the stored deposit is missing")?.record;
+        let sequence = Sequence(record.sequence.context("the committed deposit has no sequence number")?);
+        let is_repeat = is_repeat || !self.is_own_deposit(sequence).await?;
         Ok(DepositRecord { reference: transfer.reference.clone(), is_repeat, ..record })
+    }
+
+    /// Returns false if another console has committed the deposit at `sequence` while this one submitted it too.
+    async fn is_own_deposit(&self, sequence: Sequence) -> Result<bool> {
+        let mut committed = self.query_ledger(GetWalletOperation(sequence)).await?;
+        if committed.is_none() {
+            // A worker can return a certificate before the validator's queries include its entry.
+            self.wait_for_current_ledger().await?;
+            committed = self.query_ledger(GetWalletOperation(sequence)).await?;
+        }
+        match committed.map(|committed| (committed.operation, committed.certificate.entry)) {
+            Some((Operation::Bank(signed_action), entry)) => self.is_own_entry(signed_action.action, &entry),
+            _ => Err(to_ledger_error(format_args!("it lacks the deposit at sequence number {sequence}"))),
+        }
     }
 
     async fn query_available_issuance(&self) -> Result<u128> {

@@ -61,6 +61,8 @@ pub(crate) struct Console {
     pub reconciliation: tokio::sync::SetOnce<()>,
     context: TokioContext,
     console_key: SigningKey,
+    /// Distinguishes this process's signatures on the ledger from those of another console of the bank.
+    signature_salt: [u8; 32],
     storage: Storage,
     validators: [ValidatorClient; BANK_COUNT],
     custodians: [Client<CustodianProtocol>; BANK_COUNT],
@@ -95,9 +97,7 @@ impl Console {
         crate::storage::install_result_key(directory)?;
         Ok(Self {
             storage: Storage::open(directory)?,
-            validators: members.map(|(addresses, keys)| {
-                ValidatorClient::new(context.child("validator"), key.clone(), addresses.validator, keys.consensus_key)
-            }),
+            validators: septet_process::connect_validators(&context, directory, &key),
             custodians: members.map(|(addresses, keys)| {
                 Client::new(context.child("custodian"), key.clone(), addresses.custodian, keys.custodian_key)
             }),
@@ -122,6 +122,7 @@ impl Console {
             bank: own_bank,
             directory: directory.clone(),
             console_key: key,
+            signature_salt: rand::random(),
             genesis,
             context,
         })

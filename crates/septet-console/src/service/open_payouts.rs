@@ -2,6 +2,7 @@
 //!
 //! A restored database can have a payout as open that was completed later, and cannot always tell that it was restored.
 //! A payout that the ledger noted before the console started is therefore uncertain, and a checker settles it.
+//! So is one that a second console has noted or settled.
 
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use super::{
     Console, Officer, Permission,
     anchors::count_audit_gaps,
     payouts::{check_unpaid, read_payout},
+    to_ledger_error,
 };
 use crate::{
     ConsoleError, ErrorCode, Result,
@@ -25,6 +27,14 @@ use crate::{
 const OPEN_PAYOUTS: &str = "(SELECT open_payouts.*, operations.sequence IS NOT NULL AS is_committed,
                                     reference AS search_text
                              FROM open_payouts JOIN operations USING (operation_id))";
+
+/// Marks the sequence number of a settlement's note. No entry has that number, and it fits an SQLite integer.
+const SETTLEMENT_FLAG: u64 = 1 << 62;
+
+/// Returns the action that notes a checker's finding of [`PayoutFinding::NotSent`], while the rules allow no anchors.
+pub(super) fn create_settlement_note(reference: PaymentReference) -> BankAction {
+    BankAction::RecordPayout(Sequence(reference.sequence.0 | SETTLEMENT_FLAG))
+}
 
 /// A certified withdrawal.
 pub(super) struct Withdrawal {
@@ -202,6 +212,47 @@ impl Console {
         self.log_refused_payout(officer, reference, payout).await
     }
 
+    /// Returns whether the ledger shows that another console may have told an officer to pay `reference`.
+    async fn is_payout_contested(&self, reference: PaymentReference) -> Result<bool> {
+        let note = BankAction::RecordPayout(reference.sequence);
+        let entry = self.find_action_entry(&note).await?;
+        let entry =
+            entry.ok_or_else(|| to_ledger_error(format_args!("it lacks the payout of withdrawal {reference}")))?;
+        Ok(!self.is_own_entry(note, &entry)?
+            || self.find_action_entry(&create_settlement_note(reference)).await?.is_some())
+    }
+
+    /// Commits the payout's note, and makes the payout uncertain unless only this console can complete it.
+    ///
+    /// Before a `finding` tells an officer to pay, it leaves a trace of that for any other console.
+    async fn confirm_payout(
+        self: &Arc<Self>,
+        reference: PaymentReference,
+        finding: Option<PayoutFinding>,
+    ) -> Result<()> {
+        let records = &self.storage.records;
+        self.commit_operation(self.derive_payout_id(reference)).await?;
+        self.read_current_actions().await?;
+        let is_uncertain = || -> Result<bool> {
+            let payout = records.read(|connection| find_open_payout(connection, reference))?;
+            Ok(payout.is_some_and(|payout| payout.state == PayoutState::Uncertain))
+        };
+        if !is_uncertain()? && self.is_payout_contested(reference).await? {
+            let sql = "UPDATE open_payouts SET is_uncertain = TRUE WHERE sequence = ?";
+            records.write(|connection| Ok(connection.execute(sql, [reference.sequence.0])?))?;
+        }
+        if finding == Some(PayoutFinding::NotSent) {
+            if self.enable_anchors().await? {
+                return self.commit_anchor().await;
+            }
+            if is_uncertain()? {
+                let note = create_settlement_note(reference);
+                self.commit_operation(records.write(|connection| self.insert_operation(connection, note))?).await?;
+            }
+        }
+        self.check_newest_anchor().await.map(drop)
+    }
+
     async fn close_payout(
         self: &Arc<Self>,
         officer: &Officer,
@@ -209,17 +260,7 @@ impl Console {
         finding: Option<PayoutFinding>,
     ) -> Result<Payout> {
         self.storage.records.read(|connection| load_open_payout(connection, reference))?;
-        let confirm_with_ledger = async {
-            self.commit_operation(self.derive_payout_id(reference)).await?;
-            // A second console of this bank shares the payout's note, but its anchors make the payout uncertain.
-            self.read_current_actions().await?;
-            if finding == Some(PayoutFinding::NotSent) && self.enable_anchors().await? {
-                self.commit_anchor().await
-            } else {
-                self.check_newest_anchor().await.map(drop)
-            }
-        };
-        confirm_with_ledger.await.map_err(|error| {
+        self.confirm_payout(reference, finding).await.map_err(|error| {
             error.code.with_message(format_args!(
                 "do not pay yet: the payout is stored as open, and the ledger has not confirmed it; repeat the \
                  request, or complete it later under Withdrawals ({error})"

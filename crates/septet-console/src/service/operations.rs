@@ -6,8 +6,11 @@
 use std::{sync::Arc, time::Duration};
 
 use rusqlite::{Connection, OptionalExtension as _};
-use septet_crypto::{Digest, encode};
-use septet_ledger::{BankAction, Operation, Rejection, Sequence, SignedAction};
+use septet_crypto::{Digest, Signature, encode};
+use septet_ledger::{
+    BankAction, LedgerEntry, Operation, Rejection, Sequence, SignedAction,
+    view::{FindOperations, OperationStatus},
+};
 use septet_messages::worker::SubmitError;
 
 use super::{Console, deposits::create_discard_error, jobs::Job};
@@ -34,12 +37,26 @@ fn describe_pending_operation(mut error: ConsoleError) -> ConsoleError {
 
 impl Console {
     pub(super) fn sign_action(&self, action: BankAction) -> Result<Operation> {
-        Ok(Operation::Bank(SignedAction::sign(
-            &self.genesis.get_ledger_id(),
-            self.bank,
-            action,
-            &self.read_approval_key()?,
-        )))
+        let mut signed_action = SignedAction { bank: self.bank, action, signature: Signature([0; 64]) };
+        let digest = signed_action.compute_signed_digest(&self.genesis.get_ledger_id());
+        signed_action.signature = self.read_approval_key()?.sign_with_salt(&digest, &self.signature_salt);
+        Ok(Operation::Bank(signed_action))
+    }
+
+    /// Returns whether `entry` has `action` with this process's signature, under the current approval key.
+    ///
+    /// The ledger answers every submission of one action with the same entry, so only this tells which console was first.
+    pub(super) fn is_own_entry(&self, action: BankAction, entry: &LedgerEntry) -> Result<bool> {
+        Ok(self.sign_action(action)?.compute_hash() == entry.operation_hash)
+    }
+
+    /// Returns the entry of `action` in this bank's ledger.
+    pub(super) async fn find_action_entry(&self, action: &BankAction) -> Result<Option<LedgerEntry>> {
+        let operation_id = action.compute_id(&self.genesis.get_ledger_id(), self.bank);
+        Ok(match self.query_ledger(FindOperations(vec![operation_id])).await?.pop() {
+            Some(OperationStatus::Committed(certificate)) => Some(certificate.entry),
+            _ => None,
+        })
     }
 
     /// Stores `action` and returns its operation's id.

@@ -3,17 +3,14 @@
 use std::sync::Arc;
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
-use septet_ledger::{
-    BankAction, PaymentReference, WithdrawalClaim,
-    view::{FindOperations, OperationStatus},
-};
+use septet_ledger::{BankAction, PaymentReference, WithdrawalClaim};
 
 use super::{
     Console, Officer, Permission,
     anchors::count_audit_gaps,
     former_operator::FORMER_OPERATOR,
     is_control_character,
-    open_payouts::{find_open_payout, has_payout_record, to_uncertainty_error},
+    open_payouts::{create_settlement_note, find_open_payout, has_payout_record, to_uncertainty_error},
     transfers::Authorization,
 };
 use crate::{
@@ -107,8 +104,9 @@ impl Console {
         if let Some(CompletedPayout { payout, payer: Some(payer), gap_count }) = payout
             && payer == officer.username
         {
-            let is_log_verified =
-                self.wait_for_current_ledger().await.is_ok() && self.check_newest_anchor().await.is_ok();
+            let is_log_verified = self.wait_for_current_ledger().await.is_ok()
+                && self.check_newest_anchor().await.is_ok()
+                && self.find_action_entry(&create_settlement_note(reference)).await.is_ok_and(|entry| entry.is_none());
             let terms = format!("{} to {}", self.genesis.currency.format_amount(payout.amount), payout.beneficiary);
             error.message += &if is_log_verified && gap_count == Some(self.storage.records.read(count_audit_gaps)?) {
                 format!(
@@ -128,12 +126,11 @@ impl Console {
     /// Records the payout of `reference` as uncertain if the current ledger has it and the database does not.
     pub(super) async fn recover_payout(&self, reference: PaymentReference) -> Result<()> {
         self.read_current_actions().await?;
-        let status = self.query_ledger(FindOperations(vec![self.derive_payout_id(reference)])).await?.pop();
-        if let Some(OperationStatus::Committed(certificate)) = status
+        if let Some(entry) = self.find_action_entry(&BankAction::RecordPayout(reference.sequence)).await?
             && let Some(withdrawal) = self.find_withdrawal(reference.sequence).await?
         {
             let records = &self.storage.records;
-            records.write(|connection| self.insert_uncertain_payout(connection, &withdrawal, certificate.entry))?;
+            records.write(|connection| self.insert_uncertain_payout(connection, &withdrawal, entry))?;
         }
         Ok(())
     }

@@ -53,6 +53,15 @@ async fn commits_interrupted_deposit_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn reports_one_of_simultaneous_identical_deposits_as_new() {
+    let consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    let request = DepositRequest { reference: "D-1".into(), account_id, amount: Amount(5) };
+    let deposits = futures::future::try_join_all((0..8).map(|_| consoles.get_maker(1).make_deposit(&request))).await;
+    assert_eq!(deposits.unwrap().iter().filter(|deposit| !deposit.is_repeat).count(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn requires_checker_past_daily_limit() {
     let consoles = Consoles::start().await;
     let (maker, checker, account_id) =

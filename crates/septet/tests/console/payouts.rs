@@ -3,9 +3,10 @@
 use std::process::Command;
 
 use septet_bench::simulator::PROVING_KEY;
-use septet_console::{ErrorCode, model::*};
+use septet_config::BankDirectory;
+use septet_console::{ConsoleClient, ErrorCode, model::*};
 use septet_crypto::Amount;
-use septet_ledger::WithdrawalClaim;
+use septet_ledger::{RuleVersion, WithdrawalClaim};
 use serde_json::Value;
 
 use crate::{
@@ -138,8 +139,24 @@ async fn completes_each_interrupted_payout_once() {
     assert_eq!(actions, [&["make_payout", "complete_payout"][..], &["refuse_second_payout"; 3]].concat());
 }
 
-/// Restores a new backup of bank 1 as a second console on another loopback address, and returns it with its checker.
-async fn start_standby(consoles: &Consoles) -> (tokio::process::Child, septet_console::ConsoleClient) {
+/// A second console of bank 1.
+struct Standby {
+    process: tokio::process::Child,
+    directory: BankDirectory,
+    maker: ConsoleClient,
+    checker: ConsoleClient,
+}
+
+async fn start_with_payments(rule_version: RuleVersion) -> Consoles {
+    Consoles::start_with_options(|options| {
+        options.proving_key = Some(&PROVING_KEY);
+        options.edit_genesis = Box::new(move |genesis| genesis.format_version = rule_version);
+    })
+    .await
+}
+
+/// Restores a new backup of bank 1 on another loopback address.
+async fn start_standby(consoles: &Consoles) -> Standby {
     crate::restore::create_backup(consoles, "backup");
     let (source_path, path) = (&consoles.devnet.banks[0].path, consoles.devnet.path.join("standby"));
     septet_config::files::create_private_directory(&path).unwrap();
@@ -147,7 +164,7 @@ async fn start_standby(consoles: &Consoles) -> (tokio::process::Child, septet_co
     assert!(Command::new("cp").arg("-a").args(names).arg(&path).current_dir(source_path).status().unwrap().success());
     let config = std::fs::read_to_string(source_path.join("bank.toml")).unwrap();
     std::fs::write(path.join("bank.toml"), config.replace("listen = \"127.0.0.1", "listen = \"127.0.0.2")).unwrap();
-    let directory = septet_config::BankDirectory::open(&path).unwrap();
+    let directory = BankDirectory::open(&path).unwrap();
     let create_command = |arguments: &str| {
         let mut command = tokio::process::Command::new(EXECUTABLE);
         command.args(arguments.split(' ')).env("SEPTET_BANK_DIRECTORY", &path).current_dir(&consoles.devnet.path);
@@ -156,16 +173,17 @@ async fn start_standby(consoles: &Consoles) -> (tokio::process::Child, septet_co
     };
     assert!(create_command("console restore backup").status().await.unwrap().success());
     let url = format!("http://{}", directory.config.console.web_listen);
-    let credentials = septet_console::provision_officer(&directory, &url, "checker-2", OfficerRole::Checker).unwrap();
-    let checker = septet_console::ConsoleClient::new(&credentials).unwrap();
+    let [maker, checker] = [OfficerRole::Maker, OfficerRole::Checker].map(|role| {
+        let credentials = septet_console::provision_officer(&directory, &url, &format!("{role}-2"), role).unwrap();
+        ConsoleClient::new(&credentials).unwrap()
+    });
     let process = create_command("bank run --role console").spawn().unwrap();
     wait_until("the standby is ready", async || checker.get_profile().await.is_ok()).await;
-    (process, checker)
+    Standby { process, directory, maker, checker }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn repeats_nothing_that_standby_console_did() {
-    let mut consoles = Consoles::start_with_options(|options| options.proving_key = Some(&PROVING_KEY)).await;
+async fn check_resumed_console(rule_version: RuleVersion) {
+    let mut consoles = start_with_payments(rule_version).await;
     let [approved, rejected, interrupted] = create_claims(&consoles, ["20", "30", "1"]).await;
     let [maker, checker] = [consoles.get_maker(1), consoles.get_checker(1)].map(Clone::clone);
     let needs_checker = Some(ErrorCode::CheckerApprovalRequired);
@@ -177,12 +195,12 @@ async fn repeats_nothing_that_standby_console_did() {
     assert_eq!(get_error_code(maker.make_deposit(&deposit).await), needs_checker);
     interrupt_payout(&mut consoles, maker.pay_out_withdrawal(&interrupted)).await;
 
-    let (mut standby, standby_checker) = start_standby(&consoles).await;
+    let mut standby = start_standby(&consoles).await;
     for request_number in [2, 3, 4] {
-        standby_checker.approve_transfer(request_number).await.unwrap();
+        standby.checker.approve_transfer(request_number).await.unwrap();
     }
-    standby_checker.complete_payout(interrupted.reference, Some(PayoutFinding::NotSent)).await.unwrap();
-    standby.kill().await.unwrap();
+    standby.checker.complete_payout(interrupted.reference, Some(PayoutFinding::NotSent)).await.unwrap();
+    standby.process.kill().await.unwrap();
 
     let codes = [
         get_error_code(checker.approve_transfer(2).await),
@@ -193,6 +211,60 @@ async fn repeats_nothing_that_standby_console_did() {
     checker.reject_transfer(4).await.unwrap_err();
     assert_eq!(checker.list_transfer_requests(&PageQuery::default()).await.unwrap().total_count, 0);
     wait_for_states(&consoles, &[PayoutState::Uncertain; 3]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeats_nothing_that_standby_console_did() {
+    check_resumed_console(RuleVersion::LATEST).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeats_nothing_that_standby_console_did_under_rule_version_1() {
+    check_resumed_console(RuleVersion::V1).await;
+}
+
+/// Rule version 1 has no anchors, whose timing could make the payout uncertain at both consoles.
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_a_payout_and_a_deposit_of_two_simultaneous_consoles_once() {
+    let mut consoles = start_with_payments(RuleVersion::V1).await;
+    let [claim] = create_claims(&consoles, ["1"]).await;
+    let account_id = consoles.register_customer(2).await;
+    let deposit = DepositRequest { reference: "D-2".into(), account_id, amount: Amount(5) };
+    let standby = start_standby(&consoles).await;
+    let makers = [consoles.get_maker(1).clone(), standby.maker.clone()];
+    let worker = septet_devnet::ProcessId::new(to_bank(1), septet_ledger::Role::Worker);
+    consoles.cluster.kill_processes(|process| process == worker);
+    let start_worker = async {
+        for directory in [&consoles.devnet.banks[0], &standby.directory] {
+            let records = septet_console::open_records(directory).unwrap();
+            let sql = "SELECT 1 FROM open_payouts, deposits WHERE deposits.reference = 'D-2'";
+            wait_until(sql, async || records.prepare(sql).unwrap().exists(()).unwrap()).await;
+        }
+        consoles.cluster.start_process(worker).unwrap();
+    };
+    let (payouts, deposits, ()) = tokio::join!(
+        futures::future::join_all(makers.iter().map(|maker| maker.pay_out_withdrawal(&claim))),
+        futures::future::join_all(makers.iter().map(|maker| maker.make_deposit(&deposit))),
+        start_worker
+    );
+    let mut codes = Vec::from_iter(payouts.into_iter().map(get_error_code));
+    let mut repeat_flags = Vec::from_iter(deposits.into_iter().map(|deposit| deposit.unwrap().is_repeat));
+    codes.sort_by_key(Option::is_some);
+    repeat_flags.sort_unstable();
+    assert_eq!((codes, repeat_flags), (vec![None, Some(ErrorCode::AlreadyPaidOut)], vec![false, true]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeats_no_instruction_to_pay_after_a_standby_settled_under_rule_version_1() {
+    let consoles = start_with_payments(RuleVersion::V1).await;
+    let [claim] = create_claims(&consoles, ["1"]).await;
+    let (maker, standby) = (consoles.get_maker(1), start_standby(&consoles).await);
+    maker.pay_out_withdrawal(&claim).await.unwrap();
+    assert!(maker.pay_out_withdrawal(&claim).await.unwrap_err().message.contains("send it now"));
+    assert_eq!(get_error_code(standby.maker.pay_out_withdrawal(&claim).await), Some(ErrorCode::AlreadyPaidOut));
+    standby.checker.complete_payout(claim.reference, Some(PayoutFinding::NotSent)).await.unwrap();
+    let error = maker.pay_out_withdrawal(&claim).await.unwrap_err();
+    assert!(error.message.contains("do not pay"), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
