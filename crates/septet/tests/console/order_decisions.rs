@@ -365,6 +365,52 @@ async fn submits_no_lift_while_an_approved_order_is_not_downloaded() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn signs_no_lift_while_an_order_with_five_approvals_is_not_downloaded() {
+    let consoles = Consoles::start().await;
+    let freeze_id = consoles.propose_order(&create_freeze(1), &[1, 2, 3, 4, 5]).await;
+    for bank in 1..=2 {
+        consoles.wait_for_status(bank, freeze_id, OrderStatus::Committed).await;
+    }
+    let lift_id =
+        consoles.propose_order(&OrderRequest::new_sample(OrderKind::Unfreeze, "U-1", [freeze_id]), &[1]).await;
+    consoles.wait_for_status(2, lift_id, OrderStatus::Pending).await;
+    // This download has no job, so it stays pending.
+    let missing_id = "01".repeat(32);
+    let sql = format!(
+        "INSERT INTO statements SELECT '{missing_id}', bank, approval, NULL, NULL, 0 FROM statements
+             WHERE order_id = '{freeze_id}';
+         INSERT INTO pending_downloads VALUES ('{missing_id}', 1)"
+    );
+    execute_sql(&consoles, 2, &sql);
+    consoles.get_maker(2).approve_order(lift_id).await.unwrap();
+    let error = consoles.get_checker(2).approve_order(lift_id).await.unwrap_err();
+    assert!(error.code == ErrorCode::Unavailable && error.message.contains("waits for the download"), "{error}");
+    assert_eq!(consoles.get_maker(2).get_order(lift_id).await.unwrap().order.own_decision, None);
+    execute_sql(&consoles, 2, "DELETE FROM pending_downloads");
+    consoles.get_checker(2).approve_order(lift_id).await.unwrap();
+    consoles.wait_until(1, lift_id, |detail| detail.order.approval_count == 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fails_a_draft_lift_of_a_freeze_that_was_lifted_while_its_ledger_was_behind() {
+    let mut consoles = Consoles::start().await;
+    let freeze_id = consoles.propose_order(&create_freeze(1), &[1, 2, 3, 4, 5]).await;
+    for bank in [1, 7] {
+        consoles.wait_for_status(bank, freeze_id, OrderStatus::Committed).await;
+    }
+    let validator = ProcessId::new(to_bank(7), Role::Validator);
+    consoles.cluster.kill_processes(|process| process == validator);
+    let create_lift = |case_number| OrderRequest::new_sample(OrderKind::Unfreeze, case_number, [freeze_id]);
+    let lift_id = consoles.propose_order(&create_lift("U-1"), &[1, 2, 3, 4, 5]).await;
+    consoles.wait_for_status(1, lift_id, OrderStatus::Committed).await;
+    let draft_id = consoles.get_maker(7).propose_order(&create_lift("U-2")).await.unwrap().order_id;
+    consoles.cluster.start_process(validator).unwrap();
+    let draft = consoles.wait_for_status(7, draft_id, OrderStatus::Failed).await.order;
+    assert_eq!(draft.ledger_rejection, Some(format!("order {lift_id} has already lifted the freeze")));
+    assert_eq!(get_error_code(consoles.get_checker(7).approve_order(draft_id).await), Some(ErrorCode::Conflict));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn collects_damaged_results_again() {
     let mut consoles = Consoles::start().await;
     let request = OrderRequest::new_sample(OrderKind::Identify, "I-1", [consoles.register_customer(1).await]);

@@ -53,6 +53,26 @@ async fn keeps_identities_of_replaced_database() {
     }
 }
 
+/// The two backups have different root secrets, and neither has the last customer of its own history.
+#[tokio::test(flavor = "multi_thread")]
+async fn recovers_all_identities_from_backups_with_different_root_secrets() {
+    let mut consoles = Consoles::start().await;
+    create_backup(&consoles, "original");
+    erase_console(&mut consoles);
+    consoles.provision_officers(1);
+    consoles.restart_console(1).await;
+    create_backup(&consoles, "interim");
+    consoles.register_customer(1).await;
+    restore_backup(&mut consoles, "original").await;
+    consoles.register_customer(2).await;
+
+    erase_console(&mut consoles);
+    restore_backup(&mut consoles, "interim").await;
+    assert_eq!(list_customer_names(&consoles).await, ["", "Customer 1"]);
+    restore_backup(&mut consoles, "original").await;
+    assert_eq!(list_customer_names(&consoles).await, ["Customer 1", "Customer 2"]);
+}
+
 /// The ledger commits a deposit that the lost database had submitted, after the restored console has reconciled.
 #[tokio::test(flavor = "multi_thread")]
 async fn discards_deposit_whose_reference_committed_late() {
