@@ -36,16 +36,25 @@ pub fn inherit_resolved_hosts(hosts: HostAddresses) {
     INHERITED_HOSTS.get_or_init(|| hosts);
 }
 
+fn create_sockets(ips: &[IpAddr], port: u16) -> Vec<SocketAddr> {
+    ips.iter().map(|&ip| SocketAddr::new(ip, port)).collect()
+}
+
 /// The last known addresses of one server. The handshake authenticates the server, so a false answer only delays.
 pub(crate) struct AddressCache {
     address: PeerAddress,
-    /// `None` until the first lookup ends.
+    /// `None` until the first lookup ends, unless addresses were inherited.
     sockets: Watched<Option<Vec<SocketAddr>>>,
 }
 
 impl AddressCache {
     pub fn new(address: PeerAddress) -> Self {
-        let sockets = if let PeerAddress::Socket(socket) = address { Some(vec![socket]) } else { None };
+        let sockets = match &address {
+            PeerAddress::Socket(socket) => Some(vec![*socket]),
+            PeerAddress::Name(name, port) => {
+                INHERITED_HOSTS.get().and_then(|hosts| hosts.get(name.as_str())).map(|ips| create_sockets(ips, *port))
+            }
+        };
         Self { address, sockets: Watched::new(sockets) }
     }
 
@@ -57,24 +66,37 @@ impl AddressCache {
     /// Looks the name up repeatedly. A failed lookup keeps the last addresses, so that a DNS outage cuts off no bank.
     pub async fn refresh_sockets(&self, context: &impl Environment) -> Infallible {
         let PeerAddress::Name(name, port) = &self.address else { return std::future::pending().await };
-        let to_sockets = |ips: &Vec<IpAddr>| Vec::from_iter(ips.iter().map(|&ip| SocketAddr::new(ip, *port)));
         let mut has_failed = false;
         loop {
             match context.resolve(name.as_str()).await {
                 Ok(mut ips) => {
                     ips.truncate(MAX_ADDRESS_COUNT);
-                    self.sockets.update(|sockets| *sockets = Some(to_sockets(&ips)));
+                    self.sockets.update(|sockets| *sockets = Some(create_sockets(&ips, *port)));
                     RESOLVED_HOSTS.lock().insert(name.as_str().into(), ips);
                 }
                 Err(error) => {
                     if !std::mem::replace(&mut has_failed, true) {
                         tracing::warn!(address = %self.address, %error, "cannot resolve a host name");
                     }
-                    let inherited = INHERITED_HOSTS.get().and_then(|hosts| hosts.get(name.as_str())).map(to_sockets);
-                    self.sockets.update(|sockets| _ = sockets.get_or_insert(inherited.unwrap_or_default()));
+                    self.sockets.update(|sockets| _ = sockets.get_or_insert_default());
                 }
             }
             context.sleep(LOOKUP_INTERVAL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt as _;
+
+    use super::*;
+
+    #[test]
+    fn offers_inherited_addresses_before_the_first_lookup_ends() {
+        inherit_resolved_hosts([("bank.example".into(), vec![[192, 0, 2, 1].into()])].into());
+        let get_sockets = |address: &str| AddressCache::new(address.parse().unwrap()).wait_for_sockets().now_or_never();
+        assert_eq!(get_sockets("bank.example:3000"), Some(vec![([192, 0, 2, 1], 3000).into()]));
+        assert_eq!(get_sockets("other.example:3000"), None);
     }
 }
