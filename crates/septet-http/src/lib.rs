@@ -48,6 +48,8 @@ pub struct HttpLimits {
     pub idle_timeout: Duration,
     /// Time from the headers of a request to those of its response, after which the status is 408.
     pub request_timeout: Duration,
+    /// Time for the requests of a drained connection to finish. It must exceed the longest wait of a handler.
+    pub drain_timeout: Duration,
 }
 
 impl Default for HttpLimits {
@@ -58,6 +60,7 @@ impl Default for HttpLimits {
             max_buffered_bytes: 1 << 30,
             idle_timeout: Duration::from_secs(30),
             request_timeout: Duration::from_secs(300),
+            drain_timeout: Duration::from_secs(5),
         }
     }
 }

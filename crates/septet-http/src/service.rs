@@ -44,8 +44,6 @@ const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
 const HEADER_OVERHEAD_BYTES: usize = 128;
 /// Time for responses in progress, such as a download, to finish on a connection that has no new requests.
 const IDLE_DRAIN_TIMEOUT: Duration = Duration::from_secs(600);
-/// The same at the connection limit. It exceeds the time for which a worker holds a payment's request.
-const EVICTION_DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Service {
     pub router: Router,
@@ -80,7 +78,7 @@ impl Service {
                 shutdown.notify_one();
                 std::future::pending::<()>().await;
             };
-            let _ = timeout(EVICTION_DRAIN_TIMEOUT, request_shutdown).await;
+            let _ = timeout(self.limits.drain_timeout, request_shutdown).await;
         };
         let expire = async {
             self.wait_until_idle(handle, &activity).await;

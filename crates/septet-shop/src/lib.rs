@@ -20,7 +20,7 @@ mod spender;
 mod state;
 mod token;
 
-use std::{convert::Infallible, net::SocketAddr, path::Path, sync::Arc};
+use std::{convert::Infallible, net::SocketAddr, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use rayon::ThreadPoolBuilder;
@@ -37,7 +37,7 @@ use self::{database::Database, spender::Spender, state::Shop, token::Token};
 
 const DATABASE_FILE_NAME: &str = "shop.sqlite";
 const MAX_CONNECTIONS: usize = 8192;
-/// Each long poll holds a connection, and the server closes waiting ones if it has no other to spare.
+/// Each long poll holds a connection, which no eviction aborts, so other calls need the rest.
 const CONNECTIONS_PER_LONG_POLL: usize = 2;
 const MONITOR_THREAD_COUNT: usize = 2;
 
@@ -56,7 +56,8 @@ impl ShopServer {
             address.ip().is_loopback(),
             "the API has no TLS, so its address must be a loopback address, not {address}"
         );
-        let limits = HttpLimits { max_connections: MAX_CONNECTIONS, ..HttpLimits::default() };
+        let mut limits = HttpLimits { max_connections: MAX_CONNECTIONS, ..HttpLimits::default() };
+        limits.drain_timeout += Duration::from_secs(api::MAX_WAIT_SECONDS);
         let server = HttpServer::bind(address, None, limits)?;
         let database = Database::open(&directory.join(DATABASE_FILE_NAME), &wallet.derive_file_key("shop-database"))?;
         let max_long_poll_count = server.get_max_connections() / CONNECTIONS_PER_LONG_POLL;

@@ -25,6 +25,8 @@ const HTTP_LIMITS: HttpLimits = HttpLimits {
     max_buffered_bytes: 512 << 20,
     idle_timeout: Duration::from_secs(60),
     request_timeout: Duration::from_secs(15),
+    // It exceeds the time for which the worker holds a payment's request.
+    drain_timeout: Duration::from_secs(5),
 };
 
 impl WorkerConfig {

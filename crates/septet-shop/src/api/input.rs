@@ -16,7 +16,7 @@ use crate::{
 };
 
 const MAX_ID_BYTES: u64 = 128;
-const MAX_WAIT_SECONDS: u64 = 120;
+pub const MAX_WAIT_SECONDS: u64 = 120;
 
 pub fn create_input_error(cause: impl Display) -> ApiError {
     ErrorCode::InvalidInput.with_message(cause)

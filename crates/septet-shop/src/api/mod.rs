@@ -19,6 +19,7 @@ use utoipa::{
     openapi::security::{Http, HttpAuthScheme, SecurityScheme},
 };
 
+pub use self::input::MAX_WAIT_SECONDS;
 use crate::{
     error::{ApiError, ErrorCode, Result},
     model::Status,
