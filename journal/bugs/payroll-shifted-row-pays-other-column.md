@@ -7,8 +7,16 @@ The wallet paid the gross amount.
 
 **Cause.** The check for excess cells compared the last cells that are not empty, so the empty note absorbed the shift.
 
-**Fix.** A row with more delimiters than its header is refused if another column lies between the payee and the amount, and a cell after them resembles an amount.
-So is a row that is only wider than the others, if it has text where they have a number. Refusing every wide row would refuse files that end each row with a delimiter.
-A second model found that the first version missed the latter form, and took a memo such as `May 2027 salary` for an amount.
+**Fix.** If other columns lie between the payee and the amount, a row with a number after its amount is refused in these cases. Refusing every wide row would refuse files that end each row with a delimiter.
 
-**Test.** `refuses_a_record_whose_shift_an_empty_last_column_hides`, which failed without the fix.
+| The row | Example under `payee,name,gross,amount,memo` |
+|---|---|
+| Is wider than the header, and the number in its amount could belong to an earlier column | `A,Doe,John,100.00,80.00,` |
+| Has a space after a delimiter up to its amount, but not after every delimiter | `A,Doe, John,100.00,80.00` |
+| Has a divided number, or text where another row has a number. It is also wider than that row, or its memo is an amount with decimals. | `A,Doe,1,234.50,980.00` |
+
+Two earlier versions compared only widths. A second model showed that they missed rows that omit an empty last cell, and [refused valid files](payroll-title-refuses-valid-file.md).
+
+**Limit.** A row that is as wide as the header and all others, and has none of these signs, is also what a spreadsheet writes for other values. It is paid as written.
+
+**Test.** `refuses_a_record_whose_shift_an_empty_last_column_hides` and `refuses_a_shifted_record_of_any_width`, which failed without the fix.

@@ -11,4 +11,7 @@ its sender, and was not reported as invalid.
 width and a target after the selected column show it. A first version compared each row with the header only. A second model showed that it missed rows with an empty recipient, and refused
 rows that merely ended in a comma.
 
-**Test.** `reports_a_row_whose_cells_an_unquoted_delimiter_has_shifted`, which failed without the fix.
+A third model found rows that are as wide as the others, that have two senders, or that alone have one. A space after only some of a row's delimiters, up to the selected column, now also
+marks it, if it is wider than the header, or lacks a preceding target and has a later one. Without that space, such a row is read as written.
+
+**Test.** `reports_a_row_whose_cells_an_unquoted_delimiter_has_shifted` and `reports_a_list_row_with_a_delimiter_inside_a_value`, which failed without the fix.

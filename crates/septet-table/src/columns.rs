@@ -148,22 +148,86 @@ fn check_split_numbers(row: Row<'_>, header: Row<'_>, column_indexes: &[Option<u
     Ok(())
 }
 
-/// Returns whether `text` is a number with at most a currency's code.
-fn resembles_amount(text: &str) -> bool {
-    text.contains(char::is_numeric) && text.matches(char::is_alphabetic).count() <= 3
+/// Returns whether `text` is a number with at most a currency's symbol or code, and no date or reference. Without a
+/// separator, the code must be that of `other_amount`, since `MAY 2027` has the same form.
+fn resembles_amount(text: &str, other_amount: &str) -> bool {
+    let is_numeral =
+        |character: char| character.is_ascii_digit() || character.is_whitespace() || ".,'’".contains(character);
+    let unit = text.trim_matches(is_numeral);
+    let is_symbol =
+        unit.chars().count() <= 1 && (unit == "$" || !unit.contains(|character: char| character.is_ascii()));
+    let is_code = unit.len() == 3 && unit.bytes().all(|byte| byte.is_ascii_alphabetic());
+    let is_year = |end: &str| end.len() == 4 && end.parse::<u16>().is_ok_and(|year| year % 100 != 0);
+    let has_year = text.rsplit_once(['.', ',']).is_some_and(|(_, end)| is_year(end));
+    text.contains(char::is_numeric)
+        && !has_year
+        && (is_symbol || is_code && (has_separator(text) || other_amount.contains(unit)))
 }
 
-/// Returns whether an unquoted delimiter in one of `inner_indexes` could have moved the amount after them to the right.
-///
-/// If rows omit empty last cells, such a row is only wider than `narrowest_row`, and has text where that has a number.
-fn could_be_shifted(row: Row<'_>, inner_indexes: &Range<u32>, header: Row<'_>, narrowest_row: Row<'_>) -> bool {
-    let lacks_number = || {
-        let mut cells = row.iter_cells().filter(|(index, _)| inner_indexes.contains(index)).take(MAX_COMPARED_CELLS);
-        cells.any(|(index, text)| !resembles_amount(text) && resembles_amount(narrowest_row.get_cell(index)))
-    };
-    !inner_indexes.is_empty()
-        && row.iter_cells().any(|(index, text)| index > inner_indexes.end && resembles_amount(text))
-        && (row.is_wider_than(header) || row.is_wider_than(narrowest_row) && lacks_number())
+fn has_separator(text: &str) -> bool {
+    text.contains(['.', ','])
+}
+
+/// Finds the rows of a text file in which an unquoted delimiter could have moved another number into the last required
+/// column, and the amount after it. A shift before the first required column makes that column's value invalid.
+struct AmountShiftDetector<'a> {
+    /// The columns between the first and the last required one.
+    inner_indexes: Range<u32>,
+    header: Row<'a>,
+    /// The narrowest record that has numbers in the last inner column and in the next, or else the header.
+    sample: Row<'a>,
+}
+
+impl<'a> AmountShiftDetector<'a> {
+    fn new(table: &'a Table, header: Row<'a>, required_indexes: &[u32]) -> Option<Self> {
+        let inner_indexes = required_indexes.iter().min()? + 1..*required_indexes.iter().max()?;
+        if inner_indexes.is_empty() || !table.sheet_names.is_empty() {
+            return None;
+        }
+        let has_numbers = |row: &Row<'_>| {
+            let texts = [inner_indexes.end - 1, inner_indexes.end].map(|index| row.get_cell(index));
+            row.get_order() > header.get_order() && texts.iter().all(|text| resembles_amount(text, texts[1]))
+        };
+        let select_narrower = |first: Row<'a>, second| if first.is_wider_than(second) { second } else { first };
+        let sample = table.iter_rows().filter(has_numbers).reduce(select_narrower).unwrap_or(header);
+        Some(Self { inner_indexes, header, sample })
+    }
+
+    /// A shifted row need not be wider than the header, because rows may omit their empty last cells.
+    fn could_be_shifted(&self, row: Row<'_>, column_indexes: &[Option<u32>]) -> bool {
+        let Range { start, end } = self.inner_indexes;
+        let amount = row.get_cell(end);
+        if amount.matches(char::is_alphabetic).count() > 3 {
+            return false;
+        }
+        let is_number = |text: &str| resembles_amount(text, amount);
+        let iter_later_numbers = || row.iter_cells().filter(|&(index, text)| index > end && is_number(text));
+        let is_wider_than_header = row.is_wider_than(self.header);
+        // Spaces also align numbers with decimals.
+        let has_divided_text = row
+            .iter_spaced_cells()
+            .any(|(index, text)| index > start && index <= end && !(is_number(text) && has_separator(text)));
+        if iter_later_numbers().next().is_none() {
+            return has_divided_text && is_wider_than_header;
+        }
+
+        let inner_cells =
+            || row.iter_cells().filter(|(index, _)| self.inner_indexes.contains(index)).take(MAX_COMPARED_CELLS);
+        let lacks_number =
+            inner_cells().any(|(index, text)| !is_number(text) && is_number(self.sample.get_cell(index)));
+        let has_divided_number = row.get_comma_count() > 0
+            && inner_cells().any(|(index, left)| {
+                let right = row.get_cell(index + 1);
+                could_be_one_number(left, right) && right.find('.').is_none_or(|digit_count| digit_count == 3)
+            });
+        // A number with decimals can otherwise only be the whole value of a preceding column.
+        let fits_inner_columns = end - start > 1 || has_divided_number || !has_separator(amount);
+        let has_amount_as_text =
+            iter_later_numbers().any(|(index, text)| column_indexes.contains(&Some(index)) && has_separator(text));
+        has_divided_text
+            || is_wider_than_header && fits_inner_columns
+            || (lacks_number || has_divided_number) && (row.is_wider_than(self.sample) || has_amount_as_text)
+    }
 }
 
 impl Table {
@@ -176,14 +240,7 @@ impl Table {
         }
         let required = column_indexes.iter().zip(columns).filter(|(_, column)| column.is_required);
         let required_indexes = Vec::from_iter(required.filter_map(|(index, _)| *index));
-        // A shift before the first required column makes that column's value invalid.
-        let inner_indexes = required_indexes.iter().min().zip(required_indexes.iter().max());
-        let inner_indexes = inner_indexes.map_or(0..0, |(first, &last)| first + 1..last);
-        let narrowest_row = self
-            .iter_rows()
-            .filter(|row| inner_indexes.end > 0 && resembles_amount(row.get_cell(inner_indexes.end - 1)))
-            .reduce(|narrowest, row| if narrowest.is_wider_than(row) { row } else { narrowest })
-            .unwrap_or(header);
+        let shift_detector = AmountShiftDetector::new(self, header, &required_indexes);
         let get_last_index = |row: Row<'_>| row.iter_cells().next_back().map(|(column_index, _)| column_index);
         let last_header_index = get_last_index(header);
         let create_record = |row| Record {
@@ -220,7 +277,7 @@ impl Table {
                 }
                 check_exclusions(row, &column_indexes)?;
                 check_split_numbers(row, header, &column_indexes)?;
-                if could_be_shifted(row, &inner_indexes, header, narrowest_row) {
+                if shift_detector.as_ref().is_some_and(|detector| detector.could_be_shifted(row, &column_indexes)) {
                     return Err(TableError::ExcessCells(row.get_location()));
                 }
                 selection.records.extend((!is_blank).then(|| create_record(row)));

@@ -102,6 +102,8 @@ struct StoredCell {
     exclusion: Option<Exclusion>,
     /// Whether the text had one before it was trimmed.
     has_line_break: bool,
+    /// Whether the text started with a space and did not end with one before it was trimmed.
+    follows_space: bool,
 }
 
 struct StoredRow {
@@ -191,6 +193,7 @@ impl Table {
             text: text_start..self.text.len() as u32,
             exclusion,
             has_line_break: field.text.contains('\n'),
+            follows_space: field.text.starts_with(' ') && !field.text.ends_with(' '),
         });
         self.numbers.extend(field.number.map(|number| (cell_index, number)));
         let sheet_index = self.sheet_names.len().saturating_sub(1) as u32;
@@ -245,7 +248,7 @@ impl<'a> Row<'a> {
     }
 
     /// Returns whether both rows are of a text file, and this one has more cells, counting empty ones.
-    pub fn is_wider_than(self, other: Self) -> bool {
+    pub fn is_wider_than(self, other: Row<'_>) -> bool {
         self.stored.delimiter_count > other.stored.delimiter_count
     }
 
@@ -277,7 +280,15 @@ impl<'a> Row<'a> {
         cells.map(|(_, cell, text)| (cell.column_index, text))
     }
 
-    /// Returns the column index, the text and the exclusion of each other non-empty cell.
+    /// Returns the cells whose delimiter a space follows as in prose, unless that holds for all cells after the first.
+    pub fn iter_spaced_cells(self) -> impl Iterator<Item = (u32, &'a str)> {
+        let iter_cells = move || self.iter_stored_cells().filter(|(_, cell, _)| cell.column_index > 0);
+        let is_uniform = iter_cells().all(|(_, cell, _)| cell.follows_space);
+        let cells = iter_cells().filter(move |(_, cell, _)| cell.follows_space && !is_uniform);
+        cells.map(|(_, cell, text)| (cell.column_index, text))
+    }
+
+    /// Returns the column index, the text and the exclusion of each excluded non-empty cell.
     pub fn iter_excluded_cells(self) -> impl Iterator<Item = (u32, &'a str, Exclusion)> {
         self.iter_stored_cells().filter_map(|(_, cell, text)| Some((cell.column_index, text, cell.exclusion?)))
     }

@@ -38,15 +38,17 @@ impl<'a> ShiftDetector<'a> {
     pub fn is_shifted<T>(&self, row: Row<'_>, format: &ListFormat<T>) -> bool {
         let is_item = |text| format.parse_cell(text).is_ok();
         let exceeds_header = self.header.is_some_and(|header| row.is_wider_than(header));
+        let has_later_item = || row.iter_cells().any(|(index, text)| index > self.selected_index && is_item(text));
+        let has_divided_text = || row.iter_spaced_cells().any(|(index, _)| index <= self.selected_index);
         let is_shifted = if self.preceding_columns.is_empty() {
             // Every row may be shifted. That takes a divided cell and another column before the selected one.
-            let has_later_item = || row.iter_cells().any(|(index, text)| index > self.selected_index && is_item(text));
-            exceeds_header && self.selected_index >= 2 && has_later_item()
+            exceeds_header && self.selected_index >= 2 && (has_later_item() || has_divided_text())
         } else {
-            let lacks_item = |&(index, sample): &(u32, Row<'_>)| {
-                (exceeds_header || row.is_wider_than(sample)) && !is_item(row.get_cell(index))
-            };
-            self.preceding_columns.iter().any(lacks_item)
+            // Rows may omit their empty last cells, so a shifted one can be as wide as the others.
+            let is_wide =
+                |sample: Row<'_>| exceeds_header || row.is_wider_than(sample) || has_divided_text() && has_later_item();
+            let lacks_item = |&(index, sample): &(u32, Row<'_>)| !is_item(row.get_cell(index)) && is_wide(sample);
+            self.preceding_columns.iter().any(lacks_item) || exceeds_header && has_divided_text()
         };
         is_shifted && is_item(row.get_cell(self.selected_index))
     }
