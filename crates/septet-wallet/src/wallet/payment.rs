@@ -191,8 +191,8 @@ impl Wallet {
             self.record_untagged_notes().await.ok();
         }
         let Err(error) = result.and(alias_result) else { return Ok(instructions) };
-        let ids: Vec<_> = self.resolve_ids(&instructions).iter().map(|instruction| instruction.transfer.id).collect();
-        let is_pending = self.list_pending().any(|transfer| ids.contains(&transfer.id));
+        let ids = self.list_resolved_ids(&instructions);
+        let is_pending = self.has_pending_id(&ids);
         Err(match error {
             WalletError::Frozen if is_pending => WalletError::FrozenWhilePending,
             WalletError::Storage(cause) if ids.iter().any(|id| self.find_transfer(id).is_some()) => {
@@ -204,14 +204,28 @@ impl Wallet {
         })
     }
 
+    fn list_resolved_ids(&self, instructions: &[Instruction]) -> Vec<PaymentId> {
+        self.resolve_ids(instructions).iter().map(|instruction| instruction.transfer.id).collect()
+    }
+
+    fn has_pending_id(&self, ids: &[PaymentId]) -> bool {
+        self.list_pending().any(|transfer| ids.contains(&transfer.id))
+    }
+
     async fn run_rounds(
         &mut self,
         instructions: &mut Vec<Instruction>,
         generate_instructions: &InstructionGenerator<'_>,
     ) -> Result<()> {
-        self.list_unpaid_indexes(instructions)?;
-        let get_restore_state = |account: &Account| (account.get_restore_count(), account.is_restoring());
+        let get_restore_state = |account: &Account| Some((account.get_restore_count(), account.is_restoring()));
         let (mut completed, mut restore_state) = (0, get_restore_state(self));
+        match self.list_unpaid_indexes(instructions) {
+            // The conflict is final only if the pending payment commits. If it expires, a row must lose its id.
+            Err(WalletError::IdConflict { .. }) if self.has_pending_id(&self.list_resolved_ids(instructions)) => {
+                restore_state = None;
+            }
+            result => drop(result?),
+        }
         let mut update_instructions = |account: &Account, instructions: &mut Vec<Instruction>| {
             replace(&mut restore_state, get_restore_state(account)) != restore_state
                 && replace(instructions, generate_instructions(account)) != *instructions

@@ -1,6 +1,6 @@
 //! Old copies of a wallet, restores, and the payments that an earlier copy left in flight.
 
-use crate::common::retry_until_ok;
+use crate::common::{retry_until_ok, wait_until};
 use crate::gateway::{Behavior, Exchange};
 use crate::network::{HOME_BANK, Network};
 use crate::user::{User, get_text};
@@ -333,4 +333,61 @@ async fn refuses_a_paid_row_with_another_payee() {
     payer.write_batch([(address.as_str(), 80), (&paid_request, 80)]);
     assert_eq!(payer.pay_batch("first").await, 1);
     assert_eq!(payer.sync_balance().await, "340.00");
+}
+
+/// The batch pays the payee's second row first, because its request expires first.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refuses_a_changed_paid_row_that_followed_an_unpaid_one() {
+    let network = Network::start().await;
+    let (payer, payee, other) =
+        tokio::join!(User::create(&network, 50_000), User::create(&network, 0), User::create(&network, 0));
+    let create_request = async |user: &User, lifetime| {
+        get_text(&user.run_command(&["request", "--expires-in", lifetime]).await["request"])
+    };
+    let (late_request, early_request) = (create_request(&payee, "30d").await, create_request(&payee, "1d").await);
+    let other_request = create_request(&other, "7d").await;
+    payer.write_batch([(late_request.as_str(), 80), (&early_request, 50), (&other_request, 1)]);
+    let arguments = ["pay", "--batch", "batch.csv", "--id", "first"];
+    payer.intercept_payment(&arguments, 1).await.unwrap();
+
+    payer.write_batch([(create_request(&payee, "30d").await.as_str(), 130), (&other_request, 1)]);
+    // The first repetition completes the pending row.
+    for expected in ["partly_paid", "id_conflict"] {
+        assert_eq!(payer.get_error_code(&arguments).await, expected);
+    }
+    payer.write_batch([(late_request.as_str(), 80), (&early_request, 50), (&other_request, 1)]);
+    payer.pay_batch("first").await;
+    network.wait_for_anchor().await;
+    assert_eq!(payee.sync_balance().await, "130.00");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn completes_a_pending_payment_before_refusing_other_terms() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
+    let address = payee.get_address().to_string();
+    let create_arguments = |amount| ["pay", &address, "--id", "rent", "--amount", amount];
+    payer.intercept_payment(&create_arguments("5"), 0).await.unwrap();
+    assert_eq!(payer.get_error_code(&create_arguments("6")).await, "id_conflict");
+    let balance = payer.run_command(&["balance"]).await;
+    assert_eq!((&balance["available"], &balance["pending"]), (&"95.00".into(), &"0.00".into()));
+}
+
+/// While the first payee's payment is pending, the row of the second has its id.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pays_a_replaced_payee_once_after_the_pending_row_has_expired() {
+    const ANCHOR_LIFETIME_MS: u64 = 10_000;
+    let network = Network::start_with_anchor_lifetime(ANCHOR_LIFETIME_MS).await;
+    let (payer, first, second) =
+        tokio::join!(User::create(&network, 10_000), User::create(&network, 0), User::create(&network, 0));
+    payer.write_batch([(first.get_address().to_string().as_str(), 30)]);
+    let attempt = payer.intercept_payment(&["pay", "--batch", "batch.csv", "--id", "first"], 0).await.unwrap();
+    let expiry_ms = attempt.body.anchor_time_ms + ANCHOR_LIFETIME_MS;
+    wait_until("the attempt expires", async || network.get_checkpoint().await.time_ms >= expiry_ms).await;
+    network.wait_for_all_banks().await;
+    payer.write_batch([(second.get_address().to_string().as_str(), 30)]);
+    for expected in [1, 0] {
+        assert_eq!(payer.pay_batch("first").await, expected);
+    }
+    assert_eq!(payer.sync_balance().await, "70.00");
 }

@@ -18,7 +18,8 @@ struct Row<'a> {
 }
 
 /// Renumbers the rows of each payee that the batch has paid before, so that a paid row keeps its id wherever it is in
-/// the file. The other rows take the lowest remaining ids, so an edited row conflicts with its payment.
+/// the file. The other rows take the remaining paid ids, so an edited row conflicts with its payment, and then the
+/// lowest unpaid ones.
 pub(super) fn match_paid_rows(account: &Account, instructions: &mut [Instruction], batch_name: &str) {
     let (transfers, mut rows_by_payee) = (account.index_transfers(), HashMap::<_, Vec<_>>::new());
     for instruction in instructions.iter_mut() {
@@ -47,6 +48,11 @@ pub(super) fn match_paid_rows(account: &Account, instructions: &mut [Instruction
                 row_index.map(|row_index| set_id(rows.remove(row_index), id)).is_none()
             });
         }
+        // The rows whose requests are paid come last, and need an unpaid id as their alias.
+        let unpaid_row_count = rows.iter().filter(|row| row.request_payment_id.is_none()).count();
+        let (paid_ids, unpaid_ids): (Vec<_>, Vec<_>) =
+            ids.into_iter().partition(|id| transfers.contains_key(&id.get_caller_key()));
+        let ids = paid_ids.into_iter().take(unpaid_row_count).chain(unpaid_ids);
         rows.into_iter().zip(ids).for_each(|(row, id)| set_id(row, id));
     }
     match_replaced_payees(account, &transfers, instructions, batch_name);
