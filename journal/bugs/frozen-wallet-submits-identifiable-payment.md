@@ -1,6 +1,6 @@
 # A frozen wallet kept submitting its pending payment
 
-Status: fixed for later submissions and later payments, and open for the one attempt that a freeze overtakes
+Status: fixed for later submissions and later payments, and open for the attempt that a freeze overtakes and for a withdrawal directly after its merge
 
 A model testing privacy froze an account whose withdrawal was pending. Each `sync` submitted it again. Any other wallet proves again after `stale_freeze_root`, so a payment that is only repeated belongs
 to a newly frozen account, and those are public.
@@ -11,6 +11,10 @@ resubmission. `submits_nothing_while_frozen` shows it.
 After an unfreeze, the next payment of those notes had the attempt's nullifiers, and so was attributed too. The wallet now records the notes of every attempt that expires or that another
 copy supersedes, and merges them before they pay anyone. Banks recognize only that merge. It costs one payment, and cannot pay twice, because the attempt can no longer
 commit. `merges_the_notes_of_an_expired_attempt_before_paying_with_them` shows it. The ledger has no trace of an attempt, so a wallet that is restored in between omits the merge.
+
+A model reading that fix noted that the merge then directly precedes the next payment, however late that is. A delay hides a payment among 13,500, but a withdrawal only among the withdrawals at its paying bank.
+`sync` now makes the merge as soon as the account is not frozen. Banks learn within 4.5 s when that sync was, as they can [by deposits](../../docs/wallet.md#what-banks-learn).
+`merges_the_notes_of_an_expired_attempt_in_a_sync` failed without it.
 
 ## What stays open
 
@@ -24,3 +28,7 @@ If the same payment is completed after an unfreeze, banks recognize it. Within t
 would not help a withdrawal, whose amount and paying bank are public, or the payment of a request, 13 bytes of whose tag are fixed. It would help a payment to a bare address
 whose freeze ends within the hour. We did not build that, because it needs two pending payments with the same notes.
 `known_issue_exposed_nullifier_is_not_paid_after_an_unfreeze` shows it.
+
+If a withdrawal is the first command after the unfreeze, it still follows the merge within seconds. The money is in the exposed notes, no merge can commit during the freeze, and a withdrawal is public as such.
+It would have to wait for 10,000 others at its bank: 39 minutes if 1% of 3,000 payments/s are withdrawals and the banks pay equal shares, and without bound if they are fewer. A shop's pending withdrawal has
+the attempt's amount anyway. `known_issue_first_withdrawal_after_an_unfreeze_follows_no_merge` shows it.

@@ -387,4 +387,13 @@ impl Account {
         u64::try_from(total).is_ok()
             && positions.clone().any(|position| self.state.exposed_positions.contains(&position))
     }
+
+    /// Returns the inputs of a merge of exposed notes, unless no spendable note [requires](Self::requires_merge) one.
+    pub(crate) fn select_exposed_inputs(&self) -> Option<(u64, Option<u64>)> {
+        let is_exposed = |position: &u64| self.state.exposed_positions.contains(position);
+        let notes = self.list_spendable_notes();
+        let first = notes.iter().filter(|note| note.is_registered).max_by_key(|note| is_exposed(&note.position))?;
+        let second = notes.iter().map(|note| note.position).find(|other| *other != first.position && is_exposed(other));
+        Some((first.position, second)).filter(|&inputs| self.requires_merge(inputs))
+    }
 }

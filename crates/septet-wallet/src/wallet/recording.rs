@@ -1,4 +1,4 @@
-//! Records the notes that have no tag, and the aliases of ids, so that a restore finds them.
+//! The payments to the wallet itself that follow a sync.
 
 use super::Wallet;
 use crate::state::PAGE_SIZE;
@@ -17,6 +17,20 @@ impl Wallet {
             if let Some(instruction) = self.create_record_instruction() {
                 self.prove_payments(vec![(instruction, (self.find_flagged_note()?, None))]).await?;
             }
+        }
+        Ok(())
+    }
+
+    /// Merges the notes of attempts that ended without committing, unless the account is frozen.
+    ///
+    /// Banks may know the account of those nullifiers. The next payment would otherwise start with this merge, and a
+    /// withdrawal at that time hides only among other withdrawals.
+    pub async fn merge_exposed_notes(&mut self) -> Result<()> {
+        for _ in 0..self.state.exposed_positions.len() {
+            self.finish_pending_payments().await?;
+            let Some(inputs) = self.select_exposed_inputs().filter(|_| !self.is_frozen()) else { break };
+            self.prove_payments(vec![(Instruction::for_self(Destination::Merge, Amount::ZERO), inputs)]).await?;
+            self.finish_pending_payments().await?;
         }
         Ok(())
     }

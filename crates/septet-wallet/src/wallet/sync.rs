@@ -58,7 +58,8 @@ pub struct SyncReport {
 impl Wallet {
     /// Brings the notes, the history and the frozen state up to the newest certified checkpoint.
     ///
-    /// It submits nothing. Follow it with [`Self::submit_pending_payments`] and [`Self::record_untagged_notes`].
+    /// It submits nothing. Follow it with [`Self::submit_pending_payments`], [`Self::record_untagged_notes`] and
+    /// [`Self::merge_exposed_notes`].
     pub async fn sync(&mut self, options: SyncOptions) -> Result<SyncReport> {
         let report = self.sync_unacknowledged(options).await?;
         self.acknowledge_report(&report).map(|()| report)

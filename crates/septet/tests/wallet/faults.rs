@@ -12,7 +12,7 @@ use septet_api::{ErrorCode, encode_response};
 use septet_crypto::{AccountId, Amount, BankId, SpendingKey};
 use septet_ledger::view::{GetBucket, LedgerStatus};
 use septet_ledger::{Role, Sequence};
-use septet_wallet::{Instruction, Memo, PaymentId};
+use septet_wallet::{Instruction, Memo, PaymentId, SyncOptions};
 use std::{collections::HashMap, mem::discriminant, process::Stdio};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -67,17 +67,18 @@ async fn releases_notes_after_expiry() {
     network.wait_for_all_banks().await;
     // The sync must report the expiry even if another command has released the notes.
     let wallet_file = std::fs::read(payer.get_path("septet-wallet/wallet.bin")).unwrap();
-    let report = payer.run_command(&["sync"]).await;
-    payer.write_file("septet-wallet/wallet.bin", wallet_file);
-    payer.run_command(&["register"]).await;
-    assert_eq!(payer.run_command(&["sync"]).await["expired_payments"], report["expired_payments"]);
-    assert_eq!(
-        (&report["expired_payments"][0]["minor_units"], &report["balance"]["pending"]),
-        (&100.into(), &"0.00".into())
-    );
+    let expired_payments = payer.open_wallet().sync(SyncOptions::default()).await.unwrap().expired_payments;
     assert_eq!(
         network.clients[0].submit_payment(&payment).await.unwrap_err().get_code(),
         Some(ErrorCode::ExpiredAnchor)
+    );
+    payer.write_file("septet-wallet/wallet.bin", wallet_file);
+    payer.run_command(&["register"]).await;
+    let report = payer.run_command(&["sync"]).await;
+    assert_eq!(report["expired_payments"], serde_json::to_value(expired_payments).unwrap());
+    assert_eq!(
+        (&report["expired_payments"][0]["minor_units"], &report["balance"]["pending"]),
+        (&100.into(), &"0.00".into())
     );
 
     assert_eq!(payee.sync_balance().await, format!("{paid_count}.00"));

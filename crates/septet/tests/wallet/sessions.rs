@@ -11,7 +11,7 @@ use septet_api::endpoint::PAYMENTS;
 use septet_api::reads::{DirectoryLayout, Table, TableRead, WINDOW_SIZE};
 use septet_console::model::OrderRequest;
 use septet_crypto::{AccountId, Amount};
-use septet_ledger::{OrderKind, Payment};
+use septet_ledger::{OrderKind, Payment, PaymentBody};
 use septet_wallet::{Banks, ConnectionSettings, Instruction, Memo, PaymentId, SyncOptions};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -38,7 +38,7 @@ impl Connection {
     }
 }
 
-fn is_window(table: &Table) -> bool {
+pub fn is_window(table: &Table) -> bool {
     matches!(table, Table::Notes { bucket, .. } if bucket.prefix_bits == 0)
 }
 
@@ -325,15 +325,18 @@ async fn known_issue_restore_of_a_large_ledger_reads_every_window() {
     assert!(indexes.is_empty() || indexes.len() == 33, "the windows of the restore depend on its payment");
 }
 
+fn create_withdrawal() -> Instruction {
+    Instruction::for_withdrawal(HOME_BANK, Amount(1), Memo::default(), PaymentId::generate())
+}
+
+/// Returns a user with 10.00, and its attempt at a withdrawal that expired during a freeze. The freeze has ended.
+///
 /// Banks have seen the nullifiers of an attempt that no new proof followed, so they can guess its account.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn merges_the_notes_of_an_expired_attempt_before_paying_with_them() {
+async fn expire_attempt_during_freeze() -> (Network, User, PaymentBody) {
     const ANCHOR_LIFETIME_MS: u64 = 10_000;
     let network = Network::start_with_anchor_lifetime(ANCHOR_LIFETIME_MS).await;
     let user = User::create(&network, 1_000).await;
     let mut wallet = user.open_wallet();
-    let create_withdrawal =
-        || Instruction::for_withdrawal(HOME_BANK, Amount(1), Memo::default(), PaymentId::generate());
     let attempt = wallet.prepare_payment(&create_withdrawal()).await.unwrap().body;
     let freeze = OrderRequest::new_sample(OrderKind::Freeze, "F-1", [wallet.get_address().account_id]);
     let order_id = commit_order(&network.devnet, &freeze).await;
@@ -341,13 +344,40 @@ async fn merges_the_notes_of_an_expired_attempt_before_paying_with_them() {
     wait_until("the attempt expires", async || network.get_checkpoint().await.time_ms >= expiry_ms).await;
     commit_order(&network.devnet, &OrderRequest::new_sample(OrderKind::Unfreeze, "U-1", [order_id])).await;
     network.wait_for_all_banks().await;
-    assert_eq!(wallet.sync(SyncOptions::default()).await.unwrap().expired_payments.len(), 1);
-    drop(wallet);
+    (network, user, attempt)
+}
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn merges_the_notes_of_an_expired_attempt_before_paying_with_them() {
+    let (network, user, attempt) = expire_attempt_during_freeze().await;
+    assert_eq!(user.open_wallet().sync(SyncOptions::default()).await.unwrap().expired_payments.len(), 1);
     let nullifiers = user.open_wallet().pay(&create_withdrawal()).await.unwrap().body.nullifiers;
     assert!(!nullifiers.iter().any(|nullifier| attempt.nullifiers.contains(nullifier)), "a nullifier is exposed");
     network.wait_for_anchor().await;
     assert_eq!(user.sync_balance().await, "9.99");
+}
+
+/// Withdrawals are public and few, so the delay of a session does not hide one that follows an attributable merge.
+async fn check_withdrawal_after_unfreeze(first_command: &[&str]) {
+    let (_network, user, attempt) = expire_attempt_during_freeze().await;
+    user.run_command(first_command).await;
+    user.gateways.take_exchanges();
+    assert_eq!(user.run_command(&WITHDRAW).await["balance"]["available"], "9.00");
+    let submissions = user.gateways.take_exchanges().into_iter().filter(Exchange::is_submission);
+    let mut nullifiers = submissions.flat_map(|exchange| Payment::from_bytes(&exchange.body).unwrap().body.nullifiers);
+    let is_exposed = |nullifier| attempt.nullifiers.contains(&nullifier);
+    assert!(!nullifiers.any(is_exposed), "the withdrawal's command submits an exposed nullifier");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn merges_the_notes_of_an_expired_attempt_in_a_sync() {
+    check_withdrawal_after_unfreeze(&["sync"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the withdrawal's command submits an exposed nullifier")]
+async fn known_issue_first_withdrawal_after_an_unfreeze_follows_no_merge() {
+    check_withdrawal_after_unfreeze(&["balance"]).await;
 }
 
 /// Banks have seen the nullifier in a rejected attempt that no new proof followed, so they can guess its account.

@@ -52,6 +52,10 @@ pub(super) async fn finish_sync(context: &Context, wallet: &mut Wallet, mut repo
         Ok(_) => wallet.record_untagged_notes().await,
         Err(error) => Err(error),
     };
+    if submission.is_ok() {
+        // After a failure, the next sync or payment repeats it.
+        wallet.merge_exposed_notes().await.ok();
+    }
     drop(progress);
 
     let entries = instructions.iter().filter_map(|instruction| wallet.find_payment(&instruction.transfer().id));
