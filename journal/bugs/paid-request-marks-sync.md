@@ -25,6 +25,18 @@ These figures are calculated for 3,000 payments/s, and covers of three windows:
 
 So a daily sync barely supports a suspicion, and a restore or a late sync confirms that the wallet has one of a cover's 30,000 payments. It does not show which.
 
+`tools/observer` has no reads of others, and is told which connections belong to one command. These are its four leaks at `90c1b31`, as set sizes and hits:
+
+| Three marked notes in | All connections of the command | One connection |
+|---|--:|--:|
+| A sync after two minutes, of requests that banks paid | **211** (11 of 24) | No hit |
+| A restore, of those | **259** (11 of 23) | **567** (4 of 23) |
+| A restore, of the wallet's own payments | **882** (5 of 24) | No hit |
+
+The four hits on one connection come from the second fix. The marked notes are about 54 s apart, and in those trials all lay in the newest directory, which the restore read whole for each note.
+Such a read shows only that some note is in that range of 21 to 32 windows. Reading covers instead would pass that rule and show more: the 13 restores of the same run in which banks saw only covers
+had no hit on one connection, but a set of 42 on all, against 346 for the five whose notes all lay in such a range. A limit above 32 windows would likewise pass the two-minute sync, and leave every later one as it is.
+
 ## Why no wallet can avoid it
 
 A bank's answer depends only on the notes that it scans, and any bank that the wallet asks may be faulty. A scan of an old note therefore marks a time unless such scans are
