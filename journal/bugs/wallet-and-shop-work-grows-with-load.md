@@ -9,6 +9,10 @@ shop's unmerged notes and wallet file grew. Each power loss of a shop adds 2,048
 
 **Attempts.** A shop cancels its unissued requests when it stops, and [after a kill](killed-shop-keeps-watching-its-pool.md). After a power loss it cannot:
 its directory then equals a copy of a running server, which may have issued 1,000 more requests without a trace on the ledger. Dropping a paid request
-would lose its second payment. No ledger of that size was run again, and faster merges need a circuit with more inputs.
+would lose its second payment. The same holds for a server that ends between the submission and the result of the payment that records a pool.
 
-**Test.** `known_issue_stops_watching_the_pool_after_a_power_loss`. The other symptoms need a load that the tests do not have.
+No wallet can bound the backlog. A payment has two inputs and at least one output, so each sale costs the shop one proof, and customers prove on their own devices. A shop already merges
+up to 32 disjoint pairs at a time. Larger rounds would only move the rate to that of its cores, and refusing sales would break the promise that they never wait for merges. Faster merges need a
+circuit with more inputs. No ledger of over 10 million payments was run again.
+
+**Test.** `known_issue_stops_watching_the_pool_after_a_power_loss` and `known_issue_merges_as_fast_as_it_sells`.

@@ -26,9 +26,7 @@ pub async fn run_monitor(shop: Arc<Shop>, mut monitor: RequestMonitor) -> anyhow
             Ok((new_entries, _)) if !shop.pool.lock().unwatched_requests.is_empty() => entries.extend(new_entries),
             Ok((new_entries, time_ms)) => {
                 entries.extend(new_entries);
-                if shop.record_payments(take(&mut entries)).await? > 0 {
-                    shop.spender_signal.notify_one();
-                }
+                shop.record_payments(take(&mut entries)).await?;
                 shop.advance_synced_time(time_ms, start.advance_to(LocalTime::now()));
                 if shop.estimate_ledger_time_ms().is_some() {
                     // The next fetch reports any lasting failure.

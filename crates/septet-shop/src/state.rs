@@ -136,20 +136,18 @@ impl Shop {
         self.changes.send(Arc::new(topics.into_iter().collect())).ok();
     }
 
-    /// Stores the new payments among `entries`, wakes the calls that wait for them, and returns their number.
-    pub async fn record_payments(&self, mut entries: Vec<FingerprintedEntry>) -> Result<usize> {
+    /// Stores the new payments among `entries`, and wakes the calls that wait for them.
+    pub async fn record_payments(&self, mut entries: Vec<FingerprintedEntry>) -> Result<()> {
         entries.sort_by_key(|(entry, _)| entry.reference.sequence);
-        let mut new_count = 0;
         for entries in entries.chunks(PAYMENTS_PER_OPERATION).map(<[_]>::to_vec) {
             let requests = self.database.run_operation(move |connection| insert_payments(connection, &entries)).await?;
             if !requests.is_empty() {
-                new_count += requests.len();
                 self.stored_payment_count.fetch_add(requests.len(), Ordering::Relaxed);
                 let topics = requests.into_iter().flatten().map(Topic::Request);
                 self.announce_changes(topics.chain([Topic::Payments]));
             }
         }
-        Ok(new_count)
+        Ok(())
     }
 
     /// Repeats `load_value` whenever `topic` changes, until its result `is_final` or `timeout` has passed.

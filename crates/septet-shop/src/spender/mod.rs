@@ -17,7 +17,7 @@ use septet_wallet::{
 };
 use tokio::{
     sync::oneshot,
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep_until, timeout_at},
 };
 
 use crate::{
@@ -31,7 +31,9 @@ use crate::{
 /// Merging starts at this backlog, so that a merge does not follow each sale on a quiet ledger.
 const MERGE_THRESHOLD: usize = 16;
 const MIN_CYCLE_DURATION: Duration = Duration::from_secs(1);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Banks recognize a shop's syncs, so their times must not depend on its sales. This covers the delays of a sync and
+/// of the notes that it reads.
+const IDLE_CYCLE_DURATION: Duration = Duration::from_secs(10);
 
 type Result<T> = std::result::Result<T, WalletError>;
 
@@ -105,7 +107,7 @@ impl Spender {
     /// Runs until a file cannot be written, or the account turns out to be unregistered.
     pub async fn run(mut self) -> anyhow::Result<Infallible> {
         loop {
-            let next_cycle_time = Instant::now() + MIN_CYCLE_DURATION;
+            let start = Instant::now();
             let result = self.run_cycle().await;
             self.record_committed_transfers().await?;
             self.release_requests();
@@ -116,12 +118,12 @@ impl Spender {
                     return Err(error.into());
                 }
                 Err(WalletError::Frozen) | Ok(false) => {
-                    drop(timeout(IDLE_TIMEOUT, self.shop.spender_signal.notified()).await)
+                    drop(timeout_at(start + IDLE_CYCLE_DURATION, self.shop.spender_signal.notified()).await)
                 }
                 Err(error) => tracing::warn!(%error, "the wallet's cycle failed"),
                 Ok(true) => {}
             }
-            sleep_until(next_cycle_time).await;
+            sleep_until(start + MIN_CYCLE_DURATION).await;
         }
     }
 
@@ -132,8 +134,10 @@ impl Spender {
         if !self.wallet.is_registered() {
             return Err(WalletError::NotRegistered(self.wallet.get_home_bank()));
         }
-        self.record_committed_transfers().await?;
+        // A till that sees a transfer as paid finds the sales that preceded it.
+        self.index_history();
         self.shop.record_payments(take(&mut self.unstored_entries)).await?;
+        self.record_committed_transfers().await?;
         if let Some(sender) = self.monitor_sender.take() {
             sender.send(self.wallet.create_monitor()?).ok();
         }
@@ -216,6 +220,7 @@ impl Spender {
                 // Another copy may have issued these without a record.
                 self.first_unused_index = self.first_unused_index.max(restorable_count);
             }
+            self.wallet.discard_unrecorded_reservations();
             self.unreleased_requests = self.wallet.reserve_requests(missing_count, RESERVATION_LIFETIME)?;
             self.shop.pool.lock().unwatched_requests.extend_from_slice(&self.unreleased_requests);
         }

@@ -37,6 +37,12 @@ fn extract_refusal<T>(result: Result<T>) -> Result<Option<Failure>> {
     }
 }
 
+/// Returns the payment of the payee request of `refund`, without its id.
+fn create_refund_instruction(refund: &Transfer) -> Result<Instruction> {
+    let to_error = |error| WalletError::InvalidInput(format!("invalid payee: {error}"));
+    Instruction::for_request(&refund.payee.parse().map_err(to_error)?, Some(Amount(refund.minor_units)))
+}
+
 impl Spender {
     /// Returns the instruction of `transfer`, or the reason for which it must not be paid.
     async fn create_instruction(&self, transfer: &Transfer) -> Result<std::result::Result<Instruction, Failure>> {
@@ -68,8 +74,7 @@ impl Spender {
             }
             result => result?,
         };
-        let to_error = |error| WalletError::InvalidInput(format!("invalid payee: {error}"));
-        let instruction = Instruction::for_request(&transfer.payee.parse().map_err(to_error)?, Some(amount))?;
+        let instruction = create_refund_instruction(transfer)?;
         Ok(match self.wallet.find_payment(&instruction.transfer().id) {
             Some(entry) => {
                 Err(create_failure(ID_CONFLICT_CODE, format!("{} has paid the payee request", entry.reference)))
@@ -130,6 +135,10 @@ impl Spender {
             let sale =
                 self.shop.database.run_operation(move |connection| load_request(connection, &request_id, 0)).await?;
             has_same_sale = group == sale.derive_refund_group();
+        } else if transfer.request_id.is_some() && transfer.status == TransferStatus::Failed {
+            // Version 0.2.0 recorded no sale, and may have reused the id for another one.
+            has_same_sale =
+                create_refund_instruction(transfer).is_ok_and(|refund| refund.with_id(id).transfer() == sent);
         }
         let conflict = Some(create_failure(ID_CONFLICT_CODE, format!("{reference} has paid this id with other terms")));
         // Another copy may have repeated a transfer with any terms, if it had failed before the id was paid.

@@ -113,6 +113,23 @@ impl Wallet {
         self.reserve_indexes(issued_count..issued_count + count as u32, lifetime)
     }
 
+    /// Frees the indexes that [`Self::reserve_requests`] returned before an interruption, so that it reserves them again
+    /// instead of watching further ones. The caller must hold none of them.
+    ///
+    /// No copy of the wallet issues an index beyond [`Account::count_restorable_requests`]. It does nothing while a
+    /// pending payment or a restore may raise that count.
+    pub fn discard_unrecorded_reservations(&mut self) {
+        let (first_index, state) = (self.count_restorable_requests(), &mut self.account.state);
+        if state.is_restoring || !state.pending.is_empty() {
+            return;
+        }
+        for index in first_index..state.requests.issued_count {
+            state.requests.deadlines_ms.remove(&index);
+            state.watches.remove(&Watch::Request(index));
+        }
+        state.requests.issued_count = state.requests.issued_count.min(first_index);
+    }
+
     /// Reserves the indexes from `min_index` that a restore finds without a record, which a frozen account cannot make.
     /// Another copy may have issued them, so compare the fingerprints of their payments.
     pub fn reserve_unrecorded_requests(&mut self, min_index: u32, lifetime: Duration) -> Result<Vec<ReservedRequest>> {

@@ -5,8 +5,9 @@ mod model;
 mod old_copies;
 
 use crate::common::wait_until;
-use crate::gateway::Behavior;
+use crate::gateway::{Behavior, Exchange};
 use crate::network::Network;
+use crate::sessions::is_window;
 use crate::traffic::create_output;
 use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text};
 use futures::{StreamExt as _, stream::FuturesUnordered};
@@ -15,6 +16,7 @@ use septet_api::endpoint::PAYMENTS;
 use septet_ledger::OutputNote;
 use septet_wallet::PaymentRequest;
 use serde_json::{Value, json};
+use std::time::{Duration, Instant};
 use std::{fs, process::Stdio, sync::Arc};
 use tokio::io::{AsyncBufReadExt as _, BufReader};
 use tokio::process::{Child, Command};
@@ -237,4 +239,55 @@ async fn refuses_a_wait_beyond_the_limit_and_answers_the_others() {
     assert_eq!(waits.next().await.unwrap()["code"], "unavailable");
     network.commit_outputs(&[output]).await;
     assert!(waits.all(async |request| request["status"] == "paid").await);
+}
+
+/// Banks recognize a shop's syncs by their cohort and their number of requests, so an early one would show a sale.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn syncs_no_earlier_after_a_sale() {
+    const IDLE_CYCLE_DURATION: Duration = Duration::from_secs(10);
+    let network = Network::start().await;
+    let merchant = User::create(&network, 0).await;
+    let start = Instant::now();
+    let shop = Shop::start(&merchant).await;
+    shop.wait_for_pool().await;
+    network.commit_outputs(&[shop.create_sale(0).await]).await;
+    wait_until("a sync finds the sale", async || shop.get_object("status").await["available_minor_units"] == 100).await;
+    assert!(start.elapsed() >= IDLE_CYCLE_DURATION, "the second sync ended after {:?}", start.elapsed());
+}
+
+/// If banks can group a shop's reads by their times, the sale is in the intersection of a poll and a sync.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the wallet reads the sale again")]
+async fn known_issue_reads_each_sale_once() {
+    let network = Network::start().await;
+    let merchant = User::create(&network, 0).await;
+    let shop = Shop::start(&merchant).await;
+    shop.wait_for_pool().await;
+    merchant.gateways.take_exchanges();
+    network.commit_outputs(&[shop.create_sale(0).await]).await;
+    wait_until("a sync finds the sale", async || shop.get_object("status").await["available_minor_units"] == 100).await;
+    // On this ledger, the monitor downloads the new outputs instead of reading a window.
+    let tables = Vec::from_iter(merchant.gateways.take_exchanges().iter().flat_map(Exchange::list_tables));
+    assert!(!tables.iter().any(is_window), "the wallet reads the sale again");
+}
+
+/// Each sale's merge takes the shop a proof, whereas customers prove on their own devices.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the backlog grows with the sales")]
+async fn known_issue_merges_as_fast_as_it_sells() {
+    const SALE_COUNT: usize = 512;
+    let network = Network::start().await;
+    let merchant = User::create(&network, 0).await;
+    let shop = Shop::start(&merchant).await;
+    shop.wait_for_pool().await;
+    let mut outputs = Vec::new();
+    for id in 0..SALE_COUNT {
+        outputs.push(shop.create_sale(id).await);
+    }
+    network.commit_outputs(&outputs).await;
+    let has_all_sales =
+        async || shop.get_object("payments").await["payments"].as_array().is_some_and(|page| page.len() == SALE_COUNT);
+    wait_until("every sale is reported", has_all_sales).await;
+    let backlog = shop.get_object("status").await["unmerged_note_count"].as_u64().unwrap();
+    assert!(backlog < SALE_COUNT as u64 / 2, "the backlog grows with the sales: {backlog} of {SALE_COUNT} notes");
 }

@@ -4,8 +4,9 @@ use super::Shop;
 use crate::common::{retry_until_ok, wait_until};
 use crate::gateway::Behavior;
 use crate::network::Network;
-use crate::user::{User, get_text};
+use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text, select_after};
 use rustix::process::{Pid, Signal, kill_process};
+use septet_wallet::{Instruction, PaymentId};
 use serde_json::{Value, json};
 use std::fs;
 
@@ -221,6 +222,30 @@ async fn known_issue_stops_watching_the_pool_after_a_power_loss() {
     check_wallet_sizes(Signal::KILL, true).await;
 }
 
+/// Each start is killed after it has reserved a pool, and before it can prove the payment that records it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stops_watching_the_reservations_of_an_interrupted_start() {
+    let network = Network::start_with_notes(100_000).await;
+    let (merchant, mut sizes) = (User::create(&network, 0).await, [0; 2]);
+    fs::remove_file(merchant.get_path("septet-wallet/proving-key.bin")).unwrap();
+    for size in &mut sizes {
+        let arguments = ["serve", "--listen", "127.0.0.1:0"];
+        assert!(merchant.interrupt_command(&arguments, select_after(0, "/v1/proving-keys/")).await);
+        *size = merchant.get_path("septet-wallet/wallet.bin").metadata().unwrap().len();
+    }
+    assert!(sizes[1] < sizes[0] * 3 / 2, "the wallet file grows with each start: {sizes:?}");
+
+    let shop = Shop::start(&merchant).await;
+    shop.wait_for_pool().await;
+    let output = shop.create_sale(0).await;
+    shop.kill_process().await;
+    network.commit_outputs(&[output]).await;
+    network.wait_for_anchor().await;
+    assert_eq!(merchant.sync_balance().await, "1.00");
+    merchant.delete_wallet().await;
+    assert_eq!(merchant.run_command(&RESTORE_WITHOUT_SCAN).await["balance"]["available"], "1.00");
+}
+
 /// The copy looks like the directory of a server that was killed before it issued the request.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn watches_a_request_that_followed_the_copy_of_a_running_server() {
@@ -275,4 +300,48 @@ async fn attributes_a_later_refund_to_its_own_id_and_sale() {
     for (path, expected) in [("requests/first", 200), ("requests/second", 0)] {
         assert_eq!(shop.get_object(path).await["refunded_minor_units"], expected);
     }
+}
+
+/// Version 0.2.0 recorded no sale in a refund's payment. After the backup, it repeats one failed refund unchanged, and
+/// reuses the id of another for a second sale.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn attributes_a_payment_without_a_sale_only_to_an_equal_failed_refund() {
+    let network = Network::start().await;
+    let (merchant, customer) = tokio::join!(User::create(&network, 0), User::create(&network, 10_000));
+    let shop = Shop::start(&merchant).await;
+    for id in ["first", "second"] {
+        shop.complete_sale(id, 1_000, &customer).await;
+    }
+    assert_eq!(shop.run_transfer("withdrawals/1", &json!({ "minor_units": 2_000 })).await["status"], "paid");
+    let create_terms = |id: &str, payee: &str| json!({ "request_id": id, "payee": payee, "minor_units": 100 });
+    let mut payees = Vec::new();
+    for path in ["refunds/repeated", "refunds/reused"] {
+        payees.push(customer.create_request("1", "").await);
+        let refund = shop.run_transfer(path, &create_terms("first", payees.last().unwrap())).await;
+        assert_eq!(get_failure_code(&refund), Some("insufficient_funds"));
+    }
+    shop.kill_process().await;
+
+    payees[1] = customer.create_request("1", "").await;
+    network.make_deposit(merchant.get_address().account_id, 1_000).await;
+    network.wait_for_anchor().await;
+    for (id, payee) in ["repeated", "reused"].into_iter().zip(&payees) {
+        let instruction = Instruction::for_request(&payee.parse().unwrap(), None).unwrap();
+        merchant.open_wallet().pay(&instruction.with_id(PaymentId::derive(&("shop", "refund", id)))).await.unwrap();
+    }
+
+    // The second start compares the stored conflict with the payment again.
+    for _ in 0..2 {
+        let shop = Shop::start(&merchant).await;
+        shop.wait_for_pool().await;
+        assert_eq!(shop.get_object("refunds/repeated").await["status"], "paid");
+        assert_eq!(get_failure_code(&shop.get_object("refunds/reused").await), Some("id_conflict"));
+        shop.kill_process().await;
+    }
+    let shop = Shop::start(&merchant).await;
+    assert_eq!(shop.run_transfer("refunds/reused", &create_terms("second", &payees[1])).await["status"], "paid");
+    for path in ["requests/first", "requests/second"] {
+        assert_eq!(shop.get_object(path).await["refunded_minor_units"], 100);
+    }
+    assert_eq!(customer.sync_balance().await, "82.00");
 }
