@@ -61,6 +61,10 @@ pub struct Archiver {
     pub(super) snapshot_upload: Option<SnapshotUpload>,
     /// The entry count of the newest snapshot that the storage is known to have.
     pub(super) snapshot_entry_count: Cell<u64>,
+    /// The height of a copy of which the scan could not read an object, until a new copy is complete.
+    pub(super) unreadable_copy_height: Cell<Option<Height>>,
+    /// The number of consecutive steps that a due upload has waited for the header of its slot.
+    pub(super) unreadable_step_count: u32,
     pub(super) refill_pass: Option<RefillPass>,
 }
 
@@ -75,6 +79,8 @@ impl Archiver {
             discarded_sizes: Default::default(),
             snapshot_upload: None,
             snapshot_entry_count: Cell::new(0),
+            unreadable_copy_height: Cell::new(None),
+            unreadable_step_count: 0,
             refill_pass: None,
         }
     }

@@ -50,6 +50,8 @@ pub struct MemoryStorage {
     pub fault: Mutex<Option<Fault>>,
     /// Reads of the objects whose names end with this time out.
     pub unreadable_suffix: Mutex<Option<&'static str>>,
+    /// Each entry fails one read of an object whose name ends with its suffix.
+    pub read_errors: Mutex<Vec<(&'static str, io::ErrorKind)>>,
     pub read_count: Mutex<usize>,
     reading_threads: Mutex<HashSet<ThreadId>>,
     /// Each read holds a reference until its result is taken.
@@ -89,6 +91,9 @@ impl MemoryStorage {
         let is_unreadable = self.unreadable_suffix.lock().is_some_and(|suffix| name.ends_with(suffix));
         if is_unreadable || *self.fault.lock() == Some(Fault::Unreachable) {
             return Err(io::ErrorKind::TimedOut.into());
+        }
+        if let Some((_, kind)) = self.read_errors.lock().extract_if(.., |(suffix, _)| name.ends_with(*suffix)).next() {
+            return Err(kind.into());
         }
         let object = self.objects.lock().get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
         if object == UNREADABLE_OBJECT {

@@ -8,7 +8,7 @@ use crate::{
 };
 use septet_ledger::CertifiedSnapshot;
 use septet_store::{ArchivedSnapshot, Archiver, ImportError};
-use std::sync::Arc;
+use std::{io::ErrorKind, sync::Arc};
 
 /// Returns the number of steps.
 pub fn upload_snapshot(archiver: &mut Archiver) -> usize {
@@ -119,6 +119,76 @@ fn overwrites_no_copy_whose_header_cannot_be_read() {
     let objects = storage.objects.lock().clone();
     *storage.unreadable_suffix.lock() = Some("0/header");
     assert!(archiver.upload_snapshot_part().is_err() && *storage.objects.lock() == objects);
+}
+
+/// Completes the due upload, and checks before each step that the archive has a copy from which a bank can install.
+fn upload_and_check_installs(bank: &TestBank, archiver: &mut Archiver, storage: &Arc<MemoryStorage>) {
+    loop {
+        let snapshot = open_snapshot(bank, storage).expect("the archive has no copy");
+        install_archived(TestBank::at_genesis(), &snapshot).expect("the archive has no complete copy");
+        if !archiver.upload_snapshot_part().unwrap() {
+            return;
+        }
+    }
+}
+
+/// Returns a bank whose next copy is due, with its archiver and an archive that has one copy.
+fn create_outdated_archive() -> (TestBank, Archiver, Arc<MemoryStorage>) {
+    let (mut bank, _, storage) = create_archive();
+    let mut archiver = create_archiver(&bank, &storage);
+    archive_all(&mut archiver).unwrap();
+    grow_ledger(&mut bank, 40);
+    (bank, archiver, storage)
+}
+
+#[test]
+fn keeps_the_only_copy_after_transient_errors_of_its_header() {
+    for kind in [ErrorKind::Other, ErrorKind::PermissionDenied] {
+        for suffixes in [&["0/header"; 2][..], &["0/header", "0/header", "1/header", "1/header"]] {
+            let (bank, mut archiver, storage) = create_outdated_archive();
+            *storage.read_errors.lock() = suffixes.iter().map(|&suffix| (suffix, kind)).collect();
+            archiver.upload_snapshot_part().unwrap();
+            storage.read_errors.lock().clear();
+            upload_and_check_installs(&bank, &mut archiver, &storage);
+            let height = open_snapshot(&bank, &storage).unwrap().get_certified().id.checkpoint.height;
+            assert_eq!(height, bank.store.get_checkpoint().height);
+        }
+    }
+}
+
+#[test]
+fn keeps_the_only_copy_after_transient_errors_in_the_scan() {
+    for suffix in ["description", "pages", ".keys"] {
+        let (peer, mut archiver, storage) = create_archive();
+        *storage.read_errors.lock() = vec![(suffix, ErrorKind::Other); 2];
+        let mut scan = archiver.start_scan(0);
+        while archiver.run_scan_step(&mut scan).unwrap() {}
+        assert!(storage.read_errors.lock().is_empty());
+        upload_and_check_installs(&peer, &mut archiver, &storage);
+    }
+}
+
+#[test]
+fn resumes_an_interrupted_upload_in_its_slot_after_transient_errors() {
+    let (mut bank, mut archiver, storage) = create_outdated_archive();
+    upload_snapshot(&mut archiver);
+    grow_ledger(&mut bank, 60);
+    assert!(archiver.upload_snapshot_part().unwrap());
+    let mut archiver = create_archiver(&bank, &storage);
+    *storage.read_errors.lock() = vec![("1/header", ErrorKind::Other); 2];
+    archiver.upload_snapshot_part().unwrap();
+    upload_and_check_installs(&bank, &mut archiver, &storage);
+}
+
+#[test]
+fn writes_a_copy_if_both_headers_remain_unreadable() {
+    let (bank, mut archiver, storage) = create_outdated_archive();
+    for index in 0..2 {
+        let name = format!("{}/snapshots/{index}/header", bank.genesis.get_ledger_id());
+        storage.objects.lock().insert(name, crate::archive::UNREADABLE_OBJECT);
+    }
+    assert!((0..100).any(|_| upload_snapshot(&mut archiver) > 0));
+    install_archived(TestBank::at_genesis(), &open_snapshot(&bank, &storage).unwrap()).unwrap();
 }
 
 #[test]
