@@ -100,6 +100,24 @@ impl BlockLog {
         Ok((blocks, offset))
     }
 
+    /// Returns whether the log ends at `offset`, or within a frame of the block at `height` that starts there.
+    ///
+    /// A complete frame whose size is damaged can exceed the log too, but its payload decodes.
+    pub fn is_truncated_at(&self, offset: u64, height: Height) -> Result<bool> {
+        /// The header, `checkpoint_hash` and the block's height.
+        const PREFIX_SIZE: usize = HEADER_SIZE + size_of::<Digest>() + size_of::<Height>();
+        let Some(remaining_size) = self.file.get_size().checked_sub(offset) else { return Ok(false) };
+        if remaining_size < PREFIX_SIZE as u64 {
+            return Ok(true);
+        }
+        let prefix = self.file.read_bytes(offset, PREFIX_SIZE)?;
+        if !prefix.ends_with(&height.0.to_le_bytes()) || get_frame_size(&prefix) <= remaining_size {
+            return Ok(false);
+        }
+        let bytes = self.file.read_bytes(offset, remaining_size as usize)?;
+        Ok(LoggedBlock::deserialize(&mut &bytes[HEADER_SIZE..]).is_err())
+    }
+
     /// Reads the frame at `offset`, or returns `None` if the log ends there or the frame is torn.
     fn recover_frame(&self, offset: u64) -> Result<Option<Vec<u8>>> {
         let remaining_size = self.file.get_size().saturating_sub(offset);

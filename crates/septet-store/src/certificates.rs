@@ -6,7 +6,7 @@ use crate::{
     frame::{encode_frame, read_frame_file},
 };
 use parking_lot::Mutex;
-use septet_ledger::CertifiedCheckpoint;
+use septet_ledger::{CertifiedCheckpoint, Height};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 /// Overwritten for each certificate, without a sync.
@@ -58,6 +58,26 @@ impl Certificates {
         if file.get_size()? != frame.len() as u64 {
             file.set_size(frame.len() as u64)?;
         }
+        Ok(())
+    }
+
+    /// Durably removes the certificates above `height`. It must not run concurrently with [`Self::sync_newest`].
+    pub fn discard_above(&self, height: Height) -> Result<()> {
+        let (newest_file, newest) = &mut *self.newest.lock();
+        let discard_file = |file: &File| -> Result<_> {
+            let certified = read_certificate(file)?.filter(|certified| certified.checkpoint.height <= height);
+            if certified.is_none() {
+                file.set_size(0)?;
+                file.sync_data()?;
+            }
+            Ok(certified)
+        };
+        let durable_file = self.directory.open_file_if_exists(DURABLE_FILE_NAME)?;
+        let durable = durable_file.as_ref().map(discard_file).transpose()?.flatten();
+        let durable_time_ms = durable.as_ref().map_or(0, |certified| certified.checkpoint.time_ms);
+        self.durable_time_ms.store(durable_time_ms, Ordering::Release);
+        *newest =
+            discard_file(newest_file)?.into_iter().chain(durable).max_by_key(|certified| certified.checkpoint.height);
         Ok(())
     }
 

@@ -16,7 +16,9 @@ pub enum StoreError {
     #[error("cannot access {file}: {cause}")]
     Io { file: String, cause: Arc<io::Error> },
     /// Data that was synced is missing or fails its checksum.
-    #[error("{file} is corrupt: {cause}; remove the store directory to download the ledger from the other banks")]
+    #[error(
+        "{file} is corrupt: {cause}; remove the store directory to download the ledger from the other banks, but keep a copy unless they have the whole ledger"
+    )]
     Corrupt { file: String, cause: String },
     /// A page of an index fails its checksum. Its run is marked for repair.
     #[error("{file} is corrupt: page {page} fails its checksum; start the process again, which repairs it")]

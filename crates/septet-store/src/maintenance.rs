@@ -42,6 +42,10 @@ impl Maintenance {
         self.shared.tables.check_failure()
     }
 
+    pub fn wait_for_writeback(&mut self) {
+        join_thread(&mut self.writeback_thread);
+    }
+
     /// Waits for the previous snapshot, seals the overlays, and starts to write them with `snapshot`.
     pub fn start_snapshot(&mut self, snapshot: Snapshot) -> Result<()> {
         self.wait_for_snapshot()?;

@@ -12,8 +12,8 @@ impl Store {
     pub(crate) fn replay_log(&mut self) -> Result<()> {
         let (tables, reader) = (self.tables.clone(), self.get_reader());
         let (snapshot_height, snapshot_log_size) = (self.get_checkpoint().height, self.batch.get_log_size());
-        let certified = reader.get_certified();
-        let certified_height = certified.as_ref().map_or(Height::ZERO, |certified| certified.checkpoint.height);
+        let get_certified_height =
+            || reader.get_certified().map_or(Height::ZERO, |certified| certified.checkpoint.height);
         let (mut blocks, mut offset) = tables.log.recover_blocks(self.batch.get_log_size(), REPLAY_BATCH_SIZE)?;
         while !blocks.is_empty() {
             let mut next_batch = Ok(Default::default());
@@ -23,17 +23,24 @@ impl Store {
             })?;
             (blocks, offset) = next_batch?;
             // A migration replays the whole log, whose keys do not fit the overlays. Later blocks may not be synced.
-            if !blocks.is_empty() && self.get_checkpoint().height <= certified_height {
+            if !blocks.is_empty() && self.get_checkpoint().height <= get_certified_height() {
                 self.start_maintenance()?;
             }
         }
 
-        // A block is synced before its certificate is saved, so a bad frame at or below that height is not a torn write.
         let (height, log_size) = (self.get_checkpoint().height, self.batch.get_log_size());
+        let certified_height = get_certified_height();
         if certified_height > height {
-            let cause = format!("its last valid block is {height}, but block {certified_height} was synced");
-            return Err(tables.log.file.report_corruption(log_size, cause));
+            // A block is synced before its certificate is saved, so a bad frame at or below that height is not a torn write.
+            if !tables.log.is_truncated_at(log_size, height + 1)? {
+                let cause = format!("its last valid block is {height}, but block {certified_height} was synced");
+                return Err(tables.log.file.report_corruption(log_size, cause));
+            }
+            tracing::warn!(%height, %certified_height, "the block log ends below its certificate, as in a copy of a running store; the later blocks must come from other banks");
+            self.wait_for_writeback();
+            tables.certificates.discard_above(height)?;
         }
+        let certified_height = get_certified_height();
         tables.log.file.truncate(log_size)?;
         // A killed process may have left complete frames that were never synced. After a failed sync, Linux keeps such
         // frames readable but never writes them, so they are written again.
@@ -45,7 +52,7 @@ impl Store {
         tables.log.file.rewrite_tail(synced_size)?;
         reader.sync_blocks()?;
         tracing::info!(%height, replayed_block_count = height - snapshot_height, "opened the store");
-        certified.map_or(Ok(()), |certified| reader.record_certified(certified))
+        reader.get_certified().map_or(Ok(()), |certified| reader.record_certified(certified))
     }
 
     fn replay_blocks(&mut self, blocks: Vec<LoggedBlock>) -> Result<()> {

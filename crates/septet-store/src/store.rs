@@ -318,6 +318,11 @@ impl Store {
         self.maintenance.wait_for_snapshot()
     }
 
+    /// Waits until no other thread writes a certificate.
+    pub(crate) fn wait_for_writeback(&mut self) {
+        self.maintenance.wait_for_writeback();
+    }
+
     /// Returns the work of replaying the whole log, in bytes.
     fn get_replay_cost(&self) -> u64 {
         self.batch.get_log_size() + self.get_checkpoint().height.0 * BLOCK_COST_BYTES

@@ -9,7 +9,7 @@ use septet_ledger::{
     view::*,
 };
 use septet_store::{Disk, LocalDisk, Reader, Store, StoreError, StoreOptions};
-use std::{io, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 /// Returns blocks that cause several snapshots and a compaction, and the bank that has executed them.
 pub fn create_history() -> (Vec<Block>, TestBank) {
@@ -184,6 +184,64 @@ fn names_corrupt_file_and_never_gives_wrong_answer() {
         assert!(!errors.is_empty(), "no corruption of {name} was detected");
         assert!(errors.iter().all(|error| error.starts_with(&format!("memory/{name} is corrupt"))), "{errors:?}");
     });
+}
+
+/// Returns a bank whose last block follows its snapshot and has a durable certificate, and the range of that block's frame.
+fn create_certified_tail() -> (TestBank, Range<u64>) {
+    let mut bank = TestBank::with_escrow_key();
+    bank.disk = bank.disk.copy_after_process_crash();
+    let options = StoreOptions { use_background_threads: false, ..StoreOptions::default() };
+    bank.store = Store::open_on(Arc::new(bank.disk.clone()), bank.genesis.clone(), options).unwrap();
+    let get_log_size = |bank: &TestBank| bank.disk.open_file("log.000000").unwrap().get_size().unwrap();
+    bank.commit_block(6_000, bank.create_payments(0..1));
+    let start = get_log_size(&bank);
+    let checkpoint = bank.commit_block(6_000, bank.create_payments(1..2)).checkpoint;
+    bank.store.import_certificate(certify_checkpoint(checkpoint)).unwrap();
+    let end = get_log_size(&bank);
+    (bank, start..end)
+}
+
+#[test]
+fn opens_a_copy_whose_log_is_older_than_its_certificates() {
+    let (reference, frame) = create_certified_tail();
+    let expected = reference.store.get_reader().get_checkpoint(Height(2)).unwrap().unwrap();
+    for log_size in (frame.start..frame.start + 60).chain([frame.start.midpoint(frame.end), frame.end - 1]) {
+        let disk = reference.disk.copy_after_process_crash();
+        disk.open_file("log.000000").unwrap().set_size(log_size).unwrap();
+        let mut bank = TestBank::open(disk, &reference.genesis).unwrap();
+        assert_eq!(bank.store.get_checkpoint(), expected, "log_size is {log_size}");
+        assert_eq!(bank.store.get_reader().get_durable_time_ms(), 0);
+        // After an all-bank restart, another block can take the height of the removed certificates.
+        bank.store.execute_blocks(vec![bank.create_block(1, Vec::new())]).unwrap();
+        let mut bank = TestBank::open(bank.disk.copy_after_power_loss(), &reference.genesis).unwrap();
+        bank.assert_accepted(&bank.create_payment(1));
+    }
+}
+
+#[test]
+fn keeps_the_durable_certificate_of_a_copy_whose_log_has_its_block() {
+    let (mut reference, frame) = create_certified_tail();
+    let expected = reference.store.get_reader().get_certified();
+    reference.commit_block(1, reference.create_payments(2..3));
+    let disk = reference.disk.copy_after_process_crash();
+    disk.open_file("log.000000").unwrap().set_size(frame.end).unwrap();
+    assert_eq!(TestBank::open(disk, &reference.genesis).unwrap().store.get_reader().get_certified(), expected);
+}
+
+#[test]
+fn tells_a_damaged_certified_frame_from_the_end_of_the_log() {
+    let (reference, frame) = create_certified_tail();
+    let flipped_bytes = (frame.start..frame.start + 60).chain([frame.end - 1]).map(|offset| {
+        let mut byte = [0];
+        reference.disk.open_file("log.000000").unwrap().read_at(offset, &mut byte).unwrap();
+        (offset, vec![byte[0] ^ 0x80])
+    });
+    for (offset, bytes) in flipped_bytes.chain([0, 0xff].map(|byte| (frame.start, vec![byte; 512]))) {
+        let disk = reference.disk.copy_after_process_crash();
+        disk.open_file("log.000000").unwrap().write_at(offset, &bytes).unwrap();
+        let error = TestBank::open(disk, &reference.genesis).err().expect("the store opened");
+        assert!(error.to_string().starts_with("memory/log.000000 is corrupt"), "{error}");
+    }
 }
 
 #[test]
