@@ -1,7 +1,7 @@
 //! Calls to a worker.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{BankId, Digest, Signature};
+use septet_crypto::{BankId, Digest, Signature, encoding::deserialize_bounded_list};
 use septet_ledger::{
     CommitCertificate, Operation, Rejection,
     batch::{Batch, BatchError, BatchHeader, MAX_BATCH_BYTES},
@@ -11,6 +11,9 @@ pub use super::packed_batch::{PackedBatch, PackedBodies};
 use super::proving_key::ProvingKeyPart;
 pub use super::worker_pool::{SubmitError, WorkerPool, select_worker_index};
 use septet_link::{CallerLimits, Protocol};
+
+/// A message with more digests of batches than this is malformed.
+pub const MAX_DIGEST_COUNT: usize = 64;
 
 /// The protocol that workers serve.
 pub struct WorkerProtocol;
@@ -61,6 +64,10 @@ pub enum WorkerRequest {
     StoreProvingKeyPart(ProvingKeyPart),
     /// From a worker of the same bank: sync a second copy of the bodies. The batch has no proofs.
     StoreReplica(Box<Batch>),
+    /// From any worker: return those of these batches that this worker does not store.
+    ListMissingBatches(#[borsh(deserialize_with = "deserialize_bounded_list::<MAX_DIGEST_COUNT, _>")] Vec<Digest>),
+    /// From the same bank's validator: return those of these batches that every worker of every bank reports as missing.
+    ListLostBatches(#[borsh(deserialize_with = "deserialize_bounded_list::<MAX_DIGEST_COUNT, _>")] Vec<Digest>),
 }
 
 /// A worker's response.
@@ -99,4 +106,6 @@ pub enum WorkerResponse {
     ProvingKeyStored,
     /// Answers [`WorkerRequest::StoreReplica`].
     ReplicaStored,
+    /// Answers [`WorkerRequest::ListMissingBatches`] and [`WorkerRequest::ListLostBatches`].
+    MissingBatches(#[borsh(deserialize_with = "deserialize_bounded_list::<MAX_DIGEST_COUNT, _>")] Vec<Digest>),
 }

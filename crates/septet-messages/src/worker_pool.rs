@@ -95,6 +95,16 @@ impl WorkerPool {
         self.call_any_worker(digest, &request, FETCH_HEDGE_DELAY, accept_response).await
     }
 
+    /// Returns those of `digests` that no worker of any bank stores, or `None` if a worker that may have one is silent.
+    pub async fn list_lost_batches(&self, digests: &[Digest]) -> Option<Vec<Digest>> {
+        let request = EncodedRequest::new(&WorkerRequest::ListLostBatches(digests.to_vec())).ok()?;
+        let accept_response = |response| match response {
+            WorkerResponse::MissingBatches(lost_digests) => Some(lost_digests),
+            _ => None,
+        };
+        self.call_any_worker(digests.first()?, &request, FETCH_HEDGE_DELAY, accept_response).await
+    }
+
     /// Has the caller's own bank verify and store a batch that the leader `source` has listed, and returns its
     /// acknowledgement. The caller must have checked the header's time, and sets the timeout.
     pub async fn acknowledge_batch(&self, header: &BatchHeader, source: BankId) -> Option<Signature> {

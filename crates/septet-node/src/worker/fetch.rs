@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use futures::{StreamExt as _, stream::FuturesUnordered};
 use septet_crypto::{BANK_COUNT, BankId, Digest};
 use septet_ledger::batch::BatchHeader;
 use septet_link::{EncodedRequest, Environment, ReadLimiter, find_first_success};
-use septet_messages::worker::{PackedBodies, WorkerRequest, WorkerResponse};
+use septet_messages::worker::{PackedBodies, WorkerPool, WorkerRequest, WorkerResponse};
 
 use super::Worker;
 
@@ -13,6 +14,7 @@ use super::Worker;
 const HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// A bank that has failed is asked again after this time, even while another one is silent.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Limits the bodies that each bank fetches.
 pub type ReadLimits = [ReadLimiter<{ 128 << 20 }>; BANK_COUNT];
@@ -39,6 +41,27 @@ impl<E: Environment> Worker<E> {
     pub(super) async fn fetch_bodies_list(&self, headers: &[BatchHeader]) -> Option<Vec<PackedBodies>> {
         let fetch_packed = async |header| Some(PackedBodies::pack(&self.fetch_bodies(header).await?));
         futures::future::join_all(headers.iter().map(fetch_packed)).await.into_iter().collect()
+    }
+
+    /// Returns those of `digests` that every worker of every bank reports as missing, or `None` if that needs a
+    /// report that does not arrive.
+    pub(super) async fn list_lost_batches(&self, mut digests: Vec<Digest>) -> Option<Vec<Digest>> {
+        let request = EncodedRequest::new(&WorkerRequest::ListMissingBatches(digests.clone())).ok()?;
+        digests.retain(|digest| !self.log.has_batch(digest));
+        let mut responses = FuturesUnordered::new();
+        for client in self.workers.iter().flat_map(WorkerPool::get_clients) {
+            responses.push(client.call_encoded(request.clone(), LOOKUP_TIMEOUT));
+        }
+        let mut has_all_reports = true;
+        while !digests.is_empty()
+            && let Some(response) = responses.next().await
+        {
+            match response {
+                Ok(WorkerResponse::MissingBatches(missing)) => digests.retain(|digest| missing.contains(digest)),
+                _ => has_all_reports = false,
+            }
+        }
+        (digests.is_empty() || has_all_reports).then_some(digests)
     }
 
     /// Returns the bodies that match `header`, from the own log or from any other worker.

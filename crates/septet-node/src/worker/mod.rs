@@ -209,6 +209,13 @@ impl<E: Environment> Worker<E> {
             WorkerRequest::FetchBodies(headers) if is_own_bank => {
                 self.fetch_bodies_list(&headers).await.map(WorkerResponse::BodiesList)
             }
+            WorkerRequest::ListMissingBatches(mut digests) if is_worker => {
+                digests.retain(|digest| !self.log.has_batch(digest));
+                Some(WorkerResponse::MissingBatches(digests))
+            }
+            WorkerRequest::ListLostBatches(digests) if is_own_bank && role == Role::Validator => {
+                self.list_lost_batches(digests).await.map(WorkerResponse::MissingBatches)
+            }
             WorkerRequest::GetBatch(digest) if is_worker => {
                 self.serve_batch(bank, &digest).await.map(WorkerResponse::Batch)
             }

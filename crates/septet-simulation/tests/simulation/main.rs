@@ -8,6 +8,7 @@ mod clocks;
 mod duplicates;
 mod leaders;
 mod ledger_copies;
+mod lost_batches;
 mod optimistic_votes;
 mod proposed_batches;
 mod random;

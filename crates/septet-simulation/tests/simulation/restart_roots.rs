@@ -24,8 +24,6 @@ use crate::{
 
 /// Erases the disks of banks 1 to 5, except the first `store_count` ledger stores, and seals all seven logs.
 pub async fn erase_and_seal_logs(cluster: &Cluster, store_count: usize) -> Result<()> {
-    // The monitor counts signatures under a block's digest and under its checkpoint's hash as two blocks.
-    BANKS[..5].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
     cluster.crash_banks(&BANKS, CrashKind::Kill);
     let mut images = cluster.copy_disks();
     images.retain_ledgers(&BANKS[..store_count]);
@@ -133,47 +131,6 @@ fn names_the_certificates_that_can_replace_one_above_the_store() {
 #[should_panic(expected = "but this store ends at height")]
 fn known_issue_imports_a_certificate_whose_checkpoint_is_above_the_store() {
     import_later_certificate(Result::unwrap);
-}
-
-/// Restarts from the logs of banks 6 and 7, which hold a block whose batch only the lost disks had.
-async fn restart_with_lost_batch(cluster: &Arc<Cluster>, clients: &Arc<Clients>) -> Result<()> {
-    cluster.context.sleep(Duration::from_secs(1)).await;
-    for &bank in &BANKS[5..] {
-        ProcessId::list_workers(bank).for_each(|id| cluster.crash_process(id, CrashKind::Kill));
-    }
-    clients.select_banks(&BANKS[..5]);
-    cluster.filter_messages(|_, _, message| !matches!(message, PeerMessage::CheckpointSignature { .. }));
-    clients.start_payments(1);
-    cluster.context.sleep(Duration::from_secs(2)).await;
-    erase_and_seal_logs(cluster, 0).await?;
-    cluster.start_banks(&BANKS);
-    Ok(())
-}
-
-#[test]
-#[should_panic(expected = "timed out waiting for bank 1 to be ready")]
-fn known_issue_resumes_although_a_logged_block_has_lost_its_batch() {
-    run_scenario(0, restart_with_lost_batch);
-}
-
-#[test]
-fn resumes_below_a_lost_batch_once_all_consensus_logs_are_deleted() {
-    run_scenario(0, async |cluster, clients| {
-        restart_with_lost_batch(cluster, clients).await?;
-        cluster.context.sleep(Duration::from_secs(15)).await;
-        let status = cluster.get_status(BANKS[5]).await.unwrap();
-        assert!(status.finalized_height > status.executed_height + 1, "{status:?}");
-        let mut images = cluster.copy_disks();
-        images.retain_ledgers(&BANKS);
-        cluster.replace_disks(&BANKS, &images);
-        for bank in BANKS {
-            validator::seal_log(cluster.create_operator_context(bank), CommitteeEpoch(0), RestartEpoch(2)).await?;
-        }
-        cluster.start_banks(&BANKS);
-        cluster.wait_until_ready(&BANKS).await?;
-        assert!(cluster.get_status(BANKS[0]).await.unwrap().certified_height > status.executed_height);
-        Ok(())
-    });
 }
 
 /// Answers no request for a store report, like version 0.2.0.

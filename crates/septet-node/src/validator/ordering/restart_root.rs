@@ -1,20 +1,21 @@
 //! Chooses between the highest notarized block and the highest certified checkpoint as the root of an all-bank restart.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use septet_crypto::Digest;
 use septet_ledger::{Checkpoint, Height};
-use septet_link::{Environment, run_blocking};
-use septet_messages::validator::Block;
+use septet_link::{Environment, run_blocking, run_with_timeout};
+use septet_messages::{validator::Block, worker::MAX_DIGEST_COUNT};
 
-use super::{HashedBlock, Orderer};
+use super::{HashedBlock, Orderer, startup::REPORT_POLL_INTERVAL, store_reports::LOG_INTERVAL};
 use crate::validator::faults::UnprovenEntriesError;
 
 impl<E: Environment> Orderer<E> {
     /// Stores the root, removes the ledger store's blocks that it does not extend, and returns its digest.
     ///
-    /// The root is the notarized block `logged_digest` if that extends the highest certified checkpoint.
+    /// The root is the notarized block `logged_digest` if that extends the highest certified checkpoint, or its last
+    /// ancestor that can be executed.
     pub(super) async fn prepare_root(&self, logged_digest: Digest) -> Result<Digest> {
         let committee_height = Block::create_root(&self.config.committees).height;
         let certified_height = self.certify_stored_checkpoint().await?.max(committee_height);
@@ -25,7 +26,11 @@ impl<E: Environment> Orderer<E> {
             highest.is_none_or(|highest| logged.height >= highest.height && logged.time_ms >= highest.time_ms);
         let last_height = if may_extend { self.compare_with_store(&logged, certified_height).await? } else { None };
         let (root, last_height) = match last_height {
-            Some(last_height) => (logged, last_height),
+            Some(last_height) => {
+                let root = self.find_executable_root(logged, certified_height).await;
+                let last_height = last_height.min(root.height);
+                (root, last_height)
+            }
             None => {
                 let checkpoint = highest.context("the highest notarized block does not extend the ledger's genesis")?;
                 let height = checkpoint.height;
@@ -37,6 +42,49 @@ impl<E: Environment> Orderer<E> {
         self.discard_blocks_above(last_height).await?;
         self.store_block(&root);
         Ok(root.digest)
+    }
+
+    /// Returns `last`, or the parent of its first ancestor above `certified_height` that lists a lost batch.
+    async fn find_executable_root(&self, last: Arc<HashedBlock>, certified_height: Height) -> Arc<HashedBlock> {
+        let mut blocks = vec![last.clone()];
+        while let Some(oldest) =
+            blocks.last().filter(|block| block.height > certified_height + 1 && !block.is_restart_root())
+        {
+            let ancestors = self.obtain_blocks(oldest.parent, oldest.height - certified_height - 1).await;
+            blocks.extend(ancestors);
+        }
+        blocks.retain(|block| block.height > certified_height);
+        let digests = Vec::from_iter(blocks.iter().rev().flat_map(|block| &block.batch_digests).copied());
+        for digests in digests.chunks(MAX_DIGEST_COUNT) {
+            let lost_digests = self.list_lost_batches(digests).await;
+            let has_lost_batch =
+                |block: &&Arc<HashedBlock>| block.batch_digests.iter().any(|digest| lost_digests.contains(digest));
+            if let Some(first) = blocks.iter().rfind(has_lost_batch) {
+                tracing::warn!(first_height = %first.height, last_height = %last.height, "the restart drops these blocks, because no worker has a batch of the first");
+                return self.obtain_blocks(first.parent, 1).await.remove(0);
+            }
+        }
+        last
+    }
+
+    /// Waits until a worker has each batch of `digests` or all workers lack it, and returns the latter.
+    async fn list_lost_batches(&self, digests: &[Digest]) -> Vec<Digest> {
+        let mut lookup = pin!(async {
+            loop {
+                match self.workers.list_lost_batches(digests).await {
+                    Some(lost_digests) => return lost_digests,
+                    None => self.context.sleep(REPORT_POLL_INTERVAL).await,
+                }
+            }
+        });
+        loop {
+            match run_with_timeout(&self.context, LOG_INTERVAL, &mut lookup).await {
+                Some(lost_digests) => return lost_digests,
+                None => tracing::warn!(
+                    "the restart waits for a batch that no running worker has; start all workers of all banks"
+                ),
+            }
+        }
     }
 
     async fn wait_for_stored_height(&self, height: Height) {

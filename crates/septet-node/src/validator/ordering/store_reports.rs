@@ -15,7 +15,7 @@ use septet_store::StoreError;
 use super::{Orderer, startup::REPORT_POLL_INTERVAL};
 use crate::validator::progress::is_superseded;
 
-const LOG_INTERVAL: Duration = Duration::from_secs(10);
+pub(super) const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 type StoreReports = BTreeMap<BankId, StoreReport>;
 

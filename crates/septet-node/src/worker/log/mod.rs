@@ -194,6 +194,12 @@ impl<E: Environment> BatchLog<E> {
         });
     }
 
+    /// Returns whether the log lists the batch, even if it is unreadable at present.
+    pub fn has_batch(&self, digest: &Digest) -> bool {
+        let is_cached = self.cache.lock().batches.contains_key(digest);
+        is_cached || self.index.lock().locations.contains_key(digest)
+    }
+
     /// Returns the bodies that match `digest`. An unreadable batch counts as absent, so the caller asks other workers.
     pub async fn read_bodies(&self, digest: &Digest) -> Option<Vec<u8>> {
         let cached_batch = self.cache.lock().batches.get(digest).cloned();
