@@ -2,16 +2,10 @@
 
 Status: open
 
-Found by a model reading the store's code. The catalog describes one prefix of the history, and each segment is verified from the
-end of the previous one. So blocks after a gap stay on the disk until the backfill ends, at 270 GB a day at 3,000 payments/s.
-
-A fix needs a second catalog that starts at the gap's end, streams with two deleted ranges, and a merge of the two. It was not
-attempted. Nothing is lost: a full disk stops that one validator, with a message.
-
-A smaller design would upload the blocks after the gap as segments with proofs, delete them, and move the gap's end forward, since a backfill can
-already import such segments. It too deletes history under a second rule, and a mistake there loses more than this bug does.
-
-The backfill also pauses while its archive refuses uploads. That stays, since history can be many times the size of the disk; both
-conditions raise alerts, and the validator is not ready.
-
-Test: `known_issue_archives_the_blocks_after_a_gap`.
+- **Found by:** a model reading the store's code.
+- **Symptom:** Blocks after a gap stay on the disk until the backfill ends, at 270 GB a day at 3,000 payments/s. Nothing is lost: a full disk stops that one validator, with a message.
+- **Cause:** The catalog describes one prefix of the history, and each segment is verified from the end of the previous one.
+- **Attempt:** A prototype moved the gap's end to the local snapshot and freed those bytes, so that the backfill would fetch them again. The store kept executing, and the backfill completed. But in between, a payment after the old gap and `GetBlocks` both failed with `HistoryUnavailable`, although the bank had answered them before. A backfill takes months, so the bank would delete history that it has never archived, just when the consortium has one copy fewer. That is worse than a full disk, so it was dropped.
+- **What a fix needs:** Those blocks must be uploaded and stay readable. That takes a second catalog that starts at the gap's end, streams with two deleted ranges, and a merge of the two. The tag index also derives its missing range from the gap's end, so that end cannot move without a new field. Each is a new rule for deleting history, and a mistake there loses more than this bug does.
+- **Related:** The backfill pauses while its archive refuses uploads. That stays, since history can be many times the size of the disk. Both conditions raise alerts, and the validator is not ready.
+- **Test:** `known_issue_archives_the_blocks_after_a_gap`.

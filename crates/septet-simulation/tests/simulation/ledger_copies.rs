@@ -5,13 +5,13 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Result;
 use commonware_runtime::Clock as _;
 use septet_crypto::BankId;
-use septet_ledger::{CommitteeEpoch, Genesis, execution::Block};
+use septet_ledger::{CommitteeEpoch, Genesis, Operation, execution::Block};
 use septet_messages::validator::{PeerMessage, RestartEpoch};
 use septet_node::validator;
 use septet_simulation::{Cluster, CrashKind, DiskImages, GENESIS, ProcessId};
-use septet_store::{Store, StoreOptions};
+use septet_store::{Disk as _, Store, StoreOptions};
 
-use crate::{BANKS, run_scenario, settle_payments};
+use crate::{BANKS, restart_roots::erase_and_seal_logs, run_scenario, settle_payments};
 
 /// Opens the ledger store of the stopped validator of `bank`.
 pub fn open_store(cluster: &Cluster, bank: BankId) -> Result<Store> {
@@ -103,6 +103,58 @@ fn restarts_from_a_ledger_copy_that_ends_with_uncertified_empty_blocks() {
         cluster.reset_conditions();
         restart_with_ledger_copy(cluster, 5, 1).await?;
         cluster.wait_until_ready(&BANKS).await
+    });
+}
+
+#[test]
+fn keeps_the_uncertified_payment_of_a_copy_that_three_banks_restore() {
+    run_scenario(0, async |cluster, clients| {
+        cluster.crash_banks(&BANKS[5..], CrashKind::Kill);
+        clients.select_banks(&BANKS[4..5]);
+        settle_payments(clients, 3).await?;
+        cluster.filter_messages(|_, recipient, message| {
+            recipient == BANKS[4] || !matches!(message, PeerMessage::CheckpointSignature { .. })
+        });
+        clients.settle_payment().await?;
+        let expected_count = cluster.get_status(BANKS[4]).await.unwrap().entry_count;
+        erase_and_seal_logs(cluster, 1).await?;
+        let source = cluster.get_ledger_disk(BANKS[0]);
+        for name in source.list_files()? {
+            let file = source.open_file(&name)?;
+            let mut content = vec![0; file.get_size()? as usize];
+            file.read_at(0, &mut content)?;
+            for &bank in &BANKS[1..3] {
+                cluster.get_ledger_disk(bank).create_file(&name)?.write_at(0, &content)?;
+            }
+        }
+        cluster.write_back_ledgers()?;
+        cluster.start_banks(&BANKS);
+        cluster.wait_until_ready(&BANKS).await?;
+        assert_eq!(cluster.get_status(BANKS[6]).await.unwrap().entry_count, expected_count);
+        Ok(())
+    });
+}
+
+#[test]
+fn keeps_no_payment_that_two_banks_add_to_their_stores() {
+    run_scenario(0, async |cluster, _| {
+        cluster.filter_messages(|_, _, message| !matches!(message, PeerMessage::Engine { .. }));
+        cluster.context.sleep(Duration::from_secs(2)).await;
+        erase_and_seal_logs(cluster, 2).await?;
+        let certified_height = open_store(cluster, BANKS[0])?.get_checkpoint().height;
+        for &bank in &BANKS[..2] {
+            let mut store = open_store(cluster, bank)?;
+            let (height, time_ms) = (certified_height + 1, store.get_checkpoint().time_ms + 1);
+            let operations = vec![Operation::Payment(septet_fixtures::create_payment_body(store.get_state(), 1 << 40))];
+            store.execute_blocks(vec![Block { height, time_ms, consensus_data: vec![1; 32], operations }])?;
+        }
+        cluster.start_banks(&BANKS);
+        wait_for_refusal(cluster, &BANKS[..2]).await?;
+        cluster.crash_banks(&BANKS[..2], CrashKind::Kill);
+        for &bank in &BANKS[..2] {
+            open_store(cluster, bank)?.discard_blocks_above(certified_height)?;
+        }
+        Ok(())
     });
 }
 
