@@ -287,25 +287,34 @@ impl<E: Environment> Certifier<E> {
             let known = progress.read().clone();
             let is_executed = certified.checkpoint.height <= known.executed_height;
             let known_certified = if is_executed { known.certified } else { known.peer_certified };
+            // Another time means another block. After a restart it may be a lost one, and finalizations show a fork.
+            let is_abandoned = move |checkpoint: &Checkpoint, own: &Checkpoint| match known.is_first_epoch {
+                true => is_superseded(checkpoint, own),
+                false => checkpoint.time_ms != own.time_ms,
+            };
             if known_certified.is_some_and(|known| known.checkpoint == certified.checkpoint)
-                || abandoned_checkpoints.get(&bank) == Some(&certified.checkpoint)
+                || abandoned_checkpoints.get(&bank) == Some(&(certified.checkpoint, known.is_first_epoch))
             {
                 continue;
             }
             if certified.verify(&config.get_current_committee()).is_err() {
                 faults.report_misbehavior(bank, "its certified checkpoint is invalid");
-            } else if !self.adopt_certificate(certified.clone()).await? {
+            } else if !self.adopt_certificate(certified.clone(), is_abandoned).await? {
                 let certificate = encode_hex(&*certified);
-                tracing::warn!(%bank, certificate, "ignoring a certificate of a block that a later one has replaced, as after an all-bank restart that lost blocks");
-                abandoned_checkpoints.insert(bank, certified.checkpoint);
+                tracing::warn!(%bank, certificate, "ignoring a certificate of another block than this bank has at its height, as after an all-bank restart that lost blocks");
+                abandoned_checkpoints.insert(bank, (certified.checkpoint, known.is_first_epoch));
             }
         }
     }
 
     /// Records the verified `certified` if its block is executed, and otherwise makes it the target of state transfer.
     ///
-    /// Returns `false`, and records nothing, if the store has a later block at its height.
-    pub async fn adopt_certificate(&self, certified: Arc<CertifiedCheckpoint>) -> anyhow::Result<bool> {
+    /// Returns `false`, and records nothing, if `is_abandoned` holds for its checkpoint and the store's at that height.
+    pub async fn adopt_certificate(
+        &self,
+        certified: Arc<CertifiedCheckpoint>,
+        is_abandoned: impl FnOnce(&Checkpoint, &Checkpoint) -> bool + Send + 'static,
+    ) -> anyhow::Result<bool> {
         if certified.checkpoint.height > self.services.progress.read().executed_height {
             self.services.progress.raise_peer_certified(certified);
             return Ok(true);
@@ -313,7 +322,7 @@ impl<E: Environment> Certifier<E> {
         let reader = self.reader.clone();
         // `record_certificate` repeats this read, and handles its errors.
         let record = move || match reader.get_checkpoint(certified.checkpoint.height) {
-            Ok(Some(own)) if is_superseded(&certified.checkpoint, &own) => Ok(None),
+            Ok(Some(own)) if is_abandoned(&certified.checkpoint, &own) => Ok(None),
             _ => record_certificate(&reader, &certified).map(|()| Some(certified)),
         };
         let Some(recorded) = run_blocking(&self.context, record).await? else { return Ok(false) };

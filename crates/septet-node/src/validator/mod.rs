@@ -195,6 +195,7 @@ async fn open_components<E: Environment>(
     service.clone().start_server().await?;
     let tasks = vec![
         ("consensus", orderer.clone().run_consensus().boxed()),
+        ("confirmation", orderer.clone().confirm_store().boxed()),
         ("connections", consensus::watch_connections(orderer.clone()).boxed()),
         ("terms", orderer.clone().monitor_terms().boxed()),
         ("time", orderer.clone().report_time().boxed()),

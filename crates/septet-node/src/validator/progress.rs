@@ -14,6 +14,8 @@ const MAX_READY_LAG_BLOCKS: u64 = 32;
 #[derive(Clone, Default)]
 pub struct Progress {
     pub mode: VotingMode,
+    /// Whether it has voted in restart epoch 0, so that no restart has lost blocks of this committee.
+    pub is_first_epoch: bool,
     /// Whether the validator answers queries.
     pub is_ready: bool,
     is_transferring: bool,
@@ -28,7 +30,7 @@ pub struct Progress {
     pub certified: Option<Arc<CertifiedCheckpoint>>,
     /// The highest certified checkpoint that a peer has shown, unless a known certificate supersedes it.
     pub peer_certified: Option<Arc<CertifiedCheckpoint>>,
-    /// Height of the finalized block that holds this process's startup nonce.
+    /// Height of the finalized block that holds this process's startup nonce, once the store is known to be on its chain.
     pub nonce_height: Option<Height>,
     /// The height above which execution must discard the store's blocks, for an all-bank restart.
     pub rollback_height: Option<Height>,
@@ -126,9 +128,12 @@ impl ProgressTracker {
         self.update(|progress| progress.mode = mode);
     }
 
-    /// Only the first `height` counts.
+    pub fn set_first_epoch(&self, is_first_epoch: bool) {
+        self.update(|progress| progress.is_first_epoch = is_first_epoch);
+    }
+
     pub fn set_nonce_height(&self, height: Height) {
-        self.update(|progress| _ = progress.nonce_height.get_or_insert(height));
+        self.update(|progress| progress.nonce_height = Some(height));
     }
 
     pub fn raise_finalized(&self, height: Height, time_ms: u64) {

@@ -6,10 +6,14 @@ use anyhow::{Context as _, Result};
 use commonware_runtime::Clock as _;
 use futures::future::BoxFuture;
 use septet_crypto::BankId;
-use septet_ledger::{CertifiedCheckpoint, CommitteeEpoch, Height};
+use septet_ledger::{
+    CertifiedCheckpoint, CommitteeEpoch, Height,
+    view::{GetBlocks, QueryResult},
+};
 use septet_messages::validator::{Response, RestartEpoch};
 use septet_node::validator::{self, Hooks};
 use septet_simulation::{Cluster, CrashKind, DiskImages, ProcessId};
+use septet_store::Reader;
 
 use crate::{BANKS, ledger_copies::open_store, restart_roots::erase_and_seal_logs, run_scenario};
 
@@ -22,6 +26,20 @@ impl Hooks for FixedCertificate {
             Response::CertifiedCheckpoint(certified) => certified.clone_from(&self.0),
             Response::StoreReport(report) => report.certificates[1].clone_from(&self.0),
             _ => {}
+        }
+        Box::pin(async {})
+    }
+}
+
+/// Supplies the blocks of another ledger store in state transfer.
+struct ReplacedBlocks(Reader);
+
+impl Hooks for ReplacedBlocks {
+    fn edit_response<'a>(&'a self, _: BankId, response: &'a mut Response) -> BoxFuture<'a, ()> {
+        if let Response::Query(Ok(QueryResult::GetBlocks(chunk))) = response
+            && let Some(first) = chunk.blocks.first()
+        {
+            **chunk = self.0.run_query(GetBlocks { first_height: first.height }).unwrap();
         }
         Box::pin(async {})
     }
@@ -42,6 +60,8 @@ async fn abandon_blocks(
     let mut images = cluster.copy_disks();
     images.retain_ledgers(&BANKS[..1]);
     let abandoned = open_store(cluster, BANKS[0])?.get_reader().get_certified().context("bank 1 has no certificate")?;
+    // These banks lose their disks, and so may sign a second block at the heights of the lost ones.
+    BANKS[..5].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
     erase_and_seal_logs(cluster, 0).await?;
     cluster.reset_served_height();
     cluster.start_banks(&BANKS);
@@ -59,20 +79,20 @@ async fn wait_until_certified(cluster: &Cluster, height: Height) -> Result<()> {
     cluster.wait_for(&format!("a certificate of height {height}"), is_certified).await
 }
 
-/// Restores `images` at bank 1, expects that it halts without becoming ready, and erases its disks.
-async fn check_copy_halts(cluster: &Arc<Cluster>, images: &DiskImages) -> Result<()> {
-    let id = ProcessId::Validator(BANKS[0]);
-    cluster.replace_disks(&BANKS[..1], images);
-    cluster.start_banks(&BANKS[..1]);
+/// Restores `images` at `bank`, expects that it halts without becoming ready, and erases its disks.
+async fn check_copy_halts(cluster: &Arc<Cluster>, bank: BankId, images: &DiskImages) -> Result<()> {
+    let id = ProcessId::Validator(bank);
+    cluster.replace_disks(&[bank], images);
+    cluster.start_banks(&[bank]);
     cluster.permit_exit(id);
     let find_error = async || {
-        let is_ready = cluster.get_status(BANKS[0]).await.is_some_and(|status| status.is_ready);
-        assert!(!is_ready, "bank 1 serves abandoned blocks");
+        let is_ready = cluster.get_status(bank).await.is_some_and(|status| status.is_ready);
+        assert!(!is_ready, "bank {bank} serves abandoned blocks");
         cluster.take_exit_error(id)
     };
-    let error = cluster.wait_for("bank 1 to halt", find_error).await?;
+    let error = cluster.wait_for(&format!("bank {bank} to halt"), find_error).await?;
     assert!(error.starts_with("the validator has halted"), "{error}");
-    cluster.replace_disks(&BANKS[..1], &DiskImages::default());
+    cluster.replace_disks(&[bank], &DiskImages::default());
     Ok(())
 }
 
@@ -85,7 +105,7 @@ fn check_only_holder_halts(clock_offset_ms: i64) {
         cluster.set_hooks(BANKS[0], Arc::new(FixedCertificate(Some(abandoned))));
         cluster.context.sleep(Duration::from_secs(2)).await;
         cluster.set_hooks(BANKS[0], Arc::new(()));
-        check_copy_halts(cluster, &images).await
+        check_copy_halts(cluster, BANKS[0], &images).await
     });
 }
 
@@ -95,8 +115,7 @@ fn halts_only_the_bank_that_restores_abandoned_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "the validator has halted: cannot record the certified checkpoint")]
-fn known_issue_halts_only_the_bank_that_restores_abandoned_blocks_with_future_times() {
+fn halts_only_the_bank_that_restores_abandoned_blocks_with_future_times() {
     check_only_holder_halts(600_000);
 }
 
@@ -106,7 +125,7 @@ fn never_serves_restored_abandoned_blocks_above_the_ledger() {
         run_scenario(0, async |cluster, _| {
             let (images, _) = abandon_blocks(cluster, Duration::from_secs(40), clock_offset_ms).await?;
             cluster.set_hooks(BANKS[0], Arc::new(FixedCertificate(None)));
-            check_copy_halts(cluster, &images).await
+            check_copy_halts(cluster, BANKS[0], &images).await
         });
     }
 }
@@ -151,5 +170,86 @@ fn ignores_an_abandoned_certificate_in_a_later_restart() {
         BANKS.iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
         cluster.replace_disks(&BANKS[..1], &DiskImages::default());
         seal_log(BANKS[0]).await
+    });
+}
+
+/// Returns a reader of lost blocks, once only state transfer can supply the blocks from before the restart.
+async fn abandon_old_blocks(cluster: &Arc<Cluster>, clock_offset_ms: i64) -> Result<Reader> {
+    let (images, _) = abandon_blocks(cluster, Duration::from_secs(150), clock_offset_ms).await?;
+    let current_images = cluster.copy_disks();
+    cluster.replace_disks(&BANKS[..1], &images);
+    let reader = open_store(cluster, BANKS[0])?.get_reader();
+    cluster.replace_disks(&BANKS[..1], &current_images);
+    cluster.start_banks(&BANKS[..1]);
+    // The peers prune the consensus blocks from before the restart.
+    cluster.context.sleep(Duration::from_secs(100)).await;
+    Ok(reader)
+}
+
+/// Each pair of peers in turn supplies the lost blocks to bank 7, which has an empty disk.
+fn check_transfer_avoids_abandoned_blocks(clock_offset_ms: i64) {
+    run_scenario(0, async |cluster, _| {
+        let reader = abandon_old_blocks(cluster, clock_offset_ms).await?;
+        for faulty_banks in BANKS[..6].chunks(2) {
+            faulty_banks.iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(ReplacedBlocks(reader.clone()))));
+            cluster.replace_disks(&BANKS[6..], &DiskImages::default());
+            cluster.start_banks(&BANKS[6..]);
+            cluster.wait_until_ready(&BANKS[6..]).await?;
+            faulty_banks.iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn imports_no_abandoned_blocks_from_faulty_banks() {
+    check_transfer_avoids_abandoned_blocks(0);
+}
+
+#[test]
+#[should_panic(expected = "the validator has halted")]
+fn known_issue_imports_no_abandoned_blocks_with_future_times_from_faulty_banks() {
+    check_transfer_avoids_abandoned_blocks(600_000);
+}
+
+/// All peers supply the lost blocks, so that bank 7 imports them whichever it selects.
+#[test]
+fn never_serves_imported_abandoned_blocks() {
+    for clock_offset_ms in [0, 600_000] {
+        run_scenario(0, async |cluster, _| {
+            let reader = abandon_old_blocks(cluster, clock_offset_ms).await?;
+            BANKS[..6].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(ReplacedBlocks(reader.clone()))));
+            check_copy_halts(cluster, BANKS[6], &DiskImages::default()).await?;
+            BANKS[..6].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
+            Ok(())
+        });
+    }
+}
+
+/// Banks 1 to 5 return to earlier disks of the same epoch, and certify other blocks than banks 6 and 7 have.
+#[test]
+fn halts_at_a_fork_within_the_epoch_of_a_restart() {
+    run_scenario(0, async |cluster, _| {
+        abandon_blocks(cluster, Duration::from_secs(15), 0).await?;
+        cluster.context.sleep(Duration::from_secs(2)).await;
+        let images = cluster.copy_disks();
+        cluster.context.sleep(Duration::from_secs(5)).await;
+        let height = get_certified_height(cluster).await;
+        cluster.crash_banks(&BANKS, CrashKind::Kill);
+        cluster.replace_disks(&BANKS[..5], &images);
+        cluster.reset_served_height();
+        cluster.start_banks(&BANKS[..5]);
+        wait_until_certified(cluster, height + 10).await?;
+        // The finalizations of banks 6 and 7 would halt the others too.
+        cluster.filter_messages(|sender, _, _| !BANKS[5..].contains(&sender));
+        cluster.start_banks(&BANKS[5..]);
+        let ids = [BANKS[5], BANKS[6]].map(ProcessId::Validator);
+        ids.into_iter().for_each(|id| cluster.permit_exit(id));
+        for id in ids {
+            let error = cluster.wait_for(&format!("{id:?} to halt"), async || cluster.take_exit_error(id)).await?;
+            assert!(error.starts_with("the validator has halted"), "{error}");
+        }
+        cluster.replace_disks(&BANKS[5..], &DiskImages::default());
+        Ok(())
     });
 }

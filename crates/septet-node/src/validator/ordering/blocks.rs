@@ -72,7 +72,6 @@ impl<E: Environment> Orderer<E> {
                 return self.faults.halt_bank(reason);
             }
             self.nonce.update(|nonce| _ = nonce.block.get_or_insert(block.clone()));
-            self.progress.set_nonce_height(block.height);
         }
     }
 

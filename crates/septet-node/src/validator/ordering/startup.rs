@@ -17,10 +17,11 @@ use std::{
 use futures::StreamExt as _;
 use septet_crypto::{BANK_COUNT, BankId, Digest, QUORUM};
 use septet_ledger::Height;
-use septet_link::{Environment, run_with_timeout};
+use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_messages::validator::{
     EngineChannel, PeerMessage, Request, Response, RestartEpoch, SignedRestart, View, VoteReport, VotingMode,
 };
+use septet_store::StoreError;
 
 use super::{HashedBlock, Orderer};
 use crate::validator::{
@@ -93,6 +94,7 @@ impl<E: Environment> Orderer<E> {
                 }
                 Transition::LogConfirmed => tracing::info!("voting, because four peers confirm the consensus log"),
             }
+            self.progress.set_first_epoch(self.log.read_state(VoteState::get_epoch) == RestartEpoch::default());
             self.progress.set_mode(VotingMode::Voting);
             tokio::select! {
                 biased;
@@ -100,6 +102,34 @@ impl<E: Environment> Orderer<E> {
                 () = self.wait_until_log_is_outdated() => {}
                 result = run_engine(self.clone(), true) => return result,
             }
+        }
+    }
+
+    /// Lets the validator become ready once its store has the block with the startup nonce, or a later finalized one.
+    ///
+    /// State transfer accepts any certified blocks, including those that an all-bank restart has lost.
+    pub async fn confirm_store(self: Arc<Self>) -> anyhow::Result<Infallible> {
+        let mut block = self.nonce.wait_until(|nonce| nonce.block.clone()).await;
+        let nonce_height = block.height;
+        loop {
+            let (height, reader) = (block.height, self.certifier.get_reader().clone());
+            self.progress.wait_until(|progress| (progress.executed_height >= height).then_some(())).await;
+            match run_blocking(&self.context, move || reader.get_checkpoint(height)).await {
+                Ok(Some(own)) if own.time_ms == block.time_ms => self.progress.set_nonce_height(nonce_height),
+                Ok(Some(_)) => self.faults.halt_bank(format!(
+                    "a new block was finalized at height {height}, where the ledger store has another"
+                )),
+                // An installed snapshot has skipped the block.
+                Ok(None) | Err(StoreError::HistoryUnavailable { .. } | StoreError::DamagedHistory { .. }) => {
+                    block = self
+                        .chain
+                        .wait_until(|chain| chain.get_finalized_tip().filter(|tip| tip.height > height).cloned())
+                        .await;
+                    continue;
+                }
+                Err(error) => return Err(error.into()),
+            }
+            return std::future::pending().await;
         }
     }
 

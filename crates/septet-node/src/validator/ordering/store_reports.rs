@@ -116,7 +116,7 @@ impl<E: Environment> Orderer<E> {
                 }
                 _ => {
                     for certified in stored.into_iter().chain(certificates.last()) {
-                        self.certifier.adopt_certificate(certified.clone()).await?;
+                        self.certifier.adopt_certificate(certified.clone(), is_superseded).await?;
                     }
                     return Ok(certified_height);
                 }
