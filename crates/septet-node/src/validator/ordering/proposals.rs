@@ -47,6 +47,8 @@ struct ListingPolicy {
     now: Duration,
     max_unconfirmed_age: Duration,
     is_origin_demoted: [bool; BANK_COUNT],
+    /// Whether a validator awaits its nonce, before which its workers acknowledge no batch. Its vote may be needed.
+    has_pending_nonce: bool,
     /// Whether an origin has an old unconfirmed batch, which its newer unconfirmed ones must not overtake.
     has_stale_batch: [bool; BANK_COUNT],
     uncertified_bytes: [u32; BANK_COUNT],
@@ -65,7 +67,10 @@ impl ListingPolicy {
         if !batch.is_confirmed() {
             let age = self.now.saturating_sub(time);
             self.has_stale_batch[index] |= age > self.max_unconfirmed_age;
-            if self.has_stale_batch[index] || (batch.header.origin == self.own_bank && age < OWN_BATCH_DELAY) {
+            if self.has_pending_nonce
+                || self.has_stale_batch[index]
+                || (batch.header.origin == self.own_bank && age < OWN_BATCH_DELAY)
+            {
                 return false;
             }
         }
@@ -174,6 +179,7 @@ impl<E: Environment> Orderer<E> {
             now,
             max_unconfirmed_age,
             is_origin_demoted: monitor.term.is_origin_demoted,
+            has_pending_nonce: pool.list_nonces().next().is_some(),
             has_stale_batch: Default::default(),
             uncertified_bytes: Default::default(),
             certified_digests: Default::default(),
