@@ -125,6 +125,7 @@ impl Console {
 
     pub(super) fn resume_jobs(self: &Arc<Self>) -> Result<()> {
         type ReadJob = fn(&Row<'_>) -> rusqlite::Result<Job>;
+        self.reset_outdated_index()?;
         let (records, content) = (&self.storage.records, &self.storage.content);
         let sources: [(_, _, ReadJob); _] = [
             (records, "SELECT * FROM pending_downloads", |row| {

@@ -11,6 +11,7 @@ use chacha20poly1305::{
 use septet_config::{SecretName, SecretStore, Seed};
 use septet_crypto::{Digest, decode, encode, hash_value};
 use septet_ledger::Role;
+use septet_process::ConfigurationError;
 use zeroize::Zeroizing;
 
 use super::database::{DatabaseKey, open_existing};
@@ -68,7 +69,19 @@ impl StorageKey {
         key.former_encryption_keys = read_keys(ANCHOR_KEY_PREFIX)?;
         key.fallback_hashing_keys = read_keys(FALLBACK_KEY_PREFIX)?;
         key.fallback_hashing_keys.push(key.hashing_key.clone());
-        key.hashing_key = read_keys(HASHING_KEY_FILE_NAME)?.pop().unwrap_or(key.hashing_key);
+        match read_keys(HASHING_KEY_FILE_NAME)?.pop() {
+            Some(hashing_key) => key.hashing_key = hashing_key,
+            // An anchor key is saved only after that file.
+            None if !key.former_encryption_keys.is_empty() => {
+                let error = anyhow!(
+                    "{} is missing; restore it with `septet key restore`. If no backup has it, move {ANCHOR_KEY_PREFIX}*.key \
+                     away, and replace the result key before the console starts",
+                    secrets.get_role_directory(Role::Console).join(HASHING_KEY_FILE_NAME).display()
+                );
+                return Err(error.context(ConfigurationError));
+            }
+            None => {}
+        }
         key.fallback_hashing_keys.retain(|fallback_key| *fallback_key != key.hashing_key);
         Ok(key)
     }

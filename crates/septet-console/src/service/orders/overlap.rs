@@ -62,6 +62,24 @@ impl Console {
         }
     }
 
+    /// Marks all orders as unindexed if the index derives from another hashing key, as after the loss of that key.
+    pub(in crate::service) fn reset_outdated_index(&self) -> Result<()> {
+        let sql = "SELECT order_id FROM proposals
+                   WHERE proposal_number = (SELECT proposal_number FROM target_index LIMIT 1)
+                       AND order_id NOT IN unindexed_proposals";
+        let read_id = |row: &rusqlite::Row<'_>| row.parse_column("order_id");
+        let order_ids: Vec<OrderId> =
+            self.storage.content.read(|connection| query_rows(connection, sql, (), read_id))?;
+        let Some(&order_id) = order_ids.first() else { return Ok(()) };
+        let Some(&label) = self.load_targets(order_id)?.first() else { return Ok(()) };
+        if self.count_shared_targets(&[label])?.contains_key(&order_id) {
+            return Ok(());
+        }
+        tracing::warn!("indexing the targets of all orders again, because the hashing key has changed");
+        let sql = "DELETE FROM target_index; INSERT OR IGNORE INTO unindexed_proposals SELECT order_id FROM proposals";
+        self.storage.content.write(|connection| Ok(connection.execute_batch(sql)?))
+    }
+
     /// Returns each order that names any of `labels`, with the number that it names.
     pub(super) fn count_shared_targets(&self, labels: &[TargetLabel]) -> Result<BTreeMap<OrderId, usize>> {
         self.storage.content.read(|connection| {

@@ -64,6 +64,44 @@ async fn replaces_lost_result_key_and_credits_no_deposit_again() {
     assert_eq!(make_deposit(&consoles, 1, ("CASH-2", account_id, 6)).await, Ok(false));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn starts_without_its_hashing_key_only_after_a_replacement() {
+    let mut consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    let request = OrderRequest::new_sample(septet_ledger::OrderKind::Freeze, "F-1", [account_id]);
+    consoles.propose_order(&request, &[1]).await;
+    let wait_for_search = async |consoles: &Consoles| {
+        let (filter, query) =
+            (OrderFilter::default(), PageQuery { search: account_id.to_string(), ..PageQuery::default() });
+        let has_order = async || consoles.get_maker(1).list_orders(&filter, &query).await.unwrap().total_count == 1;
+        wait_until("the search by target finds the order", has_order).await;
+    };
+    wait_for_search(&consoles).await;
+    replace_result_key(&mut consoles).await;
+    create_backup(&consoles, "backup");
+    assert_eq!(make_deposit(&consoles, 1, ("INV-1", account_id, 5)).await, Ok(false));
+    install_backup(&mut consoles, "backup");
+    let secrets_path = consoles.devnet.banks[0].path.join("secrets/console");
+    fs::remove_file(secrets_path.join("hashing.key")).unwrap();
+
+    let mut command = tokio::process::Command::new(EXECUTABLE);
+    command.args("bank run --role console --directory bank-1".split(' ')).current_dir(&consoles.devnet.path);
+    let output = tokio::time::timeout(TIMEOUT, command.kill_on_drop(true).output()).await;
+    let output = output.expect("the console runs without its hashing key").unwrap();
+    let log = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(output.status.code() == Some(78) && log.contains("hashing.key is missing"), "{log}");
+
+    for path in septet_config::SecretStore::list_key_files(&secrets_path).unwrap() {
+        if path.file_name().unwrap().to_string_lossy().starts_with("anchor-") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    replace_result_key(&mut consoles).await;
+    assert_eq!(make_deposit(&consoles, 1, ("INV-1", account_id, 5)).await, Err(ErrorCode::Conflict));
+    assert_eq!(list_customer_names(&consoles).await, ["Customer 1"]);
+    wait_for_search(&consoles).await;
+}
+
 /// Gives bank 1 to a new operator, who has the same directory and addresses.
 async fn replace_operator(consoles: &mut Consoles) {
     consoles.cluster.kill_bank(to_bank(1));
