@@ -9,9 +9,10 @@ use septet_console::{ErrorCode, model::*, open_records};
 use septet_crypto::{AccountId, Digest, KeyEpoch, OrderId, decode, encode, get_escrow_generator};
 use septet_devnet::ProcessId;
 use septet_escrow::{BadShareEvidence, ChunkHeader, ChunkTargets, ResultSecretKey};
-use septet_ledger::{BankAction, Operation, OrderKind, Rejection, Role, RuleVersion, SignedAction};
+use septet_ledger::{BankAction, Operation, Order, OrderKind, Rejection, Role, RuleVersion, SignedAction};
 use septet_link::{Client, TokioContext};
 use septet_messages::{
+    console::{SignedStatement, Statement, StatementKind},
     custodian::{CustodianProtocol, ShareRecipient, ShareRefusal, ShareRequest},
     worker::{SubmitError, WorkerPool},
 };
@@ -268,6 +269,45 @@ async fn revokes_a_restored_draft_whose_approval_is_void() {
     consoles.get_checker(1).withdraw_order(order_id, "Vacated").await.unwrap();
     let review = consoles.get_checker(1).get_order_review(order_id).await.unwrap();
     assert!(review.revocation_sequence.is_some(), "the ledger has no revocation of the withdrawn order");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revokes_only_a_draft_that_a_standby_may_have_published() {
+    let consoles = Consoles::start().await;
+    let enter_draft =
+        async |number| consoles.get_maker(1).propose_order(&create_freeze(number)).await.unwrap().order_id;
+    let is_revoked_by_withdrawal = async |order_id| {
+        consoles.get_checker(1).withdraw_order(order_id, "Vacated").await.unwrap();
+        consoles.get_checker(1).get_order_review(order_id).await.unwrap().revocation_sequence.is_some()
+    };
+    // A console revokes every draft until it has read back its own statements.
+    wait_until("a draft is only discarded", async || !is_revoked_by_withdrawal(enter_draft(1).await).await).await;
+    let earlier_id = enter_draft(2).await;
+    let _standby = crate::payouts::start_standby(&consoles).await;
+    wait_for_row(&consoles, 1, &format!("SELECT 1 FROM audit_log WHERE action = '{MISSING_ENTRIES_ACTION}'")).await;
+    assert!(is_revoked_by_withdrawal(earlier_id).await, "the ledger has no revocation of the withdrawn order");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keeps_learning_the_approvals_of_a_standby_from_relays() {
+    let consoles = Consoles::start().await;
+    let directory = &consoles.devnet.banks[0];
+    let (approval_key, console_key) =
+        (directory.secrets.read_approval_key().unwrap(), directory.read_signing_key(Role::Console).unwrap());
+    // The console may read the first approval as part of its start.
+    for number in 1..=2 {
+        let order_id = consoles.propose_order(&create_freeze(number), &[2]).await;
+        consoles.wait_for_status(1, order_id, OrderStatus::Pending).await;
+        let kind = StatementKind::Approval(approval_key.sign(&Order::derive_approval_digest(&order_id)));
+        let signed =
+            SignedStatement::sign(&directory.genesis.get_ledger_id(), Statement { order_id, kind }, &console_key);
+        let sql = "INSERT INTO relayed_statements (author, number, signed_statement)
+                   SELECT 1, coalesce(max(number), 0) + 1, ? FROM relayed_statements WHERE author = 1";
+        open_records(&consoles.devnet.banks[1]).unwrap().execute(sql, [encode(&signed)]).unwrap();
+        consoles.wait_until(1, order_id, |detail| detail.order.own_decision == Some(Decision::Approved)).await;
+        let rejection = consoles.get_checker(1).reject_order(order_id, "No legal basis").await;
+        assert_eq!(get_error_code(rejection), Some(ErrorCode::Conflict));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

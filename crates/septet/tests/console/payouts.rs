@@ -140,7 +140,7 @@ async fn completes_each_interrupted_payout_once() {
 }
 
 /// A second console of bank 1.
-struct Standby {
+pub struct Standby {
     process: tokio::process::Child,
     directory: BankDirectory,
     maker: ConsoleClient,
@@ -156,7 +156,7 @@ async fn start_with_payments(rule_version: RuleVersion) -> Consoles {
 }
 
 /// Restores a new backup of bank 1 on another loopback address.
-async fn start_standby(consoles: &Consoles) -> Standby {
+pub async fn start_standby(consoles: &Consoles) -> Standby {
     crate::restore::create_backup(consoles, "backup");
     let (source_path, path) = (&consoles.devnet.banks[0].path, consoles.devnet.path.join("standby"));
     septet_config::files::create_private_directory(&path).unwrap();

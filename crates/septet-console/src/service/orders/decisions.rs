@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use rusqlite::{Connection, Row};
+use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_crypto::{BankId, OrderId, SigningKey};
 use septet_ledger::Order;
 use septet_messages::console::{Statement, StatementKind};
@@ -17,7 +17,9 @@ use super::{
 use crate::{
     ConsoleError, ErrorCode, Result,
     error::require,
-    model::{ApprovalOutcome, Decision, MAX_BULK_APPROVALS, OfficerRole, OrderRecord, OrderStatus},
+    model::{
+        ApprovalOutcome, Decision, MAX_BULK_APPROVALS, MISSING_ENTRIES_ACTION, OfficerRole, OrderRecord, OrderStatus,
+    },
     service::{Console, Officer, Permission, jobs::Job, normalize_text},
     storage::{RowExt as _, query_rows},
     time::get_time_ms,
@@ -235,12 +237,35 @@ impl Console {
             .storage
             .records
             .write(|connection| self.store_withdrawal(connection, officer, order_id, reason, is_revocable))?;
-        if !is_published && has_own_statements {
+        if !is_published && has_own_statements && !self.is_draft_shared(order_id).await? {
             return Ok(());
         }
         self.notify_readers(self.bank);
         self.start_job(Job::RevokeOrder(order_id));
         self.submit_revocation(order_id).await
+    }
+
+    /// Returns whether another console may have the draft `order_id` too, and so may have published it.
+    ///
+    /// That takes a copy of the database. The copy logs its restore, and this console logs the copy's anchors as a gap.
+    async fn is_draft_shared(&self, order_id: OrderId) -> Result<bool> {
+        let check_anchors = async {
+            self.wait_for_current_ledger().await?;
+            self.check_newest_anchor().await
+        };
+        check_anchors.await.map_err(|error| {
+            error.code.with_message(format_args!(
+                "the draft is discarded here, but only the ledger shows whether another console of this bank may have \
+                 published it; repeat the withdrawal ({error})"
+            ))
+        })?;
+        let sql = "SELECT action != 'enter_order' FROM audit_log
+                   WHERE action IN (?, 'detect_restore') OR action = 'enter_order' AND subject = ?
+                   ORDER BY number DESC LIMIT 1";
+        let values = (MISSING_ENTRIES_ACTION, order_id.to_string());
+        self.storage
+            .records
+            .read(|connection| Ok(connection.query_one(sql, values, |row| row.get(0)).optional()?.unwrap_or(true)))
     }
 
     /// Returns whether the other banks have received the order.

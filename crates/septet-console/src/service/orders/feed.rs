@@ -166,9 +166,14 @@ impl Console {
     }
 
     /// Reads back the statements that this bank has lost with its disk, or made after its backup.
+    ///
+    /// It then keeps reading, because a standby can act for the bank while this console hangs.
     async fn recover_own_statements(self: Arc<Self>, source: FeedSource) {
         while self.read_relay_page(source).await.is_none_or(|statement_count| statement_count == MAX_FEED_PAGE_SIZE) {}
         self.orders.recovered_peer_count.fetch_add(1, Ordering::Release);
+        loop {
+            self.read_relay_page(source).await;
+        }
     }
 
     /// Returns the number of statements, or `None` after a failure. [`Self::follow_author`] reports a failing console.
