@@ -6,16 +6,20 @@ use commonware_runtime::Supervisor as _;
 use rustix::process::{Pid, Signal, kill_process};
 use septet_config::BankDirectory;
 use septet_console::{ErrorCode, model::*, open_records};
-use septet_crypto::{AccountId, Digest, KeyEpoch, OrderId, decode, encode, get_escrow_generator};
+use septet_crypto::{AccountId, Digest, FREEZE_TREE_CAPACITY, KeyEpoch, OrderId, decode, encode, get_escrow_generator};
 use septet_devnet::ProcessId;
 use septet_escrow::{BadShareEvidence, ChunkHeader, ChunkTargets, ResultSecretKey};
-use septet_ledger::{BankAction, Operation, Order, OrderKind, Rejection, Role, RuleVersion, SignedAction};
+use septet_ledger::{
+    Approvable as _, Approved, BankAction, CaseReference, MAX_FREEZE_ACCOUNTS, Operation, Order, OrderAction,
+    OrderKind, Rejection, Role, RuleVersion, SignedAction,
+};
 use septet_link::{Client, TokioContext};
 use septet_messages::{
     console::{SignedStatement, Statement, StatementKind},
     custodian::{CustodianProtocol, ShareRecipient, ShareRefusal, ShareRequest},
     worker::{SubmitError, WorkerPool},
 };
+use septet_process::BankConnection;
 use serde_json::Value;
 
 use crate::{
@@ -689,6 +693,60 @@ async fn known_issue_commits_no_order_that_failed_in_release_while_its_proposer_
     let is_final = |detail: &OrderDetail| !matches!(detail.order.status, OrderStatus::Pending | OrderStatus::Approved);
     let status = consoles.wait_until(7, order_id, is_final).await.order.status;
     assert!(status != OrderStatus::Committed, "an order that had failed is committed");
+}
+
+/// Commits freezes of `account_count` further accounts, of which no console has a proposal.
+fn fill_freeze_list(consoles: &Consoles, account_count: usize) {
+    let banks = &consoles.devnet.banks;
+    let accounts = Vec::from_iter((0..account_count as u64).map(|index| AccountId((1000 + index).into())));
+    let operations = Vec::from_iter(accounts.chunks(MAX_FREEZE_ACCOUNTS).map(|accounts| {
+        let content = Order {
+            ledger_id: banks[0].genesis.get_ledger_id(),
+            proposer: to_bank(1),
+            case: CaseReference { court: "Sample Court".into(), case_number: "F-0".into() },
+            document_hash: Digest::default(),
+            details_hash: Digest::default(),
+            approval_deadline_ms: septet_console::time::get_time_ms() + 3_600_000,
+            action: OrderAction::Freeze { accounts: accounts.iter().copied().collect() },
+        };
+        let sign_order =
+            |bank: &BankDirectory| (bank.get_bank(), content.sign_approval(&bank.secrets.read_approval_key().unwrap()));
+        let approvals = banks[..5].iter().map(sign_order).collect();
+        Operation::Order(Approved { content, approvals })
+    }));
+    let submit_all = async |connection: BankConnection| {
+        let submissions =
+            operations.into_iter().map(|operation| connection.workers.submit_operation(operation, TIMEOUT));
+        Ok(futures::future::try_join_all(submissions).await.map(drop)?)
+    };
+    // `BankConnection::run` starts a runtime, which a thread of the test's runtime cannot do.
+    let run_connection = || BankConnection::run(&banks[0], Role::Console, submit_all);
+    std::thread::scope(|scope| scope.spawn(run_connection).join().unwrap()).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the freeze list is full, so lift another freeze first")]
+async fn known_issue_commits_a_lift_that_makes_room_for_a_freeze_with_a_common_account() {
+    let consoles = Consoles::start().await;
+    let create_request = |case_number, numbers: [u64; 2]| {
+        OrderRequest::new_sample(OrderKind::Freeze, case_number, numbers.map(|number| AccountId(number.into())))
+    };
+    let first_id = consoles.propose_order(&create_request("F-1", [1, 2]), &[1, 2, 3, 4, 5]).await;
+    consoles.wait_for_status(1, first_id, OrderStatus::Committed).await;
+    fill_freeze_list(&consoles, FREEZE_TREE_CAPACITY - 2);
+    let second_id = consoles.propose_order(&create_request("F-2", [1, 3]), &[1, 2, 3, 4, 5]).await;
+    consoles.wait_until(1, second_id, |detail| detail.order.ledger_rejection.is_some()).await;
+    let request = OrderRequest::new_sample(OrderKind::Unfreeze, "U-1", [first_id]);
+    let lift_id = consoles.get_maker(1).propose_order(&request).await.unwrap().order_id;
+    // On a loaded machine, an attempt can also fail for unread feeds.
+    let is_decided = async || {
+        let result = consoles.get_checker(1).approve_order(lift_id).await;
+        assert!(!result.as_ref().is_err_and(|error| error.message.contains(&second_id.to_string())), "{result:?}");
+        result.is_ok()
+    };
+    wait_until("bank 1 approves the lift", is_decided).await;
+    consoles.approve_order(lift_id, &[2, 3, 4, 5]).await;
+    consoles.wait_for_status(1, second_id, OrderStatus::Committed).await;
 }
 
 /// Submits evidence with a signature of zeros, which the ledger rejects and records.

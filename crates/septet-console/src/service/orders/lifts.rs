@@ -7,7 +7,7 @@ use std::{collections::HashMap, time::Duration};
 
 use septet_crypto::{BankId, MAX_FAULTY_BANKS, OrderId, QUORUM};
 use septet_ledger::{
-    OrderAction, RuleVersion,
+    OrderAction, Rejection, RuleVersion,
     view::{FindOperations, GetOrder, GetRules, OperationStatus},
 };
 use tokio::time::{Instant, sleep, timeout};
@@ -24,6 +24,9 @@ use crate::{
 /// Exceeds the longest time for which the ledger queues a freeze by default.
 const FREEZE_WAIT_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// A freeze of accounts that are all frozen needs no capacity.
+const FULL_LIST_ADVICE: &str = "; the freeze list is full, so lift another freeze first, or have the proposer withdraw \
+                                that freeze and enter its frozen accounts and its other accounts as two orders";
 
 /// The number of banks that have approved the row `candidate`, or that are in the bit mask `?1` and so may have.
 ///
@@ -132,10 +135,14 @@ impl Console {
         };
         for &freeze_id in freeze_ids {
             if let OrderAction::Freeze { accounts } = self.load_proposal(freeze_id)?.proposal.order.action {
+                let advice = match self.orders.deferrals.lock().get(&freeze_id) {
+                    Some(Rejection::FreezeListFull) => FULL_LIST_ADVICE,
+                    _ => "",
+                };
                 require!(
                     accounts.is_disjoint(&lifted_accounts) || self.is_ordered_before_lifts(freeze_id).await?,
                     Unavailable,
-                    "the lift waits for the freeze {freeze_id}, which names one of its accounts and {state}"
+                    "the lift waits for the freeze {freeze_id}, which names one of its accounts and {state}{advice}"
                 );
             }
         }
