@@ -1,5 +1,7 @@
 //! Reads plain and delimited text.
 
+use std::collections::BTreeSet;
+
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
 use encoding_rs::{Encoding, UTF_16BE, UTF_16LE};
 
@@ -55,15 +57,30 @@ fn create_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
     csv::ReaderBuilder::new().has_headers(false).flexible(true).delimiter(delimiter).from_reader(text.as_bytes())
 }
 
-/// Returns the delimiter that splits the most rows. One that only splits off empty cells comes last.
+/// Returns whether `delimiter` separates two values of any row, and the line numbers of the rows that it splits.
+fn find_split_rows(text: &str, delimiter: u8) -> (bool, BTreeSet<u64>) {
+    let records = create_reader(text, delimiter).into_byte_records().take(SAMPLE_ROW_COUNT);
+    let split_records = Vec::from_iter(records.flatten().filter(|record| record.len() > 1));
+    let has_two_values = |record: &csv::ByteRecord| record.iter().filter(|cell| !cell.is_empty()).count() > 1;
+    let line_numbers = split_records.iter().filter_map(|record| Some(record.position()?.line()));
+    (split_records.iter().any(has_two_values), line_numbers.collect())
+}
+
+/// Returns whether `rows` start with a header that is not among `other_rows`, and include most of those below it. The
+/// other delimiter then occurs in values, and in a few titles.
+fn has_own_header(rows: &BTreeSet<u64>, other_rows: &BTreeSet<u64>) -> bool {
+    let Some(header) = rows.first().filter(|header| !other_rows.contains(header)) else { return false };
+    let title_count = other_rows.range(..header).count();
+    2 * rows.intersection(other_rows).count() > other_rows.len() - title_count && title_count <= 2 * rows.len()
+}
+
+/// Returns the delimiter that splits the most rows, unless one of a higher priority has its own header. One that only
+/// splits off empty cells comes last.
 fn select_delimiter(text: &str) -> u8 {
-    let rank_delimiter = |&delimiter: &u8| {
-        let records = create_reader(text, delimiter).into_byte_records().take(SAMPLE_ROW_COUNT);
-        let split_records = Vec::from_iter(records.flatten().filter(|record| record.len() > 1));
-        let has_two_values = |record: &csv::ByteRecord| record.iter().filter(|cell| !cell.is_empty()).count() > 1;
-        (split_records.iter().any(has_two_values), split_records.len())
-    };
-    DELIMITERS.into_iter().max_by_key(rank_delimiter).unwrap_or(b',')
+    let splits = DELIMITERS.map(|delimiter| find_split_rows(text, delimiter));
+    let best_index = (0..splits.len()).max_by_key(|&index| (splits[index].0, splits[index].1.len())).unwrap_or(0);
+    let is_better = |&index: &usize| splits[index].0 && has_own_header(&splits[index].1, &splits[best_index].1);
+    DELIMITERS[(best_index + 1..splits.len()).rfind(is_better).unwrap_or(best_index)]
 }
 
 /// Returns whether every multi-line cell of `record` is quoted in `source` as RFC 4180 requires. The `csv` crate also

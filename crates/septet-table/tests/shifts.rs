@@ -97,3 +97,36 @@ fn reports_a_list_row_with_a_delimiter_inside_a_value() {
         assert_eq!(extract_recipients(text), (vec![1, 2], 0), "{text:?}");
     }
 }
+
+#[test]
+fn reads_a_wide_list_row_without_a_sender() {
+    for text in [
+        "Name,Sender,Recipient\nRoe,#3,#1,\nDoe,,#2,",
+        "Name,Sender,Recipient\nRoe,#3,#1,\nDoe,cash,#2,",
+        "Sender,Recipient\n#3,#1,\n,#2,",
+        "Name,Sender,Recipient,Note\nRoe,#3,#1\nDoe,,#2,urgent",
+        "Name,Sender,Recipient,Note\nRoe,#3,#1\nDoe,unknown,#2,urgent",
+    ] {
+        assert_eq!(extract_recipients(text), (vec![1, 2], 0), "{text:?}");
+    }
+    for text in [
+        "Name,Sender,Recipient\nRoe,#1,#2\nDoe,John,#3,",
+        "Name,Sender,Recipient\nRoe,#1,#2,\nDoe,John,#3,#4x",
+        "Name,Team,Sender,Recipient\nRoe,,#1,#2\nDoe,John,,#3,#4",
+        "Name,Team,Sender,Recipient\nRoe,,#1,#2\nDoe, John,,#3,",
+    ] {
+        assert_eq!(extract_recipients(text), (vec![2], 1), "{text:?}");
+    }
+}
+
+#[test]
+fn selects_the_delimiter_of_the_header_despite_commas_in_titles() {
+    for text in [
+        "Court, Division 3\nJanuary 4, 2027\nRecipient;Amount\n#1;12,50\n#2;7,00",
+        "Court, Division 3\nJanuary 4, 2027\n\nName\tRecipient\nDoe, John\t#1\nRoe, Jane\t#2\n\nSigned, the clerk",
+        "Court; Division 3\nCase 7; January 4, 2027\nName,Recipient\nDoe,#1\nRoe,#2",
+        "Name,Recipient\nDoe,#1\nRoe,#2\n\nSigned; the clerk",
+    ] {
+        assert_eq!(extract_recipients(text).0, [1, 2], "{text:?}");
+    }
+}

@@ -53,7 +53,7 @@ pub(super) fn is_grouped_identifier(text: &str) -> bool {
     text.len() >= MIN_GROUPED_DIGITS && count_identifier_digits(text).is_some_and(|count| count >= MIN_GROUPED_DIGITS)
 }
 
-fn is_placeholder(text: &str) -> bool {
+pub(super) fn is_placeholder(text: &str) -> bool {
     let text = text.to_lowercase();
     let is_negated = || split_alphanumeric(&text).any(|word| NEGATIONS.contains(&word)) && !is_known_heading(&text);
     PLACEHOLDERS.contains(&&*text) || split_alphanumeric(&text).count() <= MAX_LABEL_WORDS && is_negated()

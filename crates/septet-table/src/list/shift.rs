@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use super::{Candidates, ListFormat};
+use super::{Candidates, ListFormat, margins::is_placeholder};
 use crate::table::Row;
 
 pub(super) const SHIFTED_ROW_CAUSE: &str = "the row has more cells than expected, so its columns may be shifted; put \
-    quotation marks around values that contain the delimiter";
+    quotation marks around values that contain the delimiter, and give each row as many cells as the header";
 
 /// The number of columns of items before the selected one that each row is compared with.
 const MAX_PRECEDING_COLUMNS: usize = 8;
@@ -47,7 +47,17 @@ impl<'a> ShiftDetector<'a> {
             // Rows may omit their empty last cells, so a shifted one can be as wide as the others.
             let is_wide =
                 |sample: Row<'_>| exceeds_header || row.is_wider_than(sample) || has_divided_text() && has_later_item();
-            let lacks_item = |&(index, sample): &(u32, Row<'_>)| !is_item(row.get_cell(index)) && is_wide(sample);
+            let resembles_later_item = |(index, text)| index > self.selected_index && format.resembles_cell(text);
+            let lacks_item = |&(index, sample): &(u32, Row<'_>)| {
+                let text = row.get_cell(index);
+                !is_item(text)
+                    && if has_divided_text() || has_later_item() || row.iter_cells().any(resembles_later_item) {
+                        is_wide(sample)
+                    } else {
+                        // Only `text` could then be the rest of a divided value.
+                        row.is_wider_than(sample) && !text.is_empty() && !is_placeholder(text)
+                    }
+            };
             self.preceding_columns.iter().any(lacks_item) || exceeds_header && has_divided_text()
         };
         is_shifted && is_item(row.get_cell(self.selected_index))
