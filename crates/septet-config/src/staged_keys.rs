@@ -73,11 +73,21 @@ impl SecretStore {
         if !staged_path.exists() {
             return Ok(());
         }
-        Self::write_seed_file(&self.get_path(name), seed)?;
-        match fs::remove_file(&staged_path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            result => result.with_context(|| format!("cannot remove {}", staged_path.display())),
+        // An interrupted write may have left the previous key. Copies of `seed` can be another process's current write.
+        let copy_paths = crate::files::list_temporary_copies(&self.get_path(name))?;
+        if self.read_seed(name).is_ok_and(|installed_seed| installed_seed != *seed) {
+            copy_paths.iter().try_for_each(|path| remove_key_file(path))?;
         }
+        Self::write_seed_file(&self.get_path(name), seed)?;
+        remove_key_file(&staged_path)
+    }
+}
+
+/// Succeeds if another process has removed `path` already.
+fn remove_key_file(path: &Path) -> Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot remove {}", path.display())),
     }
 }
 
@@ -86,6 +96,22 @@ mod tests {
     use super::*;
     use septet_crypto::BankId;
     use septet_ledger::Role;
+
+    #[test]
+    fn removes_temporary_copies_of_the_replaced_key_only() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = SecretStore::new(directory.path());
+        store.generate_keys(BankId::ALL[0], "Bank 1", &mut rand::rng()).unwrap();
+        let (path, seed) = (store.get_path(SecretName::Result), Seed::new([1; 32]));
+        let copy_paths = [".tmpOld", ".tmpNew"].map(|name| path.with_file_name(name));
+        fs::copy(&path, &copy_paths[0]).unwrap();
+        // The second round is that of a process that finds the key installed.
+        for _ in 0..2 {
+            fs::copy(store.stage_seed(SecretName::Result, &seed).unwrap(), &copy_paths[1]).unwrap();
+            store.install_seed(SecretName::Result, &seed).unwrap();
+            assert_eq!(copy_paths.each_ref().map(|path| path.exists()), [false, true]);
+        }
+    }
 
     #[test]
     fn installs_one_staged_key_and_keeps_the_others() {
