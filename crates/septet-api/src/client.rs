@@ -42,7 +42,7 @@ pub struct ClientOptions {
     pub proxy_address: Option<String>,
     /// Allows a non-loopback bank without a proxy. That bank then sees the client's address.
     pub allow_direct_connection: bool,
-    /// PEM root certificates to trust instead of the system's.
+    /// PEM root certificates to trust instead of the system's. A server that presents one of them may have any host name.
     pub root_certificates: Option<Vec<u8>>,
     /// The time limit of a request, which restarts after each [`MIN_PROGRESS_BYTES`] of the response.
     pub timeout: Duration,

@@ -108,6 +108,28 @@ async fn trusts_only_the_given_root_certificate() {
 }
 
 #[tokio::test]
+async fn accepts_another_host_only_from_the_given_certificate_itself() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("identity.pem");
+    let parameters = rcgen::CertificateParams::new(["previous.example".to_owned()]).unwrap();
+    let [key, authority_key] = [(); 2].map(|()| rcgen::KeyPair::generate().unwrap());
+    let mut authority_parameters = rcgen::CertificateParams::default();
+    authority_parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    let authority = rcgen::CertifiedIssuer::self_signed(authority_parameters, authority_key).unwrap();
+    let self_signed = parameters.self_signed(&key).unwrap().pem();
+    let issued = parameters.signed_by(&key, &authority).unwrap().pem();
+    for (certificate, root, expected_error) in
+        [(self_signed.clone(), self_signed, "unavailable"), (issued, authority.pem(), "not valid for name")]
+    {
+        std::fs::write(&path, certificate + &key.serialize_pem()).unwrap();
+        let url = format!("https://{}", start_bank(Router::new(), Some(TlsIdentity::load(&path, &path).unwrap())));
+        let options = ClientOptions { root_certificates: Some(root.into()), ..Default::default() };
+        let error = format!("{:?}", get_status_error(&url, &options).await).to_lowercase();
+        assert!(error.contains(expected_error), "{error}");
+    }
+}
+
+#[tokio::test]
 async fn accepts_a_full_freeze_shard() {
     let (slot_count, shard_roots) = (FREEZE_TREE_CAPACITY as u32, Box::new([FieldElement::ZERO; _]));
     let excerpt = FreezeExcerpt {

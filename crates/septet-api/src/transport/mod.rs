@@ -3,6 +3,7 @@
 mod connection;
 mod counting;
 mod dialer;
+mod pinning;
 mod tls;
 
 pub(crate) use connection::Connection;

@@ -9,15 +9,15 @@ use rustls_platform_verifier::BuilderVerifierExt as _;
 use tokio_rustls::{
     TlsConnector,
     rustls::{
-        self, ClientConfig, ConfigBuilder, RootCertStore, WantsVerifier,
+        self, ClientConfig, ConfigBuilder, WantsVerifier,
         client::{Resumption, WantsClientCert},
         crypto::aws_lc_rs,
-        pki_types::{CertificateDer, ServerName, pem::PemObject as _},
+        pki_types::ServerName,
     },
 };
 use url::Host;
 
-use super::{ByteStream, WorkerStream};
+use super::{ByteStream, WorkerStream, pinning::PinnedVerifier};
 use crate::ClientError;
 
 const HTTP2_PROTOCOL: &[u8] = b"h2";
@@ -45,12 +45,10 @@ fn create_connector(builder: ConfigBuilder<ClientConfig, WantsClientCert>) -> Tl
     Arc::new(config).into()
 }
 
-fn parse_roots(pem: &[u8]) -> Option<RootCertStore> {
-    let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_slice_iter(pem) {
-        roots.add(certificate.ok()?).ok()?;
-    }
-    (!roots.is_empty()).then_some(roots)
+fn create_pinned_connector(pem: &[u8]) -> Result<TlsConnector, ClientError> {
+    let verifier = PinnedVerifier::from_pem(pem)
+        .ok_or_else(|| ClientError::Configuration("the root certificates are not in PEM format".to_owned()))?;
+    Ok(create_connector(start_config().dangerous().with_custom_certificate_verifier(Arc::new(verifier))))
 }
 
 pub(super) struct TlsSettings {
@@ -66,12 +64,6 @@ impl TlsSettings {
             Host::Ipv6(address) => address.into(),
             Host::Domain(name) => ServerName::try_from(name.to_owned())
                 .map_err(|_| ClientError::Configuration(format!("the host {name:?} is not a valid TLS name")))?,
-        };
-        let create_pinned_connector = |pem| {
-            let connector =
-                parse_roots(pem).map(|roots| create_connector(start_config().with_root_certificates(roots)));
-            connector
-                .ok_or_else(|| ClientError::Configuration("the root certificates are not in PEM format".to_owned()))
         };
         Ok(Self { server_name, connector: root_certificates.map(create_pinned_connector).transpose()? })
     }
