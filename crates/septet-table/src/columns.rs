@@ -131,8 +131,14 @@ fn could_be_one_number(left: &str, right: &str) -> bool {
 }
 
 /// Refuses an unquoted `1,234.50` whose second part fills an empty or omitted column. A row as wide as the header is
-/// taken as written, unless the second part is in one of `column_indexes` or is three digits with decimals.
-fn check_split_numbers(row: Row<'_>, header: Row<'_>, column_indexes: &[Option<u32>]) -> Result<(), TableError> {
+/// taken as written, unless the second part is in one of `column_indexes` or `text_indexes`, or is three digits with
+/// decimals.
+fn check_split_numbers(
+    row: Row<'_>,
+    header: Row<'_>,
+    column_indexes: &[Option<u32>],
+    text_indexes: &[u32],
+) -> Result<(), TableError> {
     for &index in column_indexes.iter().flatten() {
         let (left, right) = (row.get_cell(index), row.get_cell(index.saturating_add(1)));
         let is_group = left.matches(char::is_numeric).count() <= 3 && right.find('.') == Some(3);
@@ -140,7 +146,8 @@ fn check_split_numbers(row: Row<'_>, header: Row<'_>, column_indexes: &[Option<u
             && could_be_one_number(left, right)
             && (is_group
                 || row.get_comma_count() != header.get_comma_count()
-                || column_indexes.contains(&Some(index + 1)))
+                || column_indexes.contains(&Some(index + 1))
+                || text_indexes.contains(&(index + 1)))
         {
             return Err(TableError::AmbiguousNumber { location: row.get_location(), text: format!("{left},{right}") });
         }
@@ -241,6 +248,7 @@ impl Table {
         let required = column_indexes.iter().zip(columns).filter(|(_, column)| column.is_required);
         let required_indexes = Vec::from_iter(required.filter_map(|(index, _)| *index));
         let shift_detector = AmountShiftDetector::new(self, header, &required_indexes);
+        let text_indexes = self.list_text_columns(header, &required_indexes);
         let get_last_index = |row: Row<'_>| row.iter_cells().next_back().map(|(column_index, _)| column_index);
         let last_header_index = get_last_index(header);
         let create_record = |row| Record {
@@ -276,7 +284,7 @@ impl Table {
                     return Err(TableError::ExcessCells(row.get_location()));
                 }
                 check_exclusions(row, &column_indexes)?;
-                check_split_numbers(row, header, &column_indexes)?;
+                check_split_numbers(row, header, &column_indexes, &text_indexes)?;
                 if shift_detector.as_ref().is_some_and(|detector| detector.could_be_shifted(row, &column_indexes)) {
                     return Err(TableError::ExcessCells(row.get_location()));
                 }
@@ -284,6 +292,17 @@ impl Table {
             }
         }
         Ok(selection)
+    }
+
+    /// Returns the columns that follow one of `column_indexes`, and in which a record has a word after a number.
+    fn list_text_columns(&self, header: Row<'_>, column_indexes: &[u32]) -> Vec<u32> {
+        let has_text = |&index: &u32| {
+            self.iter_rows().filter(|row| row.get_order() > header.get_order()).any(|row| {
+                let (left, right) = (row.get_cell(index - 1), row.get_cell(index));
+                resembles_amount(left, left) && right.starts_with(char::is_alphabetic)
+            })
+        };
+        column_indexes.iter().filter_map(|index| index.checked_add(1)).filter(has_text).collect()
     }
 
     fn find_header(&self, columns: &[Column<'_>]) -> Result<Row<'_>, TableError> {

@@ -130,3 +130,12 @@ fn selects_the_delimiter_of_the_header_despite_commas_in_titles() {
         assert_eq!(extract_recipients(text).0, [1, 2], "{text:?}");
     }
 }
+
+#[test]
+fn refuses_decimals_in_a_column_of_text() {
+    for text in ["payee,amount,name\nA,70,Roe\nB,12,50", "payee,amount,name\nB,12,50\nA,70.00,Roe"] {
+        assert!(matches!(read_amount(text), Err(TableError::AmbiguousNumber { .. })), "{text:?}");
+    }
+    let text = "Month,1,January\npayee,amount,hours\nA,70,38\npayee,amount,hours\nB,12,50\nTotal,,all hours";
+    assert_eq!(read_amount(text).unwrap(), "12");
+}
