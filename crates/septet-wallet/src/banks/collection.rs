@@ -14,6 +14,9 @@ use tokio::time::{Instant, sleep_until};
 const RECONNECT_PERIOD: Duration = Duration::from_millis(500);
 /// A bank that has sent fewer bytes may have sent only settings, session tickets and headers.
 const MIN_SENDING_BYTES: usize = 1024;
+/// The timeout is at least this multiple of the first answer's latency. Replacing a silent bank takes over three times
+/// that latency, including the wait for stragglers.
+const MIN_TIMEOUT_LATENCY_FACTOR: u32 = 5;
 /// Time without a result after which the [`DelayHandler`](super::DelayHandler) is called.
 pub(super) const DELAY_REPORT_TIME: Duration = Duration::from_secs(2);
 
@@ -35,6 +38,7 @@ impl Banks {
         let banks = self.preference.lock().clone();
         let (mut schedule, mut failures) = (Schedule::new(kind, banks, start), Failures::default());
         let (mut calls, mut partial_sizes) = (FuturesUnordered::new(), [0; BANK_COUNT]);
+        let mut has_answer = false;
         loop {
             let now = Instant::now();
             if now >= deadline {
@@ -64,6 +68,10 @@ impl Banks {
             schedule.finish_attempt(attempt, answer.as_ref().err(), Instant::now());
             match answer.map(|answer| decide(attempt.bank, answer)) {
                 Ok(Some(result)) => return Ok(result),
+                Ok(None) if !std::mem::replace(&mut has_answer, true) => {
+                    let latency = start.elapsed().min(self.get_timeout());
+                    deadline = deadline.max(start + latency * MIN_TIMEOUT_LATENCY_FACTOR);
+                }
                 Ok(None) => {}
                 Err(_) => self.demote_banks(&[attempt.bank]),
             }

@@ -197,7 +197,7 @@ impl Banks {
                 answering_banks.append(&mut assignment.lock().answering_banks);
                 let has_progress =
                     !std::mem::replace(&mut has_restarted, true) || answering_banks.len() > previous_count;
-                if has_progress && !allowance.is_zero() {
+                if has_progress {
                     deadline += start.elapsed();
                 }
             }

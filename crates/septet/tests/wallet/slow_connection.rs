@@ -229,3 +229,27 @@ async fn reads_a_table_beside_two_stopped_and_two_lagging_banks() {
         }
     }
 }
+
+/// With its handshakes, a session's first request takes three round trips.
+#[tokio::test(start_paused = true)]
+async fn replaces_two_silent_banks_on_a_link_with_high_latency() {
+    let mut failures = Vec::new();
+    for latency_seconds in [1, 3, 6, 9, 12] {
+        let banks = start_mock_banks(None, move |index, request| async move {
+            if index < 2 {
+                pending::<()>().await;
+            }
+            sleep(Duration::from_secs(latency_seconds)).await;
+            let summary =
+                FreezeSummary { version: 1, account_count: 0, shard_roots: Box::new([FieldElement::ZERO; _]) };
+            let table = RowTable::from_rows([encode(&FreezeExcerpt { summary, shards: Vec::new() })]);
+            compute_response(&table, &request).into_response()
+        });
+        let mut failure_count = 0;
+        for _ in 0..SESSION_COUNT {
+            failure_count += usize::from(banks.isolate_connections().fetch_freeze_excerpt(QUERY).await.is_err());
+        }
+        failures.extend((failure_count > 0).then_some((latency_seconds, failure_count)));
+    }
+    assert_eq!(failures, [], "the latencies in seconds, and their numbers of failed reads");
+}
