@@ -160,8 +160,24 @@ pub struct Status {
     pub reserved_request_count: usize,
     /// Whether a court order keeps the account from paying, and so from merging.
     pub is_frozen: bool,
+    /// Whether the wallet is reading the payments that its file lacks. It reserves no request and pays nothing meanwhile.
+    pub is_restoring: bool,
+    /// The number of the ledger's outputs through which the restore has yet to follow those payments, once it is known.
+    pub restore_remaining_output_count: Option<u64>,
     /// The time up to which payments have been looked for.
     pub synced_time_ms: Option<u64>,
     /// The failure of the wallet's last attempt to sync, pay or merge. It tries again.
     pub error: Option<Failure>,
+}
+
+impl Status {
+    /// Returns why the wallet has not done what a call needs.
+    pub fn describe_delay(&self) -> String {
+        let restore = self.is_restoring.then(|| {
+            let progress = self.restore_remaining_output_count.map(|count| format!(", with {count} outputs remaining"));
+            format!("the wallet is restoring the payments that its file lacks{}", progress.unwrap_or_default())
+        });
+        let causes = Vec::from_iter(restore.into_iter().chain(self.error.as_ref().map(|error| error.message.clone())));
+        if causes.is_empty() { "the wallet is busy".to_owned() } else { causes.join("; ") }
+    }
 }

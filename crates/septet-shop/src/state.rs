@@ -84,11 +84,22 @@ impl Shop {
             available_minor_units: account.get_balance().available,
             unmerged_note_count: account.count_unmerged_notes(),
             is_frozen: account.is_frozen(),
+            is_restoring: account.is_restoring(),
             error,
             ..Status::default()
         };
         let received_entries = account.list_history().filter(|entry| matches!(entry.event, Event::Received { .. }));
-        *self.wallet_status.lock() = (status, received_entries.count());
+        let received_count = received_entries.count();
+        let mut wallet_status = self.wallet_status.lock();
+        let restore_remaining_output_count = wallet_status.0.restore_remaining_output_count;
+        *wallet_status = (Status { restore_remaining_output_count, ..status }, received_count);
+    }
+
+    /// Records a report of the wallet's [`RestoreHandler`](septet_wallet::RestoreHandler).
+    pub fn update_restore_status(&self, remaining_output_count: Option<u64>) {
+        let status = &mut self.wallet_status.lock().0;
+        status.is_restoring = remaining_output_count.is_some();
+        status.restore_remaining_output_count = remaining_output_count;
     }
 
     pub fn get_status(&self) -> Status {

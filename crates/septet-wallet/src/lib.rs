@@ -36,8 +36,8 @@ pub use request::{MAX_REQUEST_LIFETIME, Payee, PaymentRequest, RequestFingerprin
 pub use request_tag::RequestTag;
 pub use state::{Event, HistoryEntry};
 pub use wallet::{
-    FingerprintedEntry, Progress, ProgressHandler, RequestMonitor, ReservedRequest, SettledPayment, SyncOptions,
-    SyncReport, Wallet,
+    FingerprintedEntry, Progress, ProgressHandler, RequestMonitor, ReservedRequest, RestoreHandler, SettledPayment,
+    SyncOptions, SyncReport, Wallet,
 };
 
 type Result<T, E = WalletError> = std::result::Result<T, E>;

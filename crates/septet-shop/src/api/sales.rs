@@ -53,7 +53,7 @@ pub async fn put_request(
     };
     let request = shop.wait_for_value(Topic::Pool, POOL_TIMEOUT, insert_request, Option::is_some).await?;
     request.map(Json).ok_or_else(|| {
-        let cause = shop.get_status().error.map_or("the wallet is busy".into(), |error| error.message);
+        let cause = shop.get_status().describe_delay();
         ErrorCode::Unavailable.with_message(format_args!("no request is reserved: {cause}"))
     })
 }
@@ -98,13 +98,12 @@ pub struct PaymentQuery {
 pub async fn list_payments(State(shop): ShopState, Query(query): Query<PaymentQuery>) -> Result<Json<PaymentPage>> {
     let load_page = || {
         let after = query.after.clone().filter(|reference| !reference.is_empty());
-        let is_starting = shop.get_synced_time_ms() == 0;
+        let start_delay = (shop.get_synced_time_ms() == 0).then(|| shop.get_status().describe_delay());
         shop.database.run_operation(move |connection| {
-            match payments::list_payments(connection, after.as_deref(), MAX_PAGE_SIZE) {
-                Err(error) if error.code == ErrorCode::NotFound && is_starting => {
-                    Err(ErrorCode::Unavailable.with_message("the shop has yet to look for the payment in `after`"))
-                }
-                result => result,
+            match (payments::list_payments(connection, after.as_deref(), MAX_PAGE_SIZE), start_delay) {
+                (Err(error), Some(cause)) if error.code == ErrorCode::NotFound => Err(ErrorCode::Unavailable
+                    .with_message(format_args!("the shop has yet to look for the payment in `after`: {cause}"))),
+                (result, _) => result,
             }
         })
     };

@@ -83,6 +83,8 @@ impl Spender {
             wallet.cancel_requests(record.read_indexes())?;
             shop.pool.lock().record = Some(record);
         }
+        let status_shop = shop.clone();
+        wallet.set_restore_handler(Box::new(move |count| status_shop.update_restore_status(count)));
         shop.stored_payment_count.store(shop.database.run_operation(count_payments).await?, Ordering::Relaxed);
         let stored_index_count = shop.database.run_operation(count_used_indexes).await?;
         let mut spender = Self {

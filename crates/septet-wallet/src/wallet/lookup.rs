@@ -44,6 +44,12 @@ impl State {
         note_count.saturating_sub(age.max(MIN_FIRST_SYNC_POSITIONS).next_power_of_two())
     }
 
+    /// Returns the number of outputs below `note_count` that can have a change record which the wallet has not read.
+    pub(super) fn count_remaining_outputs(&self, note_count: u64) -> u64 {
+        let starts = self.watches.range(Watch::Change(0)..=Watch::Change(u64::MAX)).map(|(_, &start)| start);
+        note_count.saturating_sub(starts.min().unwrap_or_default())
+    }
+
     /// Returns the next step for the tags of `scope`, unless all are looked up to `note_count`.
     ///
     /// The previous step ended at `previous_end`. Only a watch that starts before it makes this step start before it,

@@ -49,6 +49,9 @@ pub struct Progress {
 /// A receiver of [`Progress`] reports.
 pub type ProgressHandler = Box<dyn Fn(Progress) + Send + Sync>;
 
+/// A receiver of the number of outputs through which a restore has yet to follow change records, or of `None` at its end.
+pub type RestoreHandler = Box<dyn Fn(Option<u64>) + Send + Sync>;
+
 /// An open wallet. It holds its directory's lock, and saves every change before the change has an effect elsewhere,
 /// so the process may end, or a future may be dropped, at any time.
 pub struct Wallet {
@@ -74,6 +77,7 @@ pub struct Wallet {
     /// False for a monitor, which spends nothing.
     needs_paths: bool,
     progress_handler: ProgressHandler,
+    restore_handler: RestoreHandler,
 }
 
 impl Deref for Wallet {
@@ -147,6 +151,11 @@ impl Wallet {
         self.progress_handler = handler;
     }
 
+    /// Sets the function that is told about each step of a restore, which any sync or payment can start.
+    pub fn set_restore_handler(&mut self, handler: RestoreHandler) {
+        self.restore_handler = handler;
+    }
+
     /// Sets the function that is told about slow requests.
     pub fn set_delay_handler(&mut self, handler: DelayHandler) {
         self.banks.delay_handler = handler;
@@ -185,6 +194,7 @@ impl Wallet {
             delivers_receipts: false,
             needs_paths: true,
             progress_handler: Box::new(drop),
+            restore_handler: Box::new(drop),
         }
     }
 

@@ -170,6 +170,7 @@ impl Wallet {
         let (mut completed, mut last_save, mut previous_end) = (0, Instant::now(), None);
         let mut excess_rows = Vec::new();
         loop {
+            self.report_restore(&horizon.anchor);
             if self.state.is_in_scope(scope, Watch::Account) && excess_rows.is_empty() {
                 excess_rows = self.find_public_notes(&horizon.anchor, &mut last_save).await?;
             }
@@ -204,7 +205,12 @@ impl Wallet {
             state.synced_note_count = horizon.anchor.note_count;
         }
         self.account.finish_sync(horizon.anchor.note_count, horizon.time_ms);
+        self.report_restore(&horizon.anchor);
         Ok(horizon.anchor)
+    }
+
+    fn report_restore(&self, anchor: &Anchor) {
+        (self.restore_handler)(self.state.is_restoring.then(|| self.state.count_remaining_outputs(anchor.note_count)));
     }
 
     /// Finds the registration and the deposits, with the same requests as every other account of the cohort.

@@ -4,9 +4,11 @@ use super::Shop;
 use crate::common::{retry_until_ok, wait_until};
 use crate::gateway::Behavior;
 use crate::network::Network;
+use crate::sessions::is_window;
 use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text, select_after};
 use rustix::process::{Pid, Signal, kill_process};
-use septet_wallet::{Instruction, PaymentId};
+use septet_api::reads::Table;
+use septet_wallet::{Instruction, PaymentId, PaymentRequest};
 use serde_json::{Value, json};
 use std::fs;
 
@@ -344,4 +346,87 @@ async fn attributes_a_payment_without_a_sale_only_to_an_equal_failed_refund() {
         assert_eq!(shop.get_object(path).await["refunded_minor_units"], 100);
     }
     assert_eq!(customer.sync_balance().await, "82.00");
+}
+
+/// Starts a copy that lacks three payments, and blocks its lookups after it has read the first change record.
+async fn start_blocked_restore(merchant: &User) -> Shop {
+    let backup = merchant.create_backup();
+    let shop = Shop::start(merchant).await;
+    for path in ["withdrawals/1", "withdrawals/2"] {
+        assert_eq!(shop.run_transfer(path, &json!({ "minor_units": 100 })).await["status"], "paid");
+    }
+    shop.kill_process().await;
+    merchant.restore_backup(&backup);
+    // The killed shop may have a read in flight, so only a read that follows the cohort's keys counts.
+    let (mut has_read_cohort, mut has_read_record) = (false, false);
+    merchant.gateways.set_policy(move |exchange| {
+        let tables = exchange.list_tables();
+        has_read_cohort |= tables.iter().any(|table| matches!(table, Table::Keys(_)));
+        has_read_record |= has_read_cohort && tables.iter().any(is_window);
+        let is_lookup = tables.iter().any(|table| matches!(table, Table::Directory(_)));
+        if has_read_record && is_lookup { Behavior::DropRequest } else { Behavior::Forward }
+    });
+    Shop::start(merchant).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_a_restore_in_progress() {
+    let network = Network::start().await;
+    let merchant = User::create(&network, 5_000).await;
+    let shop = start_blocked_restore(&merchant).await;
+    wait_until("the status shows the restore", async || shop.get_object("status").await["is_restoring"] == true).await;
+    // The two withdrawals follow the first change record.
+    let status = shop.get_object("status").await;
+    assert!(status["restore_remaining_output_count"].as_u64() >= Some(4), "{status}");
+    let terms = json!({ "minor_units": 100 });
+    for refusal in [shop.get_object("payments?after=P1-00000000").await, shop.put_object("requests/1", &terms).await] {
+        assert_eq!(refusal["code"], "unavailable");
+        assert!(get_text(&refusal["message"]).contains("the wallet is restoring"), "{refusal}");
+    }
+    shop.kill_process().await;
+
+    merchant.gateways.set_policy(|_| Behavior::Forward);
+    let shop = Shop::start(&merchant).await;
+    shop.wait_for_pool().await;
+    let status = shop.get_object("status").await;
+    assert_eq!((&status["is_restoring"], &status["restore_remaining_output_count"]), (&false.into(), &Value::Null));
+}
+
+/// On a busy ledger, each record that the restore has yet to follow costs two sequential delays.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the shop issues no request during its restore")]
+async fn known_issue_sells_during_a_restore() {
+    let network = Network::start().await;
+    let merchant = User::create(&network, 5_000).await;
+    let shop = start_blocked_restore(&merchant).await;
+    let request = shop.put_object("requests/1", &json!({ "minor_units": 100 })).await;
+    assert!(request["uri"].is_string(), "the shop issues no request during its restore: {request}");
+}
+
+/// A restore would have to follow only the payments after the copy of the wallet file.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn accepts_a_wallet_file_that_is_newer_than_the_backup() {
+    let network = Network::start().await;
+    let (merchant, customer) = tokio::join!(User::create(&network, 5_000), User::create(&network, 10_000));
+    let shop = Shop::start(&merchant).await;
+    let cursor = shop.complete_sale("first", 1_000, &customer).await;
+    shop.kill_process().await;
+    let backup = merchant.create_backup();
+    let shop = Shop::start(&merchant).await;
+    let create_terms = async || json!({ "request_id": "first", "payee": customer.create_request("10", "").await, "minor_units": 1_000 });
+    assert_eq!(shop.run_transfer("refunds/1", &create_terms().await).await["status"], "paid");
+    let wallet_file = fs::read(merchant.get_path("septet-wallet/wallet.bin")).unwrap();
+    let lost_request = shop.issue_request("lost", 500).await;
+    shop.kill_process().await;
+
+    merchant.restore_backup(&backup);
+    merchant.write_file("septet-wallet/wallet.bin", wallet_file);
+    let shop = Shop::start(&merchant).await;
+    let new_request = shop.issue_request("new", 500).await;
+    let [lost_tag, new_tag] = [&lost_request, &new_request].map(|uri| uri.parse::<PaymentRequest>().unwrap().tag);
+    assert_ne!(lost_tag, new_tag);
+    let payment = customer.run_command(&["pay", &lost_request]).await;
+    let page = shop.get_object(&format!("payments?after={cursor}&wait_seconds=120")).await;
+    assert_eq!(page["payments"][0]["reference"], payment["reference"]);
+    assert_eq!(get_failure_code(&shop.run_transfer("refunds/2", &create_terms().await).await), Some("excess_refund"));
 }
