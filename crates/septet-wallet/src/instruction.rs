@@ -261,6 +261,11 @@ impl Instruction {
         self.request.as_ref().is_some_and(|request| self.transfer.id != derive_request_id(request))
     }
 
+    /// Returns the key by which a batch orders its payments: the expiry of the request, or else the largest value.
+    pub fn get_order_key(&self) -> u64 {
+        self.request.as_ref().map_or(u64::MAX, |request| request.expiry_seconds)
+    }
+
     /// Returns the id, amount and destination.
     pub fn transfer(&self) -> &Transfer {
         &self.transfer

@@ -347,9 +347,7 @@ impl Wallet {
         if indexes.is_empty() {
             return Ok(None);
         }
-        indexes.sort_by_key(|&index| {
-            instructions[index].request.as_ref().map_or(u64::MAX, |request| request.expiry_seconds)
-        });
+        indexes.sort_by_key(|&index| instructions[index].get_order_key());
         let amounts: Vec<_> = indexes.iter().map(|&index| instructions[index].transfer.amount).collect();
         let round =
             plan_round(self.list_spendable_notes(), &amounts).ok_or_else(|| self.explain_shortfall(&amounts))?;

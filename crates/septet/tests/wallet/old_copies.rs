@@ -7,9 +7,9 @@ use crate::user::{User, get_text};
 use septet_api::{ApiClient, ErrorCode};
 use septet_crypto::{AccountId, Address};
 use septet_ledger::Payment;
-use septet_wallet::PaymentRequest;
+use septet_wallet::{Memo, PaymentRequest};
 use serde_json::Value;
-use std::{collections::BTreeSet, fs, path::PathBuf};
+use std::{collections::BTreeSet, fs, path::PathBuf, time::Duration};
 
 /// The files of a wallet's directory.
 pub struct Backup(Vec<(PathBuf, Vec<u8>)>);
@@ -291,7 +291,7 @@ async fn matches_rows_again_after_an_old_copy_finds_their_payments() {
     let network = Network::start().await;
     let (payer, payee) = tokio::join!(User::create(&network, 50_000), User::create(&network, 0));
     let backup = payer.create_backup();
-    // The request has the second id, and is paid first.
+    // The request is the second row, and is paid first.
     payer.write_batch([(payee.get_address().to_string().as_str(), 30), (&payee.create_request("120", "").await, 120)]);
     payer.intercept_payment(&["pay", "--batch", "batch.csv", "--id", "first"], 1).await.unwrap();
     payer.restore_backup(&backup);
@@ -390,4 +390,22 @@ async fn pays_a_replaced_payee_once_after_the_pending_row_has_expired() {
         assert_eq!(payer.pay_batch("first").await, expected);
     }
     assert_eq!(payer.sync_balance().await, "70.00");
+}
+
+/// The batch starts with the last row, whose request expires first.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refuses_a_row_that_combines_many_rows_with_a_paid_one() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 50_000), User::create(&network, 0));
+    let (mut wallet, mut requests) = (payee.open_wallet(), Vec::new());
+    for hour_count in (1..=30).rev() {
+        let request = wallet.create_request(None, Memo::default(), Duration::from_hours(hour_count)).await;
+        requests.push(request.unwrap().to_string());
+    }
+    payer.write_batch(requests.iter().map(|request| (request.as_str(), 10)));
+    let arguments = ["pay", "--batch", "batch.csv", "--id", "first"];
+    payer.intercept_payment(&arguments, 0).await.unwrap();
+    assert_eq!(payer.sync_balance().await, "490.00");
+    payer.write_batch([(requests[0].as_str(), 300)]);
+    assert_eq!(payer.get_error_code(&arguments).await, "id_conflict");
 }
