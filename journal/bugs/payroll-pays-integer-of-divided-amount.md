@@ -6,8 +6,8 @@ Status: fixed
 
 **Cause.** A row as wide as the header was taken as written, unless the second part was in the memo or the currency.
 
-**Fix.** The row is also refused if any other row has a word in that column.
+**Fix.** Such a row is taken as written only if all records are as wide as the header.
 
-**Limit.** If no row has one, the file equals a valid one with a column of numbers, such as `payee,amount,hours`, and is paid as written.
+**Limit.** A rectangular file equals a valid one with a column of numbers, such as `payee,amount,hours`, and is paid as a spreadsheet displays it.
 
-**Test.** `refuses_decimals_in_a_column_of_text`, which failed without the fix.
+**Test.** `refuses_a_divided_amount_in_a_ragged_file`.

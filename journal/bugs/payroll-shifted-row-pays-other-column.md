@@ -7,16 +7,14 @@ The wallet paid the gross amount.
 
 **Cause.** The check for excess cells compared the last cells that are not empty, so the empty note absorbed the shift.
 
-**Fix.** If other columns lie between the payee and the amount, a row with a number after its amount is refused in these cases. Refusing every wide row would refuse files that end each row with a delimiter.
+**Fix.** If any payment row has more or fewer cells than the header, and a column lies between the payee and the amount, no row may have another amount to the right of its own, or be
+wider than both the header and another row. The payroll's own parser decides what an amount is. Files that end each row with a delimiter or omit empty memos are still paid.
 
-| The row | Example under `payee,name,gross,amount,memo` |
-|---|---|
-| Is wider than the header, and the number in its amount could belong to an earlier column | `A,Doe,John,100.00,80.00,` |
-| Has a space after a delimiter up to its amount, but not after every delimiter | `A,Doe, John,100.00,80.00` |
-| Has a divided number, or text where another row has a number. It is also wider than that row, or its memo is an amount with decimals. | `A,Doe,1,234.50,980.00` |
+Three earlier versions judged each row by its width, by text where others have numbers, and by a space after a delimiter. Models showed that each missed rows, such as those that omit an empty last cell or
+have `EUR 980`, and [refused valid files](payroll-title-refuses-valid-file.md).
 
-Two earlier versions compared only widths. A second model showed that they missed rows that omit an empty last cell, and [refused valid files](payroll-title-refuses-valid-file.md).
+**Cost.** A ragged file with a column such as a tax or a numeric memo after the amount is refused, until each row has the header's width.
 
-**Limit.** A row that is as wide as the header and all others, and has none of these signs, is also what a spreadsheet writes for other values. It is paid as written.
+**Limit.** If a shift and an omitted cell leave every row as wide as the header, the file is what a spreadsheet writes for other values. It is paid as a spreadsheet displays it.
 
-**Test.** `refuses_a_record_whose_shift_an_empty_last_column_hides` and `refuses_a_shifted_record_of_any_width`, which failed without the fix.
+**Test.** `refuses_a_ragged_file_whose_amount_may_be_shifted`. Most of its files were seen to be paid by an earlier version.

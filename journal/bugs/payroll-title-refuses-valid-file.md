@@ -1,11 +1,12 @@
-# A title or a footer with a number made a valid payroll invalid
+# A title, a footer or a leading space made a valid payroll invalid
 
 Status: fixed
 
-**Found** by a model testing [the check for shifted rows](payroll-shifted-row-pays-other-column.md), which caused it. `Period,2027-01` above the header failed every row with a number after its amount.
+**Found** by models testing [the check for shifted rows](payroll-shifted-row-pays-other-column.md), which caused it. `Period,2027-01` above the header failed every row with a number after its amount.
+After a first fix, so did a cell that starts with a space.
 
-**Cause.** Rows were compared with the narrowest row of the whole file, and any text with a digit and at most three letters counted as an amount, such as `May 2027` or `INV-1042`.
+**Cause.** The check guessed from each row's content, and compared it with the narrowest row of the whole file. Any text with a digit and at most three letters counted as an amount, such as `May 2027`.
 
-**Fix.** They are compared only with rows below the header that have an amount. An amount is a number with at most a currency's symbol or code.
+**Fix.** It applies only if a payment row has another width than the header, and uses the payroll's parser of amounts.
 
-**Test.** `reads_a_record_that_is_not_shifted`, of whose 18 files 11 failed without the fix.
+**Test.** `reads_a_rectangular_file_as_it_is` and `reads_a_ragged_file_whose_amount_cannot_be_shifted`.

@@ -1,14 +1,9 @@
 //! Finds records by the names in a header row.
 
-use std::ops::Range;
-
 use crate::{
     Exclusion, Field, ReportedRow, RowLocation, Table, TableError,
     table::{Row, format_column_letters},
 };
-
-/// The number of cells in which a row is compared with another.
-const MAX_COMPARED_CELLS: usize = 64;
 
 /// A column that the caller expects. Headings match regardless of letter case, spaces and punctuation.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +35,16 @@ impl<'a, const N: usize> Record<'a, N> {
         self.row.iter_cells().map(|(_, text)| text)
     }
 
+    /// Returns the text of every displayed cell to the right of the column `column_index`.
+    pub fn iter_texts_after(&self, column_index: u32) -> impl Iterator<Item = &'a str> {
+        self.row.iter_cells().filter(move |&(index, _)| index > column_index).map(|(_, text)| text)
+    }
+
+    /// Returns whether both rows are of a text file, and this one has more cells, counting empty ones.
+    pub fn is_wider_than(&self, other: &Self) -> bool {
+        self.row.is_wider_than(other.row)
+    }
+
     /// Reports that the caller does not use the row.
     pub fn create_report(&self, cause: &str) -> ReportedRow {
         self.row.create_report(cause)
@@ -52,6 +57,8 @@ pub struct Records<'a, const N: usize> {
     pub titles: Vec<Record<'a, N>>,
     /// The header row.
     pub header: Record<'a, N>,
+    /// The index in the file of each requested column that the header has.
+    pub column_indexes: [Option<u32>; N],
     /// The displayed rows below the header, without repetitions of the header.
     pub records: Vec<Record<'a, N>>,
     /// Each hidden row of the header's sheet, and the first row of every other sheet.
@@ -130,111 +137,20 @@ fn could_be_one_number(left: &str, right: &str) -> bool {
         )
 }
 
-/// Refuses an unquoted `1,234.50` whose second part fills an empty or omitted column. A row as wide as the header is
-/// taken as written, unless the second part is in one of `column_indexes` or `text_indexes`, or is three digits with
-/// decimals.
-fn check_split_numbers(
-    row: Row<'_>,
-    header: Row<'_>,
-    column_indexes: &[Option<u32>],
-    text_indexes: &[u32],
-) -> Result<(), TableError> {
+/// Refuses an unquoted `1,234.50` whose second part fills an empty or omitted column. If the file `is_rectangular`, a
+/// row is taken as written, unless the second part is in one of `column_indexes` or is three digits with decimals.
+fn check_split_numbers(row: Row<'_>, is_rectangular: bool, column_indexes: &[Option<u32>]) -> Result<(), TableError> {
     for &index in column_indexes.iter().flatten() {
         let (left, right) = (row.get_cell(index), row.get_cell(index.saturating_add(1)));
         let is_group = left.matches(char::is_numeric).count() <= 3 && right.find('.') == Some(3);
         if row.get_comma_count() > 0
             && could_be_one_number(left, right)
-            && (is_group
-                || row.get_comma_count() != header.get_comma_count()
-                || column_indexes.contains(&Some(index + 1))
-                || text_indexes.contains(&(index + 1)))
+            && (is_group || !is_rectangular || column_indexes.contains(&Some(index + 1)))
         {
             return Err(TableError::AmbiguousNumber { location: row.get_location(), text: format!("{left},{right}") });
         }
     }
     Ok(())
-}
-
-/// Returns whether `text` is a number with at most a currency's symbol or code, and no date or reference. Without a
-/// separator, the code must be that of `other_amount`, since `MAY 2027` has the same form.
-fn resembles_amount(text: &str, other_amount: &str) -> bool {
-    let is_numeral =
-        |character: char| character.is_ascii_digit() || character.is_whitespace() || ".,'’".contains(character);
-    let unit = text.trim_matches(is_numeral);
-    let is_symbol =
-        unit.chars().count() <= 1 && (unit == "$" || !unit.contains(|character: char| character.is_ascii()));
-    let is_code = unit.len() == 3 && unit.bytes().all(|byte| byte.is_ascii_alphabetic());
-    let is_year = |end: &str| end.len() == 4 && end.parse::<u16>().is_ok_and(|year| year % 100 != 0);
-    let has_year = text.rsplit_once(['.', ',']).is_some_and(|(_, end)| is_year(end));
-    text.contains(char::is_numeric)
-        && !has_year
-        && (is_symbol || is_code && (has_separator(text) || other_amount.contains(unit)))
-}
-
-fn has_separator(text: &str) -> bool {
-    text.contains(['.', ','])
-}
-
-/// Finds the rows of a text file in which an unquoted delimiter could have moved another number into the last required
-/// column, and the amount after it. A shift before the first required column makes that column's value invalid.
-struct AmountShiftDetector<'a> {
-    /// The columns between the first and the last required one.
-    inner_indexes: Range<u32>,
-    header: Row<'a>,
-    /// The narrowest record that has numbers in the last inner column and in the next, or else the header.
-    sample: Row<'a>,
-}
-
-impl<'a> AmountShiftDetector<'a> {
-    fn new(table: &'a Table, header: Row<'a>, required_indexes: &[u32]) -> Option<Self> {
-        let inner_indexes = required_indexes.iter().min()? + 1..*required_indexes.iter().max()?;
-        if inner_indexes.is_empty() || !table.sheet_names.is_empty() {
-            return None;
-        }
-        let has_numbers = |row: &Row<'_>| {
-            let texts = [inner_indexes.end - 1, inner_indexes.end].map(|index| row.get_cell(index));
-            row.get_order() > header.get_order() && texts.iter().all(|text| resembles_amount(text, texts[1]))
-        };
-        let select_narrower = |first: Row<'a>, second| if first.is_wider_than(second) { second } else { first };
-        let sample = table.iter_rows().filter(has_numbers).reduce(select_narrower).unwrap_or(header);
-        Some(Self { inner_indexes, header, sample })
-    }
-
-    /// A shifted row need not be wider than the header, because rows may omit their empty last cells.
-    fn could_be_shifted(&self, row: Row<'_>, column_indexes: &[Option<u32>]) -> bool {
-        let Range { start, end } = self.inner_indexes;
-        let amount = row.get_cell(end);
-        if amount.matches(char::is_alphabetic).count() > 3 {
-            return false;
-        }
-        let is_number = |text: &str| resembles_amount(text, amount);
-        let iter_later_numbers = || row.iter_cells().filter(|&(index, text)| index > end && is_number(text));
-        let is_wider_than_header = row.is_wider_than(self.header);
-        // Spaces also align numbers with decimals.
-        let has_divided_text = row
-            .iter_spaced_cells()
-            .any(|(index, text)| index > start && index <= end && !(is_number(text) && has_separator(text)));
-        if iter_later_numbers().next().is_none() {
-            return has_divided_text && is_wider_than_header;
-        }
-
-        let inner_cells =
-            || row.iter_cells().filter(|(index, _)| self.inner_indexes.contains(index)).take(MAX_COMPARED_CELLS);
-        let lacks_number =
-            inner_cells().any(|(index, text)| !is_number(text) && is_number(self.sample.get_cell(index)));
-        let has_divided_number = row.get_comma_count() > 0
-            && inner_cells().any(|(index, left)| {
-                let right = row.get_cell(index + 1);
-                could_be_one_number(left, right) && right.find('.').is_none_or(|digit_count| digit_count == 3)
-            });
-        // A number with decimals can otherwise only be the whole value of a preceding column.
-        let fits_inner_columns = end - start > 1 || has_divided_number || !has_separator(amount);
-        let has_amount_as_text =
-            iter_later_numbers().any(|(index, text)| column_indexes.contains(&Some(index)) && has_separator(text));
-        has_divided_text
-            || is_wider_than_header && fits_inner_columns
-            || (lacks_number || has_divided_number) && (row.is_wider_than(self.sample) || has_amount_as_text)
-    }
 }
 
 impl Table {
@@ -247,8 +163,12 @@ impl Table {
         }
         let required = column_indexes.iter().zip(columns).filter(|(_, column)| column.is_required);
         let required_indexes = Vec::from_iter(required.filter_map(|(index, _)| *index));
-        let shift_detector = AmountShiftDetector::new(self, header, &required_indexes);
-        let text_indexes = self.list_text_columns(header, &required_indexes);
+        let is_record = |&row: &Row<'_>| {
+            row.get_order() > header.get_order()
+                && required_indexes.iter().all(|&index| !row.get_cell(index).is_empty())
+        };
+        let is_rectangular =
+            self.iter_rows().filter(is_record).all(|row| row.get_comma_count() == header.get_comma_count());
         let get_last_index = |row: Row<'_>| row.iter_cells().next_back().map(|(column_index, _)| column_index);
         let last_header_index = get_last_index(header);
         let create_record = |row| Record {
@@ -258,6 +178,7 @@ impl Table {
         let mut selection = Records {
             titles: Vec::new(),
             header: create_record(header),
+            column_indexes,
             records: Vec::new(),
             skipped_rows: Vec::new(),
         };
@@ -284,25 +205,11 @@ impl Table {
                     return Err(TableError::ExcessCells(row.get_location()));
                 }
                 check_exclusions(row, &column_indexes)?;
-                check_split_numbers(row, header, &column_indexes, &text_indexes)?;
-                if shift_detector.as_ref().is_some_and(|detector| detector.could_be_shifted(row, &column_indexes)) {
-                    return Err(TableError::ExcessCells(row.get_location()));
-                }
+                check_split_numbers(row, is_rectangular, &column_indexes)?;
                 selection.records.extend((!is_blank).then(|| create_record(row)));
             }
         }
         Ok(selection)
-    }
-
-    /// Returns the columns that follow one of `column_indexes`, and in which a record has a word after a number.
-    fn list_text_columns(&self, header: Row<'_>, column_indexes: &[u32]) -> Vec<u32> {
-        let has_text = |&index: &u32| {
-            self.iter_rows().filter(|row| row.get_order() > header.get_order()).any(|row| {
-                let (left, right) = (row.get_cell(index - 1), row.get_cell(index));
-                resembles_amount(left, left) && right.starts_with(char::is_alphabetic)
-            })
-        };
-        column_indexes.iter().filter_map(|index| index.checked_add(1)).filter(has_text).collect()
     }
 
     fn find_header(&self, columns: &[Column<'_>]) -> Result<Row<'_>, TableError> {

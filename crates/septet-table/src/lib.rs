@@ -48,10 +48,8 @@ pub enum TableError {
     /// Several sheets have the required columns.
     #[error("{first} and {second} are both header rows; remove one of the sheets")]
     AmbiguousSheet { first: RowLocation, second: RowLocation },
-    /// A row of a delimited file has more cells than the header, or than its values would fill.
-    #[error(
-        "{0} may have an unquoted delimiter inside a value, which shifts its columns; put quotation marks around such values and give each row as many cells as the header, or use XLSX"
-    )]
+    /// A row of a delimited file is wider than the header.
+    #[error("{0} has more cells than the header; put quotation marks around values that contain the delimiter")]
     ExcessCells(RowLocation),
     /// Two adjacent cells of a comma-separated file could be one number.
     #[error("{location}: {text} could be one number or two cells; write amounts with a decimal point and no comma")]

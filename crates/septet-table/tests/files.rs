@@ -70,21 +70,6 @@ fn refuses_ambiguous_records() {
 }
 
 #[test]
-fn refuses_a_record_whose_shift_an_empty_last_column_hides() {
-    for delimiter in [",", ";"] {
-        let read_row = |row| read_records(format!("payee|name|gross|amount|note\n{row}").replace('|', delimiter));
-        assert!(matches!(read_row("A|Doe| John|100.00|80.00|"), Err(TableError::ExcessCells(_))), "{delimiter}");
-        let result = read_row("B|Roe|100.00|80.00\nA|Doe| John|100.00|80.00");
-        assert!(matches!(result, Err(TableError::ExcessCells(_))), "{delimiter}");
-        assert_eq!(read_row("B|Roe|100.00|80.00\nA|Doe|100.00|80.00|7").unwrap()[1][1], "80.00");
-        for row in ["A|Doe|100.00|80.00||", "A|Doe|100.00|80.00|Salary May 2027|", "A|Doe|100.00|80.00|7"] {
-            assert_eq!(read_row(row).unwrap()[0][1], "80.00", "{row}");
-        }
-    }
-    assert_eq!(read_records("name,payee,amount,memo\nDoe,A,80.00,May 2027,").unwrap()[0][1], "80.00");
-}
-
-#[test]
 fn refuses_number_split_by_unquoted_comma() {
     for rows in [
         "memo\nA,1,234.50,",

@@ -30,57 +30,6 @@ fn extract_recipients(text: &str) -> (Vec<u32>, usize) {
 }
 
 #[test]
-fn refuses_a_shifted_record_of_any_width() {
-    let texts = [
-        "payee,gross,amount,memo\nA,900.00,700.00\nB,1,234.50,980.00",
-        "payee,gross,amount,memo\nB,1,234.50,980.00",
-        "payee,gross,amount,note\nA,900,700\nB,1,234,980",
-        "payee,gross,amount,note\nB,1.234,50,980.00,",
-        "payee,gross,amount,note\nB,EUR 1,234.50,EUR 980.00,",
-        "payee,name,gross,amount,memo\nA,Roe,100.00,80.00,Bonus\nB,Doe, John,100.00,80.00",
-        "payee,name,gross,amount,memo\nA,Roe,100.00,80.00,Bonus\nB,Doe,John,100.00,80.00",
-        "payee,name,gross,amount,note\nB,Doe, John,100.00,80.00",
-        "payee,name,gross,amount,note\nB,Doe,John,100.0000,80.5000,",
-        "payee,name,gross,amount,note\nB,Doe,John,100 €,80 €,",
-        "payee,name,gross,amount,note\nB,Doe,John,EUR 100,EUR 80,",
-        "payee,street,gross,amount,memo\nA,Elm Street 1,100.00,80.00\nB,Via Roma, 12,100.00,80.00",
-        "payee,street,amount,memo\nB,Via Roma, 12,80",
-        "payee,name,gross,amount\nA,Roe,100.00,80.00\nB,Doe, John,100.00,",
-        "payee;name;gross;amount;memo\nB;Doe; John;100,00;80,00",
-    ];
-    let is_accepted = |text: &&str| {
-        !matches!(read_amount(text), Err(TableError::ExcessCells(_) | TableError::AmbiguousNumber { .. }))
-    };
-    assert_eq!(Vec::from_iter(texts.into_iter().filter(is_accepted)), [""; 0]);
-}
-
-#[test]
-fn reads_a_record_that_is_not_shifted() {
-    let texts = [
-        "Period,2027-01\npayee,name,amount,tax\nB,Jane Roe,80.00,20.00",
-        "Year,2027\npayee,name,amount,tax\nB,Jane Roe,80.00,20.00",
-        "Payroll of January 31, 2027\npayee,name,amount,memo\nB,Jane Roe,80.00,2027-01",
-        "payee,name,amount,memo\nB,Jane Roe,80.00,1042\nRows,1",
-        "payee,name,amount,memo\nA,IT2,70.00\nB,Sales,80.00,Jan 2027",
-        "payee,name,amount,memo\nA,Roe,70.00\nB,Doe,80.00,1042",
-        "payee,name,gross,amount,memo\nB,Doe,100.00,80.00,May 2027,",
-        "payee,name,gross,amount,memo\nB,Doe,100.00,80.00,MAY 2027,",
-        "payee,name,gross,amount,memo\nB,Doe,100.00,80.00,INV-1042,",
-        "payee,name,gross,amount,memo\nB,Doe,100.00,80.00,31.01.2027,",
-        "payee,name,amount,tax\nB,Doe,80.00,20.00,",
-        "payee,hours,amount,tax\nA,37.5,70.00,10.00\nB,40,80.00,20.00",
-        "payee,hours,amount,memo\nB,40,80.00,1042",
-        "payee,name,gross,amount,tax\nA,Roe,100.00,70.00,5.00\nB,\"Doe, John\",n/a,80.00,20.00",
-        "payee, name, gross, amount, tax\nB, Doe, 100.00, 80.00, 20.00",
-        "payee,name,gross,amount,tax\nB,Doe,1000.00,  80.00, 120.00",
-        "payee,first,last,amount,memo\nB,John, Doe,80.00,January",
-        "amount,name,team,payee,memo\n80.00,Doe,Sales,Beneficiary,1042,",
-    ];
-    let is_misread = |text: &&str| read_amount(text).ok().as_deref() != Some("80.00");
-    assert_eq!(Vec::from_iter(texts.into_iter().filter(is_misread)), [""; 0]);
-}
-
-#[test]
 fn reports_a_list_row_with_a_delimiter_inside_a_value() {
     for text in [
         "Name,Sender,Recipient,Note\nRoe,#1,#2,urgent\nDoe, John,#3,#4",
@@ -132,10 +81,9 @@ fn selects_the_delimiter_of_the_header_despite_commas_in_titles() {
 }
 
 #[test]
-fn refuses_decimals_in_a_column_of_text() {
-    for text in ["payee,amount,name\nA,70,Roe\nB,12,50", "payee,amount,name\nB,12,50\nA,70.00,Roe"] {
+fn refuses_a_divided_amount_in_a_ragged_file() {
+    for text in ["payee,amount,name\nA,70\nB,12,50", "payee,amount,name\nB,12,50\nA,70.00,Roe,"] {
         assert!(matches!(read_amount(text), Err(TableError::AmbiguousNumber { .. })), "{text:?}");
     }
-    let text = "Month,1,January\npayee,amount,hours\nA,70,38\npayee,amount,hours\nB,12,50\nTotal,,all hours";
-    assert_eq!(read_amount(text).unwrap(), "12");
+    assert_eq!(read_amount("Month,1\npayee,amount,team\nA,70,HR\nB,12,50\nApproved").unwrap(), "12");
 }

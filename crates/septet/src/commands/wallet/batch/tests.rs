@@ -191,3 +191,53 @@ fn counts_only_payments_toward_the_row_limit() {
     assert_eq!(read_text(&format!("{text}Total,10000\nApproved,"), "").unwrap().instructions.len(), 10_000);
     assert_refusal(read_text(&format!("{text}$B,1"), ""), "10001 rows");
 }
+
+#[test]
+fn refuses_a_ragged_file_whose_amount_may_be_shifted() {
+    for text in [
+        "payee,gross,amount,memo\n$A,900.00,700.00\n$B,1,234.50,980.00",
+        "payee,gross,amount,note\n$A,900,700\n$B,1,234,1100",
+        "payee,gross,amount,note\n$B,1,234.50,980 EUR,",
+        "payee,name,gross,amount,note\n$B,Doe, John,100.00,80.00,",
+        "payee,name,gross,amount,note\n$A,Roe,100.00,80.00\n$B,Doe, John,100.00,80.00",
+        "payee;name;gross;amount;note\n$B;Doe; John;100,00;80,00;",
+        "payee;name;gross;amount;note\n$A;Roe;100,00;80,00\n$B;Doe; John;100,00;80,00",
+        "payee,name,gross,amount,memo\n$A,Roe,900,EUR 700\n$B,Doe, John,1234,EUR 980",
+        "payee,name,gross,amount,note\n$B,Doe,John,100 €,80 €,",
+        "payee,name,gross,amount,note\n$B,Doe,John,100.0000,80.5000,",
+        "payee,name,gross,amount,memo,note\n$B,Doe,John,100.00,80.00",
+        "payee,street,gross,amount,memo\n$A,Elm Street 1,100.00,80.00\n$B,Via Roma, 12,100.00,80.00",
+        "payee,name,gross,amount\n$A,Roe,100.00,80.00\n$B,Doe, John,100.00,",
+    ] {
+        assert_refusal(read_text(text, ""), "may have shifted the amount");
+    }
+}
+
+#[test]
+fn reads_a_rectangular_file_as_it_is() {
+    for text in [
+        "Period,2027-01\npayee,name,amount,tax\n$B,Jane Roe,80.00,20.00\nRows,1",
+        "Payroll of January 31, 2027\npayee,name,amount,memo\n$B,Jane Roe,80.00,1042\nTotal,,80.00",
+        "payee,last,first,amount,employee\n$B,Doe, John,80.00,1042",
+        "payee;last;first;amount;tax\n$B;Doe;\" John\";80,00;8,00",
+        "payee\tname\tamount\tmemo\n$B\tRoe\t 80\t1041",
+        "payee,hours,amount,tax\n$A,37.5,70.00,10.00\n$B,40,80.00,20.00",
+        "payee,name,gross,amount,tax\n$A,Roe,100.00,70.00,5.00\n$B,\"Doe, John\",n/a,80.00,20.00",
+    ] {
+        assert_eq!(list_amounts(&read_text(text, "").unwrap()).last(), Some(&8_000), "{text:?}");
+    }
+}
+
+#[test]
+fn reads_a_ragged_file_whose_amount_cannot_be_shifted() {
+    for memo in ["", "May 2027", "MAY 2027", "INV-1042", "2027-01", "31.01.2027", "Salary May 2027"] {
+        for rows in [format!("$B,Doe,100.00,80.00,{memo},"), format!("$A,IT2,90.00,70.00\n$B,Doe,100.00,80.00,{memo}")]
+        {
+            let payroll = read_text(&format!("payee,name,gross,amount,memo\n{rows}"), "").unwrap();
+            assert_eq!(list_amounts(&payroll).last(), Some(&8_000), "{rows:?}");
+        }
+    }
+    for text in ["payee,amount,memo\n$A,70\n$B,80,1042", "name,payee,amount,tax\nDoe,$B,80.00,20.00,"] {
+        assert_eq!(list_amounts(&read_text(text, "").unwrap()).last(), Some(&8_000), "{text:?}");
+    }
+}
