@@ -46,6 +46,13 @@ async fn start_without_last_workers(cluster: &Arc<Cluster>) {
     }
 }
 
+async fn assert_entry_precedes(cluster: &Cluster, sequence: Sequence, restart_time_ms: u64) -> anyhow::Result<()> {
+    let query = GetEntries { sequences: vec![sequence], certified_checkpoint: None };
+    let proven = cluster.get_validator(BANKS[0]).run_query(query, Duration::from_secs(1)).await?;
+    assert!(proven.entries[0].entry.time_ms < restart_time_ms, "the restart dropped the block");
+    Ok(())
+}
+
 #[test]
 fn resumes_although_a_logged_block_has_lost_its_batch() {
     for seed in 0..3 {
@@ -74,12 +81,31 @@ fn keeps_a_logged_block_whose_batch_only_a_stopped_worker_has() {
         start_without_last_workers(cluster).await;
         cluster.start_banks(&BANKS);
         cluster.wait_until_ready(&BANKS).await?;
-        let sequences = vec![Sequence(entry_count)];
-        let query = GetEntries { sequences, certified_checkpoint: None };
-        let proven = cluster.get_validator(BANKS[0]).run_query(query, Duration::from_secs(1)).await?;
-        assert!(proven.entries[0].entry.time_ms < restart_time_ms, "the restart dropped the block");
-        Ok(())
+        assert_entry_precedes(cluster, Sequence(entry_count), restart_time_ms).await
     });
+}
+
+#[test]
+fn keeps_a_logged_block_without_the_workers_of_two_banks() {
+    for seed in 0..3 {
+        run_scenario(seed, async |cluster, clients| {
+            let entry_count = finalize_payment(cluster, clients, &BANKS[5..]).await;
+            let restart_time_ms = cluster.context.current().duration_since(UNIX_EPOCH)?.as_millis() as u64;
+            cluster.crash_banks(&BANKS, CrashKind::Kill);
+            let mut images = cluster.copy_disks();
+            images.retain_ledgers(&[]);
+            // Two stores cannot certify the block, so it is executed again from the batch at banks 4 and 5.
+            cluster.replace_disks(&BANKS[..3], &images);
+            cluster.reset_conditions();
+            for bank in BANKS {
+                validator::seal_log(cluster.create_operator_context(bank), CommitteeEpoch(0), RestartEpoch(1)).await?;
+            }
+            cluster.start_banks(&BANKS);
+            stop_workers(cluster, &BANKS[5..]);
+            cluster.wait_until_ready(&BANKS[..5]).await?;
+            assert_entry_precedes(cluster, Sequence(entry_count), restart_time_ms).await
+        });
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use septet_messages::validator::{
     Request, Response, RestartConsent, RestartEpoch, RestartPlan, SignedRestart, View, VoteReport, VotingMode,
 };
 
-use super::{Orderer, startup::REPORT_POLL_INTERVAL};
+use super::{Orderer, startup::REPORT_POLL_INTERVAL, store_reports::LOG_INTERVAL};
 use crate::validator::{
     consensus::Voters,
     log::{LogStatus, VoteState},
@@ -68,7 +68,7 @@ impl<E: Environment> Orderer<E> {
         tokio::select! {
             biased;
             _ = reports.any(has_restarted) => Ok(None),
-            root = self.prepare_root(logged_digest) => root.map(Some),
+            root = self.prepare_root(epoch, logged_digest) => root.map(Some),
         }
     }
 
@@ -144,7 +144,17 @@ impl<E: Environment> Orderer<E> {
     ) -> SignedRestart {
         let mut restart = SignedRestart { plan, signatures: [own_signature; BANK_COUNT] };
         let mut has_logged_conflict = false;
-        while !restart.verify(self.config.get_committee()) {
+        let committee = self.config.get_committee();
+        let signed_digest = plan.compute_signed_digest(committee);
+        let mut next_log_time = self.context.current() + LOG_INTERVAL;
+        while !restart.verify(committee) {
+            if self.context.current() >= next_log_time {
+                let banks = BankId::ALL.into_iter().filter(|&bank| {
+                    !committee.get_bank(bank).consensus_key.verify(&signed_digest, &restart.signatures[bank.to_index()])
+                });
+                tracing::warn!(banks = ?Vec::from_iter(banks.map(|bank| bank.get())), "the restart waits for the signatures of these banks, whose logs name the cause");
+                next_log_time = self.context.current() + LOG_INTERVAL;
+            }
             let Some((bank, Response::VoteReport(report))) = reports.next().await else { continue };
             if let Some(RestartConsent { epoch, signed_root: Some((root_digest, _)) }) = report.restart_consent
                 && epoch == plan.epoch

@@ -1,12 +1,20 @@
 //! Chooses between the highest notarized block and the highest certified checkpoint as the root of an all-bank restart.
 
-use std::{collections::BTreeMap, pin::pin, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+    sync::Arc,
+};
 
 use anyhow::{Context as _, Result, bail, ensure};
-use septet_crypto::Digest;
+use futures::StreamExt as _;
+use septet_crypto::{Digest, MAX_FAULTY_BANKS};
 use septet_ledger::{Checkpoint, Height};
 use septet_link::{Environment, run_blocking, run_with_timeout};
-use septet_messages::{validator::Block, worker::MAX_DIGEST_COUNT};
+use septet_messages::{
+    validator::{Block, Request, Response, RestartEpoch},
+    worker::MAX_DIGEST_COUNT,
+};
 
 use super::{HashedBlock, Orderer, startup::REPORT_POLL_INTERVAL, store_reports::LOG_INTERVAL};
 use crate::validator::faults::UnprovenEntriesError;
@@ -16,7 +24,7 @@ impl<E: Environment> Orderer<E> {
     ///
     /// The root is the notarized block `logged_digest` if that extends the highest certified checkpoint, or its last
     /// ancestor that can be executed.
-    pub(super) async fn prepare_root(&self, logged_digest: Digest) -> Result<Digest> {
+    pub(super) async fn prepare_root(&self, epoch: RestartEpoch, logged_digest: Digest) -> Result<Digest> {
         let committee_height = Block::create_root(&self.config.committees).height;
         let certified_height = self.certify_stored_checkpoint().await?.max(committee_height);
         let highest = self.progress.read().get_highest_certified().map(|certified| certified.checkpoint);
@@ -27,7 +35,12 @@ impl<E: Environment> Orderer<E> {
         let last_height = if may_extend { self.compare_with_store(&logged, certified_height).await? } else { None };
         let (root, last_height) = match last_height {
             Some(last_height) => {
-                let root = self.find_executable_root(logged, certified_height).await;
+                // The own workers may be stopped, and a root that keeps all blocks loses nothing.
+                let root = tokio::select! {
+                    biased;
+                    root = self.find_executable_root(logged.clone(), certified_height) => root,
+                    () = self.wait_for_root_signers(epoch, logged.digest) => logged,
+                };
                 let last_height = last_height.min(root.height);
                 (root, last_height)
             }
@@ -42,6 +55,21 @@ impl<E: Environment> Orderer<E> {
         self.discard_blocks_above(last_height).await?;
         self.store_block(&root);
         Ok(root.digest)
+    }
+
+    /// Waits until three peers have signed `root_digest` in `epoch`.
+    ///
+    /// One of them is honest, and the first honest signer has found a holder of each batch.
+    async fn wait_for_root_signers(&self, epoch: RestartEpoch, root_digest: Digest) {
+        let mut reports = self.peers.poll_peers(&self.context, Request::GetVoteReport, REPORT_POLL_INTERVAL);
+        let mut signers = BTreeSet::new();
+        while signers.len() <= MAX_FAULTY_BANKS {
+            let Some((bank, Response::VoteReport(report))) = reports.next().await else { continue };
+            let consent = report.restart_consent.filter(|consent| consent.epoch == epoch);
+            if consent.and_then(|consent| consent.signed_root).is_some_and(|(digest, _)| digest == root_digest) {
+                signers.insert(bank);
+            }
+        }
     }
 
     /// Returns `last`, or the parent of its first ancestor above `certified_height` that lists a lost batch.
@@ -81,7 +109,7 @@ impl<E: Environment> Orderer<E> {
             match run_with_timeout(&self.context, LOG_INTERVAL, &mut lookup).await {
                 Some(lost_digests) => return lost_digests,
                 None => tracing::warn!(
-                    "the restart waits for a batch that no running worker has; start all workers of all banks"
+                    "the restart waits for a batch that this bank's workers have not found or cannot look up; start all workers of all banks"
                 ),
             }
         }
