@@ -2,7 +2,7 @@
 //!
 //! The probe object holds the ledger id. Any other text requests a refill, so a refill resumes after a restart.
 
-use super::{ArchiveError, Archiver, Damage, is_missing_object};
+use super::{ArchiveError, Archiver, Damage, is_missing_object, restore::fetch_proof, run_with_access};
 use crate::Reader;
 use futures::executor::block_on;
 use std::{io, ops::Range, sync::atomic::Ordering};
@@ -107,7 +107,30 @@ impl Archiver {
         })
     }
 
-    /// During a refill, reports the next missing segments to [`Self::start_repair`]. Returns whether the pass continues.
+    /// Writes the missing proofs of the segments at `segment_indexes`. Returns whether the refill needs another pass.
+    ///
+    /// A proof needs nodes from adjacent segments, so the repair of a segment skips it while one of those is missing.
+    fn refill_proofs(&self, segment_indexes: &[u64]) -> Result<bool, ArchiveError> {
+        let tables = self.reader.get_tables();
+        let catalog = &tables.archive.catalog;
+        let mut requests = Vec::new();
+        for &index in segment_indexes {
+            let segment = catalog.read_segment(index)?;
+            requests.push((segment, fetch_proof(&*self.storage, &catalog.ledger_id, segment.get_name())));
+        }
+        let mut has_missing_proof = false;
+        for (segment, request) in requests {
+            if block_on(request).is_err() {
+                has_missing_proof = true;
+                run_with_access(|| self.check_proof(&tables, &segment))?;
+            }
+        }
+        // A gap can hide a proof's path indefinitely. The scan adds that proof later.
+        Ok(has_missing_proof && !self.reader.has_gap())
+    }
+
+    /// During a refill, reports the next missing segments to [`Self::start_repair`], and writes the missing proofs of
+    /// the others. Returns whether the pass continues.
     pub fn run_refill_step(&mut self) -> Result<bool, ArchiveError> {
         if !self.reader.is_refilling_archive() {
             return Ok(false);
@@ -123,12 +146,17 @@ impl Archiver {
         }
         let mut pass = self.refill_pass.take().unwrap_or_else(start_pass);
         let indexes = pass.segment_indexes.by_ref().rev().take(SEGMENTS_PER_STEP);
+        let mut found_indexes = Vec::new();
         for (segment_index, request) in Vec::from_iter(indexes.map(|index| (index, self.find_object(index)))) {
-            if !request.and_then(block_on).unwrap_or(false) {
+            if request.and_then(block_on).unwrap_or(false) {
+                found_indexes.push(segment_index);
+            } else {
                 archive.report_damage(Damage::Archived { segment_index });
                 pass.has_missing_object = true;
             }
         }
+        let proof_result = self.refill_proofs(&found_indexes);
+        pass.has_missing_object |= !matches!(proof_result, Ok(false));
         let is_last_step = pass.segment_indexes.is_empty();
         if is_last_step && !pass.has_missing_object {
             self.write_probe(false)?;
@@ -137,6 +165,6 @@ impl Archiver {
         } else {
             self.refill_pass = Some(if is_last_step { start_pass() } else { pass });
         }
-        Ok(!is_last_step)
+        proof_result.map(|_| !is_last_step)
     }
 }

@@ -12,16 +12,25 @@ use crate::{
     streams::{LOG_INDEX, MerkleLog},
     tables::Tables,
 };
+use futures::executor::block_on;
 use septet_crypto::LedgerId;
 use septet_ledger::{Height, execution::LedgerState, view::BlockChunk};
 use std::io;
 
 const MAX_PROOF_SIZE: u64 = 16 << 10;
 
-fn read_proof(storage: &dyn ObjectStorage, ledger_id: &LedgerId, name: SegmentName) -> io::Result<BlockProof> {
+/// Starts a request for the proof of the segment `name`. It verifies only the checksum.
+pub(super) fn fetch_proof(
+    storage: &dyn ObjectStorage,
+    ledger_id: &LedgerId,
+    name: SegmentName,
+) -> impl Future<Output = io::Result<BlockProof>> + use<> {
     let name = name.format_proof(ledger_id);
-    decode_frame(&storage.read_range(&name, 0..MAX_PROOF_SIZE)?, "")
-        .map_err(|_| io::Error::new(io::ErrorKind::InvalidData, format!("the object {name} is damaged")))
+    let response = storage.start_read(&name, 0..MAX_PROOF_SIZE);
+    async move {
+        decode_frame(&response.await?, "")
+            .map_err(|_| io::Error::new(io::ErrorKind::InvalidData, format!("the object {name} is damaged")))
+    }
 }
 
 impl Archiver {
@@ -50,7 +59,7 @@ impl Archiver {
             proof.has_valid_path(block_hash)
                 && proof.certified_checkpoint.verify(&tables.committees.get_chain()).is_ok()
         };
-        match read_proof(&*self.storage, ledger_id, segment.get_name()) {
+        match block_on(fetch_proof(&*self.storage, ledger_id, segment.get_name())) {
             Ok(proof) if is_authentic(&proof) => Ok(()),
             _ => self.check_storage_identity().and_then(|()| self.store_proof(tables, segment)),
         }
@@ -94,7 +103,7 @@ fn read_blocks(
     name: SegmentName,
     first_height: Height,
 ) -> io::Result<BlockChunk> {
-    let BlockProof { certified_checkpoint, path, .. } = read_proof(storage, ledger_id, name)?;
+    let BlockProof { certified_checkpoint, path, .. } = block_on(fetch_proof(storage, ledger_id, name))?;
     let segment = Segment::read_header(storage, ledger_id, name)?;
     let log_range = segment.get_object_offset(LOG_INDEX)..segment.get_object_offset(LOG_INDEX + 1);
     let mut blocks = decode_blocks(&storage.read_range(&name.format_object(ledger_id), log_range)?).unwrap_or_default();

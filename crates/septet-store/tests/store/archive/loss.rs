@@ -152,6 +152,25 @@ fn refills_a_truncated_segment() {
 }
 
 #[test]
+fn refills_missing_and_truncated_proofs() {
+    let (_, reference) = create_history();
+    let (bank, storage) = create_archived_bank(&reference);
+    let objects = storage.objects.lock().clone();
+    let (name, proof) = objects.iter().find(|(name, _)| name.ends_with(".proof")).unwrap();
+    let probe_name = format!("{}/probe", bank.genesis.get_ledger_id());
+    storage.objects.lock().retain(|name, _| !name.ends_with(".proof"));
+    storage.objects.lock().extend([(name.clone(), proof.slice(..proof.len() - 1)), (probe_name, "refill".into())]);
+    let mut archiver = create_archiver(&bank, &storage);
+    archiver.probe_storage().unwrap();
+    storage.read_errors.lock().push((".proof", io::ErrorKind::TimedOut));
+    for _ in 0..2 {
+        archiver.run_refill_step().unwrap();
+    }
+    assert!(!bank.store.get_reader().is_refilling_archive());
+    assert!(*storage.objects.lock() == objects, "the refill has ended without the proofs");
+}
+
+#[test]
 fn refills_a_lost_or_outdated_archive_without_reads_and_across_a_restart() {
     let (_, reference) = create_history();
     for is_lost in [true, false] {
