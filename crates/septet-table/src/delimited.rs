@@ -57,29 +57,48 @@ fn create_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
     csv::ReaderBuilder::new().has_headers(false).flexible(true).delimiter(delimiter).from_reader(text.as_bytes())
 }
 
-/// Returns whether `delimiter` separates two values of any row, and the line numbers of the rows that it splits.
-fn find_split_rows(text: &str, delimiter: u8) -> (bool, BTreeSet<u64>) {
-    let records = create_reader(text, delimiter).into_byte_records().take(SAMPLE_ROW_COUNT);
-    let split_records = Vec::from_iter(records.flatten().filter(|record| record.len() > 1));
-    let has_two_values = |record: &csv::ByteRecord| record.iter().filter(|cell| !cell.is_empty()).count() > 1;
-    let line_numbers = split_records.iter().filter_map(|record| Some(record.position()?.line()));
-    (split_records.iter().any(has_two_values), line_numbers.collect())
+/// The first rows of a text under one delimiter.
+struct Split {
+    /// Whether it separates two values of any row.
+    has_two_values: bool,
+    /// The line numbers of all rows.
+    rows: BTreeSet<u64>,
+    /// Those of the rows that it splits.
+    split_rows: BTreeSet<u64>,
 }
 
-/// Returns whether `rows` start with a header that is not among `other_rows`, and include most of those below it. The
-/// other delimiter then occurs in values, and in a few titles.
-fn has_own_header(rows: &BTreeSet<u64>, other_rows: &BTreeSet<u64>) -> bool {
-    let Some(header) = rows.first().filter(|header| !other_rows.contains(header)) else { return false };
-    let title_count = other_rows.range(..header).count();
-    2 * rows.intersection(other_rows).count() > other_rows.len() - title_count && title_count <= 2 * rows.len()
+impl Split {
+    fn new(text: &str, delimiter: u8) -> Self {
+        let mut split = Self { has_two_values: false, rows: BTreeSet::new(), split_rows: BTreeSet::new() };
+        for record in create_reader(text, delimiter).into_byte_records().take(SAMPLE_ROW_COUNT).flatten() {
+            let line_number = record.position().map(csv::Position::line);
+            split.has_two_values |= record.iter().filter(|cell| !cell.is_empty()).count() > 1;
+            split.rows.extend(line_number);
+            split.split_rows.extend(line_number.filter(|_| record.len() > 1));
+        }
+        split
+    }
+
+    /// Returns whether this delimiter alone splits the header above the rows that both split, and those are most rows
+    /// of `other` below it. The other delimiter then occurs in values, and in a few titles.
+    fn has_own_header(&self, other: &Self) -> bool {
+        let shared_rows = &self.split_rows & &other.split_rows;
+        let header = shared_rows.first().and_then(|first_row| other.rows.range(..first_row).next_back());
+        let Some(header) = header.filter(|header| self.split_rows.contains(header)) else { return false };
+        let title_count = other.split_rows.range(..header).count();
+        self.has_two_values
+            && 2 * shared_rows.len() > other.split_rows.len() - title_count
+            && title_count <= 2 * self.split_rows.len()
+    }
 }
 
 /// Returns the delimiter that splits the most rows, unless one of a higher priority has its own header. One that only
 /// splits off empty cells comes last.
 fn select_delimiter(text: &str) -> u8 {
-    let splits = DELIMITERS.map(|delimiter| find_split_rows(text, delimiter));
-    let best_index = (0..splits.len()).max_by_key(|&index| (splits[index].0, splits[index].1.len())).unwrap_or(0);
-    let is_better = |&index: &usize| splits[index].0 && has_own_header(&splits[index].1, &splits[best_index].1);
+    let splits = DELIMITERS.map(|delimiter| Split::new(text, delimiter));
+    let get_rank = |&index: &usize| (splits[index].has_two_values, splits[index].split_rows.len());
+    let best_index = (0..splits.len()).max_by_key(get_rank).unwrap_or(0);
+    let is_better = |&index: &usize| splits[index].has_own_header(&splits[best_index]);
     DELIMITERS[(best_index + 1..splits.len()).rfind(is_better).unwrap_or(best_index)]
 }
 

@@ -63,6 +63,7 @@ fn reads_a_wide_list_row_without_a_sender() {
         "Name,Sender,Recipient\nRoe,#1,#2,\nDoe,John,#3,#4x",
         "Name,Team,Sender,Recipient\nRoe,,#1,#2\nDoe,John,,#3,#4",
         "Name,Team,Sender,Recipient\nRoe,,#1,#2\nDoe, John,,#3,",
+        "Amount,Note,Sender,Recipient\n900.00,,#1,#2\n1,234.50,,#3,cash",
     ] {
         assert_eq!(extract_recipients(text), (vec![2], 1), "{text:?}");
     }
@@ -75,6 +76,8 @@ fn selects_the_delimiter_of_the_header_despite_commas_in_titles() {
         "Court, Division 3\nJanuary 4, 2027\n\nName\tRecipient\nDoe, John\t#1\nRoe, Jane\t#2\n\nSigned, the clerk",
         "Court; Division 3\nCase 7; January 4, 2027\nName,Recipient\nDoe,#1\nRoe,#2",
         "Name,Recipient\nDoe,#1\nRoe,#2\n\nSigned; the clerk",
+        "Case 7; annex A\nName,Recipient,Note\nDoe,#1,a; b\nRoe,#2,a; b\nPoe,,a; b\nTotal,,3",
+        "Name,Recipient,Note\nDoe,#1,\"a\nb; c\"\nRoe,#2,a; b\nPoe,,a; b\nTotal,,3",
     ] {
         assert_eq!(extract_recipients(text).0, [1, 2], "{text:?}");
     }

@@ -47,11 +47,15 @@ impl<'a> ShiftDetector<'a> {
             // Rows may omit their empty last cells, so a shifted one can be as wide as the others.
             let is_wide =
                 |sample: Row<'_>| exceeds_header || row.is_wider_than(sample) || has_divided_text() && has_later_item();
-            let resembles_later_item = |(index, text)| index > self.selected_index && format.resembles_cell(text);
+            let last_heading = self.header.and_then(|header| header.iter_cells().next_back());
+            let is_displaced = |(index, text)| {
+                index > self.selected_index && format.resembles_cell(text)
+                    || last_heading.is_some_and(|(last_index, _)| index > last_index)
+            };
             let lacks_item = |&(index, sample): &(u32, Row<'_>)| {
                 let text = row.get_cell(index);
                 !is_item(text)
-                    && if has_divided_text() || has_later_item() || row.iter_cells().any(resembles_later_item) {
+                    && if has_divided_text() || has_later_item() || row.iter_cells().any(is_displaced) {
                         is_wide(sample)
                     } else {
                         // Only `text` could then be the rest of a divided value.
