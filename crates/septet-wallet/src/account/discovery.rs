@@ -377,6 +377,13 @@ impl Account {
             state.exposed_positions.extend(pending.list_inputs());
             state.expired_payments.extend(Some(pending.instruction.transfer).filter(Transfer::is_outgoing));
         }
+        // The alias of an attempt that has ended would otherwise name a later payment of its request.
+        state.id_aliases.retain(|alias, is_recorded| {
+            let ids = alias.to_request_range();
+            *is_recorded
+                || state.pending.iter().any(|pending| ids.contains(&pending.instruction.transfer.id))
+                || state.sent.range(ids).next().is_some()
+        });
     }
 
     /// Returns whether the unspent `inputs` must be merged before they pay anyone. Banks can attribute an attempt that

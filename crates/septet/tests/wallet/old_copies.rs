@@ -409,3 +409,25 @@ async fn refuses_a_row_that_combines_many_rows_with_a_paid_one() {
     payer.write_batch([(requests[0].as_str(), 300)]);
     assert_eq!(payer.get_error_code(&arguments).await, "id_conflict");
 }
+
+/// A name becomes an alias of a pending request. That attempt expires, and the request is then paid without the name.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn frees_the_alias_of_an_expired_payment() {
+    const ANCHOR_LIFETIME_MS: u64 = 10_000;
+    let network = Network::start_with_anchor_lifetime(ANCHOR_LIFETIME_MS).await;
+    let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
+    let (first_request, second_request) = (payee.create_request("30", "").await, payee.create_request("50", "").await);
+    payer.gateways.set_policy(|exchange| match exchange.is_submission() {
+        true => Behavior::Reject(ErrorCode::InvalidProof),
+        false => Behavior::Forward,
+    });
+    payer.try_command(&["pay", &first_request]).await.unwrap_err();
+    payer.try_command(&["pay", &first_request, "--id", "rent"]).await.unwrap_err();
+    let expiry_ms = network.get_checkpoint().await.time_ms + ANCHOR_LIFETIME_MS;
+    wait_until("the attempt expires", async || network.get_checkpoint().await.time_ms >= expiry_ms).await;
+    network.wait_for_all_banks().await;
+    payer.gateways.set_policy(|_| Behavior::Forward);
+    assert_eq!(payer.sync_balance().await, "100.00");
+    payer.run_command(&["pay", &first_request]).await;
+    assert_eq!(payer.run_command(&["pay", &second_request, "--id", "rent"]).await["balance"]["available"], "20.00");
+}
