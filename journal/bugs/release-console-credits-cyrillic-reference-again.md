@@ -9,7 +9,6 @@ A model testing the upgrade paused a console of 0.2.0, credited `СЧЕТ-1` on 
 **Fix.** The id is that of 0.2.0 until rule version 3, which all banks must have upgraded for. Until then, a console that has lost a deposit recognizes
 its reference only in the same script, as 0.2.0 does.
 
-A console of 0.2.0 that still runs after the activation, against the upgrade's steps, can credit such a reference again. Keeping its ids for ever would instead
-let a restored console of this version credit a lost reference in look-alike letters.
+A console of 0.2.0 that resumed after the activation still [credited it again](release-console-transfers-under-rule-version-3.md).
 
 **Test.** `derives_the_deposit_ids_of_release_0_2_0`. The tester's script showed the failure; the added reference was not run without the fix.

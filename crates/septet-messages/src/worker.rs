@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BankId, Digest, Signature, encoding::deserialize_bounded_list};
 use septet_ledger::{
-    CommitCertificate, Operation, Rejection,
+    CommitCertificate, Operation, Rejection, RuleVersion,
     batch::{Batch, BatchError, BatchHeader, MAX_BATCH_BYTES},
 };
 
@@ -45,7 +45,7 @@ pub enum WorkerRequest {
     GetBodies(Digest),
     /// From the same bank: return the bodies of ordered batches, from other workers if necessary.
     FetchBodies(Vec<BatchHeader>),
-    /// From the same bank: commit an operation other than a payment.
+    /// From the same bank: commit an operation other than a payment, for a caller that may lack rule version 3.
     SubmitOperation(Box<Operation>),
     /// From the same bank: return the last invalid batch that this bank signed and sent to this worker.
     GetEvidence(BankId),
@@ -68,6 +68,9 @@ pub enum WorkerRequest {
     ListMissingBatches(#[borsh(deserialize_with = "deserialize_bounded_list::<MAX_DIGEST_COUNT, _>")] Vec<Digest>),
     /// From the same bank's validator: return those of these batches that every worker of every bank reports as missing.
     ListLostBatches(#[borsh(deserialize_with = "deserialize_bounded_list::<MAX_DIGEST_COUNT, _>")] Vec<Digest>),
+    /// Like [`Self::SubmitOperation`], with the caller's [`RuleVersion::LATEST`]. A deposit or a payout's note is
+    /// [`WorkerResponse::Forbidden`] under any later version.
+    SubmitVersionedOperation(Box<Operation>, RuleVersion),
 }
 
 /// A worker's response.

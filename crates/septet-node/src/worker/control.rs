@@ -6,10 +6,10 @@ use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration}
 
 use septet_crypto::Digest;
 use septet_ledger::{
-    CommitCertificate, Operation, Sequence,
+    BankAction, CommitCertificate, Operation, RuleVersion, Sequence, SignedAction,
     batch::{BatchBuilder, BatchError, BatchKind, MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS},
     execution::Outcome,
-    view::{FindOperations, GetEntries, OperationStatus, ProvenEntry},
+    view::{FindOperations, GetEntries, GetRules, OperationStatus, ProvenEntry},
 };
 use septet_link::{Environment, Watched, run_with_timeout};
 use septet_messages::worker::WorkerResponse;
@@ -57,18 +57,34 @@ fn take_operations(queue: &mut VecDeque<QueuedOperation>) -> Option<Vec<QueuedOp
 }
 
 impl<E: Environment> Worker<E> {
-    pub(super) async fn submit_operation(&self, operation: Operation) -> WorkerResponse {
+    /// `caller_version` is the highest rule version that the caller's software has.
+    pub(super) async fn submit_operation(&self, operation: Operation, caller_version: RuleVersion) -> WorkerResponse {
         let size = borsh::object_length(&operation).unwrap_or(usize::MAX);
         if matches!(operation, Operation::Payment(_)) {
             return WorkerResponse::InvalidBatch(BatchError::WrongKind);
         } else if size > MAX_BATCH_BYTES {
             return WorkerResponse::InvalidBatch(BatchError::InvalidSize);
         }
-        let response = run_with_timeout(&self.context, RESPONSE_TIMEOUT, self.commit_operation(operation, size)).await;
+        let response =
+            run_with_timeout(&self.context, RESPONSE_TIMEOUT, self.commit_operation(operation, size, caller_version))
+                .await;
         response.map_or(WorkerResponse::Pending, |response| response.unwrap_or(WorkerResponse::Unavailable))
     }
 
-    async fn commit_operation(&self, operation: Operation, size: usize) -> Option<WorkerResponse> {
+    async fn commit_operation(
+        &self,
+        operation: Operation,
+        size: usize,
+        caller_version: RuleVersion,
+    ) -> Option<WorkerResponse> {
+        // A console that lacks the rules in force cannot tell whether another console has made the same transfer.
+        if let Operation::Bank(SignedAction { action: BankAction::Deposit(_) | BankAction::RecordPayout(_), .. }) =
+            operation
+            && caller_version < RuleVersion::LATEST
+            && caller_version < self.get_own_validator().run_query(GetRules, QUERY_TIMEOUT).await.ok()?.current
+        {
+            return Some(WorkerResponse::Forbidden);
+        }
         let id = operation.compute_id(&self.config.get_genesis().get_ledger_id());
         let cost = (size + CONTROL_OPERATION_COST) as u32;
         let _permit = self.control.window.clone().acquire_many_owned(cost).await.ok()?;

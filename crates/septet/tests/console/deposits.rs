@@ -2,9 +2,12 @@
 
 use septet_console::{ErrorCode, model::*};
 use septet_crypto::{AccountId, Amount, hash_value};
-use septet_ledger::{BankAction, Deposit, RuleVersion};
+use septet_ledger::{BankAction, Deposit, Operation, Role, RuleVersion, Sequence, SignedAction};
+use septet_link::EncodedRequest;
+use septet_messages::worker::{WorkerRequest, WorkerResponse};
+use septet_process::BankConnection;
 
-use crate::consoles::*;
+use crate::{common::retry_until_ok, consoles::*};
 
 /// Returns the sum of the deposits of bank 1 on the ledger. The refusal of an excessive deposit states the rest.
 pub async fn get_deposited_amount(consoles: &Consoles, account_id: AccountId) -> u64 {
@@ -234,4 +237,44 @@ async fn credits_simultaneous_references_with_the_same_digits() {
         assert_eq!(make_deposit(&consoles, account_id, reference, 8).await, Some(ErrorCode::Conflict));
     }
     assert_eq!(get_deposited_amount(&consoles, account_id).await, 7);
+}
+
+/// Submits a deposit and a payout's note as release 0.2.0 does, and returns whether the worker commits each.
+async fn submit_release_transfers(rule_version: RuleVersion) -> Vec<bool> {
+    let consoles = Consoles::start_with_options(|options| {
+        options.edit_genesis = Box::new(move |genesis| genesis.format_version = rule_version);
+    })
+    .await;
+    let (account_id, directory) = (consoles.register_customer(1).await, &consoles.devnet.banks[0]);
+    let deposit = Deposit { deposit_id: hash_value("test", &1_u8), account_id, amount: Amount(5) };
+    let requests = [BankAction::Deposit(deposit), BankAction::RecordPayout(Sequence(0))].map(|action| {
+        let key = directory.secrets.read_approval_key().unwrap();
+        let operation =
+            Operation::Bank(SignedAction::sign(&directory.genesis.get_ledger_id(), to_bank(1), action, &key));
+        (operation.compute_hash(), EncodedRequest::new(&WorkerRequest::SubmitOperation(operation.into())).unwrap())
+    });
+    let submit_all = async |connection: BankConnection| {
+        let accept_response = |response| match response {
+            WorkerResponse::Committed(_) => Some(true),
+            WorkerResponse::Forbidden => Some(false),
+            _ => None,
+        };
+        let mut results = Vec::new();
+        for (digest, request) in &requests {
+            let submit_request = async || {
+                connection.workers.call_any_worker(digest, request, TIMEOUT, accept_response).await.ok_or("no result")
+            };
+            results.push(retry_until_ok(submit_request).await);
+        }
+        Ok(results)
+    };
+    // `BankConnection::run` starts a runtime, which a thread of the test's runtime cannot do.
+    let run_connection = || BankConnection::run(directory, Role::Console, submit_all);
+    std::thread::scope(|scope| scope.spawn(run_connection).join().unwrap()).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_the_transfers_of_release_0_2_0_from_rule_version_3() {
+    assert_eq!(submit_release_transfers(RuleVersion::V2).await, [true; 2]);
+    assert_eq!(submit_release_transfers(RuleVersion::V3).await, [false; 2]);
 }

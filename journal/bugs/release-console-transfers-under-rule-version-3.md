@@ -1,0 +1,17 @@
+# A console of 0.2.0 still made transfers under rule version 3
+
+Status: fixed
+
+**Found.** A model testing the upgrade paused a console of 0.2.0 until rule version 3 was active, and credited `СЧЕТ-1` on a standby. The resumed console credited it again.
+
+**Cause.** From version 3, a deposit's id folds look-alike letters, and that of 0.2.0 does not. Only a validator stopped at a version that it lacks.
+
+**Fix.** Under version 3, a worker refuses a deposit or a payout's note unless the request states that its caller has that version. The old console reports the operation
+as stored, and after its upgrade compares it with the ledger like any other. A caller sends the old request first, because a worker of 0.2.0 knows no other.
+Keeping the ids of 0.2.0 would instead have let a restored console credit a lost reference in look-alike letters.
+
+**Limit.** The old console completes a payout whose note it had already seen committed without any request, so nothing can stop that.
+
+**Cost.** One more local call and query for each deposit and payout.
+
+**Test.** `refuses_the_transfers_of_release_0_2_0_from_rule_version_3`.
