@@ -12,6 +12,6 @@ whose approval the crashed console had not delivered, and the order committed wh
 is older than a restore or a gap. That also covers a restored draft whose only relay supplies the approval late.
 
 **Cost.** Six more long polls, and up to six more writes for a decision. In an outage, a draft is discarded, but the request fails with `unavailable` after 30 s.
-A rejection in the moment before the relays answer still succeeds, and the console then shows the approval.
+[Rejections](rejection-directly-after-a-pause.md) and [interrupted revocations](draft-revocation-is-not-resumed.md) needed further fixes.
 
 **Tests.** `revokes_only_a_draft_that_a_standby_may_have_published` and `keeps_learning_the_approvals_of_a_standby_from_relays`.

@@ -242,7 +242,7 @@ async fn reject_order(
     Path(order_id): Path<OrderId>,
     Body(request): Body<ReasonRequest>,
 ) -> Result<Json<()>> {
-    caller.console.reject_order(&caller.officer, order_id, &request.reason).map(Json)
+    caller.console.reject_order(&caller.officer, order_id, &request.reason).await.map(Json)
 }
 
 async fn withdraw_order(

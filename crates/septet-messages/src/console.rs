@@ -49,6 +49,8 @@ pub enum ConsoleRequest {
     CountWorkers,
     /// Asks for the cursor of the called bank's newest own statement.
     GetFeedEnd,
+    /// Asks for the cursor of the newest statement that the called bank has received of this other bank.
+    GetRelayedFeedEnd(BankId),
 }
 
 /// A console's response.
@@ -71,7 +73,7 @@ pub enum ConsoleResponse {
         /// Number of configured workers.
         total_count: u32,
     },
-    /// Answers [`ConsoleRequest::GetFeedEnd`]; `None` if the feed is empty.
+    /// Answers [`ConsoleRequest::GetFeedEnd`] and [`ConsoleRequest::GetRelayedFeedEnd`]; `None` if the feed is empty.
     FeedEnd(Option<FeedCursor>),
 }
 

@@ -43,6 +43,15 @@ impl Job {
     }
 }
 
+/// Starts a job when dropped, which includes the cancellation of a request by its client.
+pub(super) struct JobGuard<'a>(pub &'a Arc<Console>, pub Job);
+
+impl Drop for JobGuard<'_> {
+    fn drop(&mut self) {
+        self.0.start_job(self.1);
+    }
+}
+
 /// The started jobs, and the limit on concurrent attempts for each kind of job.
 pub(super) struct JobTable {
     /// The value tells whether the job was started again during its current attempt, and must then run once more.
@@ -143,8 +152,11 @@ impl Console {
             }),
         ];
         // Earlier releases showed an order as failed after a temporary refusal. Only its revocation makes that final.
+        // A withdrawn draft is revoked too, unless the console has found that no other one can have published it.
         let sql = "SELECT order_id FROM orders WHERE sequence IS NULL AND approval_deadline_ms >= ? AND proposer = ?
-                       AND coalesce(withdrawal_reason, ledger_rejection) NOTNULL AND NOT is_draft";
+                       AND coalesce(withdrawal_reason, ledger_rejection) NOTNULL
+                       AND (NOT is_draft OR withdrawal_reason NOTNULL
+                           AND order_id NOT IN (SELECT subject FROM audit_log WHERE action = 'discard_draft'))";
         let read_revocation = |row: &Row<'_>| row.parse_column("order_id").map(Job::RevokeOrder);
         for job in
             records.read(|connection| query_rows(connection, sql, (get_time_ms(), self.bank.get()), read_revocation))?

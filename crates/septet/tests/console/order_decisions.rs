@@ -38,7 +38,7 @@ fn run_command(consoles: &Consoles, directory: &str, arguments: &str) -> Value {
 }
 
 /// Proposes a resolution in the bank `directory`, and commits it with the approvals of banks 2 to 6.
-fn commit_resolution(consoles: &Consoles, directory: &str, arguments: &str) {
+pub fn commit_resolution(consoles: &Consoles, directory: &str, arguments: &str) {
     let proposal =
         run_command(consoles, directory, &format!("resolution propose {arguments} --output resolution.json"));
     for bank in 2..=6 {
@@ -293,21 +293,80 @@ async fn revokes_only_a_draft_that_a_standby_may_have_published() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn keeps_learning_the_approvals_of_a_standby_from_relays() {
-    let consoles = Consoles::start().await;
+async fn resumes_the_revocation_of_a_draft_after_a_restart() {
+    let mut consoles = Consoles::start().await;
+    let (maker, checker) = (consoles.get_maker(1).clone(), consoles.get_checker(1).clone());
+    let is_revoked = async |order_id| {
+        retry_until_ok(async || checker.get_order_review(order_id).await).await.revocation_sequence.is_some()
+    };
+    // A console revokes every draft until it has read back its own statements.
+    let discard_draft = async || {
+        let order_id = maker.propose_order(&create_freeze(1)).await.unwrap().order_id;
+        checker.withdraw_order(order_id, "Vacated").await.unwrap();
+        if is_revoked(order_id).await { Err("the draft is revoked") } else { Ok(order_id) }
+    };
+    let discarded_id = retry_until_ok(discard_draft).await;
+    let order_id = maker.propose_order(&create_freeze(2)).await.unwrap().order_id;
+    let validator = ProcessId::new(to_bank(1), Role::Validator);
+    consoles.cluster.kill_processes(|process| process == validator);
+    tokio::select! {
+        Ok(()) = checker.withdraw_order(order_id, "Vacated") => panic!("a withdrawal succeeds without a validator"),
+        _ = consoles.wait_for_status(1, order_id, OrderStatus::Withdrawn) => {}
+    }
+    consoles.kill_console(1);
+    consoles.cluster.start_process(validator).unwrap();
+    consoles.start_console(1);
+    wait_until("the ledger has the revocation", async || is_revoked(order_id).await).await;
+    assert!(!is_revoked(discarded_id).await);
+}
+
+/// Gives bank 2 an approval by bank 1, and wakes no console that waits for its statements.
+fn insert_standby_approval(consoles: &Consoles, order_id: OrderId) {
     let directory = &consoles.devnet.banks[0];
     let (approval_key, console_key) =
         (directory.secrets.read_approval_key().unwrap(), directory.read_signing_key(Role::Console).unwrap());
+    let kind = StatementKind::Approval(approval_key.sign(&Order::derive_approval_digest(&order_id)));
+    let signed = SignedStatement::sign(&directory.genesis.get_ledger_id(), Statement { order_id, kind }, &console_key);
+    let sql = "INSERT INTO relayed_statements (author, number, signed_statement)
+               SELECT 1, coalesce(max(number), 0) + 1, ? FROM relayed_statements WHERE author = 1";
+    open_records(&consoles.devnet.banks[1]).unwrap().execute(sql, [encode(&signed)]).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_a_rejection_directly_after_the_approval_of_a_standby() {
+    let consoles = Consoles::start().await;
+    for number in 1..=2 {
+        let order_id = consoles.propose_order(&create_freeze(number), &[2]).await;
+        consoles.wait_for_status(1, order_id, OrderStatus::Pending).await;
+        insert_standby_approval(&consoles, order_id);
+        let rejection = consoles.get_checker(1).reject_order(order_id, "No legal basis").await;
+        assert_eq!(get_error_code(rejection), Some(ErrorCode::Conflict));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revokes_an_order_that_gets_its_fifth_approval_during_the_withdrawal() {
+    let consoles = Consoles::start().await;
+    let order_id = consoles.propose_order(&create_freeze(1), &[1]).await;
+    let records = open_records(&consoles.devnet.banks[0]).unwrap();
+    records.execute_batch("BEGIN IMMEDIATE; UPDATE orders SET approval_count = 5").unwrap();
+    let commit_approval = async {
+        // The result must not depend on this delay, during which the withdrawal can read but not write.
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        records.execute_batch("COMMIT").unwrap();
+    };
+    tokio::join!(consoles.get_checker(1).withdraw_order(order_id, "Vacated"), commit_approval).0.unwrap();
+    assert!(consoles.get_checker(1).get_order_review(order_id).await.unwrap().revocation_sequence.is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keeps_learning_the_approvals_of_a_standby_from_relays() {
+    let consoles = Consoles::start().await;
     // The console may read the first approval as part of its start.
     for number in 1..=2 {
         let order_id = consoles.propose_order(&create_freeze(number), &[2]).await;
         consoles.wait_for_status(1, order_id, OrderStatus::Pending).await;
-        let kind = StatementKind::Approval(approval_key.sign(&Order::derive_approval_digest(&order_id)));
-        let signed =
-            SignedStatement::sign(&directory.genesis.get_ledger_id(), Statement { order_id, kind }, &console_key);
-        let sql = "INSERT INTO relayed_statements (author, number, signed_statement)
-                   SELECT 1, coalesce(max(number), 0) + 1, ? FROM relayed_statements WHERE author = 1";
-        open_records(&consoles.devnet.banks[1]).unwrap().execute(sql, [encode(&signed)]).unwrap();
+        insert_standby_approval(&consoles, order_id);
         consoles.wait_until(1, order_id, |detail| detail.order.own_decision == Some(Decision::Approved)).await;
         let rejection = consoles.get_checker(1).reject_order(order_id, "No legal basis").await;
         assert_eq!(get_error_code(rejection), Some(ErrorCode::Conflict));

@@ -20,7 +20,11 @@ use crate::{
     model::{
         ApprovalOutcome, Decision, MAX_BULK_APPROVALS, MISSING_ENTRIES_ACTION, OfficerRole, OrderRecord, OrderStatus,
     },
-    service::{Console, Officer, Permission, jobs::Job, normalize_text},
+    service::{
+        Console, Officer, Permission,
+        jobs::{Job, JobGuard},
+        normalize_text,
+    },
     storage::{RowExt as _, query_rows},
     time::get_time_ms,
 };
@@ -200,9 +204,10 @@ impl Console {
     }
 
     /// Rejects another bank's order. One officer suffices, because a maker and a checker can still approve it.
-    pub fn reject_order(&self, officer: &Officer, order_id: OrderId, reason: &str) -> Result<()> {
+    pub async fn reject_order(self: &Arc<Self>, officer: &Officer, order_id: OrderId, reason: &str) -> Result<()> {
         officer.check_permission(Permission::DecideOrders)?;
         let reason = normalize_reason(reason)?;
+        self.read_own_statements().await;
         self.storage.records.write(|connection| {
             let order = load_order(connection, order_id)?;
             check_open(&order)?;
@@ -226,22 +231,36 @@ impl Console {
     pub async fn withdraw_order(self: &Arc<Self>, officer: &Officer, order_id: OrderId, reason: &str) -> Result<()> {
         officer.check_permission(Permission::DecideOrders)?;
         let reason = normalize_reason(reason)?;
-        let status = self.storage.records.read(|connection| load_order(connection, order_id))?.status;
-        let is_revocable = status == OrderStatus::Approved && self.check_revocable(order_id).await?;
         // Without all own statements, a draft may be an order that the bank published in the lost part of its history.
         // Approvals under a replaced key are never recovered.
         let genesis_key = self.genesis.founding_banks[self.bank.to_index()].approval_key;
         let has_own_statements = self.orders.recovered_peer_count.load(Ordering::Acquire) == self.peers.len()
             && self.get_approval_key(self.bank) == Some(genesis_key);
-        let is_published = self
-            .storage
-            .records
-            .write(|connection| self.store_withdrawal(connection, officer, order_id, reason, is_revocable))?;
+        let store_withdrawal = |connection: &Connection, is_revocable| {
+            self.store_withdrawal(connection, officer, order_id, reason.clone(), is_revocable)
+        };
+        // The fifth approval can arrive at any time, so only the transaction can tell whether the ledger must be asked.
+        let is_published = self.storage.records.write(|connection| {
+            let is_approved = load_order(connection, order_id)?.status == OrderStatus::Approved;
+            (!is_approved).then(|| store_withdrawal(connection, false)).transpose()
+        })?;
+        let is_published = match is_published {
+            Some(is_published) => is_published,
+            None => {
+                let is_revocable = self.check_revocable(order_id).await?;
+                self.storage.records.write(|connection| store_withdrawal(connection, is_revocable))?
+            }
+        };
+        let revocation_guard = JobGuard(self, Job::RevokeOrder(order_id));
         if !is_published && has_own_statements && !self.is_draft_shared(order_id).await? {
+            self.storage.records.write(|connection| {
+                self.get_audit_writer().log_console_action(connection, "discard_draft", order_id, "")
+            })?;
+            std::mem::forget(revocation_guard);
             return Ok(());
         }
         self.notify_readers(self.bank);
-        self.start_job(Job::RevokeOrder(order_id));
+        drop(revocation_guard);
         self.submit_revocation(order_id).await
     }
 
@@ -256,7 +275,7 @@ impl Console {
         check_anchors.await.map_err(|error| {
             error.code.with_message(format_args!(
                 "the draft is discarded here, but only the ledger shows whether another console of this bank may have \
-                 published it; repeat the withdrawal ({error})"
+                 published it; the console revokes it there as soon as it can ({error})"
             ))
         })?;
         let sql = "SELECT action != 'enter_order' FROM audit_log

@@ -130,20 +130,42 @@ impl Console {
     }
 
     async fn wait_for_feed_end(&self, bank: BankId) -> Result<()> {
-        let source = FeedSource { server: bank, author: bank };
-        let console_key = &self.directory.get_committee().get_bank(bank).console_key;
-        loop {
-            let response = self.call_peer(bank, ConsoleRequest::GetFeedEnd, FEED_END_TIMEOUT).await?;
-            let ConsoleResponse::FeedEnd(end) = response else {
-                return Err(ErrorCode::Unavailable.with_message("the response is not the end of a feed"));
-            };
-            if end.is_none()
-                || end == self.storage.records.read(|connection| source.read_cursor(connection, console_key))?
-            {
-                return Ok(());
-            }
+        while !self.is_feed_read(FeedSource { server: bank, author: bank }).await? {
             tokio::time::sleep(RETRY_DELAY).await;
         }
+        Ok(())
+    }
+
+    /// Returns whether this console has read the newest statement of `source`.
+    async fn is_feed_read(&self, source: FeedSource) -> Result<bool> {
+        let request = if source.is_relayed() {
+            ConsoleRequest::GetRelayedFeedEnd(source.author)
+        } else {
+            ConsoleRequest::GetFeedEnd
+        };
+        let ConsoleResponse::FeedEnd(end) = self.call_peer(source.server, request, FEED_END_TIMEOUT).await? else {
+            return Err(ErrorCode::Unavailable.with_message("the response is not the end of a feed"));
+        };
+        let console_key = &self.directory.get_committee().get_bank(source.author).console_key;
+        Ok(end.is_none()
+            || end == self.storage.records.read(|connection| source.read_cursor(connection, console_key))?)
+    }
+
+    /// Reads what a standby has published for this bank before this call, from every relay that answers in time.
+    pub(super) async fn read_own_statements(self: &Arc<Self>) {
+        let read_relay = |server| async move {
+            let source = FeedSource { server, author: self.bank };
+            loop {
+                match self.is_feed_read(source).await {
+                    Ok(true) => return,
+                    Ok(false) => _ = self.read_relay_page(source).await,
+                    // A console that resumes after a pause first finds its connections closed.
+                    Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+                }
+            }
+        };
+        let reads = futures::future::join_all(self.peers.keys().copied().map(read_relay));
+        let _ = tokio::time::timeout(CONNECTION_TIMEOUT, reads).await;
     }
 
     async fn follow_author(self: Arc<Self>, source: FeedSource) {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
 use commonware_runtime::Supervisor as _;
-use rusqlite::{Connection, OptionalExtension as _};
+use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_crypto::{BankId, Digest, OrderId};
 use septet_ledger::Role;
 use septet_messages::console::{
@@ -22,6 +22,11 @@ use crate::{
 type ReadLimiter = septet_link::ReadLimiter<{ 32 << 20 }>;
 type FeedEntry = (FeedCursor, SignedStatement);
 
+fn read_relay_cursor(row: &Row<'_>) -> rusqlite::Result<FeedCursor> {
+    let cursor = i128::from(row.get::<_, i64>("number")?) << 64 | i128::from(row.get::<_, i64>("nonce")? as u64);
+    Ok(cursor.to_be_bytes())
+}
+
 /// Returns the stored statements of `author`, another bank, that follow `cursor`.
 fn read_relayed_entries(connection: &Connection, author: BankId, cursor: Option<FeedCursor>) -> Result<Vec<FeedEntry>> {
     let cursor = i128::from_be_bytes(cursor.unwrap_or_default());
@@ -29,8 +34,7 @@ fn read_relayed_entries(connection: &Connection, author: BankId, cursor: Option<
                    (SELECT number FROM relayed_statements WHERE author = ?1 AND number = ?2 AND nonce = ?3), 0
                ) ORDER BY number LIMIT ?4";
     query_rows(connection, sql, (author.get(), (cursor >> 64) as i64, cursor as i64, MAX_FEED_PAGE_SIZE), |row| {
-        let cursor = i128::from(row.get::<_, i64>("number")?) << 64 | i128::from(row.get::<_, i64>("nonce")? as u64);
-        Ok((cursor.to_be_bytes(), row.decode_column("signed_statement")?))
+        Ok((read_relay_cursor(row)?, row.decode_column("signed_statement")?))
     })
 }
 
@@ -64,6 +68,10 @@ impl Console {
                 let mut statement =
                     connection.prepare_cached("SELECT cursor FROM feed ORDER BY number DESC LIMIT 1")?;
                 Ok(ConsoleResponse::FeedEnd(statement.query_one((), |row| row.get(0)).optional()?))
+            }),
+            ConsoleRequest::GetRelayedFeedEnd(author) => self.storage.records.read(|connection| {
+                let sql = "SELECT number, nonce FROM relayed_statements WHERE author = ? ORDER BY number DESC LIMIT 1";
+                Ok(ConsoleResponse::FeedEnd(connection.query_one(sql, [author.get()], read_relay_cursor).optional()?))
             }),
             ConsoleRequest::CountWorkers => {
                 let WorkerHealth { connected_count, total_count } = self.count_workers();

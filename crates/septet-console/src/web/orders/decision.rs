@@ -113,7 +113,7 @@ fn respond_to_refusal(
 
 pub async fn reject_order(Path(order_id): Path<OrderId>, submission: Submission) -> Response {
     let Submission(session, fields) = &submission;
-    let result = session.console.reject_order(&session.officer, order_id, fields.get_text("reason"));
+    let result = session.console.reject_order(&session.officer, order_id, fields.get_text("reason")).await;
     respond_to_refusal(submission, order_id, &REJECT, result)
 }
 
