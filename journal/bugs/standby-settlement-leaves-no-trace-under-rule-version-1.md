@@ -7,9 +7,9 @@ A standby's checker settled an interrupted payout as not sent, and paid. The fir
 
 **Cause.** A settlement left its trace as an anchor, and rule version 1 has none.
 
-**Fix.** While the rules allow no anchors, a `not_sent` finding first commits a second payout record, whose sequence number has bit 62 set. Execution accepts any
+**Fix.** A `not_sent` finding first commits a second payout record, whose sequence number has bit 62 set. Execution accepts any
 number, and consoles of 0.2.0 ignore one that is no withdrawal. A console that finds this record makes the payout uncertain, and does not repeat an instruction to pay.
 
-**Cost.** One ledger entry for such a settlement, and one query for each payout. Under rule version 1, a checker who lost the settlement's response is referred to the bank's accounts.
+**Cost.** One ledger entry for such a settlement, and one query for each payout.
 
 **Tests.** `repeats_nothing_that_standby_console_did_under_rule_version_1` and `repeats_no_instruction_to_pay_after_a_standby_settled_under_rule_version_1`.

@@ -11,7 +11,6 @@ Anchors, which rule version 1 lacks, exposed a second console only if one of the
 **Fix.** Each console process mixes a random salt into the nonces of its Ed25519 signatures. An entry's hash includes the signature, so it shows which process
 was first. For any other, the deposit is a repeat and the payout is uncertain. Verification and all formats are unchanged.
 
-**Cost.** One more query and signature for a new deposit, and two queries for a payout. An interrupted payout also becomes uncertain if the bank has
-replaced its approval key since the ledger noted it.
+**Cost.** One more query and signature for a new deposit, and two queries for a payout.
 
 **Tests.** `reports_a_payout_and_a_deposit_of_two_simultaneous_consoles_once`. `reports_one_of_simultaneous_identical_deposits_as_new` covers one console, and passed before the fix.

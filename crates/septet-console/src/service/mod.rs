@@ -29,14 +29,19 @@ pub(crate) mod tokens;
 pub(crate) mod totp;
 mod transfers;
 
-use std::{collections::BTreeMap, fmt::Display, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fmt::Display,
+    sync::Arc,
+    time::Duration,
+};
 
 use commonware_runtime::{Spawner as _, Supervisor as _};
 pub(crate) use deposit_references::CONFIRMATION_ADVICE;
 use parking_lot::Mutex;
 pub(crate) use permissions::{Officer, Permission};
 use septet_config::BankDirectory;
-use septet_crypto::{BANK_COUNT, BankId, PublicKey, SigningKey};
+use septet_crypto::{BANK_COUNT, BankId, Digest, PublicKey, SigningKey};
 pub use septet_evidence::is_control_character;
 use septet_ledger::{
     Genesis, Role,
@@ -63,6 +68,8 @@ pub(crate) struct Console {
     console_key: SigningKey,
     /// Distinguishes this process's signatures on the ledger from those of another console of the bank.
     signature_salt: [u8; 32],
+    /// The hashes of the newest submitted operations, which a replaced approval key can no longer sign again.
+    submitted_hashes: Mutex<VecDeque<Digest>>,
     storage: Storage,
     validators: [ValidatorClient; BANK_COUNT],
     custodians: [Client<CustodianProtocol>; BANK_COUNT],
@@ -123,6 +130,7 @@ impl Console {
             directory: directory.clone(),
             console_key: key,
             signature_salt: rand::random(),
+            submitted_hashes: Mutex::default(),
             genesis,
             context,
         })

@@ -30,10 +30,14 @@ const OPEN_PAYOUTS: &str = "(SELECT open_payouts.*, operations.sequence IS NOT N
 
 /// Marks the sequence number of a settlement's note. No entry has that number, and it fits an SQLite integer.
 const SETTLEMENT_FLAG: u64 = 1 << 62;
+/// The lowest bit of the settlement's index in that number.
+const SETTLEMENT_INDEX_SHIFT: u32 = 48;
+/// Logs that a checker was told of an earlier settlement, whose index is the entry's detail.
+const EARLIER_SETTLEMENT_ACTION: &str = "report_earlier_settlement";
 
-/// Returns the action that notes a checker's finding of [`PayoutFinding::NotSent`], while the rules allow no anchors.
-pub(super) fn create_settlement_note(reference: PaymentReference) -> BankAction {
-    BankAction::RecordPayout(Sequence(reference.sequence.0 | SETTLEMENT_FLAG))
+/// Returns the action that notes a finding of [`PayoutFinding::NotSent`] after `index` earlier ones for `reference`.
+fn create_settlement_note(reference: PaymentReference, index: u64) -> BankAction {
+    BankAction::RecordPayout(Sequence(reference.sequence.0 | (index << SETTLEMENT_INDEX_SHIFT) | SETTLEMENT_FLAG))
 }
 
 /// A certified withdrawal.
@@ -85,6 +89,11 @@ pub(super) fn to_uncertainty_error(payout: &OpenPayout) -> ConsoleError {
         payout.reference,
         format_time_with_seconds(payout.created_ms)
     ))
+}
+
+fn create_needless_finding_error(reference: PaymentReference) -> ConsoleError {
+    ErrorCode::Conflict
+        .with_message(format_args!("nobody was told to pay withdrawal {reference}, so complete it without a finding"))
 }
 
 impl Console {
@@ -218,8 +227,44 @@ impl Console {
         let entry = self.find_action_entry(&note).await?;
         let entry =
             entry.ok_or_else(|| to_ledger_error(format_args!("it lacks the payout of withdrawal {reference}")))?;
-        Ok(!self.is_own_entry(note, &entry)?
-            || self.find_action_entry(&create_settlement_note(reference)).await?.is_some())
+        Ok(!self.is_own_entry(note, &entry)? || self.find_foreign_settlement(reference).await?.is_some())
+    }
+
+    /// Returns the index and the entry of the newest settlement of `reference`, unless this process has made it.
+    pub(super) async fn find_foreign_settlement(
+        &self,
+        reference: PaymentReference,
+    ) -> Result<Option<(u64, LedgerEntry)>> {
+        let (mut newest, mut next_index) = (None, 0);
+        while let Some(entry) = self.find_action_entry(&create_settlement_note(reference, next_index)).await? {
+            newest = Some((next_index, entry));
+            next_index += 1;
+        }
+        let Some((index, entry)) = newest else { return Ok(None) };
+        Ok(if self.is_own_entry(create_settlement_note(reference, index), &entry)? { None } else { newest })
+    }
+
+    /// Commits the note that follows the settlements of which `officer` was told.
+    ///
+    /// Of two consoles that submit one note, only the first succeeds. The other tells `officer` of that settlement.
+    async fn commit_settlement(self: &Arc<Self>, officer: &Officer, reference: PaymentReference) -> Result<()> {
+        let operation_id = self.storage.records.write(|connection| {
+            let sql = "SELECT coalesce(max(CAST(detail AS INTEGER)) + 1, 0) FROM audit_log
+                       WHERE action = ? AND subject = ? AND officer = ?";
+            let values = (EARLIER_SETTLEMENT_ACTION, reference.to_string(), &officer.username);
+            let index = connection.query_one(sql, values, |row| row.get(0))?;
+            self.insert_operation(connection, create_settlement_note(reference, index))
+        })?;
+        self.commit_operation(operation_id).await?;
+        self.wait_for_current_ledger().await?;
+        let Some((index, entry)) = self.find_foreign_settlement(reference).await? else { return Ok(()) };
+        self.log_export(officer, EARLIER_SETTLEMENT_ACTION, reference, index)?;
+        Err(ErrorCode::AlreadyPaidOut.with_message(format_args!(
+            "do not pay: a checker settled withdrawal {reference} as not sent at {}, at another console or before a \
+             restart, and may have been told to pay; settle it again only after asking the other checkers, and \
+             looking it up in the bank's accounts again",
+            format_time_with_seconds(entry.time_ms)
+        )))
     }
 
     /// Commits the payout's note, and makes the payout uncertain unless only this console can complete it.
@@ -227,6 +272,7 @@ impl Console {
     /// Before a `finding` tells an officer to pay, it leaves a trace of that for any other console.
     async fn confirm_payout(
         self: &Arc<Self>,
+        officer: &Officer,
         reference: PaymentReference,
         finding: Option<PayoutFinding>,
     ) -> Result<()> {
@@ -234,23 +280,24 @@ impl Console {
         self.commit_operation(self.derive_payout_id(reference)).await?;
         self.read_current_actions().await?;
         let is_uncertain = || -> Result<bool> {
-            let payout = records.read(|connection| find_open_payout(connection, reference))?;
-            Ok(payout.is_some_and(|payout| payout.state == PayoutState::Uncertain))
+            Ok(records.read(|connection| load_open_payout(connection, reference))?.state == PayoutState::Uncertain)
         };
         if !is_uncertain()? && self.is_payout_contested(reference).await? {
             let sql = "UPDATE open_payouts SET is_uncertain = TRUE WHERE sequence = ?";
             records.write(|connection| Ok(connection.execute(sql, [reference.sequence.0])?))?;
         }
+        self.check_newest_anchor().await?;
         if finding == Some(PayoutFinding::NotSent) {
-            if self.enable_anchors().await? {
-                return self.commit_anchor().await;
+            // A payout that becomes uncertain after this check must not be settled without a note.
+            if !is_uncertain()? {
+                return Err(create_needless_finding_error(reference));
             }
-            if is_uncertain()? {
-                let note = create_settlement_note(reference);
-                self.commit_operation(records.write(|connection| self.insert_operation(connection, note))?).await?;
+            self.commit_settlement(officer, reference).await?;
+            if self.enable_anchors().await? {
+                self.commit_anchor().await?;
             }
         }
-        self.check_newest_anchor().await.map(drop)
+        Ok(())
     }
 
     async fn close_payout(
@@ -260,11 +307,12 @@ impl Console {
         finding: Option<PayoutFinding>,
     ) -> Result<Payout> {
         self.storage.records.read(|connection| load_open_payout(connection, reference))?;
-        self.confirm_payout(reference, finding).await.map_err(|error| {
-            error.code.with_message(format_args!(
+        self.confirm_payout(officer, reference, finding).await.map_err(|error| match error.code {
+            ErrorCode::AlreadyPaidOut | ErrorCode::Conflict => error,
+            code => code.with_message(format_args!(
                 "do not pay yet: the payout is stored as open, and the ledger has not confirmed it; repeat the \
                  request, or complete it later under Withdrawals ({error})"
-            ))
+            )),
         })?;
         self.storage.records.write(|connection| {
             let payout = load_open_payout(connection, reference)?;
@@ -273,11 +321,7 @@ impl Console {
                 (true, Some(PayoutFinding::NotSent)) => ("settle_unsent_payout", Some(&officer.username)),
                 (true, Some(PayoutFinding::Sent)) => ("settle_sent_payout", Some(&officer.username)),
                 (true, None) => return Err(to_uncertainty_error(&payout)),
-                (false, Some(_)) => {
-                    let message =
-                        format!("nobody was told to pay withdrawal {reference}, so complete it without a finding");
-                    return Err(ErrorCode::Conflict.with_message(message));
-                }
+                (false, Some(_)) => return Err(create_needless_finding_error(reference)),
             };
             require!(
                 payout.beneficiary.is_some() || finding == Some(PayoutFinding::Sent),

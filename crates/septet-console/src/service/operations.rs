@@ -13,19 +13,16 @@ use septet_ledger::{
 };
 use septet_messages::worker::SubmitError;
 
-use super::{Console, deposits::create_discard_error, jobs::Job};
+use super::{
+    Console,
+    deposits::create_discard_error,
+    jobs::{Job, JobGuard},
+};
 use crate::{ConsoleError, ErrorCode, Result, storage::RowExt as _};
 
 pub(super) const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// Starts a job when dropped, which includes the cancellation of a request by its client.
-struct JobGuard<'a>(&'a Arc<Console>, Job);
-
-impl Drop for JobGuard<'_> {
-    fn drop(&mut self) {
-        self.0.start_job(self.1);
-    }
-}
+/// Exceeds the number of operations that can be in flight while the approval key is replaced.
+const MAX_SUBMITTED_HASHES: usize = 4096;
 
 /// Adds to a temporary `error` that the operation has not failed.
 fn describe_pending_operation(mut error: ConsoleError) -> ConsoleError {
@@ -43,11 +40,20 @@ impl Console {
         Ok(Operation::Bank(signed_action))
     }
 
-    /// Returns whether `entry` has `action` with this process's signature, under the current approval key.
+    /// Returns whether `entry` has `action` with this process's signature.
     ///
     /// The ledger answers every submission of one action with the same entry, so only this tells which console was first.
     pub(super) fn is_own_entry(&self, action: BankAction, entry: &LedgerEntry) -> Result<bool> {
-        Ok(self.sign_action(action)?.compute_hash() == entry.operation_hash)
+        let is_recent = self.submitted_hashes.lock().contains(&entry.operation_hash);
+        Ok(is_recent || self.sign_action(action)?.compute_hash() == entry.operation_hash)
+    }
+
+    fn record_submission(&self, operation_hash: Digest) {
+        let mut hashes = self.submitted_hashes.lock();
+        if !hashes.contains(&operation_hash) {
+            hashes.truncate(MAX_SUBMITTED_HASHES - 1);
+            hashes.push_front(operation_hash);
+        }
     }
 
     /// Returns the entry of `action` in this bank's ledger.
@@ -95,7 +101,9 @@ impl Console {
         if let BankAction::Deposit(deposit) = &action {
             self.review_stored_deposit(deposit, operation_id, false).await.map_err(describe_pending_operation)?;
         }
-        let result = self.workers.submit_operation(self.sign_action(action.clone())?, SUBMIT_TIMEOUT).await;
+        let operation = self.sign_action(action.clone())?;
+        self.record_submission(operation.compute_hash());
+        let result = self.workers.submit_operation(operation, SUBMIT_TIMEOUT).await;
         if let Err(SubmitError::Rejected(Rejection::RepeatedDepositId | Rejection::AlreadyRegistered)) = result {
             // An action of a lost or a second database has committed since the console last read the ledger.
             match &action {

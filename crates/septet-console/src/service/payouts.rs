@@ -10,7 +10,7 @@ use super::{
     anchors::count_audit_gaps,
     former_operator::FORMER_OPERATOR,
     is_control_character,
-    open_payouts::{create_settlement_note, find_open_payout, has_payout_record, to_uncertainty_error},
+    open_payouts::{find_open_payout, has_payout_record, to_uncertainty_error},
     transfers::Authorization,
 };
 use crate::{
@@ -106,7 +106,7 @@ impl Console {
         {
             let is_log_verified = self.wait_for_current_ledger().await.is_ok()
                 && self.check_newest_anchor().await.is_ok()
-                && self.find_action_entry(&create_settlement_note(reference)).await.is_ok_and(|entry| entry.is_none());
+                && self.find_foreign_settlement(reference).await.is_ok_and(|settlement| settlement.is_none());
             let terms = format!("{} to {}", self.genesis.currency.format_amount(payout.amount), payout.beneficiary);
             error.message += &if is_log_verified && gap_count == Some(self.storage.records.read(count_audit_gaps)?) {
                 format!(

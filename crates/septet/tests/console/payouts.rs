@@ -10,7 +10,7 @@ use septet_ledger::{RuleVersion, WithdrawalClaim};
 use serde_json::Value;
 
 use crate::{
-    common::{create_identity, wait_until},
+    common::{create_identity, retry_until_ok, wait_until},
     consoles::*,
 };
 
@@ -265,6 +265,57 @@ async fn repeats_no_instruction_to_pay_after_a_standby_settled_under_rule_versio
     standby.checker.complete_payout(claim.reference, Some(PayoutFinding::NotSent)).await.unwrap();
     let error = maker.pay_out_withdrawal(&claim).await.unwrap_err();
     assert!(error.message.contains("do not pay"), "{error}");
+}
+
+/// Repeats the request while an anchor of the other console takes its anchor's number.
+async fn settle_unsent_payout(checker: &ConsoleClient, claim: &WithdrawalClaim) -> septet_console::Result<Payout> {
+    retry_until_ok(async || match checker.complete_payout(claim.reference, Some(PayoutFinding::NotSent)).await {
+        Err(error) if error.code == ErrorCode::Unavailable => Err(error),
+        result => Ok(result),
+    })
+    .await
+}
+
+async fn check_simultaneous_settlements(rule_version: RuleVersion) {
+    let mut consoles = start_with_payments(rule_version).await;
+    let [claim] = create_claims(&consoles, ["1"]).await;
+    let maker = consoles.get_maker(1).clone();
+    interrupt_payout(&mut consoles, maker.pay_out_withdrawal(&claim)).await;
+    consoles.restart_console(1).await;
+    let standby = start_standby(&consoles).await;
+    let mut checkers = [consoles.get_checker(1), &standby.checker];
+    let mut results = futures::future::join_all(checkers.map(|checker| settle_unsent_payout(checker, &claim))).await;
+    if results[0].is_err() {
+        checkers.reverse();
+        results.reverse();
+    }
+    let codes = Vec::from_iter(results.into_iter().map(get_error_code));
+    assert_eq!(codes, [None, Some(ErrorCode::AlreadyPaidOut)]);
+
+    // The first checker may have lost the response, so a finding after that refusal counts.
+    settle_unsent_payout(checkers[1], &claim).await.unwrap();
+    let error = settle_unsent_payout(checkers[0], &claim).await.unwrap_err();
+    assert!(error.message.contains("do not pay"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tells_one_of_two_simultaneous_checkers_to_pay() {
+    check_simultaneous_settlements(RuleVersion::LATEST).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tells_one_of_two_simultaneous_checkers_to_pay_under_rule_version_1() {
+    check_simultaneous_settlements(RuleVersion::V1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recognizes_its_own_entry_after_an_approval_key_replacement() {
+    let mut consoles = start_with_payments(RuleVersion::LATEST).await;
+    let [claim] = create_claims(&consoles, ["1"]).await;
+    let maker = consoles.get_maker(1).clone();
+    interrupt_payout(&mut consoles, maker.pay_out_withdrawal(&claim)).await;
+    crate::order_decisions::commit_resolution(&consoles, "bank-1", "approval-key");
+    maker.pay_out_withdrawal(&claim).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
