@@ -31,6 +31,10 @@ That exemption still lasts for the whole run, also while the bank is honest.
 The other changes are as strict or stricter. `ef91cc2` moved a seeded violation to where it violates its rule, and changed no rule.
 The checker detects all 26 seeded violations in two records.
 
+A second model, which wrote none of them, checked three later commits. `0863235` changes only the keys in existing tests, and replaces one with a stricter test: five copies, each with its exact rejection.
+`removes_temporary_copies_of_the_replaced_key_only` (`e440390`) fails if the removal never runs, and if it always does.
+`signs_no_lift_while_an_order_with_five_approvals_is_not_downloaded` (`6054774`) fails without its guard.
+
 ## Scripts that were wrong
 
 - **[The identity secret](bugs/identity-secret-survives-result-key.md).** The script gives the thief the new result key, with which an

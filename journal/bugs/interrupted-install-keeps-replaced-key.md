@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** The installation of any key first removes the temporary copies of the key that it replaces.
 
-**Test.** `removes_temporary_copies_of_the_replaced_key_only`. The tester's script showed the failure; this test was not run without the fix.
+**Test.** `removes_temporary_copies_of_the_replaced_key_only`.
