@@ -16,7 +16,10 @@ use septet_fixtures::derive_link_key;
 use septet_ledger::{Genesis, Height, Role};
 use septet_link::run_with_timeout;
 use septet_messages::validator::{PeerMessage, ValidatorClient, ValidatorStatus};
-use septet_node::{validator::Hooks, worker::Worker};
+use septet_node::{
+    validator::{ArchiveSettings, Hooks},
+    worker::Worker,
+};
 use septet_store::{Disk as _, MemoryDisk, Store, StoreOptions};
 
 use crate::{
@@ -97,6 +100,7 @@ pub struct Cluster {
     network: Arc<SimulatedNetwork>,
     conditions: [Arc<Mutex<MachineConditions>>; BANK_COUNT],
     hooks: Arc<Mutex<BTreeMap<BankId, Arc<dyn Hooks>>>>,
+    archives: Mutex<BTreeMap<BankId, ArchiveSettings>>,
     message_filter: Arc<Mutex<Option<MessageFilter>>>,
     processes: Mutex<BTreeMap<ProcessId, Process>>,
 }
@@ -111,6 +115,7 @@ impl Cluster {
             validators: Vec::new(),
             conditions: Default::default(),
             hooks: Arc::default(),
+            archives: Mutex::default(),
             message_filter: Arc::default(),
             processes: Mutex::default(),
         };
@@ -173,9 +178,9 @@ impl Cluster {
             message_filter: self.message_filter.clone(),
         });
         let (resources, worker_slot, cluster) = (context.resources.clone(), WorkerSlot::default(), self.clone());
-        let slot = worker_slot.clone();
+        let (slot, archive) = (worker_slot.clone(), self.archives.lock().get(&bank).cloned());
         let task = context.spawn(move |context| async move {
-            let result = id.run(context, disks.ledger, hooks, slot).await;
+            let result = id.run(context, disks.ledger, archive, hooks, slot).await;
             cluster.record_exit(id, result.map_or_else(|error| format!("{error:#}"), |()| "no error".into()));
         });
         RunningProcess { resources, worker_slot, _task: task.abort_on_drop() }
@@ -264,6 +269,11 @@ impl Cluster {
             let disks = images.0.get(&id).map(|disks| disks.copy_after_crash(CrashKind::Kill, 0));
             self.processes.lock().entry(id).or_default().disks = disks.unwrap_or_default();
         }
+    }
+
+    /// Gives the validator of `bank` an archive from its next start on. It survives the replacement of the disks.
+    pub fn set_archive(&self, bank: BankId, archive: ArchiveSettings) {
+        self.archives.lock().insert(bank, archive);
     }
 
     /// Declares `bank` faulty. From now on, `hooks` alter the output of its validator.

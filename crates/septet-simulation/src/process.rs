@@ -12,7 +12,7 @@ use septet_ledger::Role;
 use septet_link::PeerAddress;
 use septet_node::{
     custodian::{self, CustodianSettings},
-    validator::{self, Hooks, ValidatorConfig},
+    validator::{self, ArchiveSettings, Hooks, ValidatorConfig},
     worker::{Worker, WorkerConfig},
 };
 use septet_store::{MemoryDisk, StoreOptions};
@@ -66,11 +66,12 @@ impl ProcessId {
         ([127, 0, 0, self.get_bank().get()], port).into()
     }
 
-    /// Runs the process until it fails. Only a validator uses `ledger_disk` and `hooks`.
+    /// Runs the process until it fails. Only a validator uses `ledger_disk`, `archive` and `hooks`.
     pub(crate) async fn run(
         self,
         context: SimulatedContext,
         ledger_disk: MemoryDisk,
+        archive: Option<ArchiveSettings>,
         hooks: Arc<dyn Hooks>,
         worker_slot: WorkerSlot,
     ) -> anyhow::Result<()> {
@@ -87,7 +88,7 @@ impl ProcessId {
                     listen_address,
                     validator_addresses,
                     worker_addresses,
-                    archive: None,
+                    archive,
                     hooks,
                 };
                 match validator::start(context, config, Arc::new(ledger_disk), StoreOptions::deterministic()).await? {}

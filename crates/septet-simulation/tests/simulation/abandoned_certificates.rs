@@ -8,14 +8,17 @@ use futures::future::BoxFuture;
 use septet_crypto::BankId;
 use septet_ledger::{
     CertifiedCheckpoint, CommitteeEpoch, Height,
-    view::{GetBlocks, QueryResult},
+    view::{GetBlocks, QueryError, QueryResult},
 };
 use septet_messages::validator::{Response, RestartEpoch};
 use septet_node::validator::{self, Hooks};
 use septet_simulation::{Cluster, CrashKind, DiskImages, ProcessId};
 use septet_store::Reader;
 
-use crate::{BANKS, ledger_copies::open_store, restart_roots::erase_and_seal_logs, run_scenario};
+use crate::{
+    BANKS, archived_snapshots::settle_until_certified, ledger_copies::open_store, restart_roots::erase_and_seal_logs,
+    run_scenario, snapshots::MIN_TRANSFER_LAG,
+};
 
 /// Replaces the certificate that a bank shows to its peers.
 struct FixedCertificate(Option<Arc<CertifiedCheckpoint>>);
@@ -40,6 +43,20 @@ impl Hooks for ReplacedBlocks {
             && let Some(first) = chunk.blocks.first()
         {
             **chunk = self.0.run_query(GetBlocks { first_height: first.height }).unwrap();
+        }
+        Box::pin(async {})
+    }
+}
+
+/// Refuses the chunks that start at or below this height.
+struct UnavailableBlocks(Height);
+
+impl Hooks for UnavailableBlocks {
+    fn edit_response<'a>(&'a self, _: BankId, response: &'a mut Response) -> BoxFuture<'a, ()> {
+        if let Response::Query(Ok(QueryResult::GetBlocks(chunk))) = response
+            && chunk.blocks.first().is_some_and(|block| block.height <= self.0)
+        {
+            *response = Response::Query(Err(QueryError::HistoryUnavailable));
         }
         Box::pin(async {})
     }
@@ -128,6 +145,35 @@ fn never_serves_restored_abandoned_blocks_above_the_ledger() {
             check_copy_halts(cluster, BANKS[0], &images).await
         });
     }
+}
+
+#[test]
+fn halts_instead_of_installing_a_snapshot_above_abandoned_blocks() {
+    run_scenario(0, async |cluster, clients| {
+        let (images, abandoned) = abandon_blocks(cluster, Duration::from_secs(15), 0).await?;
+        settle_until_certified(cluster, clients, abandoned.checkpoint.height + MIN_TRANSFER_LAG).await?;
+        check_copy_halts(cluster, BANKS[0], &images).await
+    });
+}
+
+#[test]
+fn halts_once_the_backfill_meets_abandoned_blocks() {
+    run_scenario(0, async |cluster, clients| {
+        let (images, abandoned) = abandon_blocks(cluster, Duration::from_secs(15), 0).await?;
+        let (height, id) = (abandoned.checkpoint.height, ProcessId::Validator(BANKS[0]));
+        settle_until_certified(cluster, clients, height + MIN_TRANSFER_LAG).await?;
+        BANKS[1..].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(UnavailableBlocks(height + 10))));
+        cluster.replace_disks(&BANKS[..1], &images);
+        cluster.start_banks(&BANKS[..1]);
+        cluster.wait_until_ready(&BANKS[..1]).await?;
+        cluster.permit_exit(id);
+        BANKS[1..].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
+        let error = cluster.wait_for("bank 1 to halt", async || cluster.take_exit_error(id)).await?;
+        assert!(error.starts_with("the validator has halted"), "{error}");
+        assert_eq!(cluster.list_accused_banks(), [].into());
+        cluster.replace_disks(&BANKS[..1], &DiskImages::default());
+        Ok(())
+    });
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! Durations are simulated, so the limits in these tests do not depend on the machine.
 
 mod abandoned_certificates;
+mod archived_snapshots;
 mod byzantine;
 mod clocks;
 mod duplicates;

@@ -26,7 +26,7 @@ use septet_store::Disk as _;
 use crate::{BANKS, run_scenario};
 
 /// A validator that is behind by fewer blocks executes them instead of starting state transfer.
-const MIN_TRANSFER_LAG: u64 = 300;
+pub const MIN_TRANSFER_LAG: u64 = 300;
 
 /// Answers for the bank that recovers.
 #[derive(Default)]

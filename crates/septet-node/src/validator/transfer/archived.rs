@@ -13,6 +13,7 @@ use septet_ledger::{Checkpoint, Height};
 use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_store::{ArchivedSnapshot, ImportError, Install, InstallTask, Store};
 
+use super::block_times::{check_last_block, fetch_block_time};
 use crate::validator::{Services, background::run_in_background};
 
 /// An archive that takes longer to show its snapshot is not used.
@@ -44,16 +45,24 @@ impl ArchiveSource {
         self.snapshot.get_certified().id.checkpoint.height
     }
 
-    /// Starts to install the snapshot, if it is authentic and `store` lacks most of it.
-    pub async fn start_install(
+    /// Starts to install the snapshot, if it is authentic, the peers have its block, and `store` lacks most of it.
+    pub async fn start_install<E: Environment>(
         &self,
-        context: &impl Environment,
+        context: &E,
+        services: &Services<E>,
         mut store: Store,
     ) -> Result<(Option<Install>, Store)> {
         let snapshot = self.snapshot.clone();
-        if !lacks_most_entries(&store, &snapshot.get_certified().id.checkpoint) {
+        let checkpoint = snapshot.get_certified().id.checkpoint;
+        if !lacks_most_entries(&store, &checkpoint) {
             return Ok((None, store));
         }
+        // An archive can outlast the blocks that an all-bank restart loses.
+        if fetch_block_time(context, services, checkpoint.height).await != Some(checkpoint.time_ms) {
+            tracing::warn!(height = %checkpoint.height, "not installing the archived snapshot, because fewer than three other banks serve its block");
+            return Ok((None, store));
+        }
+        check_last_block(context, services, store.get_checkpoint()).await;
         let start_install = move |store: &mut Store| {
             let frame = snapshot.read_description()?;
             Ok(store.start_install(snapshot.get_certified().clone(), &frame)?)

@@ -5,7 +5,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use anyhow::{Context as _, Result};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use septet_link::{Environment, run_blocking};
-use septet_store::{ArchiveError, ArchiveOptions, Backfill, ImportError, Reader};
+use septet_store::{ArchiveError, ArchiveOptions, Backfill, Reader};
 
 use super::{RETRY_DELAY, downloads::ChunkDownloads, parts::fetch_equal_parts};
 use crate::validator::{Services, background::run_in_background};
@@ -99,11 +99,7 @@ async fn fill_gap<E: Environment>(context: &E, services: &Services<E>, mut backf
         };
         let result;
         (result, backfill) = run_step(context, &pool, backfill, |backfill| backfill.import_chunk(chunk)).await;
-        match result {
-            Ok(()) => {}
-            Err(ImportError::Store(error)) => return Err(error.into()),
-            Err(error) => downloads.exclude_bank(bank, &error),
-        }
+        downloads.record_import(bank, query.first_height - 1, result.map(|()| true)).await?;
     }
     tracing::info!("restored all skipped blocks");
     Ok(())

@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use commonware_runtime::AbortOnDrop;
-use septet_crypto::BankId;
+use septet_crypto::{BankId, MAX_FAULTY_BANKS};
 use septet_ledger::{
     Height,
-    view::{BlockChunk, GetBlocks},
+    view::{AnswerError, BlockChunk, GetBlocks},
 };
 use septet_link::Environment;
 use septet_store::ImportError;
@@ -38,6 +38,9 @@ pub(super) struct ChunkDownloads<'a, E> {
     services: &'a Services<E>,
     hedge_delay: Duration,
     faulty_banks: Vec<BankId>,
+    /// Until a chunk extends the store, a mismatch can be the fault of either side.
+    mismatches: Vec<(BankId, ImportError)>,
+    is_store_confirmed: bool,
     /// By first height.
     downloads: BTreeMap<Height, ChunkDownload>,
 }
@@ -45,7 +48,15 @@ pub(super) struct ChunkDownloads<'a, E> {
 impl<'a, E: Environment> ChunkDownloads<'a, E> {
     /// Another peer is asked for a chunk after each `hedge_delay` without it.
     pub fn new(context: &'a E, services: &'a Services<E>, hedge_delay: Duration) -> Self {
-        Self { context, services, hedge_delay, faulty_banks: Vec::new(), downloads: BTreeMap::new() }
+        Self {
+            context,
+            services,
+            hedge_delay,
+            faulty_banks: Vec::new(),
+            mismatches: Vec::new(),
+            is_store_confirmed: false,
+            downloads: BTreeMap::new(),
+        }
     }
 
     /// Returns an unverified answer to `query`, or `None` if no peer gives one, and prefetches the chunks after it.
@@ -65,14 +76,43 @@ impl<'a, E: Environment> ChunkDownloads<'a, E> {
         }
     }
 
+    /// Handles the `result` of importing a chunk of `bank` above `height`, which is `Ok(true)` if it has added blocks.
+    ///
+    /// Halts this bank if the chunks of three banks do not extend its store, and none has.
+    pub async fn record_import(
+        &mut self,
+        bank: BankId,
+        height: Height,
+        result: Result<bool, ImportError>,
+    ) -> anyhow::Result<()> {
+        match result {
+            Ok(has_blocks) => self.is_store_confirmed |= has_blocks,
+            Err(ImportError::Store(error)) => return Err(error.into()),
+            Err(error @ ImportError::InvalidChunk(AnswerError::NotCommitted(_))) if height > Height::ZERO => {
+                self.ignore_bank(bank);
+                self.mismatches.push((bank, error));
+            }
+            Err(error) => self.exclude_bank(bank, &error),
+        }
+        if self.is_store_confirmed {
+            std::mem::take(&mut self.mismatches).into_iter().for_each(|(bank, error)| self.exclude_bank(bank, &error));
+        } else if self.mismatches.len() > MAX_FAULTY_BANKS {
+            let reason =
+                format!("the certified blocks of three banks do not extend the executed ledger at height {height}");
+            self.services.faults.halt_bank(reason);
+            return std::future::pending().await;
+        }
+        Ok(())
+    }
+
     /// Reports `bank`, whose chunk is false, and ignores its later answers.
-    pub fn exclude_bank(&mut self, bank: BankId, error: &ImportError) {
+    fn exclude_bank(&mut self, bank: BankId, error: &ImportError) {
         self.services.faults.report_misbehavior(bank, &format!("its state transfer chunk is invalid: {error}"));
         self.ignore_bank(bank);
     }
 
     /// Ignores the later answers of `bank`.
-    pub fn ignore_bank(&mut self, bank: BankId) {
+    fn ignore_bank(&mut self, bank: BankId) {
         self.faulty_banks.push(bank);
         self.cancel_all();
     }

@@ -14,6 +14,7 @@ use septet_store::{Disk, ImportError, Install, InstallTask, Store};
 
 use super::{
     archived::{ArchiveSource, lacks_most_entries},
+    block_times::check_last_block,
     index_repair::repair_indexes,
     poll_snapshot_statuses,
     sources::Sources,
@@ -77,7 +78,7 @@ pub(super) async fn install_snapshots<E: Environment>(
         && let Some(archive) = ArchiveSource::open(context, services).await
     {
         let install;
-        (install, store) = archive.start_install(context, store).await?;
+        (install, store) = archive.start_install(context, services, store).await?;
         store = finish_install(context, &sources, Some(&archive), store, install).await?;
     }
     // The ledger grows during an install. Each further one must halve the lag, or this would never end.
@@ -89,6 +90,7 @@ pub(super) async fn install_snapshots<E: Environment>(
         && skipped_count <= max_skipped_count
     {
         max_skipped_count = skipped_count / 2;
+        check_last_block(context, services, store.get_checkpoint()).await;
         let install;
         (install, store) = start_install(context, &sources, store, certified).await?;
         store = finish_install(context, &sources, None, store, install).await?;

@@ -4,6 +4,7 @@
 
 mod archived;
 mod backfill;
+mod block_times;
 mod chunks;
 mod downloads;
 mod index_repair;
@@ -16,14 +17,14 @@ mod sources;
 use std::{convert::Infallible, time::Duration};
 
 use futures::{Stream, StreamExt as _};
-use septet_crypto::{BankId, MAX_FAULTY_BANKS};
+use septet_crypto::BankId;
 use septet_ledger::{
     Height,
-    view::{AnswerError, GetSnapshotStatus, SnapshotStatus, TypedQuery},
+    view::{GetSnapshotStatus, SnapshotStatus, TypedQuery},
 };
 use septet_link::{Environment, run_blocking};
 use septet_messages::validator::{Request, Response};
-use septet_store::{ImportError, Reader, Store};
+use septet_store::{Reader, Store};
 
 use self::downloads::ChunkDownloads;
 pub(super) use self::{
@@ -86,8 +87,6 @@ impl<E: Environment> StateTransfer<'_, E> {
     pub async fn transfer_state(&self, mut store: Store) -> anyhow::Result<Store> {
         tracing::info!(height = %store.get_checkpoint().height, "starting state transfer");
         let mut downloads = ChunkDownloads::new(self.context, self.services, HEDGE_DELAY);
-        // Until a chunk extends the store, a mismatch can be the fault of either side.
-        let (mut mismatches, mut is_store_confirmed) = (Vec::new(), false);
         let mut empty_chunk_count = 0;
         for chunk_index in 0.. {
             if chunk_index % CHUNKS_PER_SNAPSHOT_SEARCH == 0 {
@@ -103,27 +102,11 @@ impl<E: Environment> StateTransfer<'_, E> {
             let result;
             (result, store) = run_blocking(self.context, move || (store.import_chunk(chunk), store)).await;
             let (height, is_imported) = (store.get_checkpoint().height, result.is_ok());
-            match result {
-                Ok(_) => {
-                    self.certifier.publish_store_state(&store);
-                    is_store_confirmed |= has_blocks;
-                    empty_chunk_count = if has_blocks { 0 } else { empty_chunk_count + 1 };
-                }
-                Err(ImportError::Store(error)) => return Err(error.into()),
-                Err(error @ ImportError::InvalidChunk(AnswerError::NotCommitted(_))) if height > Height::ZERO => {
-                    downloads.ignore_bank(bank);
-                    mismatches.push((bank, error));
-                }
-                Err(error) => downloads.exclude_bank(bank, &error),
+            if is_imported {
+                self.certifier.publish_store_state(&store);
+                empty_chunk_count = if has_blocks { 0 } else { empty_chunk_count + 1 };
             }
-            if is_store_confirmed {
-                mismatches.drain(..).for_each(|(bank, error)| downloads.exclude_bank(bank, &error));
-            } else if mismatches.len() > MAX_FAULTY_BANKS {
-                let reason =
-                    format!("the certified blocks of three banks do not extend the executed ledger at height {height}");
-                self.services.faults.halt_bank(reason);
-                return std::future::pending().await;
-            }
+            downloads.record_import(bank, height, result.map(|_| has_blocks)).await?;
             if is_imported && self.can_resume_execution(height) {
                 break;
             } else if empty_chunk_count == MAX_EMPTY_CHUNK_COUNT {
