@@ -9,8 +9,8 @@ Status: fixed
 **Fix.** It takes a paid id that no row has matched, if there is one, and so fails with `id_conflict`.
 
 A second model combined 20 rows, of which the last was paid. Its index was beyond those that the batch compares. A payee's unpaid rows now take their ids in the order of payment, so the paid ids have no gap.
-In a batch that 0.2.0 started, a gap of over 16 beyond the payee's remaining rows still hides a payment.
+Version 0.2.0 paid the largest rows first. After it had paid a few of 60 rows, a row with their sum was paid in full. All 10,000 indexes are now searched for each payee of a payment that it may have made.
 
-**Cost.** Removing a paid row while the same payee has an unpaid one is now an error in either order of the rows.
+**Cost.** Removing a paid row while the same payee has an unpaid one is now an error in either order of the rows. The search takes up to 10,000 hashes for each payee that 0.2.0 or a shop's refund has paid, at least twice in each batch command.
 
-**Test.** `refuses_a_changed_paid_row_that_followed_an_unpaid_one`, which failed without the fix, and `refuses_a_row_that_combines_many_rows_with_a_paid_one`.
+**Test.** `refuses_a_changed_paid_row_that_followed_an_unpaid_one`, `refuses_a_row_that_combines_many_rows_with_a_paid_one` and `finds_a_paid_row_after_any_number_of_unpaid_ids`. Each failed without its fix.

@@ -7,7 +7,7 @@ use crate::user::{User, get_text};
 use septet_api::{ApiClient, ErrorCode};
 use septet_crypto::{AccountId, Address};
 use septet_ledger::Payment;
-use septet_wallet::{Memo, PaymentRequest};
+use septet_wallet::{Instruction, Memo, PaymentGroup, PaymentId, PaymentRequest};
 use serde_json::Value;
 use std::{collections::BTreeSet, fs, path::PathBuf, time::Duration};
 
@@ -297,6 +297,44 @@ async fn matches_rows_again_after_an_old_copy_finds_their_payments() {
     payer.restore_backup(&backup);
     payer.write_batch([(payee.create_request("120", "").await.as_str(), 120)]);
     assert_eq!(payer.pay_batch("first").await, 0);
+}
+
+/// Returns a request of `payee` for 120.00, with the id of its row `row_index` in the batch `first`.
+async fn create_row_instruction(payee: &User, row_index: u32) -> Instruction {
+    let request = payee.create_request("120", "").await.parse().unwrap();
+    let id = PaymentId::derive(&("batch", "first", Some(payee.get_address().account_id), row_index));
+    Instruction::for_request(&request, None).unwrap().with_id(id)
+}
+
+/// The old copy first gives the row index 0, which is unpaid.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn renumbers_a_row_after_an_old_copy_finds_its_payment() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 50_000), User::create(&network, 0));
+    let backup = payer.create_backup();
+    payer.open_wallet().pay(&create_row_instruction(&payee, 1).await).await.unwrap();
+    network.wait_for_anchor().await;
+    payer.restore_backup(&backup);
+    payer.write_batch([(payee.create_request("120", "").await.as_str(), 120)]);
+    assert_eq!(payer.pay_batch("first").await, 0);
+}
+
+/// Version 0.2.0 could pay any row first. Its salts are random, so one can also equal that of a group.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn finds_a_paid_row_after_any_number_of_unpaid_ids() {
+    let network = Network::start().await;
+    let (payer, payee, other) =
+        tokio::join!(User::create(&network, 50_000), User::create(&network, 0), User::create(&network, 0));
+    let instruction = create_row_instruction(&payee, 9_999).await.with_group(PaymentGroup::derive("random"));
+    payer.open_wallet().pay(&instruction).await.unwrap();
+    network.wait_for_anchor().await;
+    for (user, amount) in [(&payee, 200), (&other, 120)] {
+        payer.write_batch([(user.get_address().to_string().as_str(), amount)]);
+        assert_eq!(payer.get_error_code(&["pay", "--batch", "batch.csv", "--id", "first"]).await, "id_conflict");
+    }
+    payer.write_batch([(payee.create_request("120", "").await.as_str(), 120), (&payee.get_address().to_string(), 30)]);
+    assert_eq!(payer.pay_batch("first").await, 1);
+    assert_eq!(payer.sync_balance().await, "350.00");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

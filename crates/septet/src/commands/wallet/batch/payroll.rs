@@ -12,7 +12,7 @@ use super::amount::{check_heading, get_symbol, parse_amount};
 use super::row_ids::derive_row_id;
 use crate::commands::wallet::pay::create_instruction;
 
-const MAX_ROW_COUNT: usize = 10_000;
+pub(super) const MAX_ROW_COUNT: usize = 10_000;
 const MAX_REPORTED_ROWS: usize = 20;
 /// The words with which spreadsheets and their users label a sum.
 const TOTAL_WORDS: [&str; 14] = [

@@ -1,25 +1,48 @@
 //! The ids of a batch's rows, which number the rows of each payee.
 
+use super::payroll::MAX_ROW_COUNT;
 use septet_crypto::AccountId;
 use septet_wallet::{Account, Destination, Instruction, PaymentId, Transfer};
 use std::collections::{HashMap, HashSet};
 
-/// How many unpaid ids may precede a paid one. Version 0.2.0 did not number a payee's rows in their order of payment.
+/// How many unpaid ids, such as those of expired attempts, may precede one that this version has paid.
 const MAX_REMOVED_ROWS: usize = 16;
 
 pub(super) fn derive_row_id(batch_name: &str, account_id: AccountId, index: u32) -> PaymentId {
     PaymentId::derive(&("batch", batch_name, Some(account_id), index))
 }
 
-/// Returns the number of `transfers` to each account.
-fn count_payments(transfers: &HashMap<[u8; 8], &Transfer>) -> HashMap<AccountId, usize> {
-    let mut payment_counts = HashMap::<_, usize>::new();
-    for transfer in transfers.values() {
-        if let Destination::Account { recipient, .. } = transfer.destination {
-            *payment_counts.entry(recipient).or_default() += 1;
+/// Returns, for each recipient of `transfers`, a number of row ids that includes all that the batch has paid.
+///
+/// Version 0.2.0 could pay a payee's rows in any order, so all indexes are searched for a payment that it may have made.
+fn count_row_ids(
+    account: &Account,
+    transfers: &HashMap<[u8; 8], &Transfer>,
+    batch_name: &str,
+) -> HashMap<AccountId, usize> {
+    let mut id_counts = HashMap::new();
+    let mut unordered_keys = HashMap::<_, HashSet<_>>::new();
+    for (&key, Transfer { id, destination, .. }) in transfers {
+        let Destination::Account { recipient, .. } = *destination else { continue };
+        *id_counts.entry(recipient).or_insert(MAX_REMOVED_ROWS) += 1;
+        // The version of a pending payment is not known, and a random salt of 0.2.0 can equal that of a group.
+        let is_pending = account.find_payment(id).is_none();
+        if is_pending || account.is_from_earlier_version(id) || account.get_payment_group(id).is_some() {
+            unordered_keys.entry(recipient).or_default().insert(key);
         }
     }
-    payment_counts
+    for (recipient, mut keys) in unordered_keys {
+        let id_count = id_counts.entry(recipient).or_default();
+        for index in 0..MAX_ROW_COUNT {
+            if keys.remove(&derive_row_id(batch_name, recipient, index as u32).get_caller_key()) {
+                *id_count = (index + 1).max(*id_count);
+            }
+            if keys.is_empty() {
+                break;
+            }
+        }
+    }
+    id_counts
 }
 
 struct Row<'a> {
@@ -44,9 +67,9 @@ pub(super) fn match_paid_rows(account: &Account, instructions: &mut [Instruction
         let Transfer { amount, destination, .. } = row.instruction.transfer();
         row.request_payment_id.is_none() && (amount, destination) == (&transfer.amount, &transfer.destination)
     };
-    let payment_counts = count_payments(&transfers);
+    let id_counts = count_row_ids(account, &transfers, batch_name);
     for (account_id, mut rows) in rows_by_payee {
-        let id_count = (rows.len() + payment_counts.get(&account_id).unwrap_or(&0) + MAX_REMOVED_ROWS) as u32;
+        let id_count = (rows.len() + id_counts.get(&account_id).unwrap_or(&0)) as u32;
         let mut ids: Vec<_> = (0..id_count).map(|index| derive_row_id(batch_name, account_id, index)).collect();
         // An older copy of the wallet must arrive at the same ids for an unchanged file.
         let indexes: HashMap<_, _> = ids.iter().map(|id| id.get_caller_key()).zip(0u32..).collect();
@@ -70,7 +93,7 @@ pub(super) fn match_paid_rows(account: &Account, instructions: &mut [Instruction
         let new_ids = prepaid_rows.into_iter().chain(unpaid_rows).zip(unpaid_ids);
         rows.into_iter().zip(paid_ids).chain(new_ids).for_each(|(row, id)| set_id(row, id));
     }
-    match_replaced_payees(account, &transfers, instructions, batch_name);
+    match_replaced_payees(account, &transfers, &id_counts, instructions, batch_name);
 }
 
 /// Gives an unpaid row the id of a paid one with its amount that the file no longer has. That is the same row with
@@ -78,6 +101,7 @@ pub(super) fn match_paid_rows(account: &Account, instructions: &mut [Instruction
 fn match_replaced_payees(
     account: &Account,
     transfers: &HashMap<[u8; 8], &Transfer>,
+    id_counts: &HashMap<AccountId, usize>,
     instructions: &mut [Instruction],
     batch_name: &str,
 ) {
@@ -87,10 +111,8 @@ fn match_replaced_payees(
     };
     let listed_ids: HashSet<_> = instructions.iter().filter_map(find_transfer).map(|transfer| transfer.id).collect();
     let mut removed_ids = HashMap::<_, Vec<_>>::new();
-    for (recipient, payment_count) in count_payments(transfers) {
-        for id in
-            (0..(payment_count + MAX_REMOVED_ROWS) as u32).map(|index| derive_row_id(batch_name, recipient, index))
-        {
+    for (&recipient, &id_count) in id_counts {
+        for id in (0..id_count as u32).map(|index| derive_row_id(batch_name, recipient, index)) {
             if let Some(transfer) = transfers.get(&id.get_caller_key())
                 && !listed_ids.contains(&transfer.id)
             {
