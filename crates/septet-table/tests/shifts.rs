@@ -89,4 +89,6 @@ fn refuses_a_divided_amount_in_a_ragged_file() {
         assert!(matches!(read_amount(text), Err(TableError::AmbiguousNumber { .. })), "{text:?}");
     }
     assert_eq!(read_amount("Month,1\npayee,amount,team\nA,70,HR\nB,12,50\nApproved").unwrap(), "12");
+    let text = "Month,1,January\npayee,amount,hours\nA,70,38\npayee,amount,hours\nB,12,50\nTotal,,all hours";
+    assert_eq!(read_amount(text).unwrap(), "12");
 }

@@ -375,6 +375,15 @@ async fn merges_the_notes_of_an_expired_attempt_in_a_sync() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_an_expired_attempt_in_the_sync_that_merges_its_notes() {
+    let (_network, user, _) = expire_attempt_during_freeze().await;
+    let report = user.run_command(&["sync"]).await;
+    assert_eq!(report["expired_payments"].as_array().unwrap().len(), 1, "{report}");
+    assert_eq!(report["expired_payments"][0]["minor_units"], 1);
+    assert_eq!(report["balance"]["pending"], "0.00");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "the withdrawal's command submits an exposed nullifier")]
 async fn known_issue_first_withdrawal_after_an_unfreeze_follows_no_merge() {
     check_withdrawal_after_unfreeze(&["balance"]).await;

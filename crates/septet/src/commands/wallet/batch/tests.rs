@@ -208,8 +208,16 @@ fn refuses_a_ragged_file_whose_amount_may_be_shifted() {
         "payee,name,gross,amount,memo,note\n$B,Doe,John,100.00,80.00",
         "payee,street,gross,amount,memo\n$A,Elm Street 1,100.00,80.00\n$B,Via Roma, 12,100.00,80.00",
         "payee,name,gross,amount\n$A,Roe,100.00,80.00\n$B,Doe, John,100.00,",
+        "payee,gross,amount,note\n$B,EUR 1,234.50,EUR 980.00,",
+        "payee,name,gross,amount,note\n$B,Doe,John,EUR 100,EUR 80,",
+        // These are not shifted, but have the form of a shifted file.
+        "payee,name,amount,memo\n$A,Roe,70.00\n$B,Doe,80.00,1042",
+        "payee,name,amount,tax\n$B,Doe,80.00,20.00,",
     ] {
         assert_refusal(read_text(text, ""), "may have shifted the amount");
+    }
+    for rows in ["$A,900,700\n$B,1,234,980", "$B,1.234,50,980.00,"] {
+        assert_refusal(read_text(&format!("payee,gross,amount,note\n{rows}"), ""), "could be one number");
     }
 }
 
@@ -223,6 +231,13 @@ fn reads_a_rectangular_file_as_it_is() {
         "payee\tname\tamount\tmemo\n$B\tRoe\t 80\t1041",
         "payee,hours,amount,tax\n$A,37.5,70.00,10.00\n$B,40,80.00,20.00",
         "payee,name,gross,amount,tax\n$A,Roe,100.00,70.00,5.00\n$B,\"Doe, John\",n/a,80.00,20.00",
+        "Year,2027\npayee,name,amount,tax\n$B,Jane Roe,80.00,20.00",
+        "payee,hours,amount,memo\n$B,40,80.00,1042",
+        "payee, name, gross, amount, tax\n$B, Doe, 100.00, 80.00, 20.00",
+        "payee,name,gross,amount,tax\n$B,Doe,1000.00,  80.00, 120.00",
+        "payee,first,last,amount,memo\n$B,John, Doe,80.00,January",
+        "payee,name,gross,amount,note\n$B,Doe,100.00,80.00,7",
+        "payee;name;gross;amount;note\n$B;Doe;100.00;80.00;7",
     ] {
         assert_eq!(list_amounts(&read_text(text, "").unwrap()).last(), Some(&8_000), "{text:?}");
     }
@@ -237,7 +252,15 @@ fn reads_a_ragged_file_whose_amount_cannot_be_shifted() {
             assert_eq!(list_amounts(&payroll).last(), Some(&8_000), "{rows:?}");
         }
     }
-    for text in ["payee,amount,memo\n$A,70\n$B,80,1042", "name,payee,amount,tax\nDoe,$B,80.00,20.00,"] {
+    for text in [
+        "payee,amount,memo\n$A,70\n$B,80,1042",
+        "name,payee,amount,tax\nDoe,$B,80.00,20.00,",
+        "name,payee,amount,memo\nDoe,$B,80.00,May 2027,",
+        "payee,name,amount,memo\n$A,IT2,70.00\n$B,Sales,80.00,Jan 2027",
+        "amount,name,team,payee,memo\n80.00,Doe,Sales,$B,1042,",
+        "payee;name;gross;amount;note\n$B;Doe;100.00;80.00;;",
+        "payee;name;gross;amount;note\n$B;Doe;100.00;80.00;Salary May 2027;",
+    ] {
         assert_eq!(list_amounts(&read_text(text, "").unwrap()).last(), Some(&8_000), "{text:?}");
     }
 }
