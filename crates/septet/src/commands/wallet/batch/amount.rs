@@ -53,6 +53,21 @@ fn parse_displayed_number(text: &str, currency: &Currency) -> Option<f64> {
     format!("{}.{fraction}", groups.concat()).parse().ok().filter(|_| is_grouped && is_decimal)
 }
 
+/// Returns whether `text` is a number, even one with a sign, another currency or too many decimals, and is no date.
+pub(super) fn resembles_amount(text: &str, currency: &Currency) -> bool {
+    // Without a separator, `MAY 2027` has the form of an amount with a code.
+    let is_code = |word: &&str| {
+        text.contains(['.', ',']) && word.len() == 3 && word.bytes().all(|byte| byte.is_ascii_uppercase())
+    };
+    let words = Vec::from_iter(text.split(' ').filter(|word| !is_code(word))).join(" ").to_uppercase();
+    let words = words.replace(&currency.code, "");
+    let number = words.trim_matches(|character: char| character.is_whitespace() || "+-−–()$€£¥".contains(character));
+    let is_month = text.split_once('.').is_some_and(|(month, year)| {
+        matches!((month.parse::<u8>(), year.parse::<u16>()), (Ok(1..=12), Ok(2001..=2099)))
+    });
+    !is_month && !matches!(currency.parse_amount(number), Err(AmountError::Malformed { .. }))
+}
+
 /// Returns the minor units of `field`. A number must be displayed as it is stored, and in no other unit.
 pub(super) fn parse_amount(field: Field<'_>, currency: &Currency) -> Result<Amount> {
     let symbol = get_symbol(currency);

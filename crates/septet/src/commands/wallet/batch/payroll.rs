@@ -5,10 +5,10 @@ use std::collections::{HashMap, HashSet};
 use anyhow::{Context as _, Result, ensure};
 use septet_crypto::AccountId;
 use septet_ledger::Currency;
-use septet_table::{Column, Field, Record, Records, ReportedRow, RowLocation, Table};
+use septet_table::{Column, Record, Records, ReportedRow, RowLocation, Table};
 use septet_wallet::{Instruction, Memo, Payee, PaymentId};
 
-use super::amount::{check_heading, get_symbol, parse_amount};
+use super::amount::{check_heading, get_symbol, parse_amount, resembles_amount};
 use super::row_ids::derive_row_id;
 use crate::commands::wallet::pay::create_instruction;
 
@@ -168,7 +168,7 @@ fn check_shifted_amounts(selection: &Records<'_, 4>, currency: &Currency) -> Res
     let ragged_row = rows.iter().find(|row| row.is_wider_than(header) || header.is_wider_than(row));
     let Some(ragged_row) = ragged_row.filter(|_| payee_index + 1 < *amount_index) else { return Ok(()) };
     let narrowest_row = rows.iter().fold(ragged_row, |first, row| if first.is_wider_than(row) { row } else { first });
-    let is_amount = |text| parse_amount(Field { text, number: None }, currency).is_ok();
+    let is_amount = |text| resembles_amount(text, currency);
     for row in &rows {
         let has_extra_cell = row.is_wider_than(header) && row.is_wider_than(narrowest_row);
         ensure!(

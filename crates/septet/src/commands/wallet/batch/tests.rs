@@ -222,6 +222,15 @@ fn refuses_a_ragged_file_whose_amount_may_be_shifted() {
 }
 
 #[test]
+fn refuses_a_shifted_row_whose_own_amount_is_invalid() {
+    for amount in ["-50.00", "−50", "50,00-", "(50.00)", "-€50", "EUR -50", "213.3333", "1.234", "$50", "50.00 USD"]
+    {
+        let text = format!("payee;name;gross;amount;note\n$A;Roe;90;60\n$B;Doe; John;300.00;{amount}");
+        assert_refusal(read_text(&text, ""), "may have shifted the amount");
+    }
+}
+
+#[test]
 fn reads_a_rectangular_file_as_it_is() {
     for text in [
         "Period,2027-01\npayee,name,amount,tax\n$B,Jane Roe,80.00,20.00\nRows,1",
@@ -245,7 +254,9 @@ fn reads_a_rectangular_file_as_it_is() {
 
 #[test]
 fn reads_a_ragged_file_whose_amount_cannot_be_shifted() {
-    for memo in ["", "May 2027", "MAY 2027", "INV-1042", "2027-01", "31.01.2027", "Salary May 2027"] {
+    for memo in
+        ["", "May 2027", "MAY 2027", "INV-1042", "2027-01", "31.01.2027", "01.2027", "#1042", "-", "Salary May 2027"]
+    {
         for rows in [format!("$B,Doe,100.00,80.00,{memo},"), format!("$A,IT2,90.00,70.00\n$B,Doe,100.00,80.00,{memo}")]
         {
             let payroll = read_text(&format!("payee,name,gross,amount,memo\n{rows}"), "").unwrap();
