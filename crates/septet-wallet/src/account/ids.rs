@@ -35,6 +35,11 @@ impl Account {
         by_caller_key.into_iter().filter_map(|(key, id)| Some((key, self.find_transfer(&id)?))).collect()
     }
 
+    /// Returns the aliases, which [`Self::find_payment`] resolves. Copies of a wallet can give one caller key to several.
+    pub fn list_id_aliases(&self) -> impl Iterator<Item = &PaymentId> {
+        self.state.id_aliases.keys()
+    }
+
     /// Returns the ids of the committed and the pending payments, by request key and by caller key.
     fn index_ids(&self) -> [HashMap<[u8; 8], PaymentId>; 2] {
         let ids = || self.state.sent.keys().chain(self.list_pending().map(|transfer| &transfer.id));

@@ -469,3 +469,37 @@ async fn frees_the_alias_of_an_expired_payment() {
     payer.run_command(&["pay", &first_request]).await;
     assert_eq!(payer.run_command(&["pay", &second_request, "--id", "rent"]).await["balance"]["available"], "20.00");
 }
+
+/// Each of the two ids becomes an alias of both requests.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pays_an_added_row_after_two_copies_gave_aliases_in_different_orders() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 50_000), User::create(&network, 0));
+    let mut requests = Vec::new();
+    for _ in 0..4 {
+        requests.push(payee.create_request("10", "").await);
+    }
+    let write_rows = |indexes: &[usize]| payer.write_batch(indexes.iter().map(|&index| (requests[index].as_str(), 10)));
+    for request in &requests[..2] {
+        payer.run_command(&["pay", request]).await;
+    }
+    let backup = payer.create_backup();
+    for indexes in [[0, 1], [1, 0]] {
+        payer.restore_backup(&backup);
+        write_rows(&indexes);
+        assert_eq!(payer.pay_batch("first").await, 0);
+        network.wait_for_anchor().await;
+    }
+    // A request that replaces either of the two is not paid.
+    for indexes in [[0, 2], [1, 2]] {
+        let backup = payer.create_backup();
+        write_rows(&indexes);
+        payer.try_command(&["pay", "--batch", "batch.csv", "--id", "first"]).await.ok();
+        assert_eq!(payer.sync_balance().await, "480.00");
+        payer.restore_backup(&backup);
+    }
+    write_rows(&[1, 0, 3]);
+    assert_eq!(payer.pay_batch("first").await, 1);
+    assert_eq!(payer.pay_batch("first").await, 0);
+    assert_eq!(payer.sync_balance().await, "470.00");
+}

@@ -2,7 +2,7 @@
 
 use super::payroll::MAX_ROW_COUNT;
 use septet_crypto::AccountId;
-use septet_wallet::{Account, Destination, Instruction, PaymentId, Transfer};
+use septet_wallet::{Account, Destination, Event, Instruction, PaymentId, Transfer};
 use std::collections::{HashMap, HashSet};
 
 /// How many unpaid ids, such as those of expired attempts, may precede one that this version has paid.
@@ -45,6 +45,26 @@ fn count_row_ids(
     id_counts
 }
 
+/// Returns the caller keys that name only payments whose own requests are among `instructions`. No other row can be an
+/// edited version of those. Two copies of the wallet can give such a payment several keys.
+fn list_settled_keys(
+    account: &Account,
+    transfers: &HashMap<[u8; 8], &Transfer>,
+    instructions: &[Instruction],
+) -> HashSet<[u8; 8]> {
+    let request_transfers = instructions.iter().filter_map(|instruction| account.find_request_transfer(instruction));
+    let listed_ids: HashSet<_> = request_transfers.map(|transfer| transfer.id).collect();
+    let mut keys: HashSet<_> =
+        transfers.iter().filter(|(_, transfer)| listed_ids.contains(&transfer.id)).map(|(key, _)| *key).collect();
+    for alias in account.list_id_aliases() {
+        let event = account.find_payment(alias).map(|entry| &entry.event);
+        if !matches!(event, Some(Event::Sent(transfer)) if listed_ids.contains(&transfer.id)) {
+            keys.remove(&alias.get_caller_key());
+        }
+    }
+    keys
+}
+
 struct Row<'a> {
     instruction: &'a mut Instruction,
     /// The payment of the row's own request, which no other id can change.
@@ -56,6 +76,7 @@ struct Row<'a> {
 /// lowest unpaid ones in their order of payment. The paid ids therefore have no gap, however many rows are removed.
 pub(super) fn match_paid_rows(account: &Account, instructions: &mut [Instruction], batch_name: &str) {
     let (transfers, mut rows_by_payee) = (account.index_transfers(), HashMap::<_, Vec<_>>::new());
+    let settled_keys = list_settled_keys(account, &transfers, instructions);
     for instruction in instructions.iter_mut() {
         if let Destination::Account { recipient, .. } = instruction.transfer().destination {
             let request_payment_id = account.find_request_transfer(instruction).map(|transfer| transfer.id);
@@ -81,6 +102,7 @@ pub(super) fn match_paid_rows(account: &Account, instructions: &mut [Instruction
                 let transfer = transfers.get(&id.get_caller_key());
                 let row_index = transfer.and_then(|transfer| rows.iter().position(|row| is_match(row, transfer)));
                 row_index.map(|row_index| set_id(rows.remove(row_index), id)).is_none()
+                    && !settled_keys.contains(&id.get_caller_key())
             });
         }
         let (paid_ids, unpaid_ids): (Vec<_>, Vec<_>) =
