@@ -35,6 +35,10 @@ A second model, which wrote none of them, checked three later commits. `0863235`
 `removes_temporary_copies_of_the_replaced_key_only` (`e440390`) fails if the removal never runs, and if it always does.
 `signs_no_lift_while_an_order_with_five_approvals_is_not_downloaded` (`6054774`) fails without its guard.
 
+A third model checked the wallet and the table reader from `6215f71` to `0d3b088`. The refusals that `de04f55` dropped are of rectangular files, which are read as they are. Its other dropped inputs are back, and two ragged files with a number after the amount now expect a refusal.
+New tests restore two lost checks: that the `sync` command reports an expiry that it finds (`6215f71`), and that an old copy renumbers a row (`3084e95`).
+The test of `3084e95` and three of the four of `de04f55` fail on the preceding code. `reads_a_ragged_file_whose_amount_cannot_be_shifted` passes there, since it holds behavior that did not change.
+
 ## Scripts that were wrong
 
 - **[The identity secret](bugs/identity-secret-survives-result-key.md).** The script gives the thief the new result key, with which an
