@@ -44,3 +44,18 @@ The same load and kind of machine, after the fixes to the view timeout, restarts
 | CPU of all validators per payment in µs | 1,422, 1,347, 1,369 | 1,438, 1,387, 1,353 |
 
 Every median is within the earlier range, and no run had a violation. These wallets make no reads either.
+
+## At full size
+
+`septet-bench run workloads/main-job.toml --rate-scale 0.375`, with 25 million wallets, 1.1 billion nullifiers and the whole reveal, on the same kind of machine.
+Our script failed to print the percentiles, so the table has the mean time at the entry bank.
+
+| Three runs each | `a4e529d` | `90c1b31` |
+|---|---|---|
+| Mean time at the entry bank in ms | 145, 143, 141 | 172, 160, 167 |
+| Longest commit gap in ms | 756, 422, 361 | 731, 440, 353 |
+| CPU of all workers per payment in µs | 4,508, 4,445, 4,440 | 4,507, 4,583, 4,443 |
+| CPU of all validators per payment in µs | 1,813, 1,703, 1,719 | 1,807, 1,904, 1,816 |
+| Largest worker in MiB | 369, 372, 365 | 759, 733, 393 |
+
+The median grew by 24 ms, all of it in voting. No run had a violation or a hung reveal. We have not explained the two larger workers.
