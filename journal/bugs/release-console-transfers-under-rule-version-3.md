@@ -6,12 +6,12 @@ Status: fixed
 
 **Cause.** From version 3, a deposit's id folds look-alike letters, and that of 0.2.0 does not. Only a validator stopped at a version that it lacks.
 
-**Fix.** Under version 3, a worker refuses a deposit or a payout's note unless the request states that its caller has that version. The old console reports the operation
+**Fix.** Under version 3, a worker refuses a deposit unless the request states that its caller has that version. The old console reports the operation
 as stored, and after its upgrade compares it with the ledger like any other. A caller sends the old request first, because a worker of 0.2.0 knows no other.
 Keeping the ids of 0.2.0 would instead have let a restored console credit a lost reference in look-alike letters.
 
-**Limit.** The old console completes a payout whose note it had already seen committed without any request, so nothing can stop that.
+**Limit.** It needs [an upgraded worker](release-worker-admits-release-console.md). Refusing payouts too [made one twice](refused-release-console-pays-after-standby.md).
 
 **Cost.** One more local call and query for each deposit and payout.
 
-**Test.** `refuses_the_transfers_of_release_0_2_0_from_rule_version_3`.
+**Test.** `refuses_only_the_deposits_of_release_0_2_0_from_rule_version_3`.

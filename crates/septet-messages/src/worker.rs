@@ -68,7 +68,7 @@ pub enum WorkerRequest {
     ListMissingBatches(#[borsh(deserialize_with = "deserialize_bounded_list::<MAX_DIGEST_COUNT, _>")] Vec<Digest>),
     /// From the same bank's validator: return those of these batches that every worker of every bank reports as missing.
     ListLostBatches(#[borsh(deserialize_with = "deserialize_bounded_list::<MAX_DIGEST_COUNT, _>")] Vec<Digest>),
-    /// Like [`Self::SubmitOperation`], with the caller's [`RuleVersion::LATEST`]. A deposit or a payout's note is
+    /// Like [`Self::SubmitOperation`], with the caller's [`RuleVersion::LATEST`]. A deposit is
     /// [`WorkerResponse::Forbidden`] under any later version.
     SubmitVersionedOperation(Box<Operation>, RuleVersion),
 }

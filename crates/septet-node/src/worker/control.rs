@@ -77,9 +77,9 @@ impl<E: Environment> Worker<E> {
         size: usize,
         caller_version: RuleVersion,
     ) -> Option<WorkerResponse> {
-        // A console that lacks the rules in force cannot tell whether another console has made the same transfer.
-        if let Operation::Bank(SignedAction { action: BankAction::Deposit(_) | BankAction::RecordPayout(_), .. }) =
-            operation
+        // A console that lacks the rules in force derives another id for a reference. A payout's note must pass, or
+        // that console would take another's note for its own.
+        if let Operation::Bank(SignedAction { action: BankAction::Deposit(_), .. }) = operation
             && caller_version < RuleVersion::LATEST
             && caller_version < self.get_own_validator().run_query(GetRules, QUERY_TIMEOUT).await.ok()?.current
         {

@@ -274,7 +274,7 @@ async fn submit_release_transfers(rule_version: RuleVersion) -> Vec<bool> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn refuses_the_transfers_of_release_0_2_0_from_rule_version_3() {
+async fn refuses_only_the_deposits_of_release_0_2_0_from_rule_version_3() {
     assert_eq!(submit_release_transfers(RuleVersion::V2).await, [true; 2]);
-    assert_eq!(submit_release_transfers(RuleVersion::V3).await, [false; 2]);
+    assert_eq!(submit_release_transfers(RuleVersion::V3).await, [false, true]);
 }

@@ -309,6 +309,21 @@ async fn tells_one_of_two_simultaneous_checkers_to_pay_under_rule_version_1() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the repetition told a second checker to pay")]
+async fn known_issue_warns_a_second_checker_again_after_a_lost_response() {
+    let mut consoles = start_with_payments(RuleVersion::LATEST).await;
+    let [claim] = create_claims(&consoles, ["1"]).await;
+    let maker = consoles.get_maker(1).clone();
+    interrupt_payout(&mut consoles, maker.pay_out_withdrawal(&claim)).await;
+    consoles.restart_console(1).await;
+    let standby = start_standby(&consoles).await;
+    settle_unsent_payout(&standby.checker, &claim).await.unwrap();
+    let settle_payout = async || get_error_code(settle_unsent_payout(consoles.get_checker(1), &claim).await);
+    assert_eq!(settle_payout().await, Some(ErrorCode::AlreadyPaidOut));
+    assert!(settle_payout().await.is_some(), "the repetition told a second checker to pay");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn recognizes_its_own_entry_after_an_approval_key_replacement() {
     let mut consoles = start_with_payments(RuleVersion::LATEST).await;
     let [claim] = create_claims(&consoles, ["1"]).await;
