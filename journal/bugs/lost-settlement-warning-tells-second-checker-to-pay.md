@@ -1,11 +1,13 @@
-# After a lost response, a second checker is told to pay without a warning
+# After a lost response, a second checker was told to pay without a warning
 
-Status: open
+Status: fixed
 
 **Found.** A model testing [settlements at two consoles](two-checkers-settle-one-payout.md) dropped the response that warns the second checker. The repeated request said to pay.
 
-**Cause.** The console logs the warning before it delivers it, and takes the same request as its acknowledgement.
+**Cause.** The console logged the warning before it delivered it, and took the same request as its acknowledgement.
 
-**Left to try.** The warning can name the number of settlements, and the next request must pass that number.
+**Fix.** The warning states the number of earlier settlements, and only a request that passes that number settles the payout again. The page has a checkbox for it.
 
-**Test**, expected to fail. `known_issue_warns_a_second_checker_again_after_a_lost_response` (tests/console/payouts.rs).
+**Cost.** One more option in that rare case.
+
+**Test.** `tells_one_of_two_simultaneous_checkers_to_pay`, which had asserted that a plain repetition succeeds. No browser test covers the checkbox.

@@ -6,10 +6,10 @@ Status: fixed
 
 **Cause.** An anchor does not name the payout, and nothing checked who had committed the settlement's note of rule version 1.
 
-**Fix.** Under every rule version, a `not_sent` finding commits a note, numbered by the earlier settlements of which that checker was told. It succeeds only if the newest
+**Fix.** Under every rule version, a `not_sent` finding commits a note, numbered by the earlier settlements that the checker has ruled out. It succeeds only if the newest
 note has this process's signature. Otherwise it fails with `already_paid_out` and that note's time, and the audit log has `report_earlier_settlement`.
 
-**Limit.** That checker's next finding counts, because the first checker may never have got the response.
+**Limit.** A finding that [acknowledges the refusal](lost-settlement-warning-tells-second-checker-to-pay.md) counts, because the first checker may never have got the response.
 
 **Cost.** One ledger entry for a settlement. After a restart, a checker who lost a settlement's response is referred to the bank's accounts.
 

@@ -191,7 +191,7 @@ async fn complete_payout(
     Path(reference): Path<PaymentReference>,
     Body(request): Body<PayoutCompletion>,
 ) -> Result<Json<Payout>> {
-    caller.console.complete_payout(&caller.officer, reference, request.finding).await.map(Json)
+    caller.console.complete_payout(&caller.officer, reference, request).await.map(Json)
 }
 
 async fn list_transfer_requests(caller: Caller, Query(query): Query<PageQuery>) -> Result<Json<Page<TransferRequest>>> {

@@ -196,9 +196,13 @@ impl ConsoleClient {
         self.get_json("open-payouts", query).await
     }
 
-    /// Completes an open payout. It succeeds once, and the caller then pays unless `finding` says that it was sent.
-    pub async fn complete_payout(&self, reference: PaymentReference, finding: Option<PayoutFinding>) -> Result<Payout> {
-        self.post_json(&format!("open-payouts/{reference}/complete"), &PayoutCompletion { finding }).await
+    /// Completes an open payout. It succeeds once, and the caller then pays unless its finding says that it was sent.
+    pub async fn complete_payout(
+        &self,
+        reference: PaymentReference,
+        completion: impl Into<PayoutCompletion>,
+    ) -> Result<Payout> {
+        self.post_json(&format!("open-payouts/{reference}/complete"), &completion.into()).await
     }
 
     /// Lists the deposits and payouts that wait for a checker, oldest first.

@@ -170,6 +170,15 @@ define_text_enum! {
 pub struct PayoutCompletion {
     /// A checker's finding, which an uncertain payout needs and any other refuses.
     pub finding: Option<PayoutFinding>,
+    /// The number of earlier settlements as not sent that the checker has ruled out. A refusal states it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_settlement_count: Option<u8>,
+}
+
+impl From<Option<PayoutFinding>> for PayoutCompletion {
+    fn from(finding: Option<PayoutFinding>) -> Self {
+        Self { finding, earlier_settlement_count: None }
+    }
 }
 
 define_text_enum! {

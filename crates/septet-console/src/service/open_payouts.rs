@@ -19,7 +19,7 @@ use super::{
 use crate::{
     ConsoleError, ErrorCode, Result,
     error::require,
-    model::{OpenPayout, Page, PageQuery, Payout, PayoutFinding, PayoutState, UNKNOWN_TEXT},
+    model::{OpenPayout, Page, PageQuery, Payout, PayoutCompletion, PayoutFinding, PayoutState, UNKNOWN_TEXT},
     storage::{RowExt as _, Search, query_rows},
     time::{format_time_with_seconds, get_time_ms},
 };
@@ -205,19 +205,19 @@ impl Console {
         self.storage.records.read(|connection| load_open_payout(connection, reference))
     }
 
-    /// Completes an open payout. It succeeds once, and the officer then pays unless `finding` says that it was sent.
+    /// Completes an open payout. It succeeds once, and the officer then pays unless its finding says that it was sent.
     pub async fn complete_payout(
         self: &Arc<Self>,
         officer: &Officer,
         reference: PaymentReference,
-        finding: Option<PayoutFinding>,
+        completion: PayoutCompletion,
     ) -> Result<Payout> {
-        officer.check_permission(if finding.is_some() {
+        officer.check_permission(if completion.finding.is_some() {
             Permission::ApproveTransfers
         } else {
             Permission::CompletePayouts
         })?;
-        let payout = self.close_payout(officer, reference, finding).await;
+        let payout = self.close_payout(officer, reference, completion).await;
         self.log_refused_payout(officer, reference, payout).await
     }
 
@@ -244,17 +244,31 @@ impl Console {
         Ok(if self.is_own_entry(create_settlement_note(reference, index), &entry)? { None } else { newest })
     }
 
-    /// Commits the note that follows the settlements of which `officer` was told.
+    /// Returns the number of earlier settlements of `reference` that this console has reported to a checker.
+    pub(crate) fn count_reported_settlements(&self, reference: PaymentReference) -> Result<u64> {
+        let sql =
+            "SELECT coalesce(max(CAST(detail AS INTEGER)) + 1, 0) FROM audit_log WHERE action = ? AND subject = ?";
+        let values = (EARLIER_SETTLEMENT_ACTION, reference.to_string());
+        self.storage.records.read(|connection| Ok(connection.query_one(sql, values, |row| row.get(0))?))
+    }
+
+    /// Commits the note that follows the `earlier_count` settlements that `officer` has ruled out.
     ///
     /// Of two consoles that submit one note, only the first succeeds. The other tells `officer` of that settlement.
-    async fn commit_settlement(self: &Arc<Self>, officer: &Officer, reference: PaymentReference) -> Result<()> {
-        let operation_id = self.storage.records.write(|connection| {
-            let sql = "SELECT coalesce(max(CAST(detail AS INTEGER)) + 1, 0) FROM audit_log
-                       WHERE action = ? AND subject = ? AND officer = ?";
-            let values = (EARLIER_SETTLEMENT_ACTION, reference.to_string(), &officer.username);
-            let index = connection.query_one(sql, values, |row| row.get(0))?;
-            self.insert_operation(connection, create_settlement_note(reference, index))
-        })?;
+    async fn commit_settlement(
+        self: &Arc<Self>,
+        officer: &Officer,
+        reference: PaymentReference,
+        earlier_count: u64,
+    ) -> Result<()> {
+        // A gap in the indexes would hide this note from other consoles.
+        require!(
+            earlier_count <= self.count_reported_settlements(reference)?,
+            Conflict,
+            "earlier_settlement_count is {earlier_count}, more than this console has reported for withdrawal {reference}"
+        );
+        let note = create_settlement_note(reference, earlier_count);
+        let operation_id = self.storage.records.write(|connection| self.insert_operation(connection, note))?;
         self.commit_operation(operation_id).await?;
         self.wait_for_current_ledger().await?;
         let Some((index, entry)) = self.find_foreign_settlement(reference).await? else { return Ok(()) };
@@ -262,19 +276,20 @@ impl Console {
         Err(ErrorCode::AlreadyPaidOut.with_message(format_args!(
             "do not pay: a checker settled withdrawal {reference} as not sent at {}, at another console or before a \
              restart, and may have been told to pay; settle it again only after asking the other checkers, and \
-             looking it up in the bank's accounts again",
-            format_time_with_seconds(entry.time_ms)
+             looking it up in the bank's accounts again; then tick the box, or pass --earlier-settlement-count {}",
+            format_time_with_seconds(entry.time_ms),
+            index + 1
         )))
     }
 
     /// Commits the payout's note, and makes the payout uncertain unless only this console can complete it.
     ///
-    /// Before a `finding` tells an officer to pay, it leaves a trace of that for any other console.
+    /// Before a finding tells an officer to pay, it leaves a trace of that for any other console.
     async fn confirm_payout(
         self: &Arc<Self>,
         officer: &Officer,
         reference: PaymentReference,
-        finding: Option<PayoutFinding>,
+        completion: PayoutCompletion,
     ) -> Result<()> {
         let records = &self.storage.records;
         self.commit_operation(self.derive_payout_id(reference)).await?;
@@ -287,12 +302,12 @@ impl Console {
             records.write(|connection| Ok(connection.execute(sql, [reference.sequence.0])?))?;
         }
         self.check_newest_anchor().await?;
-        if finding == Some(PayoutFinding::NotSent) {
+        if completion.finding == Some(PayoutFinding::NotSent) {
             // A payout that becomes uncertain after this check must not be settled without a note.
             if !is_uncertain()? {
                 return Err(create_needless_finding_error(reference));
             }
-            self.commit_settlement(officer, reference).await?;
+            self.commit_settlement(officer, reference, completion.earlier_settlement_count.unwrap_or(0).into()).await?;
             if self.enable_anchors().await? {
                 self.commit_anchor().await?;
             }
@@ -304,10 +319,11 @@ impl Console {
         self: &Arc<Self>,
         officer: &Officer,
         reference: PaymentReference,
-        finding: Option<PayoutFinding>,
+        completion: PayoutCompletion,
     ) -> Result<Payout> {
         self.storage.records.read(|connection| load_open_payout(connection, reference))?;
-        self.confirm_payout(officer, reference, finding).await.map_err(|error| match error.code {
+        let finding = completion.finding;
+        self.confirm_payout(officer, reference, completion).await.map_err(|error| match error.code {
             ErrorCode::AlreadyPaidOut | ErrorCode::Conflict => error,
             code => code.with_message(format_args!(
                 "do not pay yet: the payout is stored as open, and the ledger has not confirmed it; repeat the \

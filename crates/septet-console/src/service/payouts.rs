@@ -203,7 +203,7 @@ impl Console {
             )?;
             self.complete_transfer(connection, authorization, transfer).map(Ok)
         })??;
-        self.complete_payout(authorization.get_officer(), reference, None).await
+        self.complete_payout(authorization.get_officer(), reference, None.into()).await
     }
 
     pub fn list_payouts(&self, officer: &Officer, query: &PageQuery) -> Result<Page<Payout>> {

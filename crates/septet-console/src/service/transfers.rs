@@ -247,7 +247,7 @@ impl Console {
         officer.check_permission(Permission::ApproveTransfers)?;
         let (request, payout_reference) = self.load_request_and_payout(request_number)?;
         if let Some(reference) = payout_reference {
-            return self.complete_payout(officer, reference, None).await.map(Transfer::from);
+            return self.complete_payout(officer, reference, None.into()).await.map(Transfer::from);
         }
         let request = request?;
         let authorization = Authorization::Checker(officer, &request);

@@ -15,7 +15,7 @@ use super::{
 use crate::{
     ConsoleError, Result,
     http::{Path, Query},
-    model::{OpenPayout, PageQuery, PayoutFinding, PayoutState, UNKNOWN_TEXT},
+    model::{OpenPayout, PageQuery, PayoutCompletion, PayoutFinding, PayoutState, UNKNOWN_TEXT},
     service::Permission,
     time::format_time,
 };
@@ -67,7 +67,7 @@ async fn show_open_payouts(session: Session, Query(query): Query<PageQuery>) -> 
     Ok(render_page(&session, "Open payouts", html! {}, content))
 }
 
-fn render_finding_form(session: &Session, payout: &OpenPayout) -> Markup {
+fn render_finding_form(session: &Session, payout: &OpenPayout, earlier_count: u64) -> Markup {
     let choices = [
         (PayoutFinding::Sent, "The money was sent", "Nothing more is paid."),
         (PayoutFinding::NotSent, "The money was not sent", "You are told to pay."),
@@ -87,6 +87,10 @@ fn render_finding_form(session: &Session, payout: &OpenPayout) -> Markup {
                         span { strong { (label) } small { (effect) } }
                     }
                 }
+            } }
+            @if earlier_count > 0 { label.choice {
+                input type="checkbox" name="earlier_settlement_count" value=(earlier_count);
+                span { "I have asked the other checkers, and no earlier settlement led to a payment" }
             } }
             button.primary { "Settle payout" }
         } }
@@ -110,7 +114,7 @@ fn render_open_payout(
             dt { "Time" } dd { (format_time(payout.created_ms)) }
         }
         @if payout.state == PayoutState::Uncertain {
-            (render_finding_form(session, &payout))
+            (render_finding_form(session, &payout, session.console.count_reported_settlements(reference)?))
         } @else {
             form method="post" {
                 (session.render_csrf_field())
@@ -131,7 +135,9 @@ async fn complete_payout(
     Submission(session, fields): Submission,
 ) -> Result<Response> {
     let finding = fields.parse_all::<PayoutFinding, Vec<_>>("finding")?.pop();
-    let payout = match session.console.complete_payout(&session.officer, reference, finding).await {
+    let earlier_settlement_count = fields.parse_all::<u8, Vec<_>>("earlier_settlement_count")?.pop();
+    let completion = PayoutCompletion { finding, earlier_settlement_count };
+    let payout = match session.console.complete_payout(&session.officer, reference, completion).await {
         Ok(payout) => payout,
         Err(error) => return render_open_payout(&session, reference, Some(&error)).map_err(|_| error),
     };

@@ -4,8 +4,8 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use septet_console::{
     model::{
-        DepositOptions, DepositRequest, IdentityRecord, PayoutFinding, RegistrationOptions, RegistrationRequest,
-        Transfer, TransferKind, UNKNOWN_TEXT,
+        DepositOptions, DepositRequest, IdentityRecord, PayoutCompletion, PayoutFinding, RegistrationOptions,
+        RegistrationRequest, Transfer, TransferKind, UNKNOWN_TEXT,
     },
     parse_account,
     time::format_time,
@@ -83,6 +83,9 @@ enum Action {
         /// For an uncertain payout: what the bank's own accounts show (checker)
         #[arg(long, value_parser = create_enum_parser(PayoutFinding::ALL))]
         finding: Option<PayoutFinding>,
+        /// Confirm that this many earlier settlements, which a refusal has reported, led to no payment
+        #[arg(long, value_name = "COUNT", requires = "finding")]
+        earlier_settlement_count: Option<u8>,
     },
     /// List the deposits and payouts that wait for a checker, or find them by reference
     Requests(PageOptions),
@@ -176,8 +179,9 @@ impl CustomerCommand {
                 });
                 output.print(&page, table)
             }
-            Action::CompletePayout { reference, finding } => {
-                let payout = client.complete_payout(reference, finding).await?;
+            Action::CompletePayout { reference, finding, earlier_settlement_count } => {
+                let payout =
+                    client.complete_payout(reference, PayoutCompletion { finding, earlier_settlement_count }).await?;
                 let text = if finding == Some(PayoutFinding::Sent) {
                     format!("Withdrawal {reference} is paid. Do not pay again.")
                 } else {

@@ -268,8 +268,13 @@ async fn repeats_no_instruction_to_pay_after_a_standby_settled_under_rule_versio
 }
 
 /// Repeats the request while an anchor of the other console takes its anchor's number.
-async fn settle_unsent_payout(checker: &ConsoleClient, claim: &WithdrawalClaim) -> septet_console::Result<Payout> {
-    retry_until_ok(async || match checker.complete_payout(claim.reference, Some(PayoutFinding::NotSent)).await {
+async fn settle_unsent_payout(
+    checker: &ConsoleClient,
+    claim: &WithdrawalClaim,
+    earlier_settlement_count: Option<u8>,
+) -> septet_console::Result<Payout> {
+    let completion = PayoutCompletion { finding: Some(PayoutFinding::NotSent), earlier_settlement_count };
+    retry_until_ok(async || match checker.complete_payout(claim.reference, completion.clone()).await {
         Err(error) if error.code == ErrorCode::Unavailable => Err(error),
         result => Ok(result),
     })
@@ -284,7 +289,8 @@ async fn check_simultaneous_settlements(rule_version: RuleVersion) {
     consoles.restart_console(1).await;
     let standby = start_standby(&consoles).await;
     let mut checkers = [consoles.get_checker(1), &standby.checker];
-    let mut results = futures::future::join_all(checkers.map(|checker| settle_unsent_payout(checker, &claim))).await;
+    let mut results =
+        futures::future::join_all(checkers.map(|checker| settle_unsent_payout(checker, &claim, None))).await;
     if results[0].is_err() {
         checkers.reverse();
         results.reverse();
@@ -292,9 +298,12 @@ async fn check_simultaneous_settlements(rule_version: RuleVersion) {
     let codes = Vec::from_iter(results.into_iter().map(get_error_code));
     assert_eq!(codes, [None, Some(ErrorCode::AlreadyPaidOut)]);
 
-    // The first checker may have lost the response, so a finding after that refusal counts.
-    settle_unsent_payout(checkers[1], &claim).await.unwrap();
-    let error = settle_unsent_payout(checkers[0], &claim).await.unwrap_err();
+    // Either checker may have lost the response, so only a finding that acknowledges that refusal counts.
+    let error = settle_unsent_payout(checkers[1], &claim, None).await.unwrap_err();
+    assert!(error.message.ends_with("--earlier-settlement-count 1"), "{error}");
+    assert_eq!(get_error_code(settle_unsent_payout(checkers[1], &claim, Some(2)).await), Some(ErrorCode::Conflict));
+    settle_unsent_payout(checkers[1], &claim, Some(1)).await.unwrap();
+    let error = settle_unsent_payout(checkers[0], &claim, None).await.unwrap_err();
     assert!(error.message.contains("do not pay"), "{error}");
 }
 
@@ -306,21 +315,6 @@ async fn tells_one_of_two_simultaneous_checkers_to_pay() {
 #[tokio::test(flavor = "multi_thread")]
 async fn tells_one_of_two_simultaneous_checkers_to_pay_under_rule_version_1() {
     check_simultaneous_settlements(RuleVersion::V1).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the repetition told a second checker to pay")]
-async fn known_issue_warns_a_second_checker_again_after_a_lost_response() {
-    let mut consoles = start_with_payments(RuleVersion::LATEST).await;
-    let [claim] = create_claims(&consoles, ["1"]).await;
-    let maker = consoles.get_maker(1).clone();
-    interrupt_payout(&mut consoles, maker.pay_out_withdrawal(&claim)).await;
-    consoles.restart_console(1).await;
-    let standby = start_standby(&consoles).await;
-    settle_unsent_payout(&standby.checker, &claim).await.unwrap();
-    let settle_payout = async || get_error_code(settle_unsent_payout(consoles.get_checker(1), &claim).await);
-    assert_eq!(settle_payout().await, Some(ErrorCode::AlreadyPaidOut));
-    assert!(settle_payout().await.is_some(), "the repetition told a second checker to pay");
 }
 
 #[tokio::test(flavor = "multi_thread")]
