@@ -277,3 +277,11 @@ async fn opens_all_data_of_the_second_release() {
     crate::flip_last_bit(&hashing_key_path);
     data.assert_fails("key backup --directory devnet/bank-2 --output hashing.backup", "hashing.key");
 }
+
+#[test]
+fn reports_the_newest_version_of_the_changelog() {
+    let heading = include_str!("../../../../CHANGELOG.md").lines().find(|line| line.starts_with("## ")).unwrap();
+    let version = heading.split(' ').nth(1).unwrap();
+    let output = create_command(Path::new("."), "--version").output().unwrap();
+    assert_eq!(String::from_utf8(output.stdout).unwrap(), format!("septet {version}\n"));
+}
