@@ -91,6 +91,15 @@ pub(super) fn to_uncertainty_error(payout: &OpenPayout) -> ConsoleError {
     ))
 }
 
+fn check_beneficiary(OpenPayout { reference, beneficiary, .. }: &OpenPayout) -> Result<()> {
+    require!(
+        beneficiary.is_some(),
+        Conflict,
+        "the beneficiary of withdrawal {reference} is unknown; a maker must enter the customer's claim first"
+    );
+    Ok(())
+}
+
 fn create_needless_finding_error(reference: PaymentReference) -> ConsoleError {
     ErrorCode::Conflict
         .with_message(format_args!("nobody was told to pay withdrawal {reference}, so complete it without a finding"))
@@ -307,6 +316,7 @@ impl Console {
             if !is_uncertain()? {
                 return Err(create_needless_finding_error(reference));
             }
+            check_beneficiary(&records.read(|connection| load_open_payout(connection, reference))?)?;
             self.commit_settlement(officer, reference, completion.earlier_settlement_count.unwrap_or(0).into()).await?;
             if self.enable_anchors().await? {
                 self.commit_anchor().await?;
@@ -339,11 +349,9 @@ impl Console {
                 (true, None) => return Err(to_uncertainty_error(&payout)),
                 (false, Some(_)) => return Err(create_needless_finding_error(reference)),
             };
-            require!(
-                payout.beneficiary.is_some() || finding == Some(PayoutFinding::Sent),
-                Conflict,
-                "the beneficiary of withdrawal {reference} is unknown; a maker must enter the customer's claim first"
-            );
+            if finding != Some(PayoutFinding::Sent) {
+                check_beneficiary(&payout)?;
+            }
             let sql = "DELETE FROM open_payouts WHERE sequence = ? RETURNING request_number";
             let request_number: Option<u64> = connection.query_one(sql, [reference.sequence.0], |row| row.get(0))?;
             let amount = self.genesis.currency.format_amount(payout.amount);

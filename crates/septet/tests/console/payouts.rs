@@ -318,6 +318,26 @@ async fn tells_one_of_two_simultaneous_checkers_to_pay_under_rule_version_1() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn notes_no_settlement_for_an_unknown_beneficiary() {
+    let mut consoles = start_with_payments(RuleVersion::LATEST).await;
+    let [claim] = create_claims(&consoles, ["1"]).await;
+    consoles.kill_console(1);
+    let files = consoles.read_console_files(1);
+    consoles.restart_console(1).await;
+    consoles.get_maker(1).pay_out_withdrawal(&claim).await.unwrap();
+    consoles.overwrite_console_files(1, &files);
+    consoles.restart_console(1).await;
+    consoles.provision_officers(1);
+    wait_for_states(&consoles, &[PayoutState::Uncertain]).await;
+    let result = settle_unsent_payout(consoles.get_checker(1), &claim, None).await;
+    assert_eq!(get_error_code(result), Some(ErrorCode::Conflict));
+    assert_eq!(get_error_code(consoles.get_maker(1).pay_out_withdrawal(&claim).await), Some(ErrorCode::AlreadyPaidOut));
+    consoles.kill_console(1);
+    consoles.restart_console(1).await;
+    settle_unsent_payout(consoles.get_checker(1), &claim, None).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn recognizes_its_own_entry_after_an_approval_key_replacement() {
     let mut consoles = start_with_payments(RuleVersion::LATEST).await;
     let [claim] = create_claims(&consoles, ["1"]).await;

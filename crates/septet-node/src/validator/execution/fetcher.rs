@@ -31,11 +31,13 @@ pub struct OperationFetch {
 impl OperationFetch {
     /// Can be cancelled and called again, but completes only once.
     pub async fn wait_for_operations(&mut self) -> Vec<Operation> {
-        match (&mut self.operations).await {
-            Ok(operations) => operations,
-            // The runtime is stopping.
-            Err(_) => std::future::pending().await,
+        if !self.operations.is_terminated()
+            && let Ok(operations) = (&mut self.operations).await
+        {
+            return operations;
         }
+        // The runtime is stopping.
+        std::future::pending().await
     }
 }
 
@@ -139,9 +141,22 @@ async fn fetch_operations(context: &impl Environment, workers: &WorkerPool, bloc
 
 #[cfg(test)]
 mod tests {
+    use commonware_runtime::{Runner as _, Spawner as _, Supervisor as _, deterministic};
+    use futures::FutureExt as _;
     use septet_crypto::BankId;
 
     use super::*;
+
+    #[test]
+    fn keeps_waiting_after_its_task_has_stopped() {
+        deterministic::Runner::default().start(|context| async move {
+            let task = context.child("fetch").spawn(|_| async {});
+            let mut fetch = OperationFetch { operations: oneshot::channel().1, _task: task.abort_on_drop() };
+            for _ in 0..2 {
+                assert!(fetch.wait_for_operations().now_or_never().is_none());
+            }
+        });
+    }
 
     #[test]
     fn groups_batches_by_worker_up_to_the_size_limit() {
