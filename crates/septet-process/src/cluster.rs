@@ -1,7 +1,10 @@
 //! Starts, signals and stops bank processes.
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::{
+    io::retry_on_intr,
+    process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid},
+};
 use septet_config::BankDirectory;
 use septet_crypto::BankId;
 use septet_ledger::Role;
@@ -177,9 +180,14 @@ impl Cluster {
         self.kill_processes(|process| process.bank == bank);
     }
 
-    /// Sends SIGSTOP to every process of `bank`.
+    /// Sends SIGSTOP to every process of `bank`, and waits until all their threads have stopped.
     pub fn pause_bank(&self, bank: BankId) {
         self.send_signal(Signal::STOP, |process| process.bank == bank);
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        for (_, child) in self.children.iter().filter(|(process, _)| process.bank == bank) {
+            retry_on_intr(|| waitid(WaitId::Pid(Pid::from_child(child)), options))
+                .expect("the process is a child that has not been reaped");
+        }
     }
 
     /// Sends SIGCONT to every process of `bank`.
