@@ -1,7 +1,7 @@
 //! Fixes the end of the audit log on the ledger, so that a truncated or restored log is detected.
 //!
 //! Anchors are encrypted, have one size, and are submitted at a fixed interval whether or not the log has grown. Only
-//! a revocation, a sign-out and a request for a checker add one, so other banks learn nothing of the work on orders.
+//! a revocation, a sign-out, a request for a checker and a discarded draft add one, and other banks cannot tell which.
 
 use std::{
     sync::{
@@ -13,7 +13,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, OptionalExtension as _};
-use septet_crypto::Digest;
+use septet_crypto::{Digest, OrderId};
 use septet_ledger::{
     AuditAnchor, BankAction, LedgerEntry, Operation, RuleVersion, SignedAction,
     view::{FindOperations, GetEntries, GetRules, OperationStatus},
@@ -174,18 +174,30 @@ impl Console {
         self.submit_anchor().await
     }
 
-    /// The caller holds the submission lock.
+    /// Commits an anchor that names the discarded draft `order_id`. Returns `false` if the rules allow no anchors.
+    pub(super) async fn anchor_discarded_draft(&self, order_id: OrderId) -> Result<bool> {
+        if !self.enable_anchors().await? {
+            return Ok(false);
+        }
+        let _lock = self.anchors.submission_lock.lock().await;
+        self.submit_anchor_with(self.encode_discarded_draft(order_id)).await.map(|()| true)
+    }
+
+    /// Submits an anchor with any pending revocation. The caller holds the submission lock.
     async fn submit_anchor(&self) -> Result<()> {
+        let Some(pending) = self.storage.records.read(PendingRevocation::find)? else {
+            return self.submit_anchor_with(NO_REVOCATION).await;
+        };
+        self.submit_anchor_with(self.encode_revocation(&pending)).await?;
+        self.storage.records.write(|connection| pending.mark_anchored(connection))
+    }
+
+    /// The caller holds the submission lock.
+    async fn submit_anchor_with(&self, revoked_credentials: Digest) -> Result<()> {
         self.check_newest_anchor().await?;
         let number = self.anchors.known_number.load(Ordering::Relaxed) + 1;
-        let (head, revocation) = self.storage.records.read(|connection| {
-            Ok((self.get_audit_writer().read_head(connection)?, PendingRevocation::find(connection)?))
-        })?;
-        let content = AnchorContent {
-            entry_count: head.entry_count,
-            hash: head.hash,
-            revoked_credentials: revocation.as_ref().map_or(NO_REVOCATION, |pending| self.encode_revocation(pending)),
-        };
+        let head = self.storage.records.read(|connection| self.get_audit_writer().read_head(connection))?;
+        let content = AnchorContent { entry_count: head.entry_count, hash: head.hash, revoked_credentials };
         let ciphertext = self.storage.key.seal_value(&format_context(number), &content)?;
         let ciphertext = ciphertext.try_into().expect("the content has a constant size");
         let operation = self.sign_action(BankAction::AnchorAuditLog(AuditAnchor { number, ciphertext }))?;
@@ -197,7 +209,7 @@ impl Console {
             "an earlier attempt is anchor {number}"
         );
         self.anchors.known_number.fetch_max(number, Ordering::Relaxed);
-        revocation.map_or(Ok(()), |pending| self.storage.records.write(|connection| pending.mark_anchored(connection)))
+        Ok(())
     }
 
     /// Waits until an anchor covers the log's current entries, so that a machine snapshot cannot undo them unnoticed.

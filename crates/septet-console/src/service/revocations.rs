@@ -1,7 +1,8 @@
 //! Revocations of officers' credentials, in the 32 bytes that an anchor has for one.
 //!
 //! The first half is a random id, and the second a keyed hash of the username. Release 0.2.0 put a keyed hash of the
-//! password hash there, which names nobody in a backup that has another password.
+//! password hash there, which names nobody in a backup that has another password. For a discarded draft, all 32 bytes
+//! are a keyed hash of its id.
 
 use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::Digest;
@@ -64,8 +65,9 @@ impl Console {
         self.storage.records.read(PendingRevocation::find).is_ok_and(|revocation| revocation.is_some())
     }
 
-    /// Disables the officer whom an anchor's `encoding` names, unless the database knows that revocation.
+    /// Disables the officer or withdraws the draft that an anchor's `encoding` names, unless the database knows of it.
     pub(super) fn apply_revocation(&self, connection: &Connection, encoding: Digest) -> Result<()> {
+        self.apply_discarded_draft(connection, encoding)?;
         let sql = "SELECT username, coalesce(password_hash, '') FROM officers";
         for (username, password_hash) in query_rows(connection, sql, (), |row| <(String, String)>::try_from(row))? {
             let key = &self.storage.key;

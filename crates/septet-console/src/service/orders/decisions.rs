@@ -252,7 +252,7 @@ impl Console {
             }
         };
         let revocation_guard = JobGuard(self, Job::RevokeOrder(order_id));
-        if !is_published && has_own_statements && !self.is_draft_shared(order_id).await? {
+        if !is_published && has_own_statements && self.discard_draft(order_id).await? {
             self.storage.records.write(|connection| {
                 self.get_audit_writer().log_console_action(connection, "discard_draft", order_id, "")
             })?;
@@ -264,20 +264,25 @@ impl Console {
         self.submit_revocation(order_id).await
     }
 
-    /// Returns whether another console may have the draft `order_id` too, and so may have published it.
-    ///
-    /// That takes a copy of the database. The copy logs its restore, and this console logs the copy's anchors as a gap.
-    async fn is_draft_shared(&self, order_id: OrderId) -> Result<bool> {
-        let check_anchors = async {
+    /// Names the withdrawn draft `order_id` in an anchor, for any later restore. Returns whether it needs no revocation.
+    async fn discard_draft(&self, order_id: OrderId) -> Result<bool> {
+        let commit_anchor = async {
             self.wait_for_current_ledger().await?;
-            self.check_newest_anchor().await
+            self.anchor_discarded_draft(order_id).await
         };
-        check_anchors.await.map_err(|error| {
+        let is_anchored = commit_anchor.await.map_err(|error| {
             error.code.with_message(format_args!(
-                "the draft is discarded here, but only the ledger shows whether another console of this bank may have \
-                 published it; the console revokes it there as soon as it can ({error})"
+                "the draft is discarded here, but a second or a restored console of this bank could still publish it; \
+                 the console revokes it on the ledger as soon as it can ({error})"
             ))
         })?;
+        Ok(is_anchored && !self.is_draft_shared(order_id)?)
+    }
+
+    /// Returns whether another console may have the draft `order_id` too, as of the newest anchor that was checked.
+    ///
+    /// That takes a copy of the database. The copy logs its restore, and this console logs the copy's anchors as a gap.
+    fn is_draft_shared(&self, order_id: OrderId) -> Result<bool> {
         let sql = "SELECT action != 'enter_order' FROM audit_log
                    WHERE action IN (?, 'detect_restore') OR action = 'enter_order' AND subject = ?
                    ORDER BY number DESC LIMIT 1";

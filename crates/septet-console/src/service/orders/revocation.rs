@@ -2,7 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use septet_crypto::{BankId, OrderId};
+use rusqlite::Connection;
+use septet_crypto::{BankId, Digest, OrderId};
 use septet_ledger::{
     BankAction, Rejection, RuleVersion, compute_revocation_id,
     view::{FindOperations, GetRules, MAX_QUERY_ITEMS, OperationStatus},
@@ -23,6 +24,7 @@ use crate::{
 const RULES_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Normally the proposer's feed announces a withdrawal much sooner, and with its reason.
 const REVOCATION_POLL_INTERVAL: Duration = Duration::from_secs(10);
+const DISCARDED_DRAFT_DOMAIN: &str = "septet/console/discarded-draft/v1";
 
 pub(super) fn create_late_withdrawal_error() -> ConsoleError {
     ErrorCode::LedgerRejected.with_message(
@@ -60,6 +62,26 @@ impl Console {
             insert_statement(connection, proposer, &Statement { order_id, kind })?;
             self.tally_statements(connection, order_id).map(drop)
         })
+    }
+
+    /// Returns what an anchor says of the discarded draft `order_id`.
+    pub(in crate::service) fn encode_discarded_draft(&self, order_id: OrderId) -> Digest {
+        self.storage.key.hash_value(DISCARDED_DRAFT_DOMAIN, &order_id)
+    }
+
+    /// Withdraws the draft that an anchor's `encoding` names, if a restore has brought it back.
+    pub(in crate::service) fn apply_discarded_draft(&self, connection: &Connection, encoding: Digest) -> Result<()> {
+        let sql = "SELECT order_id FROM orders WHERE in_progress_until_ms > 0 AND unexpired_status = 'draft'";
+        for order_id in query_rows(connection, sql, (), |row| row.parse_column::<OrderId>("order_id"))? {
+            if self.storage.key.list_hashes(DISCARDED_DRAFT_DOMAIN, &order_id).contains(&encoding) {
+                let reason = "the draft was discarded after the backup";
+                self.get_audit_writer().log_console_action(connection, "withdraw_order", order_id, reason)?;
+                let kind = StatementKind::Withdrawal(reason.into());
+                insert_statement(connection, self.bank, &Statement { order_id, kind })?;
+                self.tally_statements(connection, order_id)?;
+            }
+        }
+        Ok(())
     }
 
     /// Finds the revocations whose statements no console can supply.
