@@ -352,7 +352,10 @@ pub struct OrderReview {
     pub is_court_key_registered: bool,
     /// Why the ledger will refuse the order's court key, if it will.
     pub court_key_error: Option<String>,
-    /// The ledger entry that revokes a withdrawn order. Without it, the order can still commit with five approvals.
+    /// Whether the order is withdrawn, and can still commit with five approvals unless it has a `revocation_sequence`.
+    #[serde(default)]
+    pub needs_revocation: bool,
+    /// The ledger entry that revokes a withdrawn order.
     pub revocation_sequence: Option<u64>,
     /// Why the ledger could not be read. Only `overlaps` is then complete.
     pub ledger_error: Option<String>,

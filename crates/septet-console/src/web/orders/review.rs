@@ -5,7 +5,7 @@ use septet_ledger::OrderKind;
 
 use super::summary::{describe_scope, render_case_link, render_status};
 use crate::{
-    model::{COURT_KEY_WARNING, OrderRecord, OrderReview, OrderStatus, Overlap, Page},
+    model::{COURT_KEY_WARNING, OrderRecord, OrderReview, Overlap, Page},
     web::{
         components::{capitalize, format_count, group_digits, render_table},
         session::Session,
@@ -28,7 +28,7 @@ pub fn render_warnings(order: &OrderRecord, review: &OrderReview) -> Markup {
         }
         @if let Some(sequence) = review.revocation_sequence {
             p.notice.success { "The withdrawal is final: ledger entry " (sequence) " revokes the order." }
-        } @else if order.status == OrderStatus::Withdrawn && order.approval_count > 0 {
+        } @else if review.needs_revocation {
             p.notice.warning {
                 "The ledger had not recorded the withdrawal when this page was loaded. Until it does, five approvals "
                 "can still commit the order."

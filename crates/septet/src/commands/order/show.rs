@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context as _, Result};
 use clap::Args;
 use septet_console::{
-    model::{COURT_KEY_WARNING, OrderDetail, OrderRecord, OrderReview, OrderStatus, Page},
+    model::{COURT_KEY_WARNING, OrderDetail, OrderRecord, OrderReview, Page},
     time::{format_time, format_time_with_seconds},
 };
 use septet_crypto::BankId;
@@ -108,12 +108,11 @@ pub fn format_review(order: &OrderRecord, review: &OrderReview) -> String {
         None if order.get_court_key().is_some() && order.is_open() => COURT_KEY_WARNING,
         None => "",
     };
-    let is_revocable = order.status == OrderStatus::Withdrawn && order.approval_count > 0;
     let revocation_note = match review.revocation_sequence {
         Some(sequence) => format!("final, in ledger entry {sequence}"),
-        None => {
-            format_optional(is_revocable.then_some("not in the ledger, so five approvals can still commit the order"))
-        }
+        None => format_optional(
+            review.needs_revocation.then_some("not in the ledger, so five approvals can still commit the order"),
+        ),
     };
     let format_count = |count: usize| format_optional((count > 0).then_some(count));
     let fields = format_fields(&[
