@@ -62,17 +62,29 @@ impl Console {
         }
     }
 
+    /// Returns whether the index has the first target of `order_id` under the current hashing key.
+    fn has_current_index_key(&self, order_id: OrderId) -> Result<bool> {
+        let Some(&label) = self.load_targets(order_id)?.first() else { return Ok(true) };
+        Ok(self.count_shared_targets(&[label])?.contains_key(&order_id))
+    }
+
     /// Marks all orders as unindexed if the index derives from another hashing key, as after the loss of that key.
+    ///
+    /// It probes the oldest and the newest indexed order, because release 0.2.0 continued an index under a new key.
     pub(in crate::service) fn reset_outdated_index(&self) -> Result<()> {
-        let sql = "SELECT order_id FROM proposals
-                   WHERE proposal_number = (SELECT proposal_number FROM target_index LIMIT 1)
-                       AND order_id NOT IN unindexed_proposals";
-        let read_id = |row: &rusqlite::Row<'_>| row.parse_column("order_id");
-        let order_ids: Vec<OrderId> =
-            self.storage.content.read(|connection| query_rows(connection, sql, (), read_id))?;
-        let Some(&order_id) = order_ids.first() else { return Ok(()) };
-        let Some(&label) = self.load_targets(order_id)?.first() else { return Ok(()) };
-        if self.count_shared_targets(&[label])?.contains_key(&order_id) {
+        let mut is_current = true;
+        for direction in ["ASC", "DESC"] {
+            // The empty list of a lift has only its 4 bytes of length.
+            let sql = format!(
+                "SELECT order_id FROM proposals WHERE length(targets) > 4 AND order_id NOT IN unindexed_proposals
+                 ORDER BY proposal_number {direction} LIMIT 1"
+            );
+            let read_id = |row: &rusqlite::Row<'_>| row.parse_column("order_id");
+            for order_id in self.storage.content.read(|connection| query_rows(connection, &sql, (), read_id))? {
+                is_current &= self.has_current_index_key(order_id)?;
+            }
+        }
+        if is_current {
             return Ok(());
         }
         tracing::warn!("indexing the targets of all orders again, because the hashing key has changed");
