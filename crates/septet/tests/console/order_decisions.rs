@@ -4,9 +4,11 @@ use std::{fs, process::Command};
 
 use commonware_runtime::Supervisor as _;
 use rustix::process::{Pid, Signal, kill_process};
-use septet_config::BankDirectory;
+use septet_config::{BankDirectory, SecretName};
 use septet_console::{ErrorCode, model::*, open_records};
-use septet_crypto::{AccountId, Digest, FREEZE_TREE_CAPACITY, KeyEpoch, OrderId, decode, encode, get_escrow_generator};
+use septet_crypto::{
+    AccountId, Digest, FREEZE_TREE_CAPACITY, KeyEpoch, OrderId, decode, encode, get_escrow_generator, hash_value,
+};
 use septet_devnet::ProcessId;
 use septet_escrow::{BadShareEvidence, ChunkHeader, ChunkTargets, ResultSecretKey};
 use septet_ledger::{
@@ -318,6 +320,137 @@ async fn resumes_the_revocation_of_a_draft_after_a_restart() {
     consoles.start_console(1);
     wait_until("the ledger has the revocation", async || is_revoked(order_id).await).await;
     assert!(!is_revoked(discarded_id).await);
+}
+
+/// Returns a draft of bank 1 that was discarded without a revocation. `before_discard` runs before each attempt.
+async fn discard_private_draft(consoles: &Consoles, before_discard: impl Fn()) -> OrderId {
+    // A console revokes every draft until it has read back its own statements.
+    retry_until_ok(async || {
+        let order_id = consoles.get_maker(1).propose_order(&create_freeze(1)).await.unwrap().order_id;
+        before_discard();
+        consoles.get_maker(1).withdraw_order(order_id, "Vacated").await.unwrap();
+        let review = consoles.get_maker(1).get_order_review(order_id).await.unwrap();
+        review.revocation_sequence.map_or(Ok(order_id), Err)
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revives_no_discarded_draft_after_a_restore() {
+    let mut consoles = Consoles::start().await;
+    let kept_id = consoles.get_maker(1).propose_order(&create_freeze(2)).await.unwrap().order_id;
+    let replace_backup = || {
+        let _ = fs::remove_dir_all(consoles.devnet.path.join("backup"));
+        run_command(&consoles, "bank-1", "console backup --output backup");
+    };
+    let discarded_id = discard_private_draft(&consoles, replace_backup).await;
+    consoles.kill_console(1);
+    fs::remove_dir_all(consoles.get_data_directory(1)).unwrap();
+    restore_console(&mut consoles).await;
+    if consoles.get_maker(1).approve_order(discarded_id).await.is_ok() {
+        consoles.approve_order(discarded_id, &[1, 2, 3, 4, 5]).await;
+        consoles.wait_for_status(1, discarded_id, OrderStatus::Committed).await;
+    }
+    assert_eq!(consoles.get_maker(1).get_order(discarded_id).await.unwrap().order.status, OrderStatus::Withdrawn);
+    consoles.approve_order(kept_id, &[1, 2, 3, 4, 5]).await;
+    consoles.wait_for_status(1, kept_id, OrderStatus::Committed).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn warns_of_a_withdrawn_draft_until_the_ledger_has_its_revocation() {
+    let mut consoles = Consoles::start().await;
+    let path = consoles.devnet.banks[0].path.clone();
+    let has_warning = |order_id: OrderId| {
+        let arguments = format!("order show {order_id} --credentials officers/checker-1.json");
+        let output = Command::new(EXECUTABLE).args(arguments.split(' ')).current_dir(&path).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8_lossy(&output.stdout).contains("can still commit")
+    };
+    let discarded_id = discard_private_draft(&consoles, || {}).await;
+    let order_id = consoles.get_maker(1).propose_order(&create_freeze(2)).await.unwrap().order_id;
+    let worker = ProcessId::new(to_bank(1), Role::Worker);
+    consoles.cluster.kill_processes(|process| process == worker);
+    // After a restore or a gap, every earlier draft needs a revocation.
+    consoles.kill_console(1);
+    execute_sql(&consoles, 1, "UPDATE console_state SET file_identity = ''");
+    consoles.start_console(1);
+    let is_serving =
+        async || get_error_code(consoles.get_maker(1).get_profile().await) == Some(ErrorCode::Unauthenticated);
+    wait_until("the restored console answers", is_serving).await;
+    consoles.provision_officers(1);
+    tokio::select! {
+        Ok(()) = consoles.get_checker(1).withdraw_order(order_id, "Vacated") => panic!("a revocation needs a worker"),
+        _ = consoles.wait_for_status(1, order_id, OrderStatus::Withdrawn) => {}
+    }
+    assert_eq!([discarded_id, order_id].map(has_warning), [false, true]);
+    consoles.cluster.start_process(worker).unwrap();
+    wait_until("the warning is gone", async || !has_warning(order_id)).await;
+    assert!(consoles.get_checker(1).get_order_review(order_id).await.unwrap().revocation_sequence.is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn agrees_on_the_rejection_before_a_void_approval_until_its_renewal() {
+    let mut consoles = Consoles::start().await;
+    consoles.kill_console(7);
+    let order_id = consoles.propose_order(&create_freeze(1), &[2]).await;
+    consoles.wait_until(1, order_id, |_| true).await;
+    consoles.get_maker(1).reject_order(order_id, "Not served").await.unwrap();
+    consoles.approve_order(order_id, &[1]).await;
+    consoles.wait_until(2, order_id, |detail| detail.order.approval_count == 2).await;
+    commit_resolution(&consoles, "bank-1", "approval-key");
+    // Bank 7 cannot verify the approval, so the rejection is all that it can know.
+    consoles.start_console(7);
+    let wait_for_decision = async |expected| {
+        for bank in 1..=7 {
+            consoles.wait_until(bank, order_id, |detail| detail.banks[0].decision == Some(expected)).await;
+        }
+    };
+    wait_for_decision(Decision::Rejected).await;
+    let filter = OrderFilter { view: OrderView::NeedsChecker, ..OrderFilter::default() };
+    assert_eq!(consoles.get_checker(1).list_orders(&filter, &PageQuery::default()).await.unwrap().total_count, 1);
+    consoles.get_checker(1).approve_order(order_id).await.unwrap();
+    wait_for_decision(Decision::Approved).await;
+}
+
+/// Executes `sql` with the content database of bank 1 attached.
+fn execute_content_sql(consoles: &Consoles, sql: &str) {
+    let seed = consoles.devnet.banks[0].secrets.read_seed(SecretName::Result).unwrap();
+    let key = hash_value("septet/console/database-key/v1", &*seed);
+    let path = consoles.get_data_directory(1).join("content.sqlite");
+    execute_sql(consoles, 1, &format!("ATTACH '{}' AS content KEY \"x'{key}'\"; {sql}", path.display()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rebuilds_a_target_index_that_has_keys_of_another_hashing_key() {
+    let mut consoles = Consoles::start().await;
+    for number in 1..=3 {
+        consoles.get_maker(1).propose_order(&create_freeze(number)).await.unwrap();
+    }
+    let wait_for_searches = async |consoles: &Consoles| {
+        for number in 1..=3_u64 {
+            let query = PageQuery { search: AccountId(number.into()).to_string(), ..PageQuery::default() };
+            let filter = OrderFilter::default();
+            let has_order = async || consoles.get_maker(1).list_orders(&filter, &query).await.unwrap().total_count == 1;
+            wait_until("the search by target finds the order", has_order).await;
+        }
+    };
+    wait_for_searches(&consoles).await;
+    // Release 0.2.0 kept its index when the hashing key changed, so the oldest or the newest orders have other keys.
+    // In the last case, all have, and the console had stopped while it indexed the order with the lowest key.
+    let outdate_keys = "UPDATE target_index SET target_key = unhex('ffffffff' || hex(randomblob(12)))";
+    for sql in [
+        format!("{outdate_keys} WHERE proposal_number = 1"),
+        format!("{outdate_keys} WHERE proposal_number = 3"),
+        format!(
+            "{outdate_keys}; INSERT OR IGNORE INTO unindexed_proposals SELECT order_id FROM proposals
+             WHERE proposal_number = (SELECT proposal_number FROM target_index LIMIT 1)"
+        ),
+    ] {
+        consoles.kill_console(1);
+        execute_content_sql(&consoles, &sql);
+        consoles.restart_console(1).await;
+        wait_for_searches(&consoles).await;
+    }
 }
 
 /// Gives bank 2 an approval by bank 1, and wakes no console that waits for its statements.
