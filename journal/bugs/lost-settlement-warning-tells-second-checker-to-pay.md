@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** One more option in that rare case.
 
-**Test.** `tells_one_of_two_simultaneous_checkers_to_pay`, which had asserted that a plain repetition succeeds. No browser test covers the checkbox.
+**Test.** `tells_one_of_two_simultaneous_checkers_to_pay`, which had asserted that a plain repetition succeeds. `test_second_settlement_needs_ticked_checkbox` (tests/browser) covers the page.

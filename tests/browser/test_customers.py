@@ -173,6 +173,43 @@ def test_refusal_names_officer_who_was_told_to_pay(consoles: Consoles, network: 
     expect(checker.get_by_role("main")).not_to_contain_text("told to pay")
 
 
+def test_second_settlement_needs_ticked_checkbox(consoles: Consoles, network: Network) -> None:
+    _, request_number = request_payout(network, 67)
+    execute_script(network, INTERRUPT_PAYOUTS, bank=6)
+    page = consoles.open_page(6, "checker", "/transfer-requests")
+    click_button(page, f"Approve request {request_number}")
+    expect_text(page, "The request may have taken effect")
+    execute_script(network, "UPDATE open_payouts SET is_uncertain = TRUE", bank=6)
+
+    def settle_as_not_sent() -> None:
+        page.get_by_label("The money was not sent").check()
+        with page.expect_navigation():
+            click_button(page, "Settle payout")
+
+    # The first settlement fails after its note is on the ledger, and the next process does not know its outcome.
+    page.goto("/payouts/open")
+    page.locator("tbody a").click()
+    settle_as_not_sent()
+    expect_text(page, "the outcome is unknown")
+    execute_script(network, "DROP TRIGGER failure", bank=6)
+    network.run_command("devnet", "down")
+    network.run_command("devnet", "up")
+
+    page.goto("/payouts/open")
+    page.locator("tbody a").click()
+    expect_text(page, "What the bank's accounts show")
+    checkbox = page.get_by_label("I have asked the other checkers")
+    expect(checkbox).to_have_count(0)
+    for _ in range(2):
+        settle_as_not_sent()
+        expect_text(page, "Do not pay: a checker settled withdrawal")
+        expect(checkbox).not_to_be_checked()
+    check_page(page, "open-payout-settled-earlier", "then tick the box")
+    checkbox.check()
+    settle_as_not_sent()
+    expect_text(page, "Pay the beneficiary now")
+
+
 def test_second_enter_sends_no_second_form(consoles: Consoles) -> None:
     page = consoles.open_page(6, "maker", "/payouts")
     fill_form(page, {"Claim": "none"})
