@@ -189,6 +189,29 @@ impl Console {
         Ok(deposits.iter().any(|deposit| deposit.record.sequence.is_some() && deposit.excludes(transfer)))
     }
 
+    /// Fails while an older stored deposit with the reference of `transfer` is not committed.
+    ///
+    /// Earlier releases stored such deposits under ids that the ledger cannot relate. An attempt can commit after its
+    /// timeout or a restart, so the order derives from the stored rows alone.
+    pub(super) fn check_older_deposits(
+        &self,
+        connection: &Connection,
+        transfer: &Transfer,
+        created_ms: u64,
+    ) -> Result<()> {
+        let is_older = |DepositRecord { created_ms: other_ms, reference, .. }: &DepositRecord| {
+            (*other_ms, reference) < (created_ms, &transfer.reference)
+        };
+        let mut deposits = self.list_similar_deposits(connection, &transfer.reference)?.into_iter();
+        let Some(older) = deposits.find(|deposit| is_older(&deposit.record) && deposit.excludes(transfer)) else {
+            return Ok(());
+        };
+        Err(ErrorCode::Unavailable.with_message(format_args!(
+            "it waits for the stored deposit {:?}, which has the same reference, and is discarded if that one commits",
+            older.record.reference
+        )))
+    }
+
     /// Fails unless `transfer` repeats `earlier`. Another spelling is refused, because it may mean another deposit.
     pub(super) fn check_repetition(&self, earlier: &EarlierDeposit, transfer: &Transfer) -> Result<()> {
         let DepositRecord { reference, account_id, amount, created_ms, .. } = &earlier.record;

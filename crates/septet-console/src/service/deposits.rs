@@ -102,6 +102,16 @@ impl Console {
         self.get_audit_writer().log_console_action(connection, "recover_deposit", account_id, amount_text)
     }
 
+    /// Returns whether the stored `deposit` has an id that rule version 3 derives from its reference.
+    fn has_folded_id(&self, deposit: &Deposit, operation_id: Digest) -> Result<bool> {
+        let sql = "SELECT reference FROM deposits WHERE operation_id = ?";
+        let reference: Option<String> = self.storage.records.read(|connection| {
+            Ok(connection.query_one(sql, [operation_id.to_string()], |row| row.get(0)).optional()?)
+        })?;
+        let folded_id = reference.map(|reference| self.derive_deposit_id(&reference, RuleVersion::V3));
+        Ok(contains_deposit_id(folded_id.as_slice(), deposit.deposit_id))
+    }
+
     /// Compares a stored deposit with the current ledger, on which a lost or a second database may have used its reference.
     ///
     /// Fails with [`create_discard_error`] if it removes the operation. If the ledger has refused the id of a deposit
@@ -112,25 +122,27 @@ impl Console {
         operation_id: Digest,
         is_id_refused: bool,
     ) -> Result<()> {
-        // From rule version 3, the ledger itself refuses a reference that it has credited since its activation.
+        // From rule version 3, the ledger itself refuses a reference that it has credited since its activation,
+        // unless the deposit was stored with an id of an earlier version.
         let rule_version = self.query_ledger(GetRules).await?.current;
-        if is_id_refused || rule_version < RuleVersion::V3 {
+        if is_id_refused || rule_version < RuleVersion::V3 || !self.has_folded_id(deposit, operation_id)? {
             self.wait_for_current_ledger().await?;
         }
         self.read_own_actions(false).await?;
         let [account_id, operation_id] = [deposit.account_id.to_string(), operation_id.to_string()];
         let mut new_operation_id = None;
         let is_kept = self.storage.records.write(|connection| {
-            let sql = "SELECT reference, sequence NOTNULL FROM deposits JOIN operations USING (operation_id)
+            let sql =
+                "SELECT reference, created_ms, sequence NOTNULL FROM deposits JOIN operations USING (operation_id)
                        WHERE operation_id = ?";
             let row = connection.query_one(sql, [&operation_id], |row| row.try_into()).optional()?;
-            let Some((reference, false)) = row else { return Ok(row.is_some()) };
+            let Some((reference, created_ms, false)) = row else { return Ok(row.is_some()) };
             let transfer =
                 Transfer { kind: TransferKind::Deposit, reference, payee: account_id.clone(), amount: deposit.amount };
             let reference = &transfer.reference;
             let is_used = self.has_committed_deposit(connection, &transfer)?;
             if !is_used && !is_id_refused {
-                return Ok(true);
+                return self.check_older_deposits(connection, &transfer, created_ms).map(|()| true);
             }
             let deposit_id = self.derive_second_deposit_id(connection, reference, rule_version)?;
             if is_used || deposit_id == deposit.deposit_id {

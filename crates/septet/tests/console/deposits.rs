@@ -1,13 +1,16 @@
 //! Deposits that are interrupted or need a checker.
 
 use septet_console::{ErrorCode, model::*};
-use septet_crypto::{AccountId, Amount, hash_value};
+use septet_crypto::{AccountId, Amount, Digest, encode, hash_value};
 use septet_ledger::{BankAction, Deposit, Operation, Role, RuleVersion, Sequence, SignedAction};
 use septet_link::EncodedRequest;
 use septet_messages::worker::{WorkerRequest, WorkerResponse};
 use septet_process::BankConnection;
 
-use crate::{common::retry_until_ok, consoles::*};
+use crate::{
+    common::{retry_until_ok, wait_until},
+    consoles::*,
+};
 
 /// Returns the sum of the deposits of bank 1 on the ledger. The refusal of an excessive deposit states the rest.
 pub async fn get_deposited_amount(consoles: &Consoles, account_id: AccountId) -> u64 {
@@ -181,25 +184,66 @@ async fn known_issue_credits_no_other_spelling_of_a_simultaneous_deposit_under_r
     check_simultaneous_spellings(RuleVersion::V2).await;
 }
 
+/// Returns the operation id and the action of release 0.2.0 for a `reference` that has only lowercase letters, digits,
+/// and hyphens between digits.
+fn create_release_deposit(
+    consoles: &Consoles,
+    account_id: AccountId,
+    reference: &str,
+    amount: u64,
+) -> (Digest, BankAction) {
+    let directory = &consoles.devnet.banks[0];
+    let seed = directory.secrets.read_seed(septet_config::SecretName::Result).unwrap();
+    let hashing_key = hash_value("septet/console/hashing-key/v1", &*seed);
+    let mut deposit_id = hash_value("septet/console/deposit-id/v2", &(hashing_key, reference));
+    let characters_hash =
+        hash_value("septet/console/deposit-characters/v1", &(hashing_key, reference.replace('-', "")));
+    deposit_id.0[..16].copy_from_slice(&[b"septet/2", &characters_hash.0[8..16]].concat());
+    let action = BankAction::Deposit(Deposit { deposit_id, account_id, amount: Amount(amount) });
+    (action.compute_id(&directory.genesis.get_ledger_id(), to_bank(1)), action)
+}
+
 /// A console of that release may still run, and relies on the ledger to refuse a reference's id.
 #[tokio::test(flavor = "multi_thread")]
 async fn derives_the_deposit_ids_of_release_0_2_0() {
     let consoles = start_under_rules(RuleVersion::V2).await;
     let (directory, account_id) = (&consoles.devnet.banks[0], consoles.register_customer(1).await);
-    let seed = directory.secrets.read_seed(septet_config::SecretName::Result).unwrap();
-    let hashing_key = hash_value("septet/console/hashing-key/v1", &*seed);
     for (reference, amount) in [("1-23", 1), ("12-3", 2), ("счет1", 3)] {
         assert_eq!(make_deposit(&consoles, account_id, reference, amount).await, None);
-        let mut deposit_id = hash_value("septet/console/deposit-id/v2", &(hashing_key, reference));
-        let characters_hash =
-            hash_value("septet/console/deposit-characters/v1", &(hashing_key, reference.replace('-', "")));
-        deposit_id.0[..16].copy_from_slice(&[b"septet/2", &characters_hash.0[8..16]].concat());
-        let action = BankAction::Deposit(Deposit { deposit_id, account_id, amount: Amount(amount) });
-        let expected = action.compute_id(&directory.genesis.get_ledger_id(), to_bank(1)).to_string();
+        let expected = create_release_deposit(&consoles, account_id, reference, amount).0.to_string();
         let sql = "SELECT operation_id FROM deposits WHERE reference = ?";
         let records = septet_console::open_records(directory).unwrap();
         assert_eq!(records.query_one(sql, [reference], |row| row.get::<_, String>(0)).unwrap(), expected);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn credits_only_the_first_spelling_that_release_0_2_0_stored() {
+    let mut consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    consoles.kill_console(1);
+    let records = septet_console::open_records(&consoles.devnet.banks[0]).unwrap();
+    // Each prefix has more Latin letters than the previous one. The last two references are not the same.
+    let spellings = [("счет", 1), ("cчет", 10), ("cчet", 100)]
+        .into_iter()
+        .flat_map(|(prefix, amount)| (1..=8).map(move |number| (format!("{prefix}{number}"), amount)));
+    let deposits = spellings.chain([("счет1-23".into(), 1000), ("cчet12-3".into(), 2000)]);
+    for (created_ms, (reference, amount)) in deposits.enumerate() {
+        let (operation_id, action) = create_release_deposit(&consoles, account_id, &reference, amount);
+        records
+            .execute("INSERT INTO operations VALUES (?, ?, NULL)", (operation_id.to_string(), encode(&action)))
+            .unwrap();
+        let sql = "INSERT INTO deposits (reference, reference_key, account_id, amount, maker, created_ms, operation_id)
+                   VALUES (?1, derive_reference_key(?1), ?2, ?3, 'maker-1', ?4, ?5)";
+        let values = (reference, account_id.to_string(), amount.to_string(), created_ms, operation_id.to_string());
+        records.execute(sql, values).unwrap();
+    }
+    consoles.restart_console(1).await;
+    let sql = "SELECT 1 FROM operations WHERE pending_action NOTNULL";
+    wait_until("no deposit is pending", async || !records.prepare(sql).unwrap().exists(()).unwrap()).await;
+    assert_eq!(get_deposited_amount(&consoles, account_id).await, 3008);
+    let entries = consoles.list_audit_entries(1).await;
+    assert_eq!(entries.iter().filter(|entry| entry.action == "discard_deposit").count(), 16);
 }
 
 #[tokio::test(flavor = "multi_thread")]
