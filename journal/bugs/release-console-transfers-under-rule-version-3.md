@@ -10,7 +10,7 @@ Status: fixed
 as stored, and after its upgrade compares it with the ledger like any other. A caller sends the old request first, because a worker of 0.2.0 knows no other.
 Keeping the ids of 0.2.0 would instead have let a restored console credit a lost reference in look-alike letters.
 
-**Limit.** It needs [an upgraded worker](release-worker-admits-release-console.md). Refusing payouts too [made one twice](refused-release-console-pays-after-standby.md).
+**Related.** The validator [refuses a worker of 0.2.0](release-worker-admits-release-console.md), which lacks this check. Refusing payouts too [made one twice](refused-release-console-pays-after-standby.md).
 
 **Cost.** One more local call and query for each deposit and payout.
 

@@ -1,11 +1,16 @@
 # A worker of 0.2.0 admits a console of 0.2.0 under rule version 3
 
-Status: open
+Status: fixed
 
 **Found.** A model testing [the refusal of old consoles](release-console-transfers-under-rule-version-3.md) upgraded only one bank's validator, against the changelog's steps. That bank's console credited a Cyrillic reference that its upgraded standby had credited.
 
-**Cause.** The check is in the worker, and only a validator stops at a rule version that it lacks.
+**Cause.** The check was in the worker, and only a validator stops at a rule version that it lacks.
 
-**Left to try.** A validator could refuse its own workers of 0.2.0 under version 3.
+**Fix.** A worker looks up each operation other than a payment at its validator before it submits it. Under version 3, the validator refuses that query unless it states that the worker has
+that version, and logs the cause every 10 s. A worker repeats the query in the old form if its validator cannot decode the new one, so either can be upgraded first.
+Refusing every request of an old worker was rejected: three such banks would stop all payments.
 
-**Test.** None, because it needs the programs of 0.2.0.
+**Cost.** The validator sees only an id, so under version 3 an old worker submits none of its bank's operations, although it stays ready and serves payments. A payout that an old console
+stores meanwhile is pending as in any outage, so [that console can take a standby's note for its own](release-console-completes-noted-payout.md). The log line therefore says to upgrade the console first.
+
+**Test.** `refuses_the_operations_of_a_worker_of_release_0_2_0_from_rule_version_3`.

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BANK_COUNT, Digest, PublicKey, SigningKey, encode, encoding::deserialize_bounded_list};
 use septet_ledger::{
-    CertifiedCheckpoint, CommitteeEpoch, Height, LedgerEntry,
+    CertifiedCheckpoint, CommitteeEpoch, Height, LedgerEntry, RuleVersion,
     batch::{BatchAcknowledgement, BatchCertificate},
     execution::Outcome,
     view::{Query, QueryError, QueryResult, TypedQuery},
@@ -56,6 +56,7 @@ impl Protocol for ValidatorProtocol {
             | Request::Deliver(..)
             | Request::GetStatus
             | Request::GetTime
+            | Request::GetLogReport
             | Request::WaitForOrders { .. }
             | Request::GetCertifiedCheckpoint => ResponseLimit::from_size(ResponseLimit::UNCONDITIONAL_SIZE),
             Request::GetStoreReport { .. } => ResponseLimit::from_size(1 << 16),
@@ -72,9 +73,11 @@ impl Protocol for ValidatorProtocol {
                 ResponseLimit { max_size: if is_small { 1 << 16 } else { Self::MAX_MESSAGE_SIZE }, prefix }
             }
             // Only the own bank's validator gets these.
-            Request::GetResults { .. } | Request::Query(_) | Request::PrivateQuery(_) | Request::WalletQueries(_) => {
-                ResponseLimit::from_size(Self::MAX_MESSAGE_SIZE)
-            }
+            Request::GetResults { .. }
+            | Request::Query(_)
+            | Request::PrivateQuery(_)
+            | Request::VersionedQuery(..)
+            | Request::WalletQueries(_) => ResponseLimit::from_size(Self::MAX_MESSAGE_SIZE),
         }
     }
 }
@@ -96,6 +99,7 @@ pub enum Request {
     /// The own bank: any query. Other validators: the queries of state transfer.
     ///
     /// A validator that lacks the history for a console's or a custodian's query asks its peers for the entries.
+    /// From rule version 3, a worker's [`Query::FindOperations`] needs [`Self::VersionedQuery`].
     Query(Box<Query>),
     /// The own bank's workers: public queries.
     WalletQueries(#[borsh(deserialize_with = "deserialize_bounded_list::<MAX_REQUEST_ITEMS, _>")] Vec<Query>),
@@ -136,6 +140,12 @@ pub enum Request {
     },
     /// The own bank: the validator's clock, corrected by the other banks' clocks.
     GetTime,
+    /// The own bank's workers: like [`Self::Query`], with the caller's [`RuleVersion::LATEST`].
+    ///
+    /// [`Query::FindOperations`] is [`Response::Forbidden`] under any later version.
+    VersionedQuery(Box<Query>, RuleVersion),
+    /// The own bank: the state of the consensus log.
+    GetLogReport,
 }
 
 /// A validator's response.
@@ -145,7 +155,7 @@ pub enum Response {
     Done,
     /// Answers [`Request::GetResults`]; `None` after [`RESULTS_POLL_TIMEOUT`].
     Results(Option<Box<CertifiedResults>>),
-    /// Answers [`Request::Query`] and [`Request::PrivateQuery`].
+    /// Answers [`Request::Query`], [`Request::PrivateQuery`] and [`Request::VersionedQuery`].
     Query(Result<QueryResult, QueryError>),
     /// Answers [`Request::WalletQueries`], in order.
     WalletQueries(
@@ -168,6 +178,21 @@ pub enum Response {
     StoreReport(StoreReport),
     /// Answers [`Request::GetTime`], in Unix milliseconds.
     Time(u64),
+    /// Answers [`Request::GetLogReport`].
+    LogReport(LogReport),
+}
+
+/// The state of a running validator's consensus log.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LogReport {
+    /// The epoch, which only an all-bank restart changes.
+    pub epoch: RestartEpoch,
+    /// The highest finalized view of the epoch.
+    pub finalized_view: View,
+    /// Whether the log permits voting.
+    pub is_complete: bool,
+    /// Present while the log is sealed for a restart.
+    pub restart_consent: Option<RestartConsent>,
 }
 
 /// A bank that is further behind cannot return a certificate before a wallet's request times out. Even an idle ledger
@@ -317,6 +342,14 @@ impl ValidatorClient {
         }
     }
 
+    /// Calls [`Request::GetLogReport`].
+    pub async fn get_log_report(&self, timeout: Duration) -> Result<LogReport, ValidatorError> {
+        match self.call(Request::GetLogReport, timeout).await? {
+            Response::LogReport(report) => Ok(report),
+            _ => Err(ValidatorError::Refused),
+        }
+    }
+
     /// Runs `query` against the certified state.
     pub async fn run_query<Q: TypedQuery>(&self, query: Q, timeout: Duration) -> Result<Q::Output, ValidatorError> {
         Ok(Q::extract_output(self.send_query(query.into(), timeout).await?)?)
@@ -334,6 +367,19 @@ impl ValidatorClient {
         timeout: Duration,
     ) -> Result<Q::Output, ValidatorError> {
         Ok(Q::extract_output(self.call_with_query(Request::PrivateQuery(Box::new(query.into())), timeout).await?)?)
+    }
+
+    /// Calls [`Request::VersionedQuery`], or [`Request::Query`] if the validator, of release 0.2.0, cannot decode that.
+    pub async fn run_versioned_query<Q: TypedQuery + Clone>(
+        &self,
+        query: Q,
+        timeout: Duration,
+    ) -> Result<Q::Output, ValidatorError> {
+        let request = Request::VersionedQuery(Box::new(query.clone().into()), RuleVersion::LATEST);
+        match self.call_with_query(request, timeout).await {
+            Err(ValidatorError::Link(LinkError::Malformed(_))) => self.run_query(query, timeout).await,
+            result => Ok(Q::extract_output(result?)?),
+        }
     }
 
     async fn call_with_query(&self, request: Request, timeout: Duration) -> Result<QueryResult, ValidatorError> {

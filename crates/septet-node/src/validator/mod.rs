@@ -47,7 +47,8 @@ pub use self::{
     log::LogStatus,
     process::{
         LogSummary, agree_to_restart, discard_blocks_above, get_store_directory, import_certificate, initialize,
-        initialize_log, mark_log_incomplete, prepare_rejoin, read_log_summary, run, run_with_hooks, seal_log,
+        initialize_log, is_lock_error, mark_log_incomplete, prepare_rejoin, read_log_summary, run, run_with_hooks,
+        seal_log,
     },
 };
 use self::{
@@ -191,6 +192,7 @@ async fn open_components<E: Environment>(
         certifier: certifier.clone(),
         queries: QueryService::new(context.child("queries"), services.clone(), store.get_reader()),
         results,
+        refusal_log_time_ms: Default::default(),
     });
     service.clone().start_server().await?;
     let tasks = vec![

@@ -8,7 +8,7 @@ use septet_config::BankDirectory;
 use septet_crypto::BankId;
 use septet_ledger::{CertifiedCheckpoint, CommitteeEpoch, Genesis, Height, Role};
 use septet_link::{Environment, TokioContext, run_process, run_without_signals};
-use septet_messages::validator::{RestartConsent, RestartEpoch, View};
+use septet_messages::validator::{LogReport, RestartConsent, RestartEpoch, View};
 use septet_store::{ArchiveOptions, Disk as _, LocalDisk, Store, StoreError, StoreOptions};
 
 use super::{
@@ -24,7 +24,7 @@ const MAX_RUNTIME_THREAD_COUNT: usize = 4;
 /// Only blocks below the store's snapshot are archived, so small segments need frequent snapshots.
 const MAX_SEGMENTS_PER_SNAPSHOT: u64 = 6;
 
-/// The state of a stopped validator's consensus log.
+/// The state of a validator's consensus log.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LogSummary {
     /// Whether the log permits voting.
@@ -33,6 +33,17 @@ pub struct LogSummary {
     pub epoch: RestartEpoch,
     /// The highest finalized view of the epoch.
     pub finalized_view: View,
+}
+
+impl From<LogReport> for LogSummary {
+    fn from(LogReport { epoch, finalized_view, is_complete, restart_consent }: LogReport) -> Self {
+        let status = match restart_consent {
+            Some(consent) => LogStatus::Sealed(consent),
+            None if is_complete => LogStatus::Complete { after_view: finalized_view },
+            None => LogStatus::Incomplete,
+        };
+        Self { status, epoch, finalized_view }
+    }
 }
 
 /// Applies `change` to the consensus log of a stopped validator, in `min_committee_epoch` or a later one.
@@ -109,6 +120,11 @@ fn open_disk(directory: &BankDirectory) -> Result<LocalDisk> {
         refill_after_disk_loss(directory)?;
     }
     Ok(disk)
+}
+
+/// Returns whether `error` reports that another process holds the lock of the validator's storage.
+pub fn is_lock_error(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(StoreError::Locked { .. }))
 }
 
 /// Runs `task` on the validator's storage. Unlike `run_process`, it installs no signal handlers.

@@ -2,17 +2,23 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use septet_crypto::{BankId, PublicKey};
-use septet_ledger::{Role, view::Query};
+use septet_ledger::{
+    Role, RuleVersion,
+    view::{GetRules, Query, TypedQuery as _},
+};
 use septet_link::{AllowedCaller, Environment, run_with_timeout, serve_with_public_list};
 use septet_messages::validator::{
-    PeerMessage, RESULTS_POLL_TIMEOUT, Request, Response, ValidatorProtocol, ValidatorStatus, VotingMode,
+    LogReport, PeerMessage, RESULTS_POLL_TIMEOUT, Request, Response, ValidatorProtocol, ValidatorStatus, VotingMode,
 };
 
 use super::{
-    Services, ValidatorConfig, certifier::Certifier, ordering::Orderer, peers::is_proposal, queries::QueryService,
-    results::RecentResults,
+    Services, ValidatorConfig, certifier::Certifier, log::LogStatus, ordering::Orderer, peers::is_proposal,
+    queries::QueryService, results::RecentResults,
 };
+
+const OUTDATED_WORKER_LOG_INTERVAL_MS: u64 = 10_000;
 
 pub(super) struct LinkService<E: Environment> {
     pub context: E,
@@ -21,6 +27,8 @@ pub(super) struct LinkService<E: Environment> {
     pub certifier: Arc<Certifier<E>>,
     pub queries: QueryService<E>,
     pub results: Arc<RecentResults>,
+    /// When the refusal of an outdated worker was last logged.
+    pub refusal_log_time_ms: Mutex<u64>,
 }
 
 impl<E: Environment> LinkService<E> {
@@ -72,6 +80,7 @@ impl<E: Environment> LinkService<E> {
             }
             Request::GetStatus => Response::Status(self.get_status()),
             Request::GetTime if is_own_bank => Response::Time(self.orderer.get_time_ms()),
+            Request::GetLogReport if is_own_bank => Response::LogReport(self.create_log_report()),
             _ if is_own_bank && !progress.read().is_ready => Response::Unavailable,
             Request::GetResults { after_height, worker_index } if is_own_bank => {
                 let results = self.results.wait_for_results(
@@ -86,11 +95,15 @@ impl<E: Environment> LinkService<E> {
                 self.queries.wait_for_orders(known_count).await;
                 Response::Done
             }
+            Request::Query(query) if is_own_bank && role == Role::Worker => {
+                self.answer_worker(*query, RuleVersion::V2).await
+            }
+            Request::VersionedQuery(query, worker_version) if is_own_bank && role == Role::Worker => {
+                self.answer_worker(*query, worker_version).await
+            }
             Request::Query(query) if is_own_bank => {
-                // A worker's public query is a wallet's, of which only the banks that the wallet asks may learn.
-                let may_ask_peers = !(role == Role::Worker && query.is_public());
                 progress.wait_until_readable().await;
-                Response::Query(self.queries.answer_own_bank(*query, may_ask_peers).await)
+                Response::Query(self.queries.answer_own_bank(*query, true).await)
             }
             Request::PrivateQuery(query) if is_own_bank => {
                 progress.wait_until_readable().await;
@@ -125,6 +138,45 @@ impl<E: Environment> LinkService<E> {
         };
         config.hooks.edit_response(bank, &mut response).await;
         response
+    }
+
+    /// `worker_version` is the highest rule version that the software of the own bank's worker has.
+    async fn answer_worker(&self, query: Query, worker_version: RuleVersion) -> Response {
+        self.services.progress.wait_until_readable().await;
+        // A worker submits an operation other than a payment only after this query. An outdated one would submit the
+        // deposits of an outdated console, whose ids the ledger cannot relate to those of the version in force.
+        if matches!(query, Query::FindOperations(_)) && worker_version < RuleVersion::LATEST {
+            match self.queries.answer_own_bank(GetRules.into(), false).await.and_then(GetRules::extract_output) {
+                Ok(rules) if worker_version < rules.current => return self.refuse_outdated_worker(rules.current),
+                Ok(_) => {}
+                Err(error) => return Response::Query(Err(error)),
+            }
+        }
+        // A worker's public query is a wallet's, of which only the banks that the wallet asks may learn.
+        let may_ask_peers = !query.is_public();
+        Response::Query(self.queries.answer_own_bank(query, may_ask_peers).await)
+    }
+
+    fn refuse_outdated_worker(&self, rule_version: RuleVersion) -> Response {
+        let (now_ms, mut log_time_ms) = (self.orderer.get_time_ms(), self.refusal_log_time_ms.lock());
+        if now_ms.abs_diff(*log_time_ms) >= OUTDATED_WORKER_LOG_INTERVAL_MS {
+            *log_time_ms = now_ms;
+            tracing::error!(
+                %rule_version,
+                "refusing all operations but payments of an own worker whose release lacks the rule version in force; \
+                 upgrade this bank's console, and then its workers"
+            );
+        }
+        Response::Forbidden
+    }
+
+    fn create_log_report(&self) -> LogReport {
+        self.orderer.log.read_state(|state| LogReport {
+            epoch: state.get_epoch(),
+            finalized_view: state.get_finalized_view(),
+            is_complete: state.is_complete(),
+            restart_consent: if let LogStatus::Sealed(consent) = state.status { Some(consent) } else { None },
+        })
     }
 
     async fn receive_messages(&self, bank: BankId, messages: Vec<PeerMessage>) {

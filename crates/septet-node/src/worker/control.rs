@@ -119,7 +119,7 @@ impl<E: Environment> Worker<E> {
 
     async fn find_operation(&self, id: Digest) -> Option<OperationStatus> {
         self.ledger.get_current_view()?;
-        self.get_own_validator().run_query(FindOperations(vec![id]), QUERY_TIMEOUT).await.ok()?.pop()
+        self.get_own_validator().run_versioned_query(FindOperations(vec![id]), QUERY_TIMEOUT).await.ok()?.pop()
     }
 
     pub(super) async fn group_operations(self: &Arc<Self>) -> Infallible {

@@ -1,19 +1,23 @@
-//! `septet recovery`: inspects a stopped validator's consensus log, and prepares it after a restore or lost disks.
+//! `septet recovery`: inspects a validator's consensus log, and prepares it after a restore or lost disks.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use clap::Subcommand;
-use septet_ledger::Height;
+use septet_config::BankDirectory;
+use septet_ledger::{Height, Role};
 use septet_messages::validator::RestartEpoch;
 use septet_node::validator::{self, LogStatus, LogSummary};
+use septet_process::BankConnection;
 
 use super::{audit::certificate::read_certificate, bank::DirectoryOption};
 use crate::output::Output;
 
+const REPORT_TIMEOUT: Duration = Duration::from_secs(30);
+
 #[derive(Subcommand)]
 pub enum RecoveryCommand {
-    /// Show whether a stopped validator's consensus log permits voting
+    /// Show the epoch of a running or stopped validator's consensus log, and whether that log permits voting
     Status {
         #[command(flatten)]
         directory: DirectoryOption,
@@ -79,7 +83,22 @@ impl RecoveryCommand {
             }
             Self::Discard { above_height, .. } => validator::discard_blocks_above(&directory, Height(above_height))?,
         }
-        print_summary(validator::read_log_summary(&directory)?, output)
+        print_summary(load_log_summary(&directory)?, output)
+    }
+}
+
+/// Reads the log, or asks the validator if that holds the lock.
+fn load_log_summary(directory: &BankDirectory) -> Result<LogSummary> {
+    match validator::read_log_summary(directory) {
+        Err(error) if validator::is_lock_error(&error) => {
+            let get_report =
+                async |connection: BankConnection| Ok(connection.validator.get_log_report(REPORT_TIMEOUT).await?);
+            let report = BankConnection::run(directory, Role::Validator, get_report).with_context(|| {
+                format!("{error}, and the validator does not answer; retry once it has opened its store, or stop it")
+            })?;
+            Ok(report.into())
+        }
+        result => result,
     }
 }
 

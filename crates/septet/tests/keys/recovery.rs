@@ -1,7 +1,12 @@
 //! `septet recovery` after two lost disks and a restored one.
 
-use crate::{common::TIMEOUT, consortium::Consortium};
+use crate::{
+    common::{TIMEOUT, wait_until},
+    consortium::Consortium,
+};
 use septet_crypto::BankId;
+use septet_devnet::ProcessId;
+use septet_ledger::Role;
 use std::fs;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -48,4 +53,32 @@ async fn changes_only_a_sealed_store_and_keeps_its_certified_blocks() {
     let command = format!("recovery discard --above-height {}", height - 1);
     consortium.assert_command_fails(1, &command, "cannot discard").await;
     consortium.run_command(1, &format!("recovery discard --above-height {}", height + 1_000_000)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shows_the_epoch_of_a_running_validator() {
+    let mut consortium = Consortium::start().await;
+    let read_status = async |consortium: &Consortium| {
+        let summary = consortium.run_command(1, "recovery status").await;
+        (summary["status"].as_str().unwrap().to_owned(), summary["epoch"].as_u64().unwrap())
+    };
+    assert_eq!(read_status(&consortium).await, ("complete".into(), 0));
+
+    // As in the upgrade from release 0.1.0, six sealed validators wait for a bank that has no consensus log.
+    consortium.cluster.kill_processes(|_| true);
+    consortium.cluster.wipe_bank(BankId::ALL[6]).unwrap();
+    for (number, bank) in (1..=6).zip(BankId::ALL) {
+        consortium.run_command(number, "recovery restart --epoch 5").await;
+        consortium.cluster.start_bank(bank).unwrap();
+    }
+    // Until the validator holds the store's lock, the command would take that lock itself.
+    let log_path = consortium.cluster.get_log_path(ProcessId::new(BankId::ALL[0], Role::Validator));
+    let is_waiting = async || fs::read_to_string(&log_path).unwrap().contains("waiting until all seven banks agree");
+    wait_until("the validator waits for the restart", is_waiting).await;
+    assert_eq!(read_status(&consortium).await, ("sealed".into(), 5));
+
+    consortium.run_command(7, "recovery restart --epoch 5").await;
+    consortium.cluster.start_all().unwrap();
+    consortium.cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    assert_eq!(read_status(&consortium).await, ("complete".into(), 5));
 }
