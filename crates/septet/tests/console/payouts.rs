@@ -267,6 +267,24 @@ async fn repeats_no_instruction_to_pay_after_a_standby_settled_under_rule_versio
     assert!(error.message.contains("do not pay"), "{error}");
 }
 
+/// Release 0.2.0 reads only its database before it completes a noted payout, so the test evaluates its condition there.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a console of release 0.2.0 can complete the settled payout")]
+async fn known_issue_settles_no_payout_that_a_paused_console_of_release_0_2_0_can_complete() {
+    let mut consoles = start_with_payments(RuleVersion::LATEST).await;
+    let [claim] = create_claims(&consoles, ["1"]).await;
+    let maker = consoles.get_maker(1).clone();
+    interrupt_payout(&mut consoles, maker.pay_out_withdrawal(&claim)).await;
+    consoles.kill_console(1);
+    let standby = start_standby(&consoles).await;
+    let is_settled = settle_unsent_payout(&standby.checker, &claim, None).await.is_ok();
+    let sql = "SELECT 1 FROM open_payouts JOIN operations USING (operation_id)
+               WHERE pending_action IS NULL AND NOT is_uncertain";
+    let records = septet_console::open_records(&consoles.devnet.banks[0]).unwrap();
+    let is_payable = records.prepare(sql).unwrap().exists(()).unwrap();
+    assert!(!(is_settled && is_payable), "a console of release 0.2.0 can complete the settled payout");
+}
+
 /// Repeats the request while an anchor of the other console takes its anchor's number.
 async fn settle_unsent_payout(
     checker: &ConsoleClient,

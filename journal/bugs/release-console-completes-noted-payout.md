@@ -1,0 +1,15 @@
+# A console of 0.2.0 completes a payout that its standby has settled
+
+Status: open
+
+**Found.** A model that fixed [the transfers of old consoles](release-console-transfers-under-rule-version-3.md) noted it. A payout is interrupted at a console of 0.2.0, which then sees its note on the ledger.
+A checker settles it as not sent at a standby, and is told to pay. `complete-payout` at the old console tells a maker to pay too.
+
+**Cause.** That release takes any note for its own, including a standby's while its own is pending, and looks for no settlement.
+
+**No fix is possible in this version.** The old console decides from its database alone, and succeeds even while its validator and workers are stopped, so there is no request to refuse.
+The standby cannot tell a paused console from a lost one. If it refused to settle, no payout of a lost console of 0.2.0 could ever be paid.
+
+**Workaround.** Stop a console of 0.2.0 before a standby starts, and upgrade it before it starts again.
+
+**Test.** `known_issue_settles_no_payout_that_a_paused_console_of_release_0_2_0_can_complete`. It runs no program of 0.2.0, and evaluates that release's condition on the first console's database.
