@@ -8,8 +8,7 @@ Status: fixed
 
 **Fix.** A rejection first asks each of the other six consoles for the end of this bank's statements, and reads up to there.
 
-**Limit.** It goes on without a console that has not answered within 5 s, or that runs 0.2.0, because one bank must not block it. An approval that only such
-consoles hold then supersedes the rejection, as a later approval would.
+**Limit.** It goes on without a console that has not answered within 5 s, or that runs 0.2.0, because one bank must not block it. It then [misses an approval](rejection-misses-approval-at-silent-relays.md) that only such consoles hold.
 
 **Cost.** Six calls for a rejection, and 5 s while a console is down.
 

@@ -5,7 +5,8 @@ Status: open
 **Found.** A model that fixed [the transfers of old consoles](release-console-transfers-under-rule-version-3.md) noted it. A payout is interrupted at a console of 0.2.0, which then sees its note on the ledger.
 A checker settles it as not sent at a standby, and is told to pay. `complete-payout` at the old console tells a maker to pay too.
 
-**Cause.** That release takes any note for its own, including a standby's while its own is pending, and looks for no settlement.
+**Cause.** That release takes any note for its own, including a standby's while its own is pending, and looks for no settlement. From rule version 3 it
+[takes no new claim](release-worker-admits-release-console.md), which limits this to the payouts and requests that it had stored before.
 
 **No fix is possible in this version.** The old console decides from its database alone, and succeeds even while its validator and workers are stopped, so there is no request to refuse.
 The standby cannot tell a paused console from a lost one. If it refused to settle, no payout of a lost console of 0.2.0 could ever be paid.

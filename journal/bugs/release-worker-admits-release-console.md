@@ -10,7 +10,10 @@ Status: fixed
 that version, and logs the cause every 10 s. A worker repeats the query in the old form if its validator cannot decode the new one, so either can be upgraded first.
 Refusing every request of an old worker was rejected: three such banks would stop all payments.
 
-**Cost.** The validator sees only an id, so under version 3 an old worker submits none of its bank's operations, although it stays ready and serves payments. A payout that an old console
-stores meanwhile is pending as in any outage, so [that console can take a standby's note for its own](release-console-completes-noted-payout.md). The log line therefore says to upgrade the console first.
+**Regression.** With that alone, an old console stored a payout whose note stayed pending, and took a standby's note for its own after the worker's upgrade. Both told a maker to pay in one of three runs.
+The validator therefore also refuses an old console's lookup of a withdrawal, so that it stores no new payout.
 
-**Test.** `refuses_the_operations_of_a_worker_of_release_0_2_0_from_rule_version_3`.
+**Cost.** The validator sees only an id, so under version 3 an old worker submits none of its bank's operations, although it stays ready and serves payments. An old console takes no new claim, and does not
+start if the ledger has a payout that it lacks. It still [completes what it had stored](release-console-completes-noted-payout.md), so the log line says to upgrade it first.
+
+**Test.** `refuses_the_operations_of_a_worker_and_a_console_of_release_0_2_0_from_rule_version_3`.

@@ -99,7 +99,6 @@ pub enum Request {
     /// The own bank: any query. Other validators: the queries of state transfer.
     ///
     /// A validator that lacks the history for a console's or a custodian's query asks its peers for the entries.
-    /// From rule version 3, a worker's [`Query::FindOperations`] needs [`Self::VersionedQuery`].
     Query(Box<Query>),
     /// The own bank's workers: public queries.
     WalletQueries(#[borsh(deserialize_with = "deserialize_bounded_list::<MAX_REQUEST_ITEMS, _>")] Vec<Query>),
@@ -140,9 +139,10 @@ pub enum Request {
     },
     /// The own bank: the validator's clock, corrected by the other banks' clocks.
     GetTime,
-    /// The own bank's workers: like [`Self::Query`], with the caller's [`RuleVersion::LATEST`].
+    /// The own bank: like [`Self::Query`], with the caller's [`RuleVersion::LATEST`], which is otherwise taken for 2.
     ///
-    /// [`Query::FindOperations`] is [`Response::Forbidden`] under any later version.
+    /// Under any later version, a worker's [`Query::FindOperations`] and a console's [`Query::GetWalletOperation`] are
+    /// [`Response::Forbidden`].
     VersionedQuery(Box<Query>, RuleVersion),
     /// The own bank: the state of the consensus log.
     GetLogReport,

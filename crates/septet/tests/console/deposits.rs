@@ -3,7 +3,10 @@
 use septet_console::{ErrorCode, model::*};
 use septet_crypto::{AccountId, Amount, Digest, encode, hash_value};
 use septet_devnet::ProcessId;
-use septet_ledger::{BankAction, Deposit, Operation, Role, RuleVersion, Sequence, SignedAction, view::FindOperations};
+use septet_ledger::{
+    BankAction, Deposit, Operation, Role, RuleVersion, Sequence, SignedAction,
+    view::{FindOperations, GetWalletOperation, Query},
+};
 use septet_link::EncodedRequest;
 use septet_messages::{
     validator::ValidatorError,
@@ -327,30 +330,34 @@ async fn refuses_only_the_deposits_of_release_0_2_0_from_rule_version_3() {
     assert_eq!(submit_release_transfers(RuleVersion::V3).await, [false, true]);
 }
 
-/// Sends the query with which a worker of release 0.2.0 precedes each submission, across the activation.
+/// In release 0.2.0, a worker sends the first query before each submission, and a console the second before a payout.
 #[tokio::test(flavor = "multi_thread")]
-async fn refuses_the_operations_of_a_worker_of_release_0_2_0_from_rule_version_3() {
+async fn refuses_the_operations_of_a_worker_and_a_console_of_release_0_2_0_from_rule_version_3() {
     let consoles = start_under_rules(RuleVersion::V2).await;
     let (account_id, directory) = (consoles.register_customer(1).await, &consoles.devnet.banks[0]);
-    let is_refused = |role| {
-        let find_operation = async |connection: BankConnection| {
-            let query = FindOperations(vec![Digest::default()]);
-            Ok(retry_until_ok(async || match connection.validator.run_query(query.clone(), TIMEOUT).await {
-                Err(ValidatorError::Refused) => Ok(true),
-                result => result.map(|_| false),
-            })
-            .await)
+    let queries: [Query; 2] = [FindOperations(vec![Digest::default()]).into(), GetWalletOperation(Sequence(0)).into()];
+    let list_refusals = |role| {
+        let send_queries = async |connection: BankConnection| {
+            let mut refusals = Vec::new();
+            for query in &queries {
+                let is_refused = async || match connection.validator.send_query(query.clone(), TIMEOUT).await {
+                    Err(ValidatorError::Refused) => Ok(true),
+                    result => result.map(|_| false),
+                };
+                refusals.push(retry_until_ok(is_refused).await);
+            }
+            Ok(refusals)
         };
-        let run_connection = || BankConnection::run(directory, role, find_operation);
+        let run_connection = || BankConnection::run(directory, role, send_queries);
         std::thread::scope(|scope| scope.spawn(run_connection).join().unwrap()).unwrap()
     };
-    assert!(!is_refused(Role::Worker));
+    assert_eq!([Role::Worker, Role::Console].map(list_refusals), [[false; 2]; 2]);
     crate::committees::commit_resolution(&consoles, "rules --rule-version 3");
-    // The second deposit follows a block under version 3, and passes a worker of this release.
+    // The second deposit follows a block under version 3, and sends both queries in the form of this release.
     for reference in ["D-1", "D-2"] {
         assert_eq!(make_deposit(&consoles, account_id, reference, 5).await, None);
     }
-    assert_eq!([Role::Worker, Role::Worker, Role::Console].map(is_refused), [true, true, false]);
+    assert_eq!([Role::Worker, Role::Console].map(list_refusals), [[true, false], [false, true]]);
     let log = std::fs::read_to_string(consoles.cluster.get_log_path(ProcessId::new(to_bank(1), Role::Validator)));
     assert!(log.unwrap().contains("whose release lacks the rule version in force"));
 }
