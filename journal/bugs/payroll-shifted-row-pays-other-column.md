@@ -15,6 +15,6 @@ have `EUR 980`, and [refused valid files](payroll-title-refuses-valid-file.md).
 
 **Cost.** A ragged file with a column such as a tax or a numeric memo after the amount is refused, until each row has the header's width.
 
-**Limit.** If a shift and an omitted cell leave every row as wide as the header, the file is what a spreadsheet writes for other values. It is paid as a spreadsheet displays it.
+A shift that an omitted cell absorbs was [a separate bug](payroll-divided-name-adds-no-cell.md).
 
 **Test.** `refuses_a_ragged_file_whose_amount_may_be_shifted`. Most of its files were seen to be paid by an earlier version. `refuses_a_shifted_row_whose_own_amount_is_invalid` failed while only valid amounts counted.

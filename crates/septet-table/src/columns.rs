@@ -37,7 +37,17 @@ impl<'a, const N: usize> Record<'a, N> {
 
     /// Returns the text of every displayed cell to the right of the column `column_index`.
     pub fn iter_texts_after(&self, column_index: u32) -> impl Iterator<Item = &'a str> {
-        self.row.iter_cells().filter(move |&(index, _)| index > column_index).map(|(_, text)| text)
+        self.iter_cells().filter(move |&(index, _)| index > column_index).map(|(_, text)| text)
+    }
+
+    /// Returns the column index and the text of every displayed cell of the row.
+    pub fn iter_cells(&self) -> impl Iterator<Item = (u32, &'a str)> {
+        self.row.iter_cells()
+    }
+
+    /// Returns the cells that start with a space, unless all cells after the first do.
+    pub fn iter_spaced_cells(&self) -> impl Iterator<Item = (u32, &'a str)> {
+        self.row.iter_spaced_cells()
     }
 
     /// Returns whether both rows are of a text file, and this one has more cells, counting empty ones.
@@ -154,6 +164,11 @@ fn check_split_numbers(row: Row<'_>, is_rectangular: bool, column_indexes: &[Opt
 }
 
 impl Table {
+    /// Returns whether the file is delimited text, and not a workbook.
+    pub fn is_text(&self) -> bool {
+        self.sheet_names.is_empty()
+    }
+
     /// Classifies the rows by the first displayed row that names all required `columns`. Other columns are ignored.
     pub fn select_columns<const N: usize>(&self, columns: &[Column<'_>; N]) -> Result<Records<'_, N>, TableError> {
         let header = self.find_header(columns)?;
@@ -201,7 +216,7 @@ impl Table {
                 selection.titles.push(create_record(row));
             } else if !row.has_same_cells(header) {
                 // An unquoted `12,50` in a comma-separated file would otherwise be read as 12.
-                if self.sheet_names.is_empty() && get_last_index(row) > last_header_index {
+                if self.is_text() && get_last_index(row) > last_header_index {
                     return Err(TableError::ExcessCells(row.get_location()));
                 }
                 check_exclusions(row, &column_indexes)?;

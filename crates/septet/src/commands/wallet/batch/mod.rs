@@ -3,6 +3,7 @@
 mod amount;
 mod payroll;
 mod row_ids;
+mod shift;
 #[cfg(test)]
 mod tests;
 

@@ -8,8 +8,9 @@ use septet_ledger::Currency;
 use septet_table::{Column, Record, Records, ReportedRow, RowLocation, Table};
 use septet_wallet::{Instruction, Memo, Payee, PaymentId};
 
-use super::amount::{check_heading, get_symbol, parse_amount, resembles_amount};
+use super::amount::{check_heading, get_symbol, parse_amount};
 use super::row_ids::derive_row_id;
+use super::shift::check_shifted_amounts;
 use crate::commands::wallet::pay::create_instruction;
 
 pub(super) const MAX_ROW_COUNT: usize = 10_000;
@@ -32,7 +33,7 @@ const TOTAL_WORDS: [&str; 14] = [
     "zwischensumme",
 ];
 
-type PayrollRecord<'a> = Record<'a, 4>;
+pub(super) type PayrollRecord<'a> = Record<'a, 4>;
 
 /// The classification of every row of a valid file.
 pub(super) struct Payroll {
@@ -51,7 +52,7 @@ struct PaymentRow {
 }
 
 /// Returns whether `text` is an address or a request, even a mistyped or truncated one.
-fn resembles_payee(text: &str) -> bool {
+pub(super) fn resembles_payee(text: &str) -> bool {
     let is_code = |word: &str| word.len() >= 40 && word.bytes().all(|byte| byte.is_ascii_alphanumeric());
     let text = text.to_ascii_lowercase();
     text.starts_with("septet1") || text.starts_with("septet:septet") || is_code(&text)
@@ -156,32 +157,6 @@ fn assign_ids(rows: &mut [PaymentRow], batch_name: &str) {
     }
 }
 
-/// Refuses a text file in which an unquoted delimiter may have moved another column's number into the amount.
-///
-/// That takes a column between the payee and the amount, since an earlier shift makes the payee invalid. A file whose
-/// payment rows are all as wide as the header is what a spreadsheet writes, and is read as it is.
-fn check_shifted_amounts(selection: &Records<'_, 4>, currency: &Currency) -> Result<()> {
-    let Records { header, records, column_indexes: [Some(payee_index), Some(amount_index), ..], .. } = selection else {
-        unreachable!("the payee and the amount are required columns")
-    };
-    let rows = Vec::from_iter(records.iter().filter(|record| record.iter_texts().any(resembles_payee)));
-    let ragged_row = rows.iter().find(|row| row.is_wider_than(header) || header.is_wider_than(row));
-    let Some(ragged_row) = ragged_row.filter(|_| payee_index + 1 < *amount_index) else { return Ok(()) };
-    let narrowest_row = rows.iter().fold(ragged_row, |first, row| if first.is_wider_than(row) { row } else { first });
-    let is_amount = |text| resembles_amount(text, currency);
-    for row in &rows {
-        let has_extra_cell = row.is_wider_than(header) && row.is_wider_than(narrowest_row);
-        ensure!(
-            !has_extra_cell && !row.iter_texts_after(*amount_index).any(is_amount),
-            "{} has another number of cells than the header, so an unquoted delimiter may have shifted the amount of {}; \
-             give each row as many cells as the header, and put quotation marks around values that contain the delimiter",
-            ragged_row.get_location(),
-            row.get_location()
-        );
-    }
-    Ok(())
-}
-
 fn select_records<'a>(table: &'a Table, currency: &Currency) -> Result<Records<'a, 4>> {
     let heading_with_code = format!("amount {}", currency.code);
     let columns = [
@@ -192,7 +167,9 @@ fn select_records<'a>(table: &'a Table, currency: &Currency) -> Result<Records<'
     ];
     let selection = table.select_columns(&columns)?;
     check_heading(selection.header.fields[1].text, currency)?;
-    check_shifted_amounts(&selection, currency)?;
+    if table.is_text() {
+        check_shifted_amounts(&selection, currency)?;
+    }
     // Sorting a sheet can move its header below some of its rows.
     for title in &selection.titles {
         ensure!(!title.iter_texts().any(resembles_payee), "{} has a payee above the header row", title.get_location());

@@ -231,6 +231,55 @@ fn refuses_a_shifted_row_whose_own_amount_is_invalid() {
 }
 
 #[test]
+fn refuses_a_divided_text_that_adds_no_cell() {
+    let mut paid_files = Vec::new();
+    for text in [
+        "payee,name,gross,amount,note\n$A,Roe,900,700\n$B,Doe, John,3000,",
+        "payee,name,gross,amount,note\n$A,Roe,900,700\n$B,Doe, John,3000",
+        "payee,name,gross,amount,note\n$A,Roe,900,700\n$B,Doe,John,3000",
+        "payee,name,gross,amount,note\n$A,Roe,,700\n$B,Doe, J.,3000",
+        "payee,name,gross,amount,note\n$B,Doe, John,3000",
+        "payee,name,gross,amount,note\n$B,Doe, John,3000\n$A,Roe, Jane,900",
+        "payee,name,gross,amount,note\n$A,Roe,900,700\n$B,Doe, John,3000,unknown",
+        "payee, name, gross, amount, note\n$A, Roe, 900, 700\n$B, Doe, John, 3000",
+        "payee,name,gross,amount\n$A,Roe,900,700\n$B,Doe, John,3000",
+        "payee,name,gross,amount,note\n$A,Roe,900,700,bonus\n$B,Doe, John,3000,2000",
+        "payee,name,team,gross,amount\n$A,Roe,Sales,900,700\n$B,Doe, John,Sales,3000",
+        "payee;name;hours;gross;amount\n$A;Roe;40;900;700\n$B;Doe; John;40;3000",
+    ] {
+        match read_text(text, "") {
+            Ok(_) => paid_files.push(text),
+            result => assert_refusal(result, "may belong to the cell before it"),
+        }
+    }
+    assert!(paid_files.is_empty(), "{paid_files:#?}");
+}
+
+#[test]
+fn reads_texts_that_no_delimiter_has_divided() {
+    for text in [
+        "payee,name,gross,amount,note\n$A,Roe,90,70\n$B,\"Doe, John\",100,80",
+        "payee,name,gross,amount,note\n$A,Roe,90,70\n$B,Doe,N/A,80",
+        "payee,name,gross,amount,note\n$A,Roe,90,70\n$B,Doe,,80",
+        "payee,name,hours,amount,memo\n$A,Roe,40,70\n$B,Doe,salaried,80,January",
+        "payee,name,hours,amount,memo\n$A,Roe,40,70,\n$B,Doe,salaried,80,",
+        "payee,name,employee,amount,memo\n$A,Roe,1042,70\n$B,Doe,T17,80",
+        "payee,name,team,amount,memo\n$A,Roe,42,70\n$A,Poe,Legal,60\n$B,Doe,Sales,80",
+        "payee,last,first,amount,memo\n$A,Roe,Jane,70\n$B,Doe, John,80",
+        "payee,last,first,amount,memo\n$B,Doe,John,80",
+        "payee, last, first, amount, memo\n$B, Doe, John, 80",
+        "payee,last,first,hours,amount\n$A,Roe, Jane,40,70\n$B,Doe, John,salaried,80",
+    ] {
+        assert_eq!(list_amounts(&read_text(text, "").unwrap()).last(), Some(&8_000), "{text:?}");
+    }
+    let write_columns = |sheet: &mut Worksheet| {
+        sheet.write_column(0, 1, ["name", "Roe", "Doe"]).unwrap().write_column(0, 2, ["hours", "40", " all"]).unwrap();
+        sheet.write_column(0, 3, ["amount", "70", "80"]).unwrap();
+    };
+    assert_eq!(list_amounts(&read_sheet(write_columns).unwrap()), [7_000, 8_000]);
+}
+
+#[test]
 fn reads_a_rectangular_file_as_it_is() {
     for text in [
         "Period,2027-01\npayee,name,amount,tax\n$B,Jane Roe,80.00,20.00\nRows,1",
