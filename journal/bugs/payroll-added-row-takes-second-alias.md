@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** No other row takes an id if the file lists the requests of all payments that it names.
 
-**Limit.** Replacing one of those two requests can still fail with `id_conflict`. Nothing is paid twice, and the original request works.
+Replacing one of those two requests was [a separate bug](payroll-replaced-request-with-two-aliases.md).
 
 **Test.** `pays_an_added_row_after_two_copies_gave_aliases_in_different_orders`, which failed without the fix.

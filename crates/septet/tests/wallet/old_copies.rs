@@ -503,3 +503,44 @@ async fn pays_an_added_row_after_two_copies_gave_aliases_in_different_orders() {
     assert_eq!(payer.pay_batch("first").await, 0);
     assert_eq!(payer.sync_balance().await, "470.00");
 }
+
+/// Each of the two ids is an alias of both requests, as above, and the payee then replaces either request or both.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn counts_a_replaced_request_as_paid_after_two_copies_gave_aliases() {
+    const AMOUNTS: [u32; 5] = [10, 20, 10, 20, 5];
+    let network = Network::start().await;
+    let (payer, payee, other_payee) =
+        tokio::join!(User::create(&network, 50_000), User::create(&network, 0), User::create(&network, 0));
+    let mut requests = Vec::new();
+    for amount in AMOUNTS {
+        requests.push(payee.create_request(&amount.to_string(), "").await);
+    }
+    let get_row = |index: usize| (requests[index].as_str(), AMOUNTS[index]);
+    for request in &requests[..2] {
+        payer.run_command(&["pay", request]).await;
+    }
+    let backup = payer.create_backup();
+    for indexes in [[0, 1], [1, 0]] {
+        payer.restore_backup(&backup);
+        payer.write_batch(indexes.map(get_row));
+        assert_eq!(payer.pay_batch("first").await, 0);
+        network.wait_for_anchor().await;
+    }
+    assert_eq!(payer.sync_balance().await, "470.00");
+    for indexes in [[0, 3], [2, 1], [2, 3], [3, 2], [0, 1]] {
+        payer.write_batch(indexes.map(get_row));
+        assert_eq!(payer.pay_batch("first").await, 0, "{indexes:?}");
+    }
+    // Another amount or another payee is still a change of a paid row.
+    for (kept_index, changed_index) in [(0, 1), (1, 0)] {
+        let other_request = other_payee.create_request(&AMOUNTS[changed_index].to_string(), "").await;
+        for changed_row in [get_row(4), (other_request.as_str(), AMOUNTS[changed_index])] {
+            payer.write_batch([get_row(kept_index), changed_row]);
+            assert_eq!(payer.get_error_code(&["pay", "--batch", "batch.csv", "--id", "first"]).await, "id_conflict");
+        }
+    }
+    payer.write_batch([4, 2, 3].map(get_row));
+    assert_eq!(payer.pay_batch("first").await, 1);
+    assert_eq!(payer.pay_batch("first").await, 0);
+    assert_eq!(payer.sync_balance().await, "465.00");
+}

@@ -65,6 +65,38 @@ fn list_settled_keys(
     keys
 }
 
+/// Returns the ids of the committed payments of all aliases, by the alias's caller key.
+fn index_alias_targets(account: &Account) -> HashMap<[u8; 8], Vec<PaymentId>> {
+    let mut targets = HashMap::<_, Vec<_>>::new();
+    for alias in account.list_id_aliases() {
+        if let Some(Event::Sent(transfer)) = account.find_payment(alias).map(|entry| &entry.event) {
+            targets.entry(alias.get_caller_key()).or_default().push(transfer.id);
+        }
+    }
+    targets
+}
+
+/// Returns `ids` with one id for each payment in `transfers`.
+///
+/// Two copies of the wallet can make two ids aliases of the same two payments, and both then resolve to the first.
+/// The other payment's own id replaces the duplicate.
+fn deduplicate_ids(
+    ids: Vec<PaymentId>,
+    transfers: &HashMap<[u8; 8], &Transfer>,
+    alias_targets: &HashMap<[u8; 8], Vec<PaymentId>>,
+) -> Vec<PaymentId> {
+    let resolve_id = |id: &PaymentId| transfers.get(&id.get_caller_key()).map(|transfer| transfer.id);
+    let mut reachable_ids: HashSet<_> = ids.iter().filter_map(resolve_id).collect();
+    let targets = ids.iter().filter_map(|id| alias_targets.get(&id.get_caller_key())).flatten();
+    let mut shadowed_ids = targets.filter(|&&id| resolve_id(&id) == Some(id) && reachable_ids.insert(id));
+    let mut visited_ids = HashSet::new();
+    let select_id = |id| match resolve_id(id) {
+        Some(payment_id) if !visited_ids.insert(payment_id) => shadowed_ids.next(),
+        _ => Some(id),
+    };
+    ids.iter().filter_map(select_id).copied().collect()
+}
+
 struct Row<'a> {
     instruction: &'a mut Instruction,
     /// The payment of the row's own request, which no other id can change.
@@ -89,14 +121,16 @@ pub(super) fn match_paid_rows(account: &Account, instructions: &mut [Instruction
         row.request_payment_id.is_none() && (amount, destination) == (&transfer.amount, &transfer.destination)
     };
     let id_counts = count_row_ids(account, &transfers, batch_name);
+    let alias_targets = index_alias_targets(account);
     for (account_id, mut rows) in rows_by_payee {
         let id_count = (rows.len() + id_counts.get(&account_id).unwrap_or(&0)) as u32;
-        let mut ids: Vec<_> = (0..id_count).map(|index| derive_row_id(batch_name, account_id, index)).collect();
+        let ids: Vec<_> = (0..id_count).map(|index| derive_row_id(batch_name, account_id, index)).collect();
         // An older copy of the wallet must arrive at the same ids for an unchanged file.
         let indexes: HashMap<_, _> = ids.iter().map(|id| id.get_caller_key()).zip(0u32..).collect();
         rows.sort_by_key(|row| {
             (row.request_payment_id.is_some(), indexes.get(&row.instruction.transfer().id.get_caller_key()))
         });
+        let mut ids = deduplicate_ids(ids, &transfers, &alias_targets);
         for is_match in [&has_same_request as &dyn Fn(&Row<'_>, &Transfer) -> bool, &has_same_terms] {
             ids.retain(|&id| {
                 let transfer = transfers.get(&id.get_caller_key());
@@ -115,7 +149,7 @@ pub(super) fn match_paid_rows(account: &Account, instructions: &mut [Instruction
         let new_ids = prepaid_rows.into_iter().chain(unpaid_rows).zip(unpaid_ids);
         rows.into_iter().zip(paid_ids).chain(new_ids).for_each(|(row, id)| set_id(row, id));
     }
-    match_replaced_payees(account, &transfers, &id_counts, instructions, batch_name);
+    match_replaced_payees(account, &transfers, &alias_targets, &id_counts, instructions, batch_name);
 }
 
 /// Gives an unpaid row the id of a paid one with its amount that the file no longer has. That is the same row with
@@ -123,6 +157,7 @@ pub(super) fn match_paid_rows(account: &Account, instructions: &mut [Instruction
 fn match_replaced_payees(
     account: &Account,
     transfers: &HashMap<[u8; 8], &Transfer>,
+    alias_targets: &HashMap<[u8; 8], Vec<PaymentId>>,
     id_counts: &HashMap<AccountId, usize>,
     instructions: &mut [Instruction],
     batch_name: &str,
@@ -134,7 +169,8 @@ fn match_replaced_payees(
     let listed_ids: HashSet<_> = instructions.iter().filter_map(find_transfer).map(|transfer| transfer.id).collect();
     let mut removed_ids = HashMap::<_, Vec<_>>::new();
     for (&recipient, &id_count) in id_counts {
-        for id in (0..id_count as u32).map(|index| derive_row_id(batch_name, recipient, index)) {
+        let ids = (0..id_count as u32).map(|index| derive_row_id(batch_name, recipient, index)).collect();
+        for id in deduplicate_ids(ids, transfers, alias_targets) {
             if let Some(transfer) = transfers.get(&id.get_caller_key())
                 && !listed_ids.contains(&transfer.id)
             {
