@@ -1,7 +1,7 @@
 //! The event loop of one request.
 
 use super::Banks;
-use super::failures::Failures;
+use super::failures::{ConnectionFailures, Failures};
 use super::schedule::{RequestKind, Schedule};
 use crate::{Result, WalletError};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -10,8 +10,8 @@ use septet_crypto::{BANK_COUNT, BankId};
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
 
-/// Time after which a request fails if too few banks accept a connection.
-const RECONNECT_PERIOD: Duration = Duration::from_millis(500);
+/// How long a bank must refuse connections to count as unreachable. All workers restart at a change of the committee.
+const RECONNECT_PERIOD: Duration = Duration::from_secs(3);
 /// A bank that has sent fewer bytes may have sent only settings, session tickets and headers.
 const MIN_SENDING_BYTES: usize = 1024;
 /// The timeout is at least this multiple of the first answer's latency. Replacing a silent bank takes over three times
@@ -20,12 +20,19 @@ const MIN_TIMEOUT_LATENCY_FACTOR: u32 = 5;
 /// Time without a result after which the [`DelayHandler`](super::DelayHandler) is called.
 pub(super) const DELAY_REPORT_TIME: Duration = Duration::from_secs(2);
 
+/// Names the time since `wait_start`, which exceeds `timeout_seconds` if answers have extended the wait.
+pub(super) fn create_timeout_error(wait_start: Instant, cause: &str) -> WalletError {
+    WalletError::Unavailable(format!("no result within {} s; {cause}", wait_start.elapsed().as_secs()))
+}
+
 impl Banks {
     /// Sends `request` to the banks, and passes their answers to `decide` until it has a result.
     ///
     /// The timeout restarts while a response is arriving, so its size does not limit the speed of the connection.
+    /// `wait_start` is the start of the caller's first attempt, from which a timeout error counts.
     pub(super) async fn collect_answers<T, R, F>(
         &self,
+        wait_start: Instant,
         kind: RequestKind,
         request: impl Fn(BankId, ApiClient) -> F,
         mut decide: impl FnMut(BankId, T) -> Option<R>,
@@ -43,7 +50,7 @@ impl Banks {
             let now = Instant::now();
             if now >= deadline {
                 if !self.detect_progress(&mut partial_sizes) || now >= start + MAX_TRANSFER_TIME {
-                    return Err(self.create_timeout_error(&failures));
+                    return Err(create_timeout_error(wait_start, &failures.describe_delay()));
                 }
                 deadline = now + self.get_timeout();
             }
@@ -75,9 +82,7 @@ impl Banks {
                 Ok(None) => {}
                 Err(_) => self.demote_banks(&[attempt.bank]),
             }
-            if start.elapsed() >= RECONNECT_PERIOD {
-                self.require_reachable_banks(kind.get_initial_count(), &failures)?;
-            }
+            self.require_reachable_banks(kind.get_initial_count(), &failures)?;
         }
     }
 
@@ -101,21 +106,21 @@ impl Banks {
     pub(super) fn report_delay(&self, failures: &Failures) {
         let timeout_seconds = self.settings.timeout_seconds;
         (self.delay_handler)(&format!(
-            "Waiting up to {timeout_seconds} s for the banks: {}",
+            "Waiting for the banks (timeout_seconds is {timeout_seconds}): {}",
             failures.describe_delay()
         ));
     }
 
-    pub(super) fn create_timeout_error(&self, failures: &Failures) -> WalletError {
-        let timeout_seconds = self.settings.timeout_seconds;
-        WalletError::Unavailable(format!("no result within {timeout_seconds} s; {}", failures.describe_delay()))
-    }
-
     /// Counts the banks that may be reachable. A bank is unreachable once each of its workers has refused a
-    /// connection and one has refused another.
+    /// connection and one has refused another, over at least [`RECONNECT_PERIOD`].
     fn count_reachable_banks(&self, failures: &Failures) -> usize {
-        let is_reachable =
-            |&index: &usize| failures.connection_failure_counts[index].max(1) <= self.workers[index].lock().len();
+        let is_reachable = |&index: &usize| {
+            let worker_count = self.workers[index].lock().len();
+            let may_recover = |bank_failures: ConnectionFailures| {
+                bank_failures.count <= worker_count || bank_failures.duration < RECONNECT_PERIOD
+            };
+            worker_count > 0 && failures.connection_failures[index].is_none_or(may_recover)
+        };
         (0..BANK_COUNT).filter(is_reachable).count()
     }
 

@@ -4,13 +4,24 @@ use super::schedule::Attempt;
 use septet_api::ClientError;
 use septet_crypto::{BANK_COUNT, BankId};
 use std::collections::BTreeSet;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// The consecutive connection failures of one bank.
+#[derive(Clone, Copy)]
+pub(super) struct ConnectionFailures {
+    pub count: usize,
+    /// The time from the first to the latest.
+    pub duration: Duration,
+    start: Instant,
+}
 
 #[derive(Default)]
 pub(super) struct Failures {
     /// The banks that were asked and have sent no response.
     silent_banks: BTreeSet<BankId>,
-    /// Each bank's number of consecutive connection failures.
-    pub connection_failure_counts: [usize; BANK_COUNT],
+    /// Set for each bank whose latest attempt could not connect.
+    pub connection_failures: [Option<ConnectionFailures>; BANK_COUNT],
     pub last_failure: Option<String>,
 }
 
@@ -23,8 +34,11 @@ impl Failures {
         if !matches!(error, Some(ClientError::Connection(_) | ClientError::Transport(_))) {
             self.silent_banks.remove(&bank);
         }
-        let failure_count = &mut self.connection_failure_counts[bank.to_index()];
-        *failure_count = if matches!(error, Some(ClientError::Connection(_))) { *failure_count + 1 } else { 0 };
+        let bank_failures = &mut self.connection_failures[bank.to_index()];
+        *bank_failures = matches!(error, Some(ClientError::Connection(_))).then(|| {
+            let (count, start) = bank_failures.map_or((0, Instant::now()), |previous| (previous.count, previous.start));
+            ConnectionFailures { count: count + 1, duration: start.elapsed(), start }
+        });
         if let Some(error) = error {
             self.last_failure = Some(format!("bank {bank}: {error}"));
         }

@@ -184,7 +184,8 @@ impl Banks {
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        self.collect_answers(RequestKind::VerifiedQuery, |_, client| request(client), |_, answer| Some(answer)).await
+        let request = |_, client| request(client);
+        self.collect_answers(Instant::now(), RequestKind::VerifiedQuery, request, |_, answer| Some(answer)).await
     }
 
     /// Returns the newest of three banks' certified states, since one bank could mark the wallet with an old anchor.
@@ -211,8 +212,8 @@ impl Banks {
             let needs_more_answers = requires_quorum && is_outdated(newest.certified_checkpoint.checkpoint.time_ms);
             (answers.len() >= if needs_more_answers { QUORUM } else { AGREEMENT_COUNT }).then(|| newest.clone())
         };
-        let mut newest =
-            self.collect_answers(RequestKind::AgreedQuery(Duration::ZERO), |_, client| request(client), decide).await?;
+        let kind = RequestKind::AgreedQuery(Duration::ZERO);
+        let mut newest = self.collect_answers(Instant::now(), kind, |_, client| request(client), decide).await?;
         let (banks, request) = (self.preference.lock().clone(), |_, client| request(client));
         // No request is sent unless it is polled.
         let mut requests: FuturesUnordered<_> =

@@ -1,8 +1,9 @@
 //! Sends the three shares of a private read to three banks, and never two shares to one.
 
+use super::collection::create_timeout_error;
 use super::schedule::RequestKind;
 use super::{AGREEMENT_COUNT, Banks};
-use crate::{Result, WalletError};
+use crate::Result;
 use futures::{StreamExt as _, future::try_join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use septet_api::reads::{ReadRequest, ReadResponse, SHARE_COUNT};
@@ -161,12 +162,15 @@ impl Banks {
         split_request: impl Fn() -> [ReadRequest; SHARE_COUNT],
         combine: impl Fn([ReadResponse; SHARE_COUNT]) -> Result<T, ClientError>,
     ) -> Result<T> {
-        let (mut deadline, mut last_failure) = (Instant::now() + self.get_timeout(), "too few banks answer".to_owned());
+        let wait_start = Instant::now();
+        let (mut deadline, mut last_failure) = (wait_start + self.get_timeout(), "too few banks answer".to_owned());
         let (mut requires_same_roots, mut has_restarted, mut answering_banks) = (false, false, BTreeSet::new());
         for failure_count in 1.. {
             let (start, assignment) =
                 (Instant::now(), Mutex::new(Assignment { requires_same_roots, has_restarted, ..Default::default() }));
-            if let Some(mut responses) = self.collect_responses(allowance, split_request(), &assignment).await? {
+            if let Some(mut responses) =
+                self.collect_responses(wait_start, allowance, split_request(), &assignment).await?
+            {
                 requires_same_roots |= !responses.iter().all(|response| has_same_roots(&response.2, &responses[0].2));
                 let group: Group = std::array::from_fn(|index| responses[index].1);
                 responses.sort_by_key(|response| response.0);
@@ -208,7 +212,7 @@ impl Banks {
                 sleep(RETRY_DELAY).await;
             }
         }
-        Err(WalletError::Unavailable(format!("no result within {} s; {last_failure}", self.settings.timeout_seconds)))
+        Err(create_timeout_error(wait_start, &last_failure))
     }
 
     /// Sends fresh shares to each group of the four banks outside `failed_group`, and returns the first valid result.
@@ -242,6 +246,7 @@ impl Banks {
     /// Returns a response to each of `requests`, or `None` if the read must start again.
     async fn collect_responses(
         &self,
+        wait_start: Instant,
         allowance: Duration,
         requests: [ReadRequest; SHARE_COUNT],
         assignment: &Mutex<Assignment>,
@@ -288,7 +293,7 @@ impl Banks {
             self.promote_banks(assignment.find_agreeing_group()?);
             Some(None)
         };
-        let read = Box::pin(self.collect_answers(RequestKind::AgreedQuery(allowance), request, decide));
+        let read = Box::pin(self.collect_answers(wait_start, RequestKind::AgreedQuery(allowance), request, decide));
         self.run_with_spare_connections(failure, read).await
     }
 

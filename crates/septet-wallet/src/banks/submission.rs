@@ -1,6 +1,7 @@
 //! The submission of one payment over the wallet's connections.
 
-use super::{Banks, collection::DELAY_REPORT_TIME, failures::Failures, reject_response, schedule::Attempt};
+use super::collection::{DELAY_REPORT_TIME, create_timeout_error};
+use super::{Banks, failures::Failures, reject_response, schedule::Attempt};
 use crate::{
     Result, WalletError,
     settlement::{RETRY_TIMEOUT, rank_banks, settle_payment},
@@ -83,6 +84,6 @@ impl Banks {
                 is_reported = true;
             }
         }
-        self.create_timeout_error(&failures.lock())
+        create_timeout_error(start, &failures.lock().describe_delay())
     }
 }

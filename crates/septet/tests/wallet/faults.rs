@@ -274,7 +274,7 @@ async fn handles_silent_overloaded_and_outdated_banks() {
     user.gateways.set_policy(|_| Behavior::DropRequest);
     let mut process = user.create_command(&["sync"]).stderr(Stdio::piped()).spawn().unwrap();
     let line = BufReader::new(process.stderr.take().unwrap()).lines().next_line().await.unwrap().unwrap();
-    assert!(line.starts_with("Waiting up to 300 s for the banks: no answer from banks "), "{line}");
+    assert!(line.starts_with("Waiting for the banks (timeout_seconds is 300): no answer from banks "), "{line}");
     process.kill().await.unwrap();
 
     // Five requests precede the third refusal. Each later one follows a pause of at least 0.5 s.

@@ -35,6 +35,8 @@ struct MemoryDialer {
     streams: mpsc::Sender<DuplexStream>,
     /// The download rate that all connections share.
     link: Option<(usize, Arc<Semaphore>)>,
+    /// Connections before this time are refused.
+    listen_time: Instant,
 }
 
 /// Forwards the responses of `client` in packets, each of which occupies `link` for its transfer time.
@@ -56,6 +58,9 @@ fn limit_download_rate(client: DuplexStream, bytes_per_second: usize, link: Arc<
 
 impl Dialer for MemoryDialer {
     fn open_stream(&self, _: Uri, _: CircuitId) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
+        if Instant::now() < self.listen_time {
+            return ready(Err(io::ErrorKind::ConnectionRefused.into())).boxed();
+        }
         let (mut client, server) = duplex(1 << 16);
         if let Some((bytes_per_second, link)) = self.link.clone() {
             client = limit_download_rate(client, bytes_per_second, link);
@@ -87,6 +92,15 @@ fn start_mock_banks<F: Future<Output = Response> + Send + 'static>(
     link_bytes_per_second: Option<usize>,
     respond: impl Fn(usize, ReadRequest) -> F + Send + Sync + 'static,
 ) -> Banks {
+    start_mock_banks_after(Duration::ZERO, link_bytes_per_second, respond)
+}
+
+/// Like [`start_mock_banks`], with banks that refuse connections for `downtime`.
+fn start_mock_banks_after<F: Future<Output = Response> + Send + 'static>(
+    downtime: Duration,
+    link_bytes_per_second: Option<usize>,
+    respond: impl Fn(usize, ReadRequest) -> F + Send + Sync + 'static,
+) -> Banks {
     let mut network = NETWORK.clone();
     network.wallet_urls = std::array::from_fn(|index| vec![format!("http://127.0.0.1:1/{index}")]);
     let respond = Arc::new(respond);
@@ -96,8 +110,8 @@ fn start_mock_banks<F: Future<Output = Response> + Send + 'static>(
     let (sender, receiver) = mpsc::channel(8);
     tokio::spawn(axum::serve(MemoryListener(receiver), Router::new().fallback(answer_read)).into_future());
     let link = link_bytes_per_second.map(|rate| (rate, Arc::new(Semaphore::new(1))));
-    Banks::with_dialer(network.into(), ConnectionSettings::default(), Arc::new(MemoryDialer { streams: sender, link }))
-        .unwrap()
+    let dialer = MemoryDialer { streams: sender, link, listen_time: Instant::now() + downtime };
+    Banks::with_dialer(network.into(), ConnectionSettings::default(), Arc::new(dialer)).unwrap()
 }
 
 fn compute_response(table: &RowTable, request: &ReadRequest) -> Vec<u8> {
@@ -252,4 +266,44 @@ async fn replaces_two_silent_banks_on_a_link_with_high_latency() {
         failures.extend((failure_count > 0).then_some((latency_seconds, failure_count)));
     }
     assert_eq!(failures, [], "the latencies in seconds, and their numbers of failed reads");
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_the_elapsed_time_of_a_failed_read() {
+    for (answering_count, latency_seconds) in [(0, 0), (1, 0), (2, 0), (2, 6), (2, 12)] {
+        let banks = start_mock_banks(None, move |index, request| async move {
+            if index >= answering_count {
+                pending::<()>().await;
+            }
+            sleep(Duration::from_secs(latency_seconds)).await;
+            compute_response(&RowTable::from_rows([vec![0]]), &request).into_response()
+        });
+        for _ in 0..SESSION_COUNT {
+            let start = Instant::now();
+            let message = banks.isolate_connections().fetch_freeze_excerpt(QUERY).await.unwrap_err().to_string();
+            let expected = format!("no result within {} s;", start.elapsed().as_secs());
+            assert!(message.contains(&expected), "{answering_count} banks answer, expected {expected:?}: {message}");
+        }
+    }
+}
+
+/// All workers restart at a change of the committee.
+#[tokio::test(start_paused = true)]
+async fn completes_a_read_while_all_banks_restart() {
+    for (downtime_ms, is_received) in [(300, true), (1_000, true), (2_900, true), (60_000, false)] {
+        for _ in 0..10 {
+            let banks = start_mock_banks_after(Duration::from_millis(downtime_ms), None, |_, request| {
+                let summary =
+                    FreezeSummary { version: 1, account_count: 0, shard_roots: Box::new([FieldElement::ZERO; _]) };
+                let table = RowTable::from_rows([encode(&FreezeExcerpt { summary, shards: Vec::new() })]);
+                ready(compute_response(&table, &request).into_response())
+            });
+            let start = Instant::now();
+            let message = banks.fetch_freeze_excerpt(QUERY).await.err().map(|error| error.to_string());
+            let context = format!("downtime_ms {downtime_ms}, after {:?}: {message:?}", start.elapsed());
+            assert_eq!(message.is_none(), is_received, "{context}");
+            assert!(message.is_none_or(|message| message.contains("are unreachable")), "{context}");
+            assert!(start.elapsed() < Duration::from_secs(7), "{context}");
+        }
+    }
 }
