@@ -13,6 +13,9 @@ would lose its second payment. The same holds for a server that ends between the
 
 No wallet can bound the backlog. A payment has two inputs and at least one output, so each sale costs the shop one proof, and customers prove on their own devices. A shop already merges
 up to 32 disjoint pairs at a time. Larger rounds would only move the rate to that of its cores, and refusing sales would break the promise that they never wait for merges. Faster merges need a
-circuit with more inputs. No ledger of over 10 million payments was run again.
+circuit with more inputs.
+
+After [the fixes of the sync](../wallet-halts.md), `recovery-history.toml` reached 10.6 million payments at `6a40377`, including its preloaded ones, without a `wallet_failure`. That run took 11 minutes,
+so its wallets had far fewer payments to read than in the hour that failed. Neither run was repeated with later code.
 
 **Test.** `known_issue_stops_watching_the_pool_after_a_power_loss` and `known_issue_merges_as_fast_as_it_sells`.
