@@ -11,6 +11,6 @@ have no anchors, the draft gets a revocation. Revoking every draft would be simp
 
 **Cost.** One anchor for a discarded draft, which other banks cannot tell from a sign-out. A draft that is discarded under rule version 1 is revoked when version 2 begins.
 
-**Limit.** An anchor under a lost result key cannot be read, so that restore still revives the draft. Withdrawing all drafts instead would also revoke orders that were published after the backup.
+**Limit.** An anchor under a lost result key cannot be read, so [that restore](lost-result-key-revives-discarded-draft.md) still revives the draft.
 
 **Test.** `revives_no_discarded_draft_after_a_restore` (tests/console/order_decisions.rs).
