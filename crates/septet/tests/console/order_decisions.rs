@@ -478,6 +478,18 @@ async fn refuses_a_rejection_directly_after_the_approval_of_a_standby() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the bank has rejected an order that it had approved")]
+async fn known_issue_refuses_a_rejection_after_an_approval_that_only_a_silent_console_has() {
+    let mut consoles = Consoles::start().await;
+    let order_id = consoles.propose_order(&create_freeze(1), &[2]).await;
+    consoles.wait_for_status(1, order_id, OrderStatus::Pending).await;
+    consoles.kill_console(2);
+    insert_standby_approval(&consoles, order_id);
+    let rejection = consoles.get_checker(1).reject_order(order_id, "No legal basis").await;
+    assert!(rejection.is_err(), "the bank has rejected an order that it had approved");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn revokes_an_order_that_gets_its_fifth_approval_during_the_withdrawal() {
     let consoles = Consoles::start().await;
     let order_id = consoles.propose_order(&create_freeze(1), &[1]).await;
