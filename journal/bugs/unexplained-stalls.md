@@ -11,8 +11,4 @@ fetch](silent-bank-delays-batch-fetch.md), [a full log pipe](full-log-pipe-block
 limit](idle-connections-stop-worker-at-file-limit.md). We have not shown that any did. A model then ran that release through 112 power losses and 21
 committee changes at load averages of up to 295, and reported no unexplained stall.
 
-At a load average of 440, the process of the cluster tests once reached its limit of 20,000 files, and five of them failed. It normally holds about 900 for each network
-with emulated links. The emulator keeps a connection until both ends close it, so retries to starved banks are the probable cause. It did not recur on an idle machine or on four cores.
-It did at a load average of 370, beside a cold build, again while the tests with paused and killed banks ran.
-
 There is no test, because nothing reproduces them.

@@ -30,6 +30,12 @@ use crate::{
 
 /// Attempts overlap, so that a slow link can finish its handshake and a lost packet does not delay reconnection.
 const DIAL_INTERVAL: Duration = Duration::from_millis(200);
+/// The attempt with `attempt_index` is cancelled after this time, doubled for each factor 2 of that index.
+///
+/// At most nine attempts are thus open at once, and one that lasts for a given time starts within that time.
+const MIN_ATTEMPT_TIMEOUT: Duration = DIAL_INTERVAL.saturating_mul(2);
+/// With this many doublings, an attempt reaches [`HANDSHAKE_TIMEOUT`].
+const MAX_DOUBLING_COUNT: u32 = 6;
 /// Prevents a busy loop against a server that closes every connection after the handshake.
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 
@@ -350,15 +356,20 @@ impl Dialer {
         context: &E,
     ) -> (impl Sender + use<P, E>, impl Receiver + use<P, E>) {
         let mut attempts = FuturesUnordered::new();
+        let mut attempt_index = 0_u64;
         loop {
-            attempts.push(self.dial_once::<P, E>(context));
+            attempt_index = if attempts.is_empty() { 0 } else { attempt_index + 1 };
+            let timeout = MIN_ATTEMPT_TIMEOUT * (1 << attempt_index.trailing_zeros().min(MAX_DOUBLING_COUNT));
+            attempts.push(run_with_timeout(context, timeout, self.dial_once::<P, E>(context)));
             let mut interval = std::pin::pin!(context.sleep(DIAL_INTERVAL));
             loop {
                 tokio::select! {
                     biased;
                     Some(result) = attempts.next() => match result {
-                        Ok(connection) => return connection,
-                        Err(error) => {
+                        Some(Ok(connection)) => return connection,
+                        // An earlier attempt may still succeed.
+                        None => {}
+                        Some(Err(error)) => {
                             tracing::debug!(protocol = P::NAME, address = %self.address, %error, "cannot connect");
                             self.status.set(Status::Disconnected);
                         }

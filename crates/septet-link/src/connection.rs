@@ -94,8 +94,9 @@ async fn read_records(
 
 #[cfg(test)]
 mod tests {
-    use commonware_runtime::{Listener as _, Network as _, Runner as _, Supervisor as _, deterministic};
+    use commonware_runtime::{Listener as _, Network as _, Runner as _, Stream as _, Supervisor as _, deterministic};
     use commonware_stream::Upgrader as _;
+    use futures::{StreamExt as _, stream::FuturesUnordered};
     use septet_crypto::SigningKey;
 
     use super::*;
@@ -137,6 +138,66 @@ mod tests {
             }
             context.current().duration_since(start_time).unwrap()
         })
+    }
+
+    /// A mock server ignores the attempts that start within `outage`, and answers each later one after `delay`.
+    ///
+    /// Returns the time from the end of `outage` to the connection, and the maximum count of open attempts in `outage`.
+    fn measure_dialing(outage: Duration, delay: Duration) -> (Duration, usize) {
+        deterministic::Runner::timed(outage + Duration::from_secs(60)).start(|context| async move {
+            let (key, address) = (SigningKey::from_seed(&[0; 32]), ([127, 0, 0, 1], 3000).into());
+            let (mut listener, client_key) = (context.bind(address).await.unwrap(), SigningKey::from_seed(&[1; 32]));
+            let client =
+                Client::<MockProtocol>::new(context.child("client"), client_key, address, key.get_public_key());
+            let end_time = context.current() + outage;
+            let serve_attempt = async |sink, mut stream: commonware_runtime::StreamOf<deterministic::Context>| {
+                if context.current() < end_time {
+                    while stream.recv(1).await.is_ok() {}
+                    return;
+                }
+                context.sleep(delay).await;
+                let (namespace, is_allowed) = (format_namespace::<MockProtocol>(), |_| async { true });
+                let handshake = create_handshake(&key);
+                let connection =
+                    handshake.listen(context.child("server"), &namespace, MAX_RECORD_SIZE, is_allowed, stream, sink);
+                if let Ok(_connection) = connection.await {
+                    std::future::pending().await
+                }
+            };
+            let (mut attempts, mut max_count) = (FuturesUnordered::new(), 0);
+            // A call waits for the first attempt, so the cancellation of a later one must not count as a failure.
+            let mut disconnection = std::pin::pin!(client.wait_until_disconnected());
+            loop {
+                tokio::select! {
+                    biased;
+                    () = client.wait_until_connected() => break,
+                    () = &mut disconnection, if outage.is_zero() => panic!("the client gave up on its first attempt"),
+                    Some(()) = attempts.next() => {}
+                    Ok((_, sink, stream)) = listener.accept() => attempts.push(serve_attempt(sink, stream)),
+                }
+                if context.current() < end_time {
+                    max_count = max_count.max(attempts.len());
+                }
+            }
+            (context.current().duration_since(end_time).unwrap(), max_count)
+        })
+    }
+
+    #[test]
+    fn keeps_few_attempts_open_to_a_silent_server() {
+        let (connection_time, max_count) = measure_dialing(Duration::from_secs(60), Duration::ZERO);
+        assert!(max_count <= 9, "{max_count} attempts were open");
+        assert!(connection_time < Duration::from_millis(250), "{connection_time:?}");
+    }
+
+    #[test]
+    fn connects_to_a_slow_server() {
+        for delay in [300, 700, 3_000, 12_000, 14_500].map(Duration::from_millis) {
+            assert!(measure_dialing(Duration::ZERO, delay).0 < delay + Duration::from_millis(50), "delay {delay:?}");
+            for outage in [100, 6_500, 13_000].map(Duration::from_millis) {
+                assert!(measure_dialing(outage, delay).0 < 2 * delay, "outage {outage:?}, delay {delay:?}");
+            }
+        }
     }
 
     #[test]

@@ -13,6 +13,7 @@ use std::{
     io,
     net::{Ipv4Addr, SocketAddr},
     panic::AssertUnwindSafe,
+    pin::pin,
     sync::LazyLock,
     time::Duration,
 };
@@ -113,16 +114,21 @@ impl Link {
     async fn relay_connection(mut self, mut client: TcpStream, target: SocketAddr) -> io::Result<()> {
         // The TCP handshake takes one round trip.
         sleep(self.delay * 2).await;
-        // An abandoned attempt is dropped at once, so a long partition accumulates no descriptors.
+        // An abandoned attempt is dropped at once, so neither a partition nor a full backlog accumulates descriptors.
         let mut first_bytes = Vec::new();
-        loop {
-            tokio::select! {
-                biased;
-                result = self.wait_until_reachable() => break result?,
-                size = client.read_buf(&mut first_bytes) => if size? == 0 { return Ok(()) },
+        let mut server = {
+            let mut connection = pin!(async {
+                self.wait_until_reachable().await?;
+                TcpStream::connect(target).await
+            });
+            loop {
+                tokio::select! {
+                    biased;
+                    server = &mut connection => break server?,
+                    size = client.read_buf(&mut first_bytes) => if size? == 0 { return Ok(()) },
+                }
             }
-        }
-        let mut server = TcpStream::connect(target).await?;
+        };
         client.set_nodelay(true)?;
         server.set_nodelay(true)?;
         let ((client_reader, client_writer), (server_reader, server_writer)) = (client.split(), server.split());
@@ -138,14 +144,17 @@ impl Link {
         let delay = self.delay;
         let read = async move {
             let mut buffer = BytesMut::with_capacity(READ_BUFFER_SIZE);
-            // A reset ends the stream like a close, because the bytes that were sent before it are still in flight.
-            while let Ok(1..) = reader.read_buf(&mut buffer).await {
+            loop {
+                // A reset takes effect only after the bytes that were sent before it, which are still in flight.
+                let result = reader.read_buf(&mut buffer).await;
+                if !matches!(result, Ok(1..)) {
+                    return Ok(result);
+                }
                 sender.send((Instant::now() + delay, buffer.split().freeze())).await.map_err(io::Error::other)?;
                 if buffer.capacity() < MIN_READ_SIZE {
                     buffer.reserve(READ_BUFFER_SIZE);
                 }
             }
-            Ok(())
         };
         let write = async {
             while let Some((delivery_time, bytes)) = receiver.recv().await {
@@ -158,7 +167,9 @@ impl Link {
             self.wait_until_reachable().await?;
             writer.shutdown().await
         };
-        tokio::try_join!(read, write).map(drop)
+        // After a reset, the other direction must not wait for a paused process to close its end.
+        let (read_result, ()) = tokio::try_join!(read, write)?;
+        read_result.map(drop)
     }
 
     async fn wait_until_reachable(&mut self) -> io::Result<()> {
@@ -241,6 +252,45 @@ mod tests {
         assert_eq!(size.unwrap().unwrap(), 0);
         emulator.set_partition(&[]);
         assert_eq!(waiting.read_u8().await.unwrap(), 9);
+    }
+
+    /// Returns both ends of a connection to the proxy, and a link without delay or partition.
+    async fn create_relay_input(emulator: &NetworkEmulator) -> (TcpStream, TcpStream, Link) {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let link = Link { banks: [BANKS[0], BANKS[1]], delay: Duration::ZERO, groups: emulator.groups.subscribe() };
+        (client, listener.accept().await.unwrap().0, link)
+    }
+
+    #[tokio::test]
+    async fn closes_an_abandoned_attempt_while_the_backlog_of_its_target_is_full() {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+        let listener = socket.listen(0).unwrap();
+        let target = listener.local_addr().unwrap();
+        let _queued = TcpStream::connect(target).await.unwrap();
+        let emulator = NetworkEmulator::default();
+        let (client, accepted, link) = create_relay_input(&emulator).await;
+        client.set_zero_linger().unwrap();
+        drop(client);
+        let error =
+            timeout(Duration::from_secs(60), link.relay_connection(accepted, target)).await.unwrap().unwrap_err();
+        assert!(is_caused_by_bank(&error), "{error}");
+    }
+
+    #[tokio::test]
+    async fn closes_a_reset_connection_whose_target_stays_silent() {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let emulator = NetworkEmulator::default();
+        let (mut client, accepted, link) = create_relay_input(&emulator).await;
+        let relay = tokio::spawn(link.relay_connection(accepted, listener.local_addr().unwrap()));
+        let mut server = listener.accept().await.unwrap().0;
+        client.write_u8(7).await.unwrap();
+        assert_eq!(server.read_u8().await.unwrap(), 7);
+        client.set_zero_linger().unwrap();
+        drop(client);
+        let error = timeout(Duration::from_secs(60), relay).await.unwrap().unwrap().unwrap_err();
+        assert!(is_caused_by_bank(&error), "{error}");
     }
 
     #[tokio::test]
