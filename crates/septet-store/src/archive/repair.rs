@@ -104,6 +104,8 @@ impl Archiver {
         {
             return Err(StoreError::InvalidInput("the answers are not the damaged history".into()).into());
         }
+        // A write that fails can still take effect, and then no later attempt finds the damage.
+        metrics::counter!("septet_store_history_repairs_total").increment(1);
         if let Some(segment) = repair.segment {
             let catalog = &tables.archive.catalog;
             let object = repair.build_object(answers);
@@ -120,7 +122,6 @@ impl Archiver {
                 file.overwrite(range.start, answer)?;
             }
         }
-        metrics::counter!("septet_store_history_repairs_total").increment(1);
         Ok(())
     }
 }

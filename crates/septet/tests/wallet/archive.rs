@@ -67,13 +67,21 @@ fn find_first_object(network: &Network, bank: &BankDirectory) -> PathBuf {
 }
 
 fn has_deleted_history(bank: &BankDirectory) -> bool {
-    fs::read(get_store_directory(bank).join("log.000000")).unwrap()[..4_096].iter().all(|&byte| byte == 0)
+    read_log(bank)[..4_096].iter().all(|&byte| byte == 0)
 }
 
-fn damage_first_local_byte(bank: &BankDirectory) {
-    let path = get_store_directory(bank).join("log.000000");
-    let (offset, byte) = (0..).zip(fs::read(&path).unwrap()).find(|&(_, byte)| byte != 0).unwrap();
-    fs::File::options().write(true).open(path).unwrap().write_all_at(&[byte ^ 1], offset).unwrap();
+fn read_log(bank: &BankDirectory) -> Vec<u8> {
+    fs::read(get_store_directory(bank).join("log.000000")).unwrap()
+}
+
+fn find_first_local_offset(bank: &BankDirectory) -> usize {
+    read_log(bank).iter().position(|&byte| byte != 0).unwrap()
+}
+
+async fn damage_log(bank: &BankDirectory, offset: usize) {
+    let byte = retry_until_ok(async || read_log(bank).get(offset).copied().ok_or("the log ends before offset")).await;
+    let file = fs::File::options().write(true).open(get_store_directory(bank).join("log.000000")).unwrap();
+    file.write_all_at(&[byte ^ 1], offset as u64).unwrap();
 }
 
 async fn check_reveal(network: &Network, user: &User, reference: &str) {
@@ -170,7 +178,14 @@ async fn serves_and_repairs_archived_history_and_pays_without_an_archive() {
     let archived_height = read_metric(home_bank, Role::Validator, "septet_archive_height").await;
     payer.run_command(&["pay", &payee.create_request("1", "outage").await]).await;
     assert_eq!(read_metric(home_bank, Role::Validator, "septet_archive_height").await, archived_height);
-    damage_first_local_byte(home_bank);
+    // A step in progress may have read the next segment before its damage, and then needs no repair. A later one does.
+    wait_until("bank 1 has archived the home bank's next segment", async || {
+        network.make_deposit(filler_account, 1).await;
+        find_first_local_offset(&banks[0]) > find_first_local_offset(home_bank)
+    })
+    .await;
+    damage_log(home_bank, find_first_local_offset(&banks[0])).await;
+    damage_log(home_bank, find_first_local_offset(home_bank)).await;
     fs::remove_file(&archive_path).unwrap();
     wait_until("the directory is restored", async || {
         let _ = fs::remove_dir_all(&archive_path);

@@ -2,6 +2,8 @@
 
 use super::*;
 use crate::snapshots::certify_snapshot;
+use metrics::{Counter, Gauge, Histogram, Key, KeyName, Metadata, Recorder, SharedString, Unit};
+use std::sync::atomic::AtomicU64;
 
 /// The arrays of the history, with the sizes of their records.
 const ARRAYS: [(&str, usize); 6] =
@@ -138,4 +140,59 @@ fn opens_and_repairs_a_store_whose_block_records_are_all_damaged() {
     write_bytes(&bank, "blocks.000000", 0, &vec![0; content.len()]);
     let bank = bank.restart_copy();
     assert!(repair_history(&bank, &reference) == 1 && read_file(&bank.disk, "blocks.000000") == content);
+}
+
+/// Records only `septet_store_history_repairs_total`.
+#[derive(Default)]
+struct RepairRecorder(Arc<AtomicU64>);
+
+impl Recorder for RepairRecorder {
+    fn describe_counter(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+    fn describe_gauge(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+    fn describe_histogram(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+
+    fn register_counter(&self, key: &Key, _: &Metadata) -> Counter {
+        match key.name() {
+            "septet_store_history_repairs_total" => Counter::from_arc(self.0.clone()),
+            _ => Counter::noop(),
+        }
+    }
+
+    fn register_gauge(&self, _: &Key, _: &Metadata) -> Gauge {
+        Gauge::noop()
+    }
+
+    fn register_histogram(&self, _: &Key, _: &Metadata) -> Histogram {
+        Histogram::noop()
+    }
+}
+
+/// Repairs a lost object while `inject_fault` makes the repair fail after its write, and returns the metric's value.
+fn count_interrupted_repairs(inject_fault: fn(&MemoryStorage)) -> u64 {
+    let (_, reference) = create_history();
+    let (bank, storage) = create_archived_bank(&reference);
+    let (name, object) = storage.list_segments().remove(1);
+    storage.objects.lock().remove(&name);
+    let (archiver, recorder) = (create_archiver(&bank, &storage), RepairRecorder::default());
+    read_with_archive(&bank);
+    metrics::with_local_recorder(&recorder, || {
+        let repair = archiver.start_repair().unwrap().unwrap();
+        let answers = Vec::from_iter(repair.list_queries().into_iter().map(|query| reference.run_query(query)));
+        inject_fault(&storage);
+        archiver.finish_repair(repair, &answers).unwrap_err();
+        (*storage.fault.lock(), *storage.unreadable_suffix.lock()) = (None, None);
+        assert_eq!(run_repairs(&archiver, &reference), 0);
+    });
+    assert_eq!(storage.objects.lock()[&name], object);
+    recorder.0.load(Ordering::Relaxed)
+}
+
+#[test]
+fn counts_a_repair_whose_write_times_out_but_succeeds() {
+    assert_eq!(count_interrupted_repairs(|storage| *storage.fault.lock() = Some(Fault::LostResponse)), 1);
+}
+
+#[test]
+fn counts_a_repair_whose_proof_cannot_be_checked() {
+    assert_eq!(count_interrupted_repairs(|storage| *storage.unreadable_suffix.lock() = Some(".proof")), 1);
 }
