@@ -58,4 +58,8 @@ Our script failed to print the percentiles, so the table has the mean time at th
 | CPU of all validators per payment in µs | 1,813, 1,703, 1,719 | 1,807, 1,904, 1,816 |
 | Largest worker in MiB | 369, 372, 365 | 759, 733, 393 |
 
-The median grew by 24 ms, all of it in voting. No run had a violation or a hung reveal. We have not explained the two larger workers.
+The median grew by 24 ms, all of it in voting. No run had a violation or a hung reveal.
+
+A model read the worker's changes for the cause of the two larger workers, and measured nothing. One change adds memory to this run: the fetch of a missing batch now holds seven more futures, which
+[ask banks again](bugs/silent-bank-delays-batch-fetch.md), and two banks fetch many batches as they catch up. That is bounded, because a validator fetches for at most 128 blocks or 192 MiB of bodies, a worker runs at most 32,768 of its calls, and a fetch has
+one call open to each worker. The record of own payments shares the existing 200,000 entries, and a bank with one worker makes no replicas. The cause is unconfirmed.

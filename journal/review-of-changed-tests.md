@@ -39,6 +39,16 @@ A third model checked the wallet and the table reader from `6215f71` to `0d3b088
 New tests restore two lost checks: that the `sync` command reports an expiry that it finds (`6215f71`), and that an old copy renumbers a row (`3084e95`).
 The test of `3084e95` and three of the four of `de04f55` fail on the preceding code. `reads_a_ragged_file_whose_amount_cannot_be_shifted` passes there, since it holds behavior that did not change.
 
+A fourth model checked every other removed or changed line of tests from `90c1b31` to `dc7b2e7`, by reading, and found none weaker.
+
+| Commit | Change | Finding |
+|---|---|---|
+| `f341d6a` | Replaces a test that asserted a stall | The new one stalls through a stopped worker, and checks the same way out. The other restarts no longer exempt five banks from the monitor |
+| `7d6a176` | Expects that a payout note of 0.2.0 commits | The refusal [was a bug](bugs/refused-release-console-pays-after-standby.md). The deposit's refusal is still checked |
+| `45573fd` | Removes a known issue's test | Its repeated request is now in the test of two checkers, under two rule versions and with the expected message |
+| `027a926`, `9d5dbe1` | Add tests, and parameters to helpers | Existing tests pass the former values |
+| `dc7b2e7` | `pause_bank` waits until the processes have stopped | The fault is stricter, and no assertion changed |
+
 ## Scripts that were wrong
 
 - **[The identity secret](bugs/identity-secret-survives-result-key.md).** The script gives the thief the new result key, with which an
