@@ -10,7 +10,7 @@ has neither. The same held for `B,Doe, John,3000,2000` among rows with a note, b
 **Fix.** A row is refused if it shows two of three signs between its payee and its amount:
 - A word follows a space.
 - A word is in a column that has numbers in most rows.
-- The file is ragged, and the cell after the amount is empty.
+- The file is ragged, and the cell after the amount is empty or no prose. A second model showed that `#N/A` or `50 USD` there was paid too.
 
 Each sign alone [has refused valid files](payroll-title-refuses-valid-file.md). The error names the word and the row.
 
@@ -19,4 +19,4 @@ Each sign alone [has refused valid files](payroll-title-refuses-valid-file.md). 
 **Limit.** A shift with at most one sign gives the text of a valid file, and is paid as a spreadsheet displays it. An example is `B,Doe, John,3000` as the only row under four headings,
 which a spreadsheet also writes for a last name, a first name and an amount.
 
-**Test.** `refuses_a_divided_text_that_adds_no_cell`, all of whose files were paid without the fix, and `reads_texts_that_no_delimiter_has_divided`.
+**Test.** `refuses_a_divided_text_that_adds_no_cell`, all of whose files were paid without the fix, `refuses_a_divided_text_before_an_invalid_amount` and `reads_texts_that_no_delimiter_has_divided`.

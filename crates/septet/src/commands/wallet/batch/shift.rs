@@ -27,6 +27,11 @@ fn is_word(text: &str) -> bool {
         && !PLACEHOLDERS.iter().any(|placeholder| placeholder.eq_ignore_ascii_case(text))
 }
 
+/// Returns whether `text` is prose, and no invalid amount such as `#N/A`, `50 USD` or `-`.
+fn resembles_memo(text: &str) -> bool {
+    !text.starts_with('#') && text.contains(char::is_lowercase) && text.matches(char::is_alphabetic).count() > 2
+}
+
 /// Refuses a row that a shift may have made wider, in a file in which `ragged_row` has another width than `header`.
 fn check_extra_cells(
     header: &PayrollRecord<'_>,
@@ -55,7 +60,7 @@ fn check_extra_cells(
 /// properties, so a refusal takes two:
 /// - A word follows a space, as in prose.
 /// - A word is in a column of numbers.
-/// - The file `is_ragged`, so no spreadsheet wrote it, and the cell after the amount is empty.
+/// - The file `is_ragged`, so no spreadsheet wrote it, and the cell after the amount is no memo.
 fn check_divided_texts(
     rows: &[&PayrollRecord<'_>],
     columns: Range<u32>,
@@ -76,11 +81,12 @@ fn check_divided_texts(
     for row in rows {
         let spaced_word = row.iter_spaced_cells().find(is_candidate);
         let misplaced_word = row.iter_cells().filter(is_candidate).find(|&(index, _)| is_numeric(index));
-        let may_omit_amount = is_ragged && row.iter_cells().all(|(index, _)| index != columns.end + 1);
+        let may_hide_amount =
+            is_ragged && !row.iter_cells().any(|(index, text)| index == columns.end + 1 && resembles_memo(text));
         let text = match (spaced_word, misplaced_word) {
             (Some((_, text)), Some(_)) => text,
-            (None, Some((_, text))) if may_omit_amount => text,
-            (Some((index, text)), None) if may_omit_amount && get_counts(index).word_count == 0 => text,
+            (None, Some((_, text))) if may_hide_amount => text,
+            (Some((index, text)), None) if may_hide_amount && get_counts(index).word_count == 0 => text,
             _ => continue,
         };
         bail!(

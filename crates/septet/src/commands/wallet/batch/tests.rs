@@ -256,6 +256,16 @@ fn refuses_a_divided_text_that_adds_no_cell() {
 }
 
 #[test]
+fn refuses_a_divided_text_before_an_invalid_amount() {
+    for amount in ["#N/A", "#VALUE!", "50 USD", "CHF 50", "50.00 kr", "50.00 DR", "3.2033", "5E+1", "-", "€ -"] {
+        for rows in ["$A,Roe,90,60\n$B,Doe, John", "$A,Roe,90,60\n$B,Doe,John", "$A,Roe,,60\n$B,Doe, John"] {
+            let text = format!("payee,name,gross,amount,note\n{rows},100.00,{amount}");
+            assert_refusal(read_text(&text, ""), "may have shifted the amount");
+        }
+    }
+}
+
+#[test]
 fn reads_texts_that_no_delimiter_has_divided() {
     for text in [
         "payee,name,gross,amount,note\n$A,Roe,90,70\n$B,\"Doe, John\",100,80",
