@@ -63,3 +63,19 @@ The median grew by 24 ms, all of it in voting. No run had a violation or a hung 
 A model read the worker's changes for the cause of the two larger workers, and measured nothing. One change adds memory to this run: the fetch of a missing batch now holds seven more futures, which
 [ask banks again](bugs/silent-bank-delays-batch-fetch.md), and two banks fetch many batches as they catch up. That is bounded, because a validator fetches for at most 128 blocks or 192 MiB of bodies, a worker runs at most 32,768 of its calls, and a fetch has
 one call open to each worker. The record of own payments shares the existing 200,000 entries, and a bank with one worker makes no replicas. The cause is unconfirmed.
+
+## At full size and 8,000 payments/s
+
+`septet-bench run workloads/main-job.toml`, alternately, on the same kind of machine. Without IFMA, the seven banks and the generator saturate its 32 cores.
+
+| Three runs each | `a4e529d` | `dc7b2e7` |
+|---|---|---|
+| p50 in ms | 601, 503, 485 | 994, 481, 518 |
+| p99 with two banks down in ms | 1,145, 1,058, 1,048 | 3,906, 896, 1,171 |
+| Missed deadlines, of 1.03 million | 9,048, 1,125, 227 | 22,346, 10,143, 1,354 |
+| Mean time for ordering in ms | 136, 135, 141 | 168, 165, 163 |
+| Freeze in ms | 318, 288, 296 | 226, 214, 225 |
+| Reveal in s | 13.1, 11.4, 12.3 | 15.6, 12.1, 11.2 |
+
+All six runs broke P4 by [missing deadlines](bugs/payments-miss-deadlines-despite-quorum.md), and had no other violation. The later commit missed more in each pair, and the ranges overlap.
+The host was contended in its first run.
