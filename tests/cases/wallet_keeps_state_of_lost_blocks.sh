@@ -1,27 +1,62 @@
 #!/usr/bin/env bash
-# A restart after five lost disks loses two payments between two wallets. A third wallet has synced meanwhile.
-# Expected: it sees a payment that five banks certify after the restart, or its sync fails. CONTROL=1 leaves that first sync out.
+# A restart after five lost disks loses two payments. Their payer and their payee have seen them, and two other wallets
+# have synced their blocks. The payee syncs at once, and the others after the ledger has outgrown the lost blocks.
+# Expected: each sync gives the right balance and lists what was lost, and a lost id is paid once when it is repeated.
+# CONTROL=1 leaves the syncs of the two other wallets out.
 support_directory=$(realpath "$(dirname "$0")/support")
 source "$(dirname "$0")/lib.sh"
 source "$support_directory/operator_lib.sh"
 
+# Syncs wallet $1, and expects the balance $2 and the JSON arrays of lost amounts $3 and of new amounts $4.
+check_sync() {
+    local actual expected="[\"$2\",$3,$4]"
+    actual=$(run_wallet "$1" sync --json | jq -c '[.balance.available, [.lost_entries[]?.amount], [.new_entries[].amount]]')
+    [[ $actual == "$expected" ]] || record_failure "the sync of $1 gives ${actual:-an error}, expected $expected"
+}
+pay_payee() { run_wallet payer pay "$(get_address payee)" --amount 5 --id "$1" --json; }
+
 start_consortium
 create_wallet payer 1000
-create_wallet other 100
+create_wallet payee 100
 create_wallet bystander
+create_wallet spender 10
 request=$(create_request bystander --amount 3)
-stop_bank 6 7
-for _ in 1 2; do run_wallet payer pay "$(get_address other)" --amount 5 >/dev/null || abort_setup 'a lost payment failed'; done
-[[ ${CONTROL-} == 1 ]] || run_wallet bystander sync >/dev/null || abort_setup 'the first sync failed'
-stop_bank {1..5}
-for bank in {1..5}; do rm -r "$(get_bank_directory "$bank")/data"; done
-for bank in {1..7}; do run_at_bank "$bank" recovery restart --epoch 1 >/dev/null || abort_setup 'recovery restart'; done
-start_bank {1..7}
-wait_for_banks {1..7} || abort_setup 'the banks are not ready'
-run_wallet other pay "$request" >/dev/null || abort_setup 'the new payment failed'
-run_wallet other pay "$(get_address payer)" --amount 4 >/dev/null || abort_setup 'the second new payment failed'
-# A wallet refuses checkpoints below the height that it has seen.
-wait_until 600 run_wallet bystander sync
-balance=$(run_wallet bystander sync --json | jq -r '.balance.available // empty')
-[[ -z $balance || $balance == 3.00 ]] || record_failure "sync succeeds with the balance $balance, expected 3.00"
-report_result 'the wallet sees the new payment, or reports an error'
+pay_payee kept >/dev/null || abort_setup 'the first payment failed'
+stop_surviving_banks
+for id in first second; do pay_payee "$id" >/dev/null || abort_setup 'a lost payment failed'; done
+run_wallet payee sync >/dev/null || abort_setup 'the sync of the payee failed'
+for name in bystander spender; do
+    [[ ${CONTROL-} == 1 ]] || run_wallet "$name" sync >/dev/null || abort_setup "the first sync of $name failed"
+done
+lost_height=$(($(get_checkpoint_field 1 height) + 3))
+restart_after_lost_disks 1
+
+check_sync payee 105.00 '["5.00","5.00"]' '[]'
+((${#failures[@]} == 0)) || report_result ''
+run_wallet payee pay "$request" >/dev/null || abort_setup 'the new payment failed'
+for name in spender payer payer payer payer; do
+    run_wallet payee pay "$(get_address "$name")" --amount 1 >/dev/null || abort_setup "the payment to $name failed"
+done
+for bank in {1..7}; do
+    wait_until 600 has_checkpoint_field_above "$bank" height "$lost_height" || abort_setup 'the ledger does not advance'
+done
+
+check_sync bystander 3.00 '[]' '["3.00"]'
+# The spender's check then takes a row of paths, where that of the bystander took the new outputs.
+for _ in {1..12}; do
+    run_wallet payee pay "$(get_address payee)" --amount 1 >/dev/null || abort_setup 'a payment to itself failed'
+done
+# A payment moves the paths beyond the lost notes, unless it notices them.
+run_wallet spender pay "$(get_address payee)" --amount 2 --id once >/dev/null 2>&1
+run_wallet spender sync >/dev/null && run_wallet spender pay "$(get_address payee)" --amount 2 --id once >/dev/null ||
+    record_failure 'the spender cannot pay'
+check_sync spender 9.00 '[]' '[]'
+
+code=$(pay_payee third 2>&1 | jq -r .error.code)
+[[ $code == lost_blocks ]] || record_failure "a payment from lost notes gives the code $code, expected lost_blocks"
+run_wallet payer balance --json | jq -e '.is_current == false' >/dev/null || record_failure 'the balance is still current'
+check_sync payer 999.00 '["-5.00","-5.00"]' '["1.00","1.00","1.00","1.00"]'
+for id in kept first first; do pay_payee "$id" >/dev/null || record_failure "the payment $id failed"; done
+check_sync payer 994.00 '[]' '[]'
+check_sync payee 104.00 '[]' '["2.00","5.00"]'
+report_result 'every wallet has the balance and the history of the restarted ledger'

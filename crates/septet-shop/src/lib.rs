@@ -25,7 +25,7 @@ use std::{convert::Infallible, net::SocketAddr, path::Path, sync::Arc, time::Dur
 use anyhow::{Result, ensure};
 use rayon::ThreadPoolBuilder;
 use septet_http::{HttpLimits, HttpServer};
-use septet_wallet::{Memo, Wallet};
+use septet_wallet::{Memo, Wallet, WalletError};
 use tokio::{
     runtime::Handle,
     sync::{oneshot, watch},
@@ -56,6 +56,7 @@ impl ShopServer {
             address.ip().is_loopback(),
             "the API has no TLS, so its address must be a loopback address, not {address}"
         );
+        ensure!(!wallet.has_lost_blocks(), WalletError::LostBlocks);
         let mut limits = HttpLimits { max_connections: MAX_CONNECTIONS, ..HttpLimits::default() };
         limits.drain_timeout += Duration::from_secs(api::MAX_WAIT_SECONDS);
         let server = HttpServer::bind(address, None, limits)?;
@@ -74,7 +75,7 @@ impl ShopServer {
         self.server.get_address()
     }
 
-    /// Serves until `stop_signal` completes or a file cannot be written. Ending the process instead is as safe.
+    /// Serves until `stop_signal` completes, a file cannot be written or the ledger has lost blocks. Ending the process instead is as safe.
     pub async fn run(self, stop_signal: impl Future<Output = ()>) -> Result<()> {
         let Self { shop, server, token, wallet } = self;
         let (stop_sender, stop_receiver) = watch::channel(());

@@ -3,19 +3,19 @@
 //! It watches the same requests as the wallet, so both find a prefix of one sequence. The database therefore has these
 //! payments in ledger order, and a till's cursor means the same in every copy of it.
 
-use std::{convert::Infallible, mem::take, sync::Arc, time::Duration};
+use std::{convert::Infallible, mem::take, sync::Arc, sync::atomic::Ordering, time::Duration};
 
-use septet_wallet::RequestMonitor;
+use septet_wallet::{RequestMonitor, WalletError};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{clock::LocalTime, state::Shop};
+use crate::{clock::LocalTime, records::lost_blocks::store_searched_prefix, state::Shop};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// On an idle ledger, the synced time advances at this interval.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// Runs until the database fails. The payments that precede the start of `monitor` must be stored.
+/// Runs until the database fails, or the ledger has lost blocks. The payments that precede the start of `monitor` must be stored.
 pub async fn run_monitor(shop: Arc<Shop>, mut monitor: RequestMonitor) -> anyhow::Result<Infallible> {
     let mut entries = Vec::new();
     loop {
@@ -26,12 +26,21 @@ pub async fn run_monitor(shop: Arc<Shop>, mut monitor: RequestMonitor) -> anyhow
             Ok((new_entries, _)) if !shop.pool.lock().unwatched_requests.is_empty() => entries.extend(new_entries),
             Ok((new_entries, time_ms)) => {
                 entries.extend(new_entries);
-                shop.record_payments(take(&mut entries)).await?;
+                if !entries.is_empty() {
+                    let prefix = monitor.encode_searched_prefix();
+                    let store_prefix =
+                        shop.database.run_operation(move |connection| store_searched_prefix(connection, &prefix));
+                    tokio::try_join!(biased; store_prefix, shop.record_payments(take(&mut entries)))?;
+                }
                 shop.advance_synced_time(time_ms, start.advance_to(LocalTime::now()));
                 if shop.estimate_ledger_time_ms().is_some() {
                     // The next fetch reports any lasting failure.
                     monitor.wait_for_notes(IDLE_TIMEOUT).await.ok();
                 }
+            }
+            Err(error @ WalletError::LostBlocks) => {
+                shop.has_lost_blocks.store(true, Ordering::Relaxed);
+                return Err(error.into());
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot look for payments");

@@ -4,7 +4,7 @@ use std::{
     collections::HashSet,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -51,6 +51,8 @@ pub struct Shop {
     wallet_status: Mutex<(Status, usize)>,
     /// The number of payments in the database. The monitor stores them before the wallet has their notes.
     pub stored_payment_count: AtomicUsize,
+    /// Whether the monitor has found that the ledger lost blocks, which the wallet may not have seen.
+    pub has_lost_blocks: AtomicBool,
     /// The latest ledger time in milliseconds that the monitor has reached, and when it did. The first has no local time,
     /// because it can be from a ledger that has stalled.
     synced_time: Mutex<Option<(u64, Option<LocalTime>)>>,
@@ -68,6 +70,7 @@ impl Shop {
             spender_signal: Notify::new(),
             wallet_status: Mutex::default(),
             stored_payment_count: AtomicUsize::new(0),
+            has_lost_blocks: AtomicBool::new(false),
             synced_time: Mutex::default(),
             changes: broadcast::Sender::new(MAX_QUEUED_CHANGES),
             long_poll_permits: Semaphore::new(max_long_poll_count),

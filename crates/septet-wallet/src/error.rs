@@ -63,6 +63,11 @@ pub enum WalletError {
          command. The wallet's funds are not affected"
     )]
     UnsupportedCircuit { circuit_version: u8 },
+    #[error(
+        "a restart of the ledger has lost blocks that this wallet had seen; run `septet wallet sync`, which restores \
+         the wallet and lists the lost payments"
+    )]
+    LostBlocks,
 }
 
 impl From<anyhow::Error> for WalletError {
@@ -115,6 +120,7 @@ impl WalletError {
             Self::Rejected(_) => "rejected",
             Self::Proof(_) => "proof_failure",
             Self::UnsupportedCircuit { .. } => "unsupported_circuit",
+            Self::LostBlocks => "lost_blocks",
         }
     }
 }

@@ -36,6 +36,9 @@ fn encode_added_fields() -> Vec<u8> {
         state.id_aliases,
         state.unreported_entries,
         state.exposed_positions,
+        state.newest_checkpoint,
+        state.searched_prefix,
+        state.recovery,
     );
     encode(&added_fields)
 }

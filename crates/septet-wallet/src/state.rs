@@ -3,7 +3,7 @@
 use crate::freeze::FreezeView;
 use crate::keys::Salt;
 use crate::payment_delay::PaymentDelay;
-use crate::reads::Cohort;
+use crate::reads::{CheckpointSummary, Cohort};
 use crate::{Instruction, Memo, PaymentId, PaymentRequest, RequestFingerprint, Transfer};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Amount, BankId, LedgerId, Note, PartialNoteTree, TILE_WIDTH};
@@ -111,6 +111,38 @@ pub(crate) struct Paths {
     pub note_count: u64,
 }
 
+/// The note tree at one anchor, as its frontier.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TreePrefix {
+    pub frontier: PartialNoteTree,
+    pub note_count: u64,
+    pub time_ms: u64,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum RecoveryPhase {
+    #[default]
+    Idle,
+    /// The state has data of lost blocks.
+    Required,
+    /// That state is discarded, and the restore has yet to finish.
+    Running,
+}
+
+/// What the wallet keeps across restarts of the ledger that have lost blocks.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Recovery {
+    pub phase: RecoveryPhase,
+    /// The history from before the running restore.
+    pub previous_history: BTreeMap<(Sequence, bool), HistoryEntry>,
+    /// The entries that the ledger no longer has, until a sync reports them.
+    pub lost_entries: Vec<HistoryEntry>,
+    /// The references of all outgoing payments that were lost.
+    pub lost_references: Vec<PaymentReference>,
+    /// The ledger time up to which the latest recovery has restored the history.
+    pub end_time_ms: Option<u64>,
+}
+
 /// All that the wallet has learned from the ledger, and its payments in flight.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct State {
@@ -168,6 +200,11 @@ pub(crate) struct State {
     pub unreported_entries: BTreeSet<(Sequence, bool)>,
     /// The unspent notes whose nullifiers banks may have seen in an attempt that ended without committing.
     pub exposed_positions: BTreeSet<u64>,
+    /// The highest checkpoint seen.
+    pub newest_checkpoint: Option<CheckpointSummary>,
+    /// The notes under the anchor of the latest lookups. No watch has advanced beyond them.
+    pub searched_prefix: TreePrefix,
+    pub recovery: Recovery,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

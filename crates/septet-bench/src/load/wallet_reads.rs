@@ -55,6 +55,8 @@ impl WalletKnowledge {
         let min_note_count = status.certified_checkpoint.checkpoint.note_count;
         let context = banks.fetch_context(&ContextQuery { min_note_count, ..ContextQuery::default() }).await?;
         let anchor = context.certified_checkpoint.checkpoint.anchor;
+        // A wallet compares the frontier of its previous sync with the ledger.
+        banks.fetch_context(&ContextQuery::default()).await?;
         let positions = anchor.note_count.saturating_sub(self.notes_per_sync)..anchor.note_count;
         banks.fetch_public_keys(self.cohort.select_bucket(&NoteTag(rand::random()), positions.clone())).await?;
         let (mut start, mut found) = (round_start(positions).start, BTreeSet::new());

@@ -92,6 +92,11 @@ impl PartialNoteTree {
         Self { nodes: nodes.collect() }
     }
 
+    /// Returns whether `other` has another value for any node. A complete node never changes within one ledger.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        other.nodes.iter().any(|(id, node)| self.nodes.get(id).is_some_and(|known| known != node))
+    }
+
     /// Adds the nodes of `other`.
     pub fn merge_nodes(&mut self, other: Self) {
         self.nodes.extend(other.nodes);

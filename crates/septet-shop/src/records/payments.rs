@@ -8,6 +8,12 @@ use crate::{
     model::Payment,
 };
 
+/// Returns a request's total after a payment of `amount`, and whether that payment completes the request.
+pub(super) fn add_payment(previous_total: u64, amount: u64, requested_amount: u64) -> (u64, bool) {
+    let total = previous_total.saturating_add(amount).min(i64::MAX as u64);
+    (total, previous_total < requested_amount && requested_amount <= total)
+}
+
 /// Stores the incoming payments among `entries` that are new, and returns the request id of each, if it has one.
 pub fn insert_payments(connection: &Connection, entries: &[FingerprintedEntry]) -> Result<Vec<Option<String>>> {
     let mut requests = Vec::new();
@@ -28,11 +34,11 @@ pub fn insert_payments(connection: &Connection, entries: &[FingerprintedEntry]) 
         let mut completes_request = false;
         let mut request_id = None;
         if let Some((id, _, requested_amount, previous_total, _)) = row {
-            let total = previous_total.saturating_add(amount.0).min(i64::MAX as u64);
+            let total;
+            (total, completes_request) = add_payment(previous_total, amount.0, requested_amount);
             connection
                 .prepare_cached("UPDATE requests SET received_minor_units = ? WHERE id = ?")?
                 .execute((total, &id))?;
-            completes_request = previous_total < requested_amount && requested_amount <= total;
             request_id = Some(id);
         }
         let sql = "INSERT INTO payments (reference, time_ms, minor_units, memo, request_id, completes_request)

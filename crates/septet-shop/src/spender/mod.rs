@@ -24,7 +24,12 @@ use crate::{
     error::ApiError,
     pool::RESERVATION_LIFETIME,
     pool_record::PoolRecord,
-    records::{payments::count_payments, refunds::UngroupedPayment, requests::count_used_indexes},
+    records::{
+        lost_blocks::{discard_lost_entries, load_searched_prefix},
+        payments::count_payments,
+        refunds::UngroupedPayment,
+        requests::count_used_indexes,
+    },
     state::{Shop, Topic},
 };
 
@@ -85,6 +90,15 @@ impl Spender {
         }
         let status_shop = shop.clone();
         wallet.set_restore_handler(Box::new(move |count| status_shop.update_restore_status(count)));
+        if let Some(time_ms) = wallet.get_recovery_time_ms() {
+            let references = wallet.list_history().map(|entry| entry.reference.to_string()).collect();
+            let lost_transfers = wallet.list_lost_payments().to_vec();
+            shop.database
+                .run_operation(move |connection| {
+                    discard_lost_entries(connection, &references, time_ms, &lost_transfers)
+                })
+                .await?;
+        }
         shop.stored_payment_count.store(shop.database.run_operation(count_payments).await?, Ordering::Relaxed);
         let stored_index_count = shop.database.run_operation(count_used_indexes).await?;
         let mut spender = Self {
@@ -106,7 +120,7 @@ impl Spender {
         Ok(spender)
     }
 
-    /// Runs until a file cannot be written, or the account turns out to be unregistered.
+    /// Runs until a file cannot be written, the ledger has lost blocks, or the account turns out to be unregistered.
     pub async fn run(mut self) -> anyhow::Result<Infallible> {
         loop {
             let start = Instant::now();
@@ -115,7 +129,7 @@ impl Spender {
             self.release_requests();
             self.shop.update_status(&self.wallet, result.as_ref().err().map(Into::into));
             match result {
-                Err(error @ WalletError::Storage(_)) => return Err(error.into()),
+                Err(error @ (WalletError::Storage(_) | WalletError::LostBlocks)) => return Err(error.into()),
                 Err(error @ WalletError::NotRegistered(_)) if !self.wallet.is_registered() => {
                     return Err(error.into());
                 }
@@ -141,7 +155,8 @@ impl Spender {
         self.shop.record_payments(take(&mut self.unstored_entries)).await?;
         self.record_committed_transfers().await?;
         if let Some(sender) = self.monitor_sender.take() {
-            sender.send(self.wallet.create_monitor()?).ok();
+            let previous_prefix = self.shop.database.run_operation(load_searched_prefix).await?;
+            sender.send(self.wallet.create_monitor(previous_prefix.as_deref())?).ok();
         }
         if !self.wallet.is_frozen() {
             // A payment that was interrupted holds its notes.
@@ -257,6 +272,9 @@ impl Drop for Spender {
     /// Keeps the wallet from watching the unissued requests for two months. A failure costs only those lookups.
     fn drop(&mut self) {
         if !std::thread::panicking() {
+            if self.shop.has_lost_blocks.load(Ordering::Relaxed) {
+                self.wallet.record_lost_blocks();
+            }
             let indexes = self.shop.pool.lock().take_indexes();
             self.apply_expiries();
             if self.wallet.cancel_requests(indexes).is_ok()

@@ -3,6 +3,7 @@
 mod assembly;
 mod discovery;
 mod ids;
+mod lost_blocks;
 #[cfg(test)]
 mod tests;
 
@@ -126,12 +127,12 @@ impl Account {
 
     /// Returns whether the last sync reached a checkpoint that is at most 30 seconds old by the local clock.
     pub fn is_current(&self) -> bool {
-        !self.state.is_restoring && self.state.synced_time_ms.is_some_and(|time_ms| !is_outdated(time_ms))
+        !self.is_restoring() && self.state.synced_time_ms.is_some_and(|time_ms| !is_outdated(time_ms))
     }
 
     /// Returns whether a restore or a full sync has yet to finish. Until then the balance can be too high or too low.
     pub fn is_restoring(&self) -> bool {
-        self.state.is_restoring
+        self.state.is_restoring || self.has_lost_blocks()
     }
 
     /// Returns how many restores have started since the wallet was opened. Each trace of another copy starts one.
@@ -153,7 +154,9 @@ impl Account {
     /// Returns the part of the balance that a restore finds only by a scan, until
     /// [`Wallet::record_untagged_notes`](crate::Wallet::record_untagged_notes) succeeds.
     pub fn get_unrecorded_amount(&self) -> u128 {
-        self.state.unrecorded_positions.iter().map(|position| u128::from(self.state.notes[position].amount)).sum()
+        // A recovery from lost blocks keeps the positions until it has found their notes again.
+        let notes = self.state.unrecorded_positions.iter().filter_map(|position| self.state.notes.get(position));
+        notes.map(|note| note.amount).sum()
     }
 
     /// Returns the outgoing payments that have no certificate yet.

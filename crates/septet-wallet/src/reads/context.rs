@@ -1,7 +1,8 @@
 //! The round trip that brings a wallet's paths up to the newest anchor. Any two banks see the same from every wallet.
 
-use super::list_context_answers;
+use super::checkpoint_summary::{check_same_chain, is_abandoned};
 use super::notes::create_tree;
+use super::{CheckpointSummary, list_context_answers};
 use crate::banks::reject_response;
 use crate::{Banks, Result, WalletError};
 use parking_lot::Mutex;
@@ -21,6 +22,8 @@ pub struct ContextQuery {
     pub row: PathRow,
     /// The lowest acceptable height. Banks do not learn it.
     pub min_height: Height,
+    /// The read fails with [`WalletError::LostBlocks`] if the ledger has abandoned this checkpoint. Banks do not learn it.
+    pub known_checkpoint: Option<CheckpointSummary>,
     /// Banks wait briefly for an anchor with this many notes. They see it, so it is 0 in the session of a payment.
     pub min_note_count: u64,
 }
@@ -69,9 +72,14 @@ impl Banks {
                 tables: Vec::new(),
             })
         };
-        let combine = |responses| self.combine_contexts(query, &responses, &mut pinned.lock());
+        let combine = |responses: [ReadResponse; SHARE_COUNT]| {
+            if is_abandoned(query.known_checkpoint, &responses) {
+                return Ok(Err(WalletError::LostBlocks));
+            }
+            self.combine_contexts(query, &responses, &mut pinned.lock()).map(Ok)
+        };
         loop {
-            if let Some(context) = self.request_shared(Duration::ZERO, split_request, combine).await? {
+            if let Some(context) = self.request_shared(Duration::ZERO, split_request, combine).await?? {
                 return Ok(context);
             }
         }
@@ -80,7 +88,7 @@ impl Banks {
     /// Returns a context whose anchor has at least `note_count` notes. Banks do not learn that count, which would link
     /// the session to the one from which the wallet has it.
     pub(crate) async fn wait_for_context(&self, row: PathRow, min_height: Height, note_count: u64) -> Result<Context> {
-        let (mut query, start) = (ContextQuery { row, min_height, min_note_count: 0 }, Instant::now());
+        let (mut query, start) = (ContextQuery { row, min_height, ..ContextQuery::default() }, Instant::now());
         loop {
             let context = self.fetch_context(&query).await?;
             let anchor_count = context.certified_checkpoint.checkpoint.anchor.note_count;
@@ -128,6 +136,7 @@ impl Banks {
             };
             (self.verify_frontier(answer)?, result)
         };
+        check_same_chain(query.known_checkpoint, &context.certified_checkpoint.checkpoint)?;
         let note_count = context.certified_checkpoint.checkpoint.anchor.note_count;
         let nodes = query.row.verify_result(result, context.nodes, note_count);
         context.nodes = nodes.ok_or_else(|| reject_response("a path does not lead to the certified anchor"))?;

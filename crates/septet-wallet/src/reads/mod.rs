@@ -2,6 +2,7 @@
 //! state, so a load generator can send exactly what a wallet sends.
 
 mod change;
+mod checkpoint_summary;
 mod cohort;
 mod context;
 mod cover;
@@ -12,6 +13,7 @@ mod request_poll;
 mod status;
 
 pub use change::Change;
+pub use checkpoint_summary::CheckpointSummary;
 pub use cohort::Cohort;
 pub use context::{Context, ContextQuery};
 pub(crate) use cover::list_windows;
@@ -163,7 +165,9 @@ fn combine_tables(selections: &[Selection], responses: &[ReadResponse; SHARE_COU
     selections.iter().enumerate().map(combine).collect()
 }
 
-/// Returns the unverified answers to a context read, newest first. The newest has at least `min_height`.
+/// Returns the unverified answers to a context read, newest first. One has at least `min_height`.
+///
+/// Time orders them as height does, except that it puts the checkpoint of a lost block after those that replace it.
 fn list_context_answers(
     responses: &[ReadResponse; SHARE_COUNT],
     min_height: Height,
@@ -173,8 +177,8 @@ fn list_context_answers(
         return Err(reject_response("the context is missing"));
     };
     let mut answers = [first, second, third];
-    answers.sort_by_key(|answer| Reverse(answer.certified_checkpoint.checkpoint.height));
-    let is_current = answers[0].certified_checkpoint.checkpoint.height >= min_height;
+    answers.sort_by_key(|answer| Reverse(answer.certified_checkpoint.checkpoint.time_ms));
+    let is_current = answers.iter().any(|answer| answer.certified_checkpoint.checkpoint.height >= min_height);
     if is_current { Ok(answers) } else { Err(reject_response("the checkpoint is outdated")) }
 }
 

@@ -3,10 +3,10 @@
 use super::Wallet;
 use super::change::POLL_INTERVAL;
 use super::session::SessionState;
-use crate::Result;
 use crate::banks::is_outdated;
 use crate::freeze::FreezeView;
 use crate::reads::{Context, ContextQuery, StatusQuery, StatusUpdate};
+use crate::{Result, WalletError};
 use septet_api::reads::PathRow;
 use septet_crypto::{EscrowPoint, PartialNoteTree};
 use septet_ledger::view::LedgerStatus;
@@ -66,13 +66,14 @@ impl Wallet {
         let first = self.update_status(0).await?;
         let start = Instant::now();
         let mut checkpoint = self.update_paths(first.note_count).await?.checkpoint;
-        while checkpoint.anchor.note_count < self.state.paths.note_count
+        while checkpoint.anchor.note_count < self.state.paths.note_count.max(self.state.searched_prefix.note_count)
             || (checkpoint.anchor.note_count < first.note_count && start.elapsed() < ANCHOR_TIMEOUT)
         {
             self.banks.require_progress(start)?;
             checkpoint = self.update_paths(checkpoint.note_count).await?.checkpoint;
         }
         let anchor = checkpoint.anchor;
+        self.advance_searched_prefix(&anchor, &first).await?;
         let time_ms =
             if anchor.note_count < first.note_count { anchor.time_ms } else { anchor.time_ms.max(first.time_ms) };
         Ok(Horizon { anchor, time_ms })
@@ -151,19 +152,28 @@ impl Wallet {
     fn create_status_query(&self) -> StatusQuery {
         StatusQuery {
             min_height: self.state.height,
+            known_checkpoint: self.state.newest_checkpoint,
             min_note_count: 0,
             parameters: self.state.parameters.clone(),
             freeze_list: self.state.freeze_view.as_ref().map(|view| (view.version, view.root)),
         }
     }
 
+    async fn fetch_status_update(&mut self, query: &StatusQuery) -> Result<StatusUpdate> {
+        self.require_valid_state()?;
+        match self.banks.fetch_status_update(query).await {
+            Err(WalletError::LostBlocks) => Err(self.record_lost_blocks()),
+            result => result,
+        }
+    }
+
     /// Updates the parameters and the freeze gap in the open session. Banks wait briefly for `min_note_count` notes.
     pub(super) async fn update_status(&mut self, min_note_count: u64) -> Result<Checkpoint> {
         let mut query = StatusQuery { min_note_count, ..self.create_status_query() };
-        let mut update = self.banks.fetch_status_update(&query).await?;
+        let mut update = self.fetch_status_update(&query).await?;
         if self.check_clock(&update.status.certified_checkpoint.checkpoint).await? {
             query.min_height = self.state.height;
-            update = self.banks.fetch_status_update(&query).await?;
+            update = self.fetch_status_update(&query).await?;
         }
         let StatusUpdate { status, freeze_update } = update;
         let checkpoint = status.certified_checkpoint.checkpoint;
@@ -179,27 +189,37 @@ impl Wallet {
 
     /// Extends the paths to the newest anchor, unless the wallet's newest note is beyond the reach of a context.
     async fn update_paths(&mut self, min_note_count: u64) -> Result<CertifiedCheckpoint> {
-        let context = self.banks.fetch_context(&self.create_context_query(min_note_count)).await?;
-        Ok(self.apply_context(context))
+        self.require_valid_state()?;
+        match self.banks.fetch_context(&self.create_context_query(min_note_count)).await {
+            Err(WalletError::LostBlocks) => Err(self.record_lost_blocks()),
+            result => self.apply_context(result?),
+        }
     }
 
     pub(super) fn create_context_query(&self, min_note_count: u64) -> ContextQuery {
-        let newest_position = self.state.notes.keys().next_back();
-        let row = newest_position
-            .map_or_else(PathRow::default, |&position| PathRow::for_note(&self.state.paths.tree, position));
-        ContextQuery { row, min_height: self.state.height, min_note_count }
+        let state = &self.state;
+        let row = match (state.notes.keys().next_back(), state.newest_checkpoint) {
+            (_, Some(newest)) if !self.needs_paths => {
+                PathRow::for_frontier(state.searched_prefix.note_count, newest.note_count)
+            }
+            (Some(&position), _) => PathRow::for_note(&state.paths.tree, position),
+            (None, _) => PathRow::default(),
+        };
+        ContextQuery { row, min_height: state.height, known_checkpoint: state.newest_checkpoint, min_note_count }
     }
 
-    pub(super) fn apply_context(&mut self, Context { certified_checkpoint, nodes }: Context) -> CertifiedCheckpoint {
+    pub(super) fn apply_context(&mut self, context: Context) -> Result<CertifiedCheckpoint> {
+        self.check_context(&context)?;
+        let Context { certified_checkpoint, nodes } = context;
         self.record_checkpoint(&certified_checkpoint.checkpoint);
         self.merge_paths(nodes, certified_checkpoint.checkpoint.anchor.note_count);
-        certified_checkpoint
+        Ok(certified_checkpoint)
     }
 
     pub(super) fn record_checkpoint(&mut self, checkpoint: &Checkpoint) {
         let state = &mut self.account.state;
         if checkpoint.height >= state.height {
-            state.height = checkpoint.height;
+            (state.height, state.newest_checkpoint) = (checkpoint.height, Some(checkpoint.into()));
             state.payment_delay.record_checkpoint(checkpoint.time_ms, checkpoint.entry_count);
         }
     }

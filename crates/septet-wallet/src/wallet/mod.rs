@@ -3,6 +3,7 @@
 mod change;
 mod context;
 mod lookup;
+mod lost_blocks;
 mod parallel_round;
 mod payment;
 mod proving;

@@ -80,7 +80,7 @@ impl Wallet {
                 self.resume_session().await;
                 let row = PathRow::for_note(&self.state.paths.tree, position);
                 let context = self.banks.wait_for_context(row, self.state.height, self.state.paths.note_count).await?;
-                self.apply_context(context);
+                self.apply_context(context)?;
             }
         }
         self.close_session();
@@ -94,7 +94,7 @@ impl Wallet {
         context: Context,
         funded: FundedInstruction,
     ) -> Result<Option<UnprovedPayment>> {
-        let checkpoint = self.apply_context(context).checkpoint;
+        let checkpoint = self.apply_context(context)?.checkpoint;
         let has_path = |position| self.state.paths.tree.has_path(position, checkpoint.anchor.note_count);
         let (first_input, second_input) = funded.1;
         let is_usable = self.has_status(&checkpoint) && has_path(first_input) && second_input.is_none_or(has_path);

@@ -175,6 +175,7 @@ impl Wallet {
         generate_instructions: &InstructionGenerator<'_>,
     ) -> Result<Vec<Instruction>> {
         self.recent_payments.clear();
+        self.require_recovery()?;
         let mut instructions = generate_instructions(self);
         let result = self.run_rounds(&mut instructions, generate_instructions).await;
         // An error also tells the user which instructions are paid.
@@ -198,7 +199,7 @@ impl Wallet {
             WalletError::Storage(cause) if ids.iter().any(|id| self.find_transfer(id).is_some()) => {
                 cause.context("a payment may have committed; repeat the command, which does not pay twice").into()
             }
-            WalletError::Pending(_) | WalletError::Rejected(_) => error,
+            WalletError::Pending(_) | WalletError::Rejected(_) | WalletError::LostBlocks => error,
             error if is_pending => WalletError::Pending(error.to_string()),
             error => error,
         })

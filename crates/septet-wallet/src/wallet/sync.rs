@@ -51,6 +51,8 @@ pub struct SyncReport {
     pub new_entries: Vec<HistoryEntry>,
     /// The payments that expired without committing, whose amounts are available again.
     pub expired_payments: Vec<Transfer>,
+    /// The entries that the history no longer has, after [`Wallet::recover_from_lost_blocks`].
+    pub lost_entries: Vec<HistoryEntry>,
     /// The number of outputs among which a payment to the bare address would have been missed.
     pub unscanned_count: u64,
 }
@@ -67,6 +69,7 @@ impl Wallet {
 
     /// Like [`Self::sync`], but later syncs report the same entries and expiries until [`Self::acknowledge_report`].
     pub async fn sync_unacknowledged(&mut self, options: SyncOptions) -> Result<SyncReport> {
+        self.require_recovery()?;
         let known_keys = self.state.history.keys().filter(|key| !self.state.unreported_entries.contains(key));
         let known_entries: BTreeSet<_> = known_keys.copied().collect();
         let result = self.update_notes(options).await;
@@ -81,16 +84,18 @@ impl Wallet {
         // A repeated command may have paid the same id since.
         expired_payments.retain(|transfer| self.find_transfer(&transfer.id) != Some(transfer));
         self.account.state.expired_payments.clone_from(&expired_payments);
-        Ok(SyncReport { expired_payments, ..self.create_report(&known_entries) })
+        let lost_entries = self.state.recovery.lost_entries.clone();
+        Ok(SyncReport { expired_payments, lost_entries, ..self.create_report(&known_entries) })
     }
 
     /// Records that the user has seen `report`, the latest result of [`Self::sync_unacknowledged`].
     pub fn acknowledge_report(&mut self, report: &SyncReport) -> Result<()> {
         let state = &mut self.account.state;
-        if state.unreported_entries.is_empty() && report.expired_payments.is_empty() {
+        if state.unreported_entries.is_empty() && report.expired_payments.is_empty() && report.lost_entries.is_empty() {
             return Ok(());
         }
         state.unreported_entries.clear();
+        state.recovery.lost_entries.retain(|entry| !report.lost_entries.contains(entry));
         state.expired_payments.retain(|transfer| !report.expired_payments.contains(transfer));
         self.save_state()
     }
@@ -112,6 +117,7 @@ impl Wallet {
         SyncReport {
             new_entries: new_entries.map(|(_, entry)| entry.clone()).collect(),
             expired_payments: Vec::new(),
+            lost_entries: Vec::new(),
             unscanned_count: self.count_unscanned_outputs(),
         }
     }
@@ -199,6 +205,9 @@ impl Wallet {
             was_restoring = self.state.is_restoring;
         }
         self.find_expected_notes(&horizon.anchor).await?;
+        if self.has_lost_commit(horizon.anchor.note_count, horizon.time_ms) {
+            return Err(self.record_lost_blocks());
+        }
         let state = &mut self.account.state;
         if scope == Scope::Sync || state.is_restoring {
             state.synced_time_ms = Some(horizon.time_ms);
@@ -230,7 +239,7 @@ impl Wallet {
             let (common_rows, other_rows) =
                 PublicRows::select_notes(&bucket, page, BucketKey::for_account(&tag), start);
             let notes = self.banks.fetch_public_notes(anchor, &self.state.paths.tree, &common_rows).await?;
-            self.apply_public_notes(notes);
+            self.apply_public_notes(notes)?;
             let end = start.max(page[page.len() - 1].1 + 1);
             excess_rows.extend(other_rows.map(|rows| (rows, end)));
             if excess_rows.is_empty() {
@@ -257,7 +266,7 @@ impl Wallet {
         let anchor = context.certified_checkpoint.checkpoint.anchor;
         for (rows, end) in pages {
             let notes = self.banks.fetch_public_notes(&anchor, &context.nodes, &rows).await?;
-            self.apply_public_notes(notes);
+            self.apply_public_notes(notes)?;
             self.account.state.watches.insert(Watch::Account, end);
             self.save_periodically(last_save)?;
         }
@@ -265,12 +274,14 @@ impl Wallet {
         Ok(())
     }
 
-    fn apply_public_notes(&mut self, notes: Notes) {
+    fn apply_public_notes(&mut self, notes: Notes) -> Result<()> {
+        self.check_nodes(&notes.nodes)?;
         let tag = self.derive_account_tag();
         self.account.state.paths.tree.merge_nodes(notes.nodes);
         for entry in notes.entries.iter().filter(|entry| entry.output.tag == tag) {
             self.account.apply_public_entry(entry);
         }
+        Ok(())
     }
 
     /// Returns the new matches of `lookup`, and the end of its directories.
@@ -395,6 +406,7 @@ impl Wallet {
         let mut entries = Vec::new();
         for read in reads {
             let (checkpoint, notes) = read.result.expect("every read has succeeded");
+            self.check_nodes(&notes.nodes)?;
             self.record_checkpoint(&checkpoint);
             self.account.state.paths.tree.merge_nodes(notes.nodes);
             entries.extend(notes.entries);

@@ -8,6 +8,7 @@ mod common;
 mod copied_tags;
 mod faults;
 mod gateway;
+mod lost_blocks;
 mod network;
 mod old_copies;
 mod payment_latency;

@@ -179,7 +179,7 @@ async fn closes_each_session_after_its_last_request() {
     drop(wallet);
     user.set_connection(proxy_address, 1);
     user.gateways.set_policy(|_| Behavior::DropRequest);
-    let mut monitor = user.open_wallet().create_monitor().unwrap();
+    let mut monitor = user.open_wallet().create_monitor(None).unwrap();
     monitor.fetch_payments().await.unwrap_err();
     wait_until("the monitor has closed its connections", async || references.strong_count() == 1).await;
 }

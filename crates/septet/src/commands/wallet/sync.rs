@@ -41,7 +41,12 @@ impl SyncCommand {
 pub(super) async fn sync_wallet(context: &Context, wallet: &mut Wallet, options: ScanOptions) -> Result<SyncReport> {
     let _progress = context.show_progress(wallet, "Syncing");
     let max_scan_count = if options.scan { Some(u64::MAX) } else { options.max_scan_count };
-    Ok(wallet.sync_unacknowledged(SyncOptions { max_scan_count }).await?)
+    let options = SyncOptions { max_scan_count };
+    match wallet.sync_unacknowledged(options).await {
+        Err(WalletError::LostBlocks) => wallet.recover_from_lost_blocks(options).await?,
+        result => return Ok(result?),
+    }
+    Ok(wallet.sync_unacknowledged(options).await?)
 }
 
 /// Submits the pending payments, and prints `report` even if one fails.
@@ -79,10 +84,16 @@ fn print_report(context: &Context, wallet: &Wallet, report: &SyncReport, receipt
         let amount = wallet.get_genesis().currency.format_amount(transfer.amount);
         writeln!(text, "A payment of {amount} expired without committing. The amount is available again.")?;
     }
+    let lost_rows: Vec<_> = report.lost_entries.iter().map(|entry| HistoryRow::new(wallet, entry)).collect();
+    if !lost_rows.is_empty() {
+        text += "A restart of the ledger has lost these entries, so the balance no longer counts them:\n";
+        text.extend(lost_rows.iter().map(HistoryRow::to_string));
+    }
     let balance = BalanceReport::new(wallet);
     let value = json!({
         "new_entries": rows,
         "expired_payments": report.expired_payments,
+        "lost_entries": lost_rows,
         "unscanned_count": report.unscanned_count,
         "balance": balance,
         "required_receipts": receipts,

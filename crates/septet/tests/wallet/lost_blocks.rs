@@ -1,0 +1,56 @@
+//! Banks that claim to have abandoned the wallet's checkpoint. `tests/cases` has restarts that really lose blocks.
+
+use crate::gateway::Behavior;
+use crate::network::Network;
+use crate::user::{User, select_after};
+use septet_api::endpoint::PAYMENTS;
+use septet_api::reads::ReadResponse;
+use septet_ledger::{Height, Payment};
+use serde_json::json;
+
+/// Makes the first `bank_count` banks answer with a checkpoint that is later and lower than any true one.
+fn claim_lost_blocks(user: &User, bank_count: usize) {
+    let edit_response = |response: &mut ReadResponse| {
+        if let Some(context) = &mut response.context {
+            let checkpoint = &mut context.certified_checkpoint.checkpoint;
+            (checkpoint.height, checkpoint.time_ms) = (Height(1), checkpoint.time_ms + 60_000);
+        }
+    };
+    user.gateways.set_policy(move |exchange| {
+        let is_false = exchange.bank.to_index() < bank_count && exchange.is_context();
+        if is_false { Behavior::EditReads(Box::new(edit_response)) } else { Behavior::Forward }
+    });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn recovers_only_when_three_banks_have_abandoned_its_checkpoint() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 1_000), User::create(&network, 0));
+    let address = payee.get_address().to_string();
+    claim_lost_blocks(&payer, 2);
+    payer.run_command(&["pay", &address, "--amount", "1", "--id", "first"]).await;
+    for _ in 0..10 {
+        payer.open_wallet().sync(Default::default()).await.unwrap();
+    }
+
+    // A bank keeps this payment.
+    let arguments = ["pay", &address, "--amount", "2", "--id", "second"];
+    assert!(payer.interrupt_command(&arguments, select_after(0, PAYMENTS.path)).await);
+    let submission = payer.gateways.take_exchanges().into_iter().rfind(|exchange| exchange.is_submission()).unwrap();
+    claim_lost_blocks(&payer, 7);
+    assert_eq!(payer.get_error_code(&arguments).await, "lost_blocks");
+    payer.gateways.set_policy(|_| Behavior::Forward);
+    assert_eq!(payer.get_error_code(&["pay", &address, "--amount", "1", "--id", "first"]).await, "lost_blocks");
+
+    // The recovery continues after a kill, and reports the discarded payment only once it cannot commit.
+    assert!(payer.interrupt_command(&["sync"], select_after(0, PAYMENTS.path)).await);
+    assert_eq!(payer.run_command(&["balance"]).await["is_restoring"], true);
+    let report = payer.run_command(&["sync"]).await;
+    assert_eq!((&report["new_entries"], &report["lost_entries"]), (&json!([]), &json!([])));
+    assert_eq!(report["expired_payments"][0]["minor_units"], 200);
+    assert_eq!(report["balance"]["available"], "9.00");
+    let payment = Payment::from_bytes(&submission.body).unwrap();
+    let banks = septet_wallet::Banks::new(network.devnet.network.clone().into(), Default::default()).unwrap();
+    assert_eq!(banks.submit_payment(&payment).await.unwrap().unwrap_err().code, septet_api::ErrorCode::SpentNullifier);
+    assert_eq!(payer.run_command(&arguments).await["balance"]["available"], "7.00");
+}
