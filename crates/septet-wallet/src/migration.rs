@@ -20,10 +20,19 @@ type Plaintext = Zeroizing<Vec<u8>>;
 /// Converts `plaintext` from format `version` to the current one.
 pub(crate) fn upgrade_content(version: u8, plaintext: Plaintext) -> io::Result<Plaintext> {
     match version {
-        2 => upgrade_version_2(&plaintext),
-        3 => upgrade_version_3(&plaintext),
+        2 => clear_committee_epoch(upgrade_version_2(&plaintext)?),
+        3 => clear_committee_epoch(upgrade_version_3(&plaintext)?),
         _ => Ok(plaintext),
     }
+}
+
+/// Version 0.1.0 read a checkpoint's committee epoch as the upper two bytes of its height, and 0.2.0 kept that value.
+fn clear_committee_epoch(mut plaintext: Plaintext) -> io::Result<Plaintext> {
+    let mut remainder = plaintext.as_slice();
+    <(Identity, Height)>::deserialize(&mut remainder)?;
+    let height_end = plaintext.len() - remainder.len();
+    plaintext[height_end - size_of::<u16>()..height_end].fill(0);
+    Ok(plaintext)
 }
 
 /// Encodes the defaults of the fields that version 4 appended to `State`.
@@ -64,4 +73,28 @@ fn upgrade_version_3(plaintext: &[u8]) -> io::Result<Plaintext> {
     let State { cohort, payment_delay, .. } = State::default();
     let new_fields = encode(&(cohort, parameters, payment_delay));
     Ok(Zeroizing::new([leading_bytes, &new_fields, remainder, &encode_added_fields()].concat()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use septet_crypto::{BankId, Digest, decode};
+
+    #[test]
+    fn removes_the_committee_epoch_from_the_height() {
+        const EXPECTED_HEIGHT: u64 = (1 << 48) - 2;
+        let ledger_id = decode(&encode(&Digest([1; 32]))).unwrap();
+        let identity =
+            Identity { seed_phrase: "phrase".to_owned(), seed: [2; 64], ledger_id, home_bank: BankId::ALL[0] };
+        let leading_fields: LeadingFields =
+            (identity, Height(0x0101 << 48 | EXPECTED_HEIGHT), 7, None, false, BTreeMap::new());
+        let version_2 = encode(&(&leading_fields, PartialNoteTree::default(), PreviousCohort::default()));
+        let trailing_fields = (Cohort::default(), None::<PublicParameters>, 0u64, PreviousDelay::default());
+        let version_3 = encode(&(&leading_fields, Paths::default(), trailing_fields));
+        for (version, plaintext) in [(2, version_2), (3, version_3)] {
+            let upgraded = upgrade_content(version, Zeroizing::new(plaintext)).unwrap();
+            let (_, height, synced_note_count, ..) = LeadingFields::deserialize(&mut upgraded.as_slice()).unwrap();
+            assert_eq!((height, synced_note_count), (Height(EXPECTED_HEIGHT), 7), "version {version}");
+        }
+    }
 }
