@@ -366,7 +366,7 @@ mod tests {
                 let nodes = row.verify_result(result, frontier, note_count).unwrap();
                 assert_eq!(
                     nodes.extract_paths(&[], expected_count),
-                    ledger.load_paths(&[0], expected_count).extract_paths(&[], expected_count)
+                    ledger.load_paths(&[expected_count], expected_count)
                 );
             }
         }
