@@ -8,8 +8,8 @@ credited a lost deposit's reference again.
 **Cause.** A missing file meant that the result key had never been replaced, so the console derived another hashing key and believed that it had them all.
 
 **Fix.** An anchor key without `hashing.key` stops the console with status 78. If no backup has the file, the operator moves the anchor keys away and replaces the result key,
-after which earlier deposits count as those of a lost key. A console also probes its index of targets at each start, and rebuilds one that another hashing key has made.
+after which earlier deposits count as those of a lost key. A console also [rebuilds an index of targets](outdated-target-index-is-kept.md) that another hashing key has made.
 
-**Cost.** A start reads one order's target list. Searches by target are incomplete while the index is rebuilt.
+**Cost.** Searches by target are incomplete while the index is rebuilt.
 
 **Test.** `starts_without_its_hashing_key_only_after_a_replacement`.

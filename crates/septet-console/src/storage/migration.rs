@@ -24,6 +24,7 @@ pub(super) const CONTENT_STEPS: &[&str] = &[
     include_str!("schema/content_1.sql"),
     // After release 0.2.0.
     include_str!("schema/content_inputs.sql"),
+    include_str!("schema/content_index_key.sql"),
 ];
 
 fn read_version(connection: &Connection) -> rusqlite::Result<usize> {

@@ -435,11 +435,14 @@ async fn rebuilds_a_target_index_that_has_keys_of_another_hashing_key() {
         }
     };
     wait_for_searches(&consoles).await;
-    // Release 0.2.0 kept its index when the hashing key changed, so the oldest or the newest orders have other keys.
+    // Release 0.2.0 kept its index when the hashing key changed, so any of its orders can have other keys.
     // In the last case, all have, and the console had stopped while it indexed the order with the lowest key.
+    let restore_release_schema =
+        "DROP TABLE saved_inputs; DROP TABLE IF EXISTS target_index_key; PRAGMA content.user_version = 1";
     let outdate_keys = "UPDATE target_index SET target_key = unhex('ffffffff' || hex(randomblob(12)))";
     for sql in [
         format!("{outdate_keys} WHERE proposal_number = 1"),
+        format!("{outdate_keys} WHERE proposal_number = 2"),
         format!("{outdate_keys} WHERE proposal_number = 3"),
         format!(
             "{outdate_keys}; INSERT OR IGNORE INTO unindexed_proposals SELECT order_id FROM proposals
@@ -447,7 +450,7 @@ async fn rebuilds_a_target_index_that_has_keys_of_another_hashing_key() {
         ),
     ] {
         consoles.kill_console(1);
-        execute_content_sql(&consoles, &sql);
+        execute_content_sql(&consoles, &format!("{sql}; {restore_release_schema}"));
         consoles.restart_console(1).await;
         wait_for_searches(&consoles).await;
     }

@@ -62,34 +62,26 @@ impl Console {
         }
     }
 
-    /// Returns whether the index has the first target of `order_id` under the current hashing key.
-    fn has_current_index_key(&self, order_id: OrderId) -> Result<bool> {
-        let Some(&label) = self.load_targets(order_id)?.first() else { return Ok(true) };
-        Ok(self.count_shared_targets(&[label])?.contains_key(&order_id))
-    }
-
     /// Marks all orders as unindexed if the index derives from another hashing key, as after the loss of that key.
     ///
-    /// It probes the oldest and the newest indexed order, because release 0.2.0 continued an index under a new key.
+    /// An index of release 0.2.0 has no key id, and can mix several keys. Its entries stay, so that searches are
+    /// complete while the missing ones are added.
     pub(in crate::service) fn reset_outdated_index(&self) -> Result<()> {
-        let mut is_current = true;
-        for direction in ["ASC", "DESC"] {
-            // The empty list of a lift has only its 4 bytes of length.
-            let sql = format!(
-                "SELECT order_id FROM proposals WHERE length(targets) > 4 AND order_id NOT IN unindexed_proposals
-                 ORDER BY proposal_number {direction} LIMIT 1"
-            );
-            let read_id = |row: &rusqlite::Row<'_>| row.parse_column("order_id");
-            for order_id in self.storage.content.read(|connection| query_rows(connection, &sql, (), read_id))? {
-                is_current &= self.has_current_index_key(order_id)?;
-            }
-        }
-        if is_current {
+        let key_id = self.storage.key.hash_value("septet/console/target-index-key-id/v1", &()).0;
+        let sql = "SELECT key_id FROM target_index_key";
+        let stored_ids: Vec<[u8; 32]> =
+            self.storage.content.read(|connection| query_rows(connection, sql, (), |row| row.get(0)))?;
+        if stored_ids == [key_id] {
             return Ok(());
         }
-        tracing::warn!("indexing the targets of all orders again, because the hashing key has changed");
-        let sql = "DELETE FROM target_index; INSERT OR IGNORE INTO unindexed_proposals SELECT order_id FROM proposals";
-        self.storage.content.write(|connection| Ok(connection.execute_batch(sql)?))
+        self.storage.content.write(|connection| {
+            if !stored_ids.is_empty() {
+                tracing::warn!("indexing the targets of all orders again, because the hashing key has changed");
+                connection.execute_batch("DELETE FROM target_index; DELETE FROM target_index_key")?;
+            }
+            connection.execute("INSERT OR IGNORE INTO unindexed_proposals SELECT order_id FROM proposals", ())?;
+            Ok(connection.execute("INSERT INTO target_index_key VALUES (?)", [key_id]).map(drop)?)
+        })
     }
 
     /// Returns each order that names any of `labels`, with the number that it names.
