@@ -56,6 +56,7 @@ async fn serve_console(context: TokioContext, directory: &BankDirectory) -> anyh
     let server = HttpServer::bind(config.web_listen, tls, HttpLimits::default())?;
 
     crate::storage::StorageKey::add_checksums(&directory.secrets)?;
+    crate::storage::install_result_key(directory).await?;
     let console = Arc::new(Console::open(context.child("console"), directory)?);
     console.serve_peers(config.listen).await?;
     let router = api::create_router()

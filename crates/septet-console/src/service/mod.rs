@@ -101,7 +101,6 @@ impl Console {
         let peers = members.iter().filter(|(_, keys)| keys.bank != own_bank).map(|(addresses, keys)| {
             (keys.bank, Client::new(context.child("peer"), key.clone(), addresses.console, keys.console_key))
         });
-        crate::storage::install_result_key(directory)?;
         Ok(Self {
             storage: Storage::open(directory)?,
             validators: septet_process::connect_validators(&context, directory, &key),

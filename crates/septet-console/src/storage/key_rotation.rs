@@ -2,7 +2,11 @@
 //!
 //! The key file changes last and every step can be repeated, so the next start completes an interrupted rotation.
 
-use std::{fs, path::Path};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context as _, Result, ensure};
 use rusqlite::Connection;
@@ -21,8 +25,26 @@ use super::{
     storage_key::{list_database_keys, select_database_key},
 };
 
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+#[error("another process has {} open", .0.display())]
+struct DatabaseInUse(PathBuf);
+
 /// Installs the committee's result key if it is staged. Call it before the storage is opened.
-pub(crate) fn install_result_key(directory: &BankDirectory) -> Result<()> {
+///
+/// It waits while another process, such as a backup, has a database open.
+pub(crate) async fn install_result_key(directory: &BankDirectory) -> Result<()> {
+    loop {
+        match try_install_result_key(directory) {
+            Err(error) if error.is::<DatabaseInUse>() => tracing::warn!("waiting for a database: {error:#}"),
+            result => return result,
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
+
+fn try_install_result_key(directory: &BankDirectory) -> Result<()> {
     let secrets = &directory.secrets;
     let expected = directory.get_committee().get_bank(directory.get_bank()).result_key;
     let mut seeds = secrets.list_seeds(SecretName::Result)?.into_iter();
@@ -102,7 +124,7 @@ fn rotate_files(
         }
         // Closing the last connection removes the log. One that remains would be applied to the new file.
         let is_closed = || !directory.join(format!("{name}-wal")).exists();
-        ensure!(is_closed(), "another process has {} open", path.display());
+        ensure!(is_closed(), DatabaseInUse(path.clone()));
         copy_database((&path, old_key), (&copy_path, new_key))?;
         if name == RECORDS_FILE_NAME {
             // The console must not take the copy for a restore, and must still detect an actual one.
@@ -116,7 +138,7 @@ fn rotate_files(
             })?;
             copy.close()?;
         }
-        ensure!(is_closed(), "another process has {} open", path.display());
+        ensure!(is_closed(), DatabaseInUse(path.clone()));
         fs::rename(&copy_path, &path)?;
     }
     staging_directory.close()?;

@@ -15,7 +15,7 @@ use septet_ledger::{
     Resolution, ResolutionAction, Role, RuleVersion,
     view::{GetCourtKeys, GetRules, GetStatus, PublicParameters, TypedQuery},
 };
-use septet_messages::worker::SubmitError;
+use septet_messages::{validator::ValidatorError, worker::SubmitError};
 use septet_process::{BankConnection, connect_validators, run_with_current_keys, wait_for_current_ledger};
 use septet_proof::circuit::Circuit;
 use serde::{Deserialize, Serialize};
@@ -23,12 +23,13 @@ use serde_json::json;
 use std::{
     collections::BTreeSet,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 const FORMAT_VERSION: u8 = 1;
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 const TIME_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Subcommand)]
 pub enum ResolutionCommand {
@@ -386,6 +387,22 @@ async fn query_validator<Q: TypedQuery>(connection: &BankConnection, query: Q) -
     result.context("this bank's validator does not answer; see `septet bank status`")
 }
 
+/// Repeats `query` for up to [`COMMIT_TIMEOUT`] while the validator fails, as it does at each change of the committee.
+async fn retry_validator_query<T>(output: Output, query: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let (deadline, mut is_first_failure) = (Instant::now() + COMMIT_TIMEOUT, true);
+    loop {
+        match query().await {
+            Err(error) if error.is::<ValidatorError>() && Instant::now() < deadline => {
+                if std::mem::take(&mut is_first_failure) {
+                    output.print_notice(format_args!("Retrying for up to {COMMIT_TIMEOUT:?}: {error:#}"));
+                }
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
+}
+
 pub(super) async fn fetch_parameters(
     directory: &BankDirectory,
     connection: &BankConnection,
@@ -447,8 +464,13 @@ fn submit_resolution(options: &FileOptions, other_files: &[PathBuf], output: Out
     let replaces_own_key =
         matches!(content.action, ResolutionAction::ReplaceApprovalKey { bank, .. } if bank == directory.get_bank());
     ensure!(count >= QUORUM || replaces_own_key, "the resolution has {count} approvals, expected at least {QUORUM}");
+    // The change for which the validator restarts may have replaced this bank's own keys or addresses.
+    let (keys, directory) = run_with_current_keys(&directory, async |context, directory| {
+        let connection = BankConnection::connect(context, directory, Role::Console)?;
+        let parameters = retry_validator_query(output, async || fetch_parameters(directory, &connection).await).await?;
+        Ok((parameters.approval_keys, BankDirectory::open(&directory.path)?))
+    })?;
     BankConnection::run(&directory, Role::Console, async |connection| {
-        let keys = fetch_parameters(&directory, &connection).await?.approval_keys;
         let digest = content.compute_approval_digest();
         let is_valid = |(bank, signature): &(BankId, Signature)| keys[bank.to_index()].verify(&digest, signature);
         let mut approvals: BankSignatures = candidates.iter().copied().filter(is_valid).collect();
@@ -474,7 +496,8 @@ fn submit_resolution(options: &FileOptions, other_files: &[PathBuf], output: Out
             }
             result = wait_for_change(&directory, &content), if changes_committee => result?,
         };
-        let is_key_installed = replaces_own_key && install_approval_key(&directory, &connection).await?;
+        let install_key = async || install_approval_key(&directory, &connection).await;
+        let is_key_installed = replaces_own_key && retry_validator_query(output, install_key).await?;
         let note = if is_key_installed { " The new approval key is installed; run `septet key backup`." } else { "" };
         output.print(
             &json!({ "sequence": sequence, "is_approval_key_installed": is_key_installed }),

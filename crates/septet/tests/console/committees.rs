@@ -1,11 +1,16 @@
 //! A console whose bank replaces its keys.
 
-use std::{fs, process::Command};
+use std::{
+    fs,
+    io::{BufRead as _, BufReader},
+    process::{Command, Stdio},
+};
 
 use septet_config::{BankDirectory, SecretName, SecretStore};
 use septet_console::{ErrorCode, model::*, open_records};
 use septet_crypto::Amount;
-use septet_ledger::OrderKind;
+use septet_devnet::ProcessId;
+use septet_ledger::{OrderKind, Role};
 use serde_json::Value;
 
 use crate::{common::wait_until, consoles::*, orders::list_names};
@@ -120,4 +125,45 @@ async fn approves_resolution_with_the_key_that_the_ledger_listed_while_the_bank_
         run_command(&consoles, bank, "resolution approve limit.json");
     }
     run_command(&consoles, 2, "resolution submit limit.json");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn installs_a_result_key_after_another_process_has_closed_the_database() {
+    let mut consoles = Consoles::start().await;
+    let directory = consoles.devnet.get_bank(to_bank(1)).clone();
+    let old_seed = directory.secrets.read_seed(SecretName::Result).unwrap();
+    let backup_connection = open_records(&directory).unwrap();
+    backup_connection.query_one("SELECT count(*) FROM console_state", (), |row| row.get::<_, i64>(0)).unwrap();
+    commit_resolution(&consoles, "member --keys result");
+    let log_path = consoles.cluster.get_log_path(ProcessId::new(to_bank(1), Role::Console));
+    let has_retried = async || {
+        assert_eq!(consoles.cluster.reap_exited(), [], "a process has exited");
+        fs::read_to_string(&log_path).unwrap().matches("another process has").count() > 1
+    };
+    wait_until("the console tries the open database twice", has_retried).await;
+
+    drop(backup_connection);
+    let is_installed = async || directory.secrets.read_seed(SecretName::Result).unwrap() != old_seed;
+    wait_until("the console installs its result key", is_installed).await;
+    wait_until("the console serves", async || consoles.get_maker(1).get_health().await.is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn submits_a_resolution_while_the_validator_restarts() {
+    let mut consoles = Consoles::start().await;
+    run_command(&consoles, 2, "resolution propose issuance-limit --bank 2 --limit 5 --output limit.json");
+    for bank in 1..=5 {
+        run_command(&consoles, bank, "resolution approve limit.json");
+    }
+    let validator = ProcessId::new(to_bank(2), Role::Validator);
+    consoles.cluster.kill_processes(|process| process == validator);
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["resolution", "submit", "limit.json", "--directory", "bank-2"]).current_dir(&consoles.devnet.path);
+    let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let first_line = lines.next().unwrap();
+    assert!(first_line.contains("validator does not answer"), "{first_line}");
+    consoles.cluster.start_process(validator).unwrap();
+    let other_lines: Vec<_> = lines.collect();
+    assert!(child.wait().unwrap().success(), "{first_line} {other_lines:?}");
 }
