@@ -75,11 +75,21 @@ impl Spender {
             result => result?,
         };
         let instruction = create_refund_instruction(transfer)?;
-        Ok(match self.wallet.find_payment(&instruction.transfer().id) {
-            Some(entry) => {
-                Err(create_failure(ID_CONFLICT_CODE, format!("{} has paid the payee request", entry.reference)))
-            }
-            None => Ok(instruction.with_id(id).with_group(sale.derive_refund_group())),
+        if let Some(entry) = self.wallet.find_payment(&instruction.transfer().id) {
+            return Ok(Err(create_failure(
+                ID_CONFLICT_CODE,
+                format!("{} has paid the payee request", entry.reference),
+            )));
+        }
+        let instruction = instruction.with_id(id).with_group(sale.derive_refund_group());
+        // If another copy paid an earlier payee request during its attempt, `id` is an alias that the wallet never pays.
+        let resolved = self.wallet.resolve_ids(std::slice::from_ref(&instruction));
+        Ok(match self.wallet.find_payment(&resolved[0].transfer().id) {
+            Some(entry) => Err(create_failure(
+                ID_CONFLICT_CODE,
+                format!("{} has paid an earlier payee request of this id", entry.reference),
+            )),
+            None => Ok(instruction),
         })
     }
 

@@ -14,7 +14,7 @@ use futures::{StreamExt as _, stream::FuturesUnordered};
 use reqwest::{Client, Method, RequestBuilder};
 use septet_api::endpoint::PAYMENTS;
 use septet_ledger::OutputNote;
-use septet_wallet::PaymentRequest;
+use septet_wallet::{Instruction, PaymentId, PaymentRequest};
 use serde_json::{Value, json};
 use std::time::{Duration, Instant};
 use std::{fs, process::Stdio, sync::Arc};
@@ -290,4 +290,27 @@ async fn known_issue_merges_as_fast_as_it_sells() {
     wait_until("every sale is reported", has_all_sales).await;
     let backlog = shop.get_object("status").await["unmerged_note_count"].as_u64().unwrap();
     assert!(backlog < SALE_COUNT as u64 / 2, "the backlog grows with the sales: {backlog} of {SALE_COUNT} notes");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fails_a_refund_whose_id_is_an_alias_of_another_refund() {
+    let network = Network::start().await;
+    let (merchant, customer) = tokio::join!(User::create(&network, 0), User::create(&network, 1_000));
+    let shop = Shop::start(&merchant).await;
+    shop.wait_for_pool().await;
+    let mut terms = sell_to_customer(&shop, &customer).await;
+    assert_eq!(shop.run_transfer("refunds/1", &terms).await["status"], "paid");
+    shop.kill_process().await;
+
+    // The shop makes this call if it learns only while it pays refund 2 that another copy has paid the payee request.
+    let instruction = Instruction::for_request(&get_text(&terms["payee"]).parse().unwrap(), None).unwrap();
+    let id = PaymentId::derive(&("shop", "refund", "2"));
+    merchant.open_wallet().pay_batch(&[instruction.with_id(id)]).await.unwrap();
+
+    let shop = Shop::start(&merchant).await;
+    terms["payee"] = customer.create_request("2", "").await.into();
+    shop.put_object("refunds/2", &terms).await;
+    let refund = shop.wait_for_status("refunds/2").await;
+    assert_eq!(refund["error"]["code"], "id_conflict", "{refund}");
+    assert_eq!(shop.run_transfer("refunds/3", &terms).await["status"], "paid");
 }
