@@ -280,3 +280,24 @@ async fn credits_a_receipt_whose_ciphertext_is_unreadable() {
     network.wait_for_all_banks().await;
     assert_eq!(payee.run_command(&["restore", "--seed-file", "seed.txt"]).await["balance"]["available"], "4.00");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn recognizes_a_receipt_that_a_newer_copy_has_imported() {
+    let network = Network::start().await;
+    let (payee, payer) = tokio::join!(User::create(&network, 0), User::create(&network, 10_000));
+    let (backup, address) = (payee.create_backup(), payee.get_address().to_string());
+    let mut paths = Vec::new();
+    for amount in ["4", "5"] {
+        let payment =
+            payer.run_command(&["pay", &address, "--amount", amount, "--id", amount, "--receipts", "."]).await;
+        paths.push(payer.get_path(&format!("{}.receipt", get_text(&payment["reference"]))));
+    }
+    let import_receipt = async |index: usize| payee.run_command(&["receive", paths[index].to_str().unwrap()]).await;
+    assert_eq!(import_receipt(0).await["was_already_received"], false);
+    for (index, expected) in [(0, true), (1, false)] {
+        network.wait_for_anchor().await;
+        payee.restore_backup(&backup);
+        assert_eq!(import_receipt(index).await["was_already_received"], expected, "receipt {index}");
+    }
+    assert_eq!(payee.sync_balance().await, "9.00");
+}

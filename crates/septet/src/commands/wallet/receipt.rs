@@ -10,7 +10,7 @@ use septet_crypto::EscrowPlaintext;
 use septet_evidence::format_time;
 use septet_ledger::{CommitteeChain, NetworkFile, PaymentReference};
 use septet_table::read_bounded_file;
-use septet_wallet::{Destination, Instruction, Receipt, Wallet};
+use septet_wallet::{Destination, Event, Instruction, Receipt, SyncOptions, Wallet};
 use serde::Serialize;
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -101,14 +101,29 @@ pub struct Receive {
     file: PathBuf,
 }
 
+/// Returns whether the history has the payment of `receipt`. An old copy first restores the history of the newer one.
+async fn check_earlier_receipt(wallet: &mut Wallet, receipt: &Receipt) -> Result<bool> {
+    receipt.verify(&wallet.get_committees())?;
+    let reference = receipt.certificate.entry.to_reference();
+    let is_received = |wallet: &Wallet| {
+        wallet.list_history().any(|entry| entry.reference == reference && matches!(entry.event, Event::Received { .. }))
+    };
+    if is_received(wallet) {
+        return Ok(true);
+    }
+    let (was_restoring, restore_count) = (wallet.is_restoring(), wallet.get_restore_count());
+    wallet.sync_unacknowledged(SyncOptions { max_scan_count: Some(0) }).await?;
+    // Without a restore, a payment that this sync finds by its tag is new.
+    Ok((was_restoring || wallet.get_restore_count() != restore_count) && is_received(wallet))
+}
+
 impl Receive {
     pub(super) async fn run(self, context: &Context) -> Result<()> {
         let receipt = read_receipt(&self.file)?;
         let mut wallet = context.open_wallet()?;
         let progress = context.show_progress(&mut wallet, "Receiving");
-        let entry_count = wallet.list_history().len();
+        let was_already_received = check_earlier_receipt(&mut wallet, &receipt).await?;
         let entry = wallet.import_receipt(&receipt).await?;
-        let was_already_received = wallet.list_history().len() == entry_count;
         let merge = wallet.merge_note(Some(receipt.position)).await;
         drop(progress);
 
