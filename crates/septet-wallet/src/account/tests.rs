@@ -138,11 +138,12 @@ async fn asks_for_the_ledger_time_a_day_after_an_unacknowledged_payment() {
             EARLIER_VERSION_SALT,
             UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - age_ms,
         );
-        account.state.unacknowledged.push(instruction.transfer);
+        account.state.unacknowledged.push(instruction.transfer.clone());
         let (storage, _) = Storage::open::<WalletContent>(directory.path(), PASSPHRASE).unwrap();
         storage.save(&(&account.identity, &account.state)).unwrap();
         drop(storage);
-        let result = Wallet::open(directory.path(), PASSPHRASE).unwrap().update_unacknowledged_payments().await;
+        let result =
+            Wallet::open(directory.path(), PASSPHRASE).unwrap().update_unacknowledged_payments(&instruction).await;
         assert_eq!(result.err().map(|error| error.get_code()), expected);
     }
 }

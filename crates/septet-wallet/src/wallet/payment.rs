@@ -128,18 +128,26 @@ impl Wallet {
     }
 
     /// Syncs if an unacknowledged payment is old by the local clock, so that [`Self::reuse_unacknowledged_id`] can judge
-    /// its age by the present ledger time.
-    pub async fn update_unacknowledged_payments(&mut self) -> Result<()> {
+    /// its age by the present ledger time. It also syncs if `instruction` repeats one of unknown age, which has no attempt
+    /// in this copy of the wallet: another copy may have paid it.
+    pub async fn update_unacknowledged_payments(&mut self, instruction: &Instruction) -> Result<()> {
         let get_time_ms = |transfer: &Transfer| {
             let pending = self.state.pending.iter().find(|pending| pending.instruction.transfer.id == transfer.id);
             let commit_time_ms = self.find_payment(&transfer.id).map(|entry| entry.time_ms);
             commit_time_ms.or(pending.map(|pending| pending.payment.body.anchor_time_ms))
         };
         let oldest_time_ms = self.state.unacknowledged.iter().filter_map(get_time_ms).min();
-        if oldest_time_ms.is_some_and(|time_ms| time_ms + REPETITION_PERIOD.as_millis() as u64 <= get_clock_time_ms()) {
+        let is_old = |time_ms| time_ms + REPETITION_PERIOD.as_millis() as u64 <= get_clock_time_ms();
+        let previous = self.find_unacknowledged_transfer(&instruction.transfer);
+        if oldest_time_ms.is_some_and(is_old) || previous.is_some_and(|previous| get_time_ms(previous).is_none()) {
             self.sync_unacknowledged(SyncOptions::default()).await?;
         }
         Ok(())
+    }
+
+    fn find_unacknowledged_transfer(&self, transfer: &Transfer) -> Option<&Transfer> {
+        let terms = (transfer.amount, &transfer.destination);
+        self.state.unacknowledged.iter().find(|other| (other.amount, &other.destination) == terms)
     }
 
     /// Gives `instruction` the id of an equal one that was never [acknowledged](Self::acknowledge_payment), so that
@@ -153,13 +161,9 @@ impl Wallet {
         };
         self.account.state.unacknowledged =
             self.state.unacknowledged.iter().filter(|transfer| is_recent(transfer)).cloned().collect();
-        let (transfer, unacknowledged) = (&mut instruction.transfer, &mut self.account.state.unacknowledged);
-        match unacknowledged
-            .iter()
-            .find(|other| (other.amount, &other.destination) == (transfer.amount, &transfer.destination))
-        {
-            Some(previous) => transfer.id = previous.id,
-            None => unacknowledged.push(transfer.clone()),
+        match self.find_unacknowledged_transfer(&instruction.transfer) {
+            Some(previous) => instruction.transfer.id = previous.id,
+            None => self.account.state.unacknowledged.push(instruction.transfer.clone()),
         }
     }
 

@@ -76,7 +76,7 @@ impl Pay {
         if self.id.is_some() {
             instruction = instruction.with_id(id);
         } else if matches!(payee, Payee::Address(_)) {
-            wallet.update_unacknowledged_payments().await?;
+            wallet.update_unacknowledged_payments(&instruction).await?;
             wallet.reuse_unacknowledged_id(&mut instruction);
         }
         wallet.set_receipt_delivery(self.receipts.is_some());
@@ -108,7 +108,7 @@ impl Withdraw {
         let (bank, id) = (self.bank.unwrap_or(wallet.get_home_bank()), choose_payment_id(self.id.as_deref()));
         let mut instruction = Instruction::for_withdrawal(bank, amount, self.beneficiary, id);
         if self.id.is_none() {
-            wallet.update_unacknowledged_payments().await?;
+            wallet.update_unacknowledged_payments(&instruction).await?;
             wallet.reuse_unacknowledged_id(&mut instruction);
         }
         pay_instruction(context, wallet, &instruction, None).await
