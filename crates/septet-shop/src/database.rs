@@ -23,7 +23,7 @@ pub(crate) struct Database {
     failure: Arc<SetOnce<String>>,
 }
 
-fn open_connection(path: &Path, key: &[u8; 32]) -> anyhow::Result<Connection> {
+fn open_migrated_connection(path: &Path, key: &[u8; 32]) -> anyhow::Result<Connection> {
     let open_with_version = || {
         septet_database::create_database(path, key)?;
         septet_database::prepare_database(path, key)?;
@@ -44,6 +44,10 @@ fn open_connection(path: &Path, key: &[u8; 32]) -> anyhow::Result<Connection> {
         transaction.commit()?;
     }
     Ok(connection)
+}
+
+pub(crate) fn open_connection(path: &Path, key: &[u8; 32]) -> anyhow::Result<Connection> {
+    open_migrated_connection(path, key).with_context(|| format!("cannot open {}", path.display()))
 }
 
 /// Passes the first storage failure to `report_failure`, and then ends without a reply to any operation.
@@ -75,7 +79,7 @@ fn run_operations(
 
 impl Database {
     pub fn open(path: &Path, key: &[u8; 32]) -> anyhow::Result<Self> {
-        let connection = open_connection(path, key).with_context(|| format!("cannot open {}", path.display()))?;
+        let connection = open_connection(path, key)?;
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_OPERATIONS);
         let database = Self { sender, failure: Arc::default() };
         let (failure, path) = (database.failure.clone(), path.to_owned());

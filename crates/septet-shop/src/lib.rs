@@ -36,6 +36,7 @@ pub use self::token::TOKEN_FILE_NAME;
 use self::{database::Database, spender::Spender, state::Shop, token::Token};
 
 const DATABASE_FILE_NAME: &str = "shop.sqlite";
+const DATABASE_KEY_PURPOSE: &str = "shop-database";
 const MAX_CONNECTIONS: usize = 8192;
 /// Each long poll holds a connection, which no eviction aborts, so other calls need the rest.
 const CONNECTIONS_PER_LONG_POLL: usize = 2;
@@ -60,7 +61,8 @@ impl ShopServer {
         let mut limits = HttpLimits { max_connections: MAX_CONNECTIONS, ..HttpLimits::default() };
         limits.drain_timeout += Duration::from_secs(api::MAX_WAIT_SECONDS);
         let server = HttpServer::bind(address, None, limits)?;
-        let database = Database::open(&directory.join(DATABASE_FILE_NAME), &wallet.derive_file_key("shop-database"))?;
+        let database =
+            Database::open(&directory.join(DATABASE_FILE_NAME), &wallet.derive_file_key(DATABASE_KEY_PURPOSE))?;
         let max_long_poll_count = server.get_max_connections() / CONNECTIONS_PER_LONG_POLL;
         Ok(Self {
             shop: Arc::new(Shop::new(database, &wallet, beneficiary, max_long_poll_count)),
@@ -106,6 +108,17 @@ impl ShopServer {
         tasks.join_all().await;
         result
     }
+}
+
+/// Returns the index above those of all requests that the shop in `directory` has issued, or 0 if there is no shop.
+/// The lock of `wallet` keeps a server from issuing more.
+pub fn count_issued_indexes(wallet: &Wallet, directory: &Path) -> Result<u32> {
+    let path = directory.join(DATABASE_FILE_NAME);
+    if !path.try_exists()? {
+        return Ok(0);
+    }
+    let connection = database::open_connection(&path, &wallet.derive_file_key(DATABASE_KEY_PURPOSE))?;
+    Ok(records::requests::count_used_indexes(&connection)?)
 }
 
 /// Prepares a wallet's task for a thread of its own, since a wallet computes and writes files between its awaits.

@@ -67,11 +67,17 @@ impl Account {
         self.state.requests.issued_count < self.state.requests.recorded_count + REQUEST_GAP_LIMIT
     }
 
-    /// Returns the last index that a restore covers and that this copy has not issued. Another copy is least likely to
-    /// have reached it.
-    pub(crate) fn find_skipped_request_index(&self) -> Option<u32> {
+    /// Treats the indexes below `min_index` as issued, as far as a restore covers them.
+    pub(crate) fn skip_request_indexes(&mut self, min_index: u32) {
+        // Unrecorded indexes need no deadline: every sync looks them up, and their record sets one.
+        self.watch_requests(min_index.min(self.count_restorable_requests()), self.state.synced_note_count, 0);
+    }
+
+    /// Returns the last index from `min_index` that a restore covers and that this copy has not issued. Another copy is
+    /// least likely to have reached it.
+    pub(crate) fn find_skipped_request_index(&self, min_index: u32) -> Option<u32> {
         let recorded_count = self.state.requests.recorded_count;
-        (recorded_count..recorded_count + REQUEST_GAP_LIMIT)
+        (min_index.max(recorded_count)..recorded_count + REQUEST_GAP_LIMIT)
             .rfind(|index| !self.state.issued_requests.contains_key(index))
     }
 
@@ -87,7 +93,6 @@ impl Account {
         let (position, deadline_ms) = (self.state.synced_note_count, compute_watch_deadline(time_ms, lifetime));
         self.watch_requests(index + 1, position, deadline_ms);
         self.extend_request_watch(index, position, deadline_ms);
-        self.state.issued_requests.remove(&index);
         PaymentRequest {
             address: self.keys.address,
             ledger_prefix: get_ledger_prefix(&self.identity.ledger_id),

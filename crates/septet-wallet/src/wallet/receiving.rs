@@ -58,6 +58,18 @@ impl Wallet {
         memo: Memo,
         lifetime: Duration,
     ) -> Result<PaymentRequest> {
+        self.create_request_from_index(0, amount, memo, lifetime).await
+    }
+
+    /// Like [`Self::create_request`], for a wallet whose shop may have issued the indexes below `min_index`. The wallet's
+    /// file shows only which ones the shop has reserved.
+    pub async fn create_request_from_index(
+        &mut self,
+        min_index: u32,
+        amount: Option<Amount>,
+        memo: Memo,
+        lifetime: Duration,
+    ) -> Result<PaymentRequest> {
         if amount == Some(Amount::ZERO) {
             return Err(WalletError::from_invalid_input("the amount is zero"));
         }
@@ -66,7 +78,7 @@ impl Wallet {
                 "the lifetime of a request must be above zero and at most 90 days",
             ));
         }
-        let index = self.select_request_index().await?;
+        let index = self.select_request_index(min_index).await?;
         let clock_time_ms = get_clock_time_ms();
         let time_ms = match check_issue_time(clock_time_ms, self.get_ledger_time_ms(), lifetime) {
             Some(time_ms) => time_ms,
@@ -84,14 +96,15 @@ impl Wallet {
     }
 
     /// Returns an index whose payments a restore would find.
-    async fn select_request_index(&mut self) -> Result<u32> {
+    async fn select_request_index(&mut self, min_index: u32) -> Result<u32> {
+        self.account.skip_request_indexes(min_index);
         while !self.can_issue_request() || self.state.is_restoring {
             self.sync_unacknowledged(SyncOptions::default()).await?;
             if self.can_issue_request() {
                 break;
             }
             if (self.is_frozen() || !self.is_registered())
-                && let Some(index) = self.find_skipped_request_index()
+                && let Some(index) = self.find_skipped_request_index(min_index)
             {
                 return Ok(index);
             }

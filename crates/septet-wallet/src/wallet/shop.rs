@@ -131,7 +131,7 @@ impl Wallet {
     }
 
     /// Reserves the indexes from `min_index` that a restore finds without a record, which a frozen account cannot make.
-    /// Another copy may have issued them, so compare the fingerprints of their payments.
+    /// It skips this copy's own requests. Another copy may have issued the others, so compare their payments' fingerprints.
     pub fn reserve_unrecorded_requests(&mut self, min_index: u32, lifetime: Duration) -> Result<Vec<ReservedRequest>> {
         self.reserve_indexes(min_index.max(self.count_recorded_requests())..self.count_restorable_requests(), lifetime)
     }
@@ -141,12 +141,13 @@ impl Wallet {
             return Err(WalletError::from_invalid_input("the restore is incomplete, or the lifetime exceeds 90 days"));
         }
         let time_ms = self.get_ledger_time_ms();
+        let indexes = Vec::from_iter(indexes.filter(|index| !self.state.issued_requests.contains_key(index)));
         let reserve_request = |index| ReservedRequest {
             index,
             start_position: self.account.state.synced_note_count,
             request: self.account.issue_request(index, None, Memo::default(), time_ms, lifetime),
         };
-        let requests = indexes.map(reserve_request).collect();
+        let requests = indexes.into_iter().map(reserve_request).collect();
         self.save_state().map(|()| requests)
     }
 

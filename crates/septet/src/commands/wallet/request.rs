@@ -48,7 +48,13 @@ impl Request {
             Ok(_) | Err(WalletError::Unavailable(_)) => {}
             Err(error) => return Err(error.into()),
         }
-        let request = wallet.create_request(amount, self.memo.unwrap_or_default(), self.expires_in).await?;
+        let min_index = match septet_shop::count_issued_indexes(&wallet, &context.directory) {
+            // An account that is not frozen takes an index above all reservations, so a damaged shop need not stop it.
+            Err(_) if !wallet.is_frozen() => 0,
+            result => result?,
+        };
+        let memo = self.memo.unwrap_or_default();
+        let request = wallet.create_request_from_index(min_index, amount, memo, self.expires_in).await?;
         drop(progress);
         let mut text = request.to_string();
         let encode_request = || QrCode::with_error_correction_level(request.to_string(), EcLevel::L);

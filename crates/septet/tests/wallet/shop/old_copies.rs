@@ -153,6 +153,41 @@ async fn sells_and_reports_transfers_while_frozen() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn frozen_shop_skips_the_tags_of_its_wallet() {
+    let network = Network::start().await;
+    let merchant = User::create(&network, 0).await;
+    let invoice = merchant.create_request("1", "Invoice").await;
+    network.freeze_accounts([merchant.get_address().account_id]).await;
+    let sale = Shop::start(&merchant).await.issue_request("sale", 100).await;
+    let [invoice_tag, sale_tag] = [invoice, sale].map(|uri| uri.parse::<PaymentRequest>().unwrap().tag);
+    assert_ne!(invoice_tag, sale_tag);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn frozen_wallet_skips_the_tags_of_its_shop() {
+    let network = Network::start().await;
+    let (merchant, customer) = tokio::join!(User::create(&network, 0), User::create(&network, 10_000));
+    network.freeze_accounts([merchant.get_address().account_id]).await;
+    let old_wallet = fs::read(merchant.get_path("septet-wallet/wallet.bin")).unwrap();
+    let shop = Shop::start(&merchant).await;
+    let mut uris = Vec::new();
+    for index in 0..63 {
+        uris.push(shop.issue_request(&index.to_string(), 100).await);
+    }
+    shop.kill_process().await;
+
+    // One of the 64 indexes remains, whether or not the wallet file knows of the shop's reservations.
+    let invoice: PaymentRequest = merchant.create_request("1", "Invoice").await.parse().unwrap();
+    assert!(uris.iter().all(|uri| uri.parse::<PaymentRequest>().unwrap().tag != invoice.tag));
+    assert_eq!(merchant.get_error_code(&["request"]).await, "account_frozen");
+    merchant.write_file("septet-wallet/wallet.bin", old_wallet);
+    assert_eq!(merchant.create_request("1", "Invoice").await.parse::<PaymentRequest>().unwrap().tag, invoice.tag);
+
+    customer.run_command(&["pay", &uris[62]]).await;
+    assert_eq!(Shop::start(&merchant).await.wait_for_status("requests/62").await["status"], "paid");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn withdraws_only_to_the_present_beneficiary() {
     let network = Network::start().await;
     let merchant = User::create(&network, 5_000).await;
