@@ -14,9 +14,8 @@ has neither. The same held for `B,Doe, John,3000,2000` among rows with a note, b
 
 Each sign alone [has refused valid files](payroll-title-refuses-valid-file.md). The error names the word and the row.
 
-**Cost.** A ragged file with a word such as `salaried` in a column of hours is refused, until each row has the header's width. `n/a` is accepted.
+**Cost.** A ragged comma-separated file with a word such as `salaried` in a column of hours is refused, until each row has the header's width. `n/a` is accepted.
 
-**Limit.** A shift with at most one sign gives the text of a valid file, and is paid as a spreadsheet displays it. An example is `B,Doe, John,3000` as the only row under four headings,
-which a spreadsheet also writes for a last name, a first name and an amount.
+**Limit.** A shift with at most one sign is [an open bug](payroll-shifted-row-resembles-valid-row.md). Later fixes added [signs](payroll-split-gross-amount-is-paid.md) and [exceptions](payroll-word-among-numbers-refuses-valid-file.md).
 
 **Test.** `refuses_a_divided_text_that_adds_no_cell`, all of whose files were paid without the fix, `refuses_a_divided_text_before_an_invalid_amount` and `reads_texts_that_no_delimiter_has_divided`.

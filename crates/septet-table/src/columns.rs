@@ -50,6 +50,21 @@ impl<'a, const N: usize> Record<'a, N> {
         self.row.iter_spaced_cells()
     }
 
+    /// Returns the text in the column `column_index`, which is empty if the row has none.
+    pub fn get_cell(&self, column_index: u32) -> &'a str {
+        self.row.get_cell(column_index)
+    }
+
+    /// Returns whether the cell in the column `column_index` starts with a space and does not end with one.
+    pub fn has_leading_space(&self, column_index: u32) -> bool {
+        self.row.has_leading_space(column_index)
+    }
+
+    /// Returns whether commas delimit the row's cells.
+    pub fn is_comma_separated(&self) -> bool {
+        self.row.get_comma_count() > 0
+    }
+
     /// Returns whether both rows are of a text file, and this one has more cells, counting empty ones.
     pub fn is_wider_than(&self, other: &Self) -> bool {
         self.row.is_wider_than(other.row)

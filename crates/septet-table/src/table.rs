@@ -288,6 +288,10 @@ impl<'a> Row<'a> {
         cells.map(|(_, cell, text)| (cell.column_index, text))
     }
 
+    pub fn has_leading_space(self, column_index: u32) -> bool {
+        self.iter_stored_cells().any(|(_, cell, _)| cell.column_index == column_index && cell.follows_space)
+    }
+
     /// Returns the column index, the text and the exclusion of each excluded non-empty cell.
     pub fn iter_excluded_cells(self) -> impl Iterator<Item = (u32, &'a str, Exclusion)> {
         self.iter_stored_cells().filter_map(|(_, cell, text)| Some((cell.column_index, text, cell.exclusion?)))

@@ -55,10 +55,8 @@ fn parse_displayed_number(text: &str, currency: &Currency) -> Option<f64> {
 
 /// Returns whether `text` is a number, even one with a sign, another currency or too many decimals, and is no date.
 pub(super) fn resembles_amount(text: &str, currency: &Currency) -> bool {
-    // Without a separator, `MAY 2027` has the form of an amount with a code.
-    let is_code = |word: &&str| {
-        text.contains(['.', ',']) && word.len() == 3 && word.bytes().all(|byte| byte.is_ascii_uppercase())
-    };
+    // `INV 10.42` and `MAY 2027` have the form of an amount with a code, so only common codes count.
+    let is_code = |word: &&str| ["CHF", "EUR", "GBP", "JPY", "USD"].contains(word);
     let words = Vec::from_iter(text.split(' ').filter(|word| !is_code(word))).join(" ").to_uppercase();
     let words = words.replace(&currency.code, "");
     let number = words.trim_matches(|character: char| character.is_whitespace() || "+-−–()$€£¥".contains(character));
