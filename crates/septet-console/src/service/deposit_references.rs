@@ -19,7 +19,7 @@ use crate::{
         derive_identity_key, derive_reference_key, fold_scripts, format_digit_groups, is_same_reference,
         list_characters,
     },
-    model::{DepositRecord, Transfer},
+    model::{DepositRecord, Transfer, UNKNOWN_TEXT},
     storage::{RowExt as _, query_rows},
     time::format_time,
 };
@@ -68,6 +68,18 @@ impl EarlierDeposit {
     /// With the same account and amount, the punctuation between digits does not count at all.
     fn excludes(&self, transfer: &Transfer) -> bool {
         self.has_reference(&transfer.reference) || self.has_terms(transfer)
+    }
+
+    /// Like [`Self::excludes`], for a `transfer` that is stored already.
+    ///
+    /// Release 0.2.0 accepted `1/23` and `123` with different terms as two references, and both remain valid. A deposit
+    /// that was read from the ledger may be a second console's, which was never compared with `transfer`.
+    fn excludes_stored(&self, transfer: &Transfer) -> bool {
+        if self.is_recovered() || self.record.checker.as_deref() == Some(UNKNOWN_TEXT) {
+            return self.excludes(transfer);
+        }
+        derive_reference_key(&self.record.reference) == derive_reference_key(&transfer.reference)
+            || self.has_terms(transfer)
     }
 
     /// Returns whether it has the account and the amount of `transfer`.
@@ -183,10 +195,10 @@ impl Console {
             .max_by_key(|deposit| (deposit.has_spelling(reference), deposit.has_terms(transfer))))
     }
 
-    /// Returns whether a committed deposit has used the reference of `transfer`.
+    /// Returns whether a committed deposit has used the reference of the stored `transfer`.
     pub(super) fn has_committed_deposit(&self, connection: &Connection, transfer: &Transfer) -> Result<bool> {
         let deposits = self.list_similar_deposits(connection, &transfer.reference)?;
-        Ok(deposits.iter().any(|deposit| deposit.record.sequence.is_some() && deposit.excludes(transfer)))
+        Ok(deposits.iter().any(|deposit| deposit.record.sequence.is_some() && deposit.excludes_stored(transfer)))
     }
 
     /// Fails while an older stored deposit with the reference of `transfer` is not committed.
@@ -203,7 +215,8 @@ impl Console {
             (*other_ms, reference) < (created_ms, &transfer.reference)
         };
         let mut deposits = self.list_similar_deposits(connection, &transfer.reference)?.into_iter();
-        let Some(older) = deposits.find(|deposit| is_older(&deposit.record) && deposit.excludes(transfer)) else {
+        let Some(older) = deposits.find(|deposit| is_older(&deposit.record) && deposit.excludes_stored(transfer))
+        else {
             return Ok(());
         };
         Err(ErrorCode::Unavailable.with_message(format_args!(

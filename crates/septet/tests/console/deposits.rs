@@ -224,19 +224,16 @@ async fn derives_the_deposit_ids_of_release_0_2_0() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn credits_only_the_first_spelling_that_release_0_2_0_stored() {
-    let mut consoles = Consoles::start().await;
-    let account_id = consoles.register_customer(1).await;
+/// Stores each reference and amount of `deposits` as release 0.2.0 does, and waits until none is pending.
+async fn submit_stored_release_deposits(
+    consoles: &mut Consoles,
+    account_id: AccountId,
+    deposits: impl Iterator<Item = (String, u64)>,
+) {
     consoles.kill_console(1);
     let records = septet_console::open_records(&consoles.devnet.banks[0]).unwrap();
-    // Each prefix has more Latin letters than the previous one. The last two references are not the same.
-    let spellings = [("счет", 1), ("cчет", 10), ("cчet", 100)]
-        .into_iter()
-        .flat_map(|(prefix, amount)| (1..=8).map(move |number| (format!("{prefix}{number}"), amount)));
-    let deposits = spellings.chain([("счет1-23".into(), 1000), ("cчet12-3".into(), 2000)]);
     for (created_ms, (reference, amount)) in deposits.enumerate() {
-        let (operation_id, action) = create_release_deposit(&consoles, account_id, &reference, amount);
+        let (operation_id, action) = create_release_deposit(consoles, account_id, &reference, amount);
         records
             .execute("INSERT INTO operations VALUES (?, ?, NULL)", (operation_id.to_string(), encode(&action)))
             .unwrap();
@@ -248,6 +245,38 @@ async fn credits_only_the_first_spelling_that_release_0_2_0_stored() {
     consoles.restart_console(1).await;
     let sql = "SELECT 1 FROM operations WHERE pending_action NOTNULL";
     wait_until("no deposit is pending", async || !records.prepare(sql).unwrap().exists(()).unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn credits_stored_references_that_release_0_2_0_distinguished() {
+    for rule_version in [RuleVersion::V2, RuleVersion::V3] {
+        let mut consoles = start_under_rules(rule_version).await;
+        let account_id = consoles.register_customer(1).await;
+        assert_eq!(make_deposit(&consoles, account_id, "cash1-23", 1).await, None);
+        // The last deposit repeats the account and the amount of the previous one.
+        let deposits = [("cash123", 2), ("cash4-56", 4), ("cash456", 8), ("cash7-89", 16), ("cash789", 16)];
+        let deposits = deposits.into_iter().map(|(reference, amount)| (reference.into(), amount));
+        submit_stored_release_deposits(&mut consoles, account_id, deposits).await;
+        assert_eq!(get_deposited_amount(&consoles, account_id).await, 31, "{rule_version:?}");
+        for (reference, amount, expected) in
+            [("cash1-23", 1, None), ("cash123", 2, None), ("cash123", 32, Some(ErrorCode::Conflict))]
+        {
+            assert_eq!(make_deposit(&consoles, account_id, reference, amount).await, expected, "{reference}");
+        }
+        assert_eq!(get_deposited_amount(&consoles, account_id).await, 31, "{rule_version:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn credits_only_the_first_spelling_that_release_0_2_0_stored() {
+    let mut consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    // Each prefix has more Latin letters than the previous one. The last two references are not the same.
+    let spellings = [("счет", 1), ("cчет", 10), ("cчet", 100)]
+        .into_iter()
+        .flat_map(|(prefix, amount)| (1..=8).map(move |number| (format!("{prefix}{number}"), amount)));
+    let deposits = spellings.chain([("счет1-23".into(), 1000), ("cчet12-3".into(), 2000)]);
+    submit_stored_release_deposits(&mut consoles, account_id, deposits).await;
     assert_eq!(get_deposited_amount(&consoles, account_id).await, 3008);
     let entries = consoles.list_audit_entries(1).await;
     assert_eq!(entries.iter().filter(|entry| entry.action == "discard_deposit").count(), 16);
