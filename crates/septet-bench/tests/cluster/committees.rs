@@ -45,15 +45,18 @@ fn assert_replaced_keys_refused(current: &[BankDirectory], replaced: &BankDirect
     })
 }
 
-/// Bank 1 sends a certificate that was valid before the last change, and bank 4 one that never was.
+/// Bank 1 sends a certificate that was valid before the last change, bank 2 one that a change of bank 7's key would
+/// make valid, and bank 4 one that is never valid.
 async fn assert_only_invalid_certificate_reported(run: &TestRun) {
     let mut workers = Vec::new();
-    for (origin, signer_indexes) in [(BANKS[0], &[0, 2, 3, 4, 5][..]), (BANKS[3], &[0, 2, 3, 4])] {
+    let submissions = [(BANKS[0], &[0, 2, 3, 4, 5][..]), (BANKS[1], &[0, 3, 4, 5, 6]), (BANKS[3], &[0, 2, 3, 4])];
+    for (origin, signer_indexes) in submissions {
         let worker = MockWorker::start(run, origin).await;
         let payment = run.generator.complete_draft(&run.generator.draft_payment(1, 2, Amount(1)));
         let (header, ledger_id) = (worker.seal_payment(&payment).header, worker.config.get_genesis().get_ledger_id());
         let sign_header = |&index: &usize| {
-            let key = run.devnet.banks[index].secrets.read_signing_key(Role::Worker).unwrap();
+            let role = if index == 6 { Role::Console } else { Role::Worker };
+            let key = run.devnet.banks[index].secrets.read_signing_key(role).unwrap();
             (BANKS[index], header.sign_acknowledgement(&ledger_id, &key))
         };
         let acknowledgements = signer_indexes.iter().map(sign_header).collect();
@@ -63,6 +66,7 @@ async fn assert_only_invalid_certificate_reported(run: &TestRun) {
     }
     wait_for_metric(run, &BANKS, Role::Validator, VIOLATIONS_METRIC, r#"bank="4""#).await;
     assert_eq!(sum_metric(run, &BANKS, Role::Validator, VIOLATIONS_METRIC, r#"bank="1""#).await.unwrap(), 0);
+    assert_eq!(sum_metric(run, &BANKS, Role::Validator, VIOLATIONS_METRIC, r#"bank="2""#).await.unwrap(), 0);
 }
 
 /// Answers each peer of the killed bank 7 three times with a false checkpoint of epoch 0 that has five signatures.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use septet_crypto::{BANK_COUNT, BankId, Digest, QUORUM};
 use septet_ledger::{
-    CommitteeChain,
+    Committee, CommitteeChain,
     batch::{BatchAcknowledgement, BatchCertificate},
 };
 use septet_link::{Environment, run_blocking};
@@ -27,23 +27,30 @@ const FORWARDING_DELAY: Duration = Duration::from_millis(40);
 /// Number of batches per queue that are forwarded at once.
 const MAX_FORWARDED_BATCH_COUNT: usize = 8;
 
-/// Returns the `batches` that the newest committee has certified, or `None` if any certificate is invalid.
+/// Returns the `batches` that the newest committee has certified, or the first certificate that is invalid.
 ///
 /// An honest worker sends certificates of the previous committee until it learns of the change. They are only dropped.
 fn select_current_batches(
     committees: &CommitteeChain,
     batches: Vec<(Digest, BatchCertificate)>,
-) -> Option<Vec<(Digest, BatchCertificate)>> {
+) -> Result<Vec<(Digest, BatchCertificate)>, Box<BatchCertificate>> {
     let previous = committees.get_committees().iter().nth_back(1);
     let mut current_batches = Vec::with_capacity(batches.len());
     for (digest, batch) in batches {
         if batch.verify(committees.get_newest()).is_ok() {
             current_batches.push((digest, batch));
-        } else {
-            batch.verify(previous?).ok()?;
+        } else if previous.is_none_or(|committee| batch.verify(committee).is_err()) {
+            return Err(Box::new(batch));
         }
     }
-    Some(current_batches)
+    Ok(current_batches)
+}
+
+/// Returns whether changes of `committee` that this validator has not learned could make `certificate` valid.
+fn may_be_from_later_committee(committee: &Committee, certificate: &BatchCertificate) -> bool {
+    let BatchCertificate { header, acknowledgements } = certificate;
+    acknowledgements.has_quorum()
+        && acknowledgements.0.iter().any(|(bank, signature)| header.verify_acknowledgement(committee, *bank, signature))
 }
 
 impl<E: Environment> Orderer<E> {
@@ -139,11 +146,16 @@ impl<E: Environment> Orderer<E> {
         }
         metrics::counter!("septet_consensus_verified_batches_total").increment(batches.len() as u64);
         let committees = self.config.committees.clone();
-        let verify = move || select_current_batches(&committees, batches);
+        let verify = move || {
+            select_current_batches(&committees, batches)
+                .map_err(|certificate| !may_be_from_later_committee(committees.get_newest(), &certificate))
+        };
         match run_blocking(&self.context, verify).await {
-            Some(batches) => self.add_certificates(batches),
-            None => {
-                self.report_misbehavior(sender, "it sent an invalid batch certificate");
+            Ok(batches) => self.add_certificates(batches),
+            Err(is_violation) => {
+                if is_violation {
+                    self.report_misbehavior(sender, "it sent an invalid batch certificate");
+                }
                 self.context.sleep(INVALID_CERTIFICATE_PENALTY).await;
             }
         }
