@@ -70,6 +70,7 @@ impl Console {
         }
         let start_ms = *start_ms.get_or_insert(block_time_ms);
         self.read_own_actions(true).await?;
+        self.read_revocations(true).await?;
         self.open_interrupted_payouts().await?;
         self.mark_uncertain_payouts()?;
         self.storage.records.write(|connection| {

@@ -357,6 +357,53 @@ async fn revives_no_discarded_draft_after_a_restore() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn approves_no_restored_draft_before_an_anchor_covers_the_restore() {
+    let mut consoles = Consoles::start().await;
+    let order_id = consoles.get_maker(1).propose_order(&create_freeze(1)).await.unwrap().order_id;
+    run_command(&consoles, "bank-1", "console backup --output backup");
+    let worker = ProcessId::new(to_bank(1), Role::Worker);
+    consoles.cluster.kill_processes(|process| process == worker);
+    restore_console(&mut consoles).await;
+    consoles.get_maker(1).approve_order(order_id).await.unwrap();
+    assert_eq!(get_error_code(consoles.get_checker(1).approve_order(order_id).await), Some(ErrorCode::Unavailable));
+    // No other console can have a draft that is newer than the restore.
+    consoles.propose_order(&create_freeze(2), &[1]).await;
+    consoles.cluster.start_process(worker).unwrap();
+    retry_until_ok(async || consoles.get_checker(1).approve_order(order_id).await).await;
+    consoles.wait_for_status(2, order_id, OrderStatus::Pending).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revokes_a_discarded_draft_that_a_copy_has_as_published() {
+    let mut consoles = Consoles::start().await;
+    let replace_backup = || {
+        let _ = fs::remove_dir_all(consoles.devnet.path.join("backup"));
+        execute_sql(&consoles, 1, "UPDATE orders SET is_draft = FALSE");
+        run_command(&consoles, "bank-1", "console backup --output backup");
+        execute_sql(&consoles, 1, "UPDATE orders SET is_draft = TRUE");
+    };
+    let order_id = discard_private_draft(&consoles, replace_backup).await;
+    restore_console(&mut consoles).await;
+    assert_eq!(consoles.get_maker(1).get_order(order_id).await.unwrap().order.status, OrderStatus::Withdrawn);
+    let is_revoked =
+        async || consoles.get_maker(1).get_order_review(order_id).await.unwrap().revocation_sequence.is_some();
+    wait_until("the ledger has the revocation", is_revoked).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn withdraws_a_revoked_draft_before_a_restored_console_serves() {
+    let mut consoles = Consoles::start().await;
+    // A console that cannot read back its own statements from bank 7 revokes a draft without an anchor.
+    consoles.kill_console(7);
+    consoles.restart_console(1).await;
+    let order_id = consoles.get_maker(1).propose_order(&create_freeze(1)).await.unwrap().order_id;
+    run_command(&consoles, "bank-1", "console backup --output backup");
+    consoles.get_maker(1).withdraw_order(order_id, "Vacated").await.unwrap();
+    restore_console(&mut consoles).await;
+    assert_eq!(consoles.get_maker(1).get_order(order_id).await.unwrap().order.status, OrderStatus::Withdrawn);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn warns_of_a_withdrawn_draft_until_the_ledger_has_its_revocation() {
     let mut consoles = Consoles::start().await;
     let path = consoles.devnet.banks[0].path.clone();

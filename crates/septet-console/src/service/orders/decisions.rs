@@ -109,6 +109,9 @@ impl Console {
             TooLarge,
             "order_ids has more than {MAX_BULK_APPROVALS} orders"
         );
+        if officer.role == OfficerRole::Checker {
+            self.anchor_restore(order_ids).await?;
+        }
         // A key replacement that has just committed must not be missed. An approval needs no validator otherwise.
         let _ = tokio::time::timeout(KEY_REFRESH_TIMEOUT, self.refresh_ledger_status()).await;
         let read_key = || (officer.role == OfficerRole::Checker).then(|| self.read_approval_key()).transpose();
@@ -190,6 +193,12 @@ impl Console {
             order.maker.is_some(),
             MakerReviewRequired,
             "a maker at this bank must review the order before a checker approves it"
+        );
+        require!(
+            !self.needs_restore_anchor(connection, order_id)?,
+            Unavailable,
+            "the draft is older than a restore, and the ledger has no anchor of that restore yet; check this bank's \
+             workers and validator, and approve it again"
         );
         if let Some(error) = blocked_lifts.get(&order_id) {
             return Err(error.clone());
@@ -326,12 +335,21 @@ impl Console {
         }
         self.log_officer_action(connection, officer, "withdraw_order", order_id, &reason)?;
         let statement = Statement { order_id, kind: StatementKind::Withdrawal(reason) };
-        if is_published {
-            self.publish_statement(connection, &statement)?;
-        } else {
-            insert_statement(connection, self.bank, &statement)?;
-            self.tally_statements(connection, order_id)?;
-        }
+        self.record_own_withdrawal(connection, &statement, is_published)?;
         Ok(is_published)
+    }
+
+    /// Stores `statement`, and appends it to the feed only if its order `is_published`.
+    pub(super) fn record_own_withdrawal(
+        &self,
+        connection: &Connection,
+        statement: &Statement,
+        is_published: bool,
+    ) -> Result<()> {
+        if is_published {
+            return self.publish_statement(connection, statement);
+        }
+        insert_statement(connection, self.bank, statement)?;
+        self.tally_statements(connection, statement.order_id).map(drop)
     }
 }

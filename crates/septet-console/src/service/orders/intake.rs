@@ -175,6 +175,10 @@ fn check_request(request: &OrderRequest) -> Result<()> {
     Ok(())
 }
 
+fn format_replacement_reason(new_id: OrderId) -> String {
+    format!("Replaced by order {new_id}")
+}
+
 impl Console {
     /// Like [`Self::prepare_order`], and also compares `request` with the earlier orders.
     pub async fn preview_order(&self, officer: &Officer, request: &OrderRequest) -> Result<PreparedOrder> {
@@ -340,8 +344,18 @@ impl Console {
         let new_id = prepared.content.order_id;
         let is_new = self.storage.records.read(|connection| find_order(connection, new_id))?.is_none();
         require!(is_new, Conflict, "the order of this preview has ended; enter the order again");
-        self.withdraw_order(officer, order_id, &format!("Replaced by order {new_id}")).await?;
+        self.withdraw_order(officer, order_id, &format_replacement_reason(new_id)).await.map_err(|error| {
+            let advice = if error.code == ErrorCode::Unavailable { ", so send this form again later" } else { "" };
+            error.code.with_message(format_args!("the correction is not stored{advice}: {}", error.message))
+        })?;
         self.store_draft(officer, prepared, exclude_invalid_rows)
+    }
+
+    /// Returns whether [`Self::replace_draft`] has withdrawn `order_id` for `prepared`, which it may not have stored.
+    pub fn is_replaced_draft(&self, order_id: OrderId, prepared: &PreparedOrder) -> Result<bool> {
+        let order = self.storage.records.read(|connection| find_order(connection, order_id))?;
+        Ok(order.and_then(|order| order.withdrawal_reason)
+            == Some(format_replacement_reason(prepared.content.order_id)))
     }
 
     /// Stores `prepared` as a draft that `officer` has reviewed.

@@ -16,7 +16,7 @@ use septet_messages::{
 use super::decisions::insert_statement;
 use crate::{
     ConsoleError, ErrorCode, Result,
-    service::{Console, failures::FailureTracker, operations::SUBMIT_TIMEOUT},
+    service::{Console, failures::FailureTracker, jobs::Job, operations::SUBMIT_TIMEOUT},
     storage::{RowExt as _, query_rows},
     time::get_time_ms,
 };
@@ -25,6 +25,7 @@ const RULES_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Normally the proposer's feed announces a withdrawal much sooner, and with its reason.
 const REVOCATION_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const DISCARDED_DRAFT_DOMAIN: &str = "septet/console/discarded-draft/v1";
+const DISCARDED_DRAFT_REASON: &str = "the draft was discarded after the backup";
 
 pub(super) fn create_late_withdrawal_error() -> ConsoleError {
     ErrorCode::LedgerRejected.with_message(
@@ -69,17 +70,36 @@ impl Console {
         self.storage.key.hash_value(DISCARDED_DRAFT_DOMAIN, &order_id)
     }
 
-    /// Withdraws the draft that an anchor's `encoding` names, if a restore has brought it back.
+    /// Withdraws the draft that an anchor's `encoding` names, which this copy of the database may have published.
     pub(in crate::service) fn apply_discarded_draft(&self, connection: &Connection, encoding: Digest) -> Result<()> {
-        let sql = "SELECT order_id FROM orders WHERE in_progress_until_ms > 0 AND unexpired_status = 'draft'";
-        for order_id in query_rows(connection, sql, (), |row| row.parse_column::<OrderId>("order_id"))? {
+        let sql = "SELECT order_id, is_draft FROM orders
+                   WHERE sequence IS NULL AND proposer = ? AND withdrawal_reason IS NULL";
+        let orders: Vec<(OrderId, bool)> = query_rows(connection, sql, [self.bank.get()], |row| {
+            Ok((row.parse_column("order_id")?, row.get("is_draft")?))
+        })?;
+        for (order_id, is_draft) in orders {
             if self.storage.key.list_hashes(DISCARDED_DRAFT_DOMAIN, &order_id).contains(&encoding) {
-                let reason = "the draft was discarded after the backup";
+                let reason = DISCARDED_DRAFT_REASON;
                 self.get_audit_writer().log_console_action(connection, "withdraw_order", order_id, reason)?;
-                let kind = StatementKind::Withdrawal(reason.into());
-                insert_statement(connection, self.bank, &Statement { order_id, kind })?;
-                self.tally_statements(connection, order_id)?;
+                let statement = Statement { order_id, kind: StatementKind::Withdrawal(reason.into()) };
+                self.record_own_withdrawal(connection, &statement, !is_draft)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Starts the revocation of each unexpired order that [`Self::apply_discarded_draft`] has withdrawn.
+    pub(in crate::service) fn revoke_discarded_drafts(self: &Arc<Self>) -> Result<()> {
+        let sql = "SELECT order_id FROM orders WHERE sequence IS NULL AND approval_deadline_ms >= ?
+                       AND proposer = ? AND withdrawal_reason = ?";
+        let values = (get_time_ms(), self.bank.get(), DISCARDED_DRAFT_REASON);
+        let order_ids: Vec<OrderId> = self
+            .storage
+            .records
+            .read(|connection| query_rows(connection, sql, values, |row| row.parse_column("order_id")))?;
+        for order_id in order_ids {
+            self.notify_readers(self.bank);
+            self.start_job(Job::RevokeOrder(order_id));
         }
         Ok(())
     }
@@ -89,15 +109,17 @@ impl Console {
         let mut failures = FailureTracker::new("follow_revocations", "this bank's validator");
         loop {
             tokio::time::sleep(REVOCATION_POLL_INTERVAL).await;
-            failures.record_result(&self.read_revocations().await);
+            failures.record_result(&self.read_revocations(false).await);
         }
     }
 
-    async fn read_revocations(&self) -> Result<()> {
+    /// With `is_drafts_only`, published orders are skipped, so that their feeds can still supply the reasons.
+    pub(in crate::service) async fn read_revocations(&self, is_drafts_only: bool) -> Result<()> {
         let sql = "SELECT proposer, order_id FROM orders
-                   WHERE sequence IS NULL AND approval_deadline_ms >= ? AND unexpired_status IN ('draft', 'pending', 'rejected')";
+                   WHERE sequence IS NULL AND approval_deadline_ms >= ? AND unexpired_status IN ('draft', 'pending', 'rejected')
+                       AND (is_draft OR NOT ?)";
         let orders: Vec<(BankId, OrderId)> = self.storage.records.read(|connection| {
-            query_rows(connection, sql, [get_time_ms()], |row| {
+            query_rows(connection, sql, (get_time_ms(), is_drafts_only), |row| {
                 Ok((row.get_bank("proposer")?, row.parse_column("order_id")?))
             })
         })?;

@@ -194,11 +194,16 @@ async fn store_draft(
     let Some(prepared) = &intake.prepared else { return Ok(redirect_to_form(&intake)) };
     let exclude_invalid_rows = fields.is_checked("exclude_invalid_rows");
     let drafts = session.console.list_similar_drafts(prepared)?;
-    let order = match drafts.iter().find(|draft| fields.has_value("earlier_draft", draft.order_id)) {
-        Some(draft) => {
-            session.console.replace_draft(&session.officer, draft.order_id, prepared, exclude_invalid_rows).await?
+    let order = match fields.parse_field::<OrderId>("earlier_draft").ok() {
+        Some(draft_id)
+            if drafts.iter().any(|draft| draft.order_id == draft_id)
+                || (drafts.is_empty()
+                    && session.console.is_replaced_draft(draft_id, prepared)?
+                    && !session.console.is_repeated_order(prepared)?) =>
+        {
+            session.console.replace_draft(&session.officer, draft_id, prepared, exclude_invalid_rows).await?
         }
-        None => {
+        _ => {
             if !session.console.is_repeated_order(prepared)? {
                 check_further_order(&session, prepared, &fields, !drafts.is_empty())?;
             }
