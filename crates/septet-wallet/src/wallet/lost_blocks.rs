@@ -2,7 +2,7 @@
 
 use super::{SyncOptions, Wallet};
 use crate::reads::Context;
-use crate::state::{RecoveryPhase, TreePrefix};
+use crate::state::{RecoveryPhase, State, TreePrefix};
 use crate::{Result, WalletError};
 use septet_api::reads::PathRow;
 use septet_crypto::PartialNoteTree;
@@ -10,6 +10,41 @@ use septet_ledger::{Anchor, Checkpoint};
 
 /// This many outputs take fewer bytes than a context read.
 const MAX_APPENDED_OUTPUTS: u64 = 32;
+
+impl State {
+    /// Returns the note count and the ledger time up to which lookups have searched. A file of an earlier format has
+    /// no `searched_prefix`, so its last sync supplies them, and `paths` has that frontier. Version 0.1.0 also advanced
+    /// `synced_note_count` without `synced_time_ms`, so the pair counts only once `paths` has reached it.
+    fn get_search_end(&self) -> (u64, u64) {
+        match self.searched_prefix {
+            TreePrefix { note_count: 0, .. } if self.synced_note_count <= self.paths.note_count => {
+                (self.synced_note_count, self.synced_time_ms.unwrap_or_default())
+            }
+            TreePrefix { note_count, time_ms, .. } => (note_count, time_ms),
+        }
+    }
+
+    /// Returns whether `anchor` is later than the searched notes, and yet has fewer.
+    fn exceeds_later_anchor(&self, anchor: &Anchor) -> bool {
+        let (note_count, time_ms) = self.get_search_end();
+        anchor.time_ms > time_ms && anchor.note_count < note_count
+    }
+
+    /// Returns the row that has the frontier of the searched notes, in a tree of `note_count` notes.
+    fn select_frontier_row(&self, note_count: u64) -> PathRow {
+        PathRow::for_frontier(self.get_search_end().0, note_count)
+    }
+
+    /// An old prefix is compared without the last notes below `row`, so the lookups search those again.
+    fn rewind_lookups(&mut self, row: PathRow) {
+        let prefix_count = self.searched_prefix.note_count;
+        let checked_count = row.count_covered_notes(prefix_count);
+        let counts = [&mut self.synced_note_count, &mut self.scanned_note_count];
+        for position in self.watches.values_mut().chain(counts).filter(|position| **position <= prefix_count) {
+            *position = checked_count.min(*position);
+        }
+    }
+}
 
 impl Wallet {
     /// Restores the wallet in place after [`WalletError::LostBlocks`], or continues an interrupted call. The next sync
@@ -65,8 +100,7 @@ impl Wallet {
 
     /// Fails if `context` shows that the ledger does not extend what the wallet has.
     pub(super) fn check_context(&mut self, context: &Context) -> Result<()> {
-        let (anchor, prefix) = (context.certified_checkpoint.checkpoint.anchor, &self.state.searched_prefix);
-        if anchor.time_ms > prefix.time_ms && anchor.note_count < prefix.note_count {
+        if self.state.exceeds_later_anchor(&context.certified_checkpoint.checkpoint.anchor) {
             return Err(self.record_lost_blocks());
         }
         self.check_nodes(&context.nodes)
@@ -96,22 +130,53 @@ impl Wallet {
         let prefix_count = self.state.searched_prefix.note_count;
         // Otherwise the anchor's frontier has been compared with the whole prefix.
         if prefix_count < anchor.note_count {
-            let row = PathRow::for_frontier(prefix_count, status.note_count.max(anchor.note_count));
+            let row = self.state.select_frontier_row(status.note_count.max(anchor.note_count));
             // A monitor has read this row in place of a note's.
             if self.needs_paths && !self.check_appended_outputs(anchor).await? {
                 let context = self.banks.wait_for_context(row, self.state.height, prefix_count).await?;
                 self.check_context(&context)?;
             }
-            // An old prefix is compared without its last notes, so the lookups search those again.
-            let (checked_count, state) = (row.count_covered_notes(prefix_count), &mut self.account.state);
-            let counts = [&mut state.synced_note_count, &mut state.scanned_note_count];
-            for position in state.watches.values_mut().chain(counts).filter(|position| **position <= prefix_count) {
-                *position = checked_count.min(*position);
-            }
+            self.account.state.rewind_lookups(row);
         }
         let Anchor { note_count, time_ms, .. } = *anchor;
         let frontier = self.state.paths.tree.extract_paths(&[], note_count);
         self.account.state.searched_prefix = TreePrefix { frontier, note_count, time_ms };
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::{Paths, Watch};
+    use septet_crypto::NoteFrontier;
+
+    /// Returns the state of a converted file, whose last sync ended at 5,000 notes and 60,000 ms.
+    fn create_converted_state() -> State {
+        let watches = [(Watch::Request(0), 5_000)].into();
+        let paths = Paths { note_count: 5_000, ..Paths::default() };
+        State { paths, synced_note_count: 5_000, synced_time_ms: Some(60_000), watches, ..State::default() }
+    }
+
+    #[test]
+    fn compares_the_last_sync_of_a_converted_file() {
+        let (state, root) = (create_converted_state(), NoteFrontier::default().compute_root());
+        for (note_count, time_ms, expected) in [(4_999, 60_001, true), (4_999, 60_000, false), (5_000, 60_001, false)] {
+            let anchor = Anchor { time_ms, root, note_count };
+            assert_eq!(state.exceeds_later_anchor(&anchor), expected, "{anchor:?}");
+        }
+        assert_eq!(state.select_frontier_row(6_000), PathRow::for_frontier(5_000, 6_000));
+        let version_2_state = State { paths: Paths::default(), ..state };
+        assert!(!version_2_state.exceeds_later_anchor(&Anchor { time_ms: 60_001, root, note_count: 4_999 }));
+    }
+
+    #[test]
+    #[should_panic(expected = "the lookups skip notes that the row does not cover")]
+    fn known_issue_converted_file_searches_its_last_notes_again() {
+        let mut state = create_converted_state();
+        let row = state.select_frontier_row(70_000);
+        state.rewind_lookups(row);
+        let is_covered = state.watches[&Watch::Request(0)] <= row.count_covered_notes(5_000);
+        assert!(is_covered, "the lookups skip notes that the row does not cover");
     }
 }
