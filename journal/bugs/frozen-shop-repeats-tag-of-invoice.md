@@ -7,7 +7,7 @@ Status: fixed
 **Cause.** A frozen shop reserved every unrecorded index, and the reservation deleted the wallet's own request with that index.
 
 **Fix.** A reservation skips the indexes in `issued_requests`. Versions up to 0.2.0 did not store their requests, so those
-count as another copy's, as they do after a restore.
+count as another copy's, as they do after a restore. That [remains open](frozen-shop-repeats-tag-from-before-restore.md).
 
 **Cost.** Each unrecorded request of the wallet leaves a frozen shop one fewer of its 64.
 

@@ -18,6 +18,16 @@ pub fn load_searched_prefix(connection: &Connection) -> Result<Option<Vec<u8>>> 
     Ok(connection.query_one("SELECT content FROM searched_prefix", [], |row| row.get(0)).optional()?)
 }
 
+/// Returns the reference of the newest sale's payment before `end_time_ms`, unless no monitor has stored a prefix.
+///
+/// It ignores payments more than a day after their request's expiry: the wallet's watch may end before the monitor's.
+pub fn find_newest_sale(connection: &Connection, end_time_ms: u64) -> Result<Option<String>> {
+    let sql = "SELECT reference FROM payments JOIN requests ON requests.id = request_id
+        WHERE time_ms < ? AND time_ms / 1000 <= expiry_seconds + 86400 AND EXISTS (SELECT 1 FROM searched_prefix)
+        ORDER BY number DESC LIMIT 1";
+    Ok(connection.query_one(sql, [end_time_ms], |row| row.get(0)).optional()?)
+}
+
 /// Deletes the payments up to `end_time_ms` that the restored wallet's `references` lack, and fails the `lost_transfers`.
 pub fn discard_lost_entries(
     connection: &Connection,

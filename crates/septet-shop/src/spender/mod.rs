@@ -25,7 +25,7 @@ use crate::{
     pool::RESERVATION_LIFETIME,
     pool_record::PoolRecord,
     records::{
-        lost_blocks::{discard_lost_entries, load_searched_prefix},
+        lost_blocks::{discard_lost_entries, find_newest_sale, load_searched_prefix},
         payments::count_payments,
         refunds::UngroupedPayment,
         requests::count_used_indexes,
@@ -150,6 +150,9 @@ impl Spender {
         if !self.wallet.is_registered() {
             return Err(WalletError::NotRegistered(self.wallet.get_home_bank()));
         }
+        if self.monitor_sender.is_some() {
+            self.check_newest_sale().await?;
+        }
         // A till that sees a transfer as paid finds the sales that preceded it.
         self.index_history();
         self.shop.record_payments(take(&mut self.unstored_entries)).await?;
@@ -182,6 +185,15 @@ impl Spender {
         }
         self.wallet.record_untagged_notes().await?;
         Ok(transfer_result? || self.is_merging)
+    }
+
+    /// Fails if the synced wallet lacks the newest stored sale, which the ledger has then lost. The monitor compares an
+    /// old prefix without its last notes. Lost blocks are the end of a chain, so no earlier sale is lost without it.
+    async fn check_newest_sale(&mut self) -> Result<()> {
+        let time_ms = self.wallet.get_synced_time_ms().unwrap_or_default();
+        let sale = self.shop.database.run_operation(move |connection| find_newest_sale(connection, time_ms)).await?;
+        let is_in_history = |sale| self.wallet.list_history().rev().any(|entry| entry.reference.to_string() == sale);
+        if sale.is_none_or(is_in_history) { Ok(()) } else { Err(self.wallet.record_lost_blocks()) }
     }
 
     /// Takes in what the wallet has found in any operation, or before the last crash.

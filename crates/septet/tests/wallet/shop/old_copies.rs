@@ -164,6 +164,49 @@ async fn frozen_shop_skips_the_tags_of_its_wallet() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the sale has the tag of the invoice")]
+async fn known_issue_frozen_shop_skips_the_tags_from_before_a_restore() {
+    let network = Network::start().await;
+    let merchant = User::create(&network, 0).await;
+    let invoice = merchant.create_request("1", "Invoice").await;
+    merchant.delete_wallet().await;
+    merchant.run_command(&RESTORE_WITHOUT_SCAN).await;
+    network.freeze_accounts([merchant.get_address().account_id]).await;
+    let sale = Shop::start(&merchant).await.issue_request("sale", 100).await;
+    let [invoice_tag, sale_tag] = [invoice, sale].map(|uri| uri.parse::<PaymentRequest>().unwrap().tag);
+    assert_ne!(invoice_tag, sale_tag, "the sale has the tag of the invoice");
+}
+
+/// The stored prefix matches the ledger, as it does if a restart has lost only the notes that its row does not cover.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn deletes_a_stored_sale_that_the_ledger_lacks() {
+    let network = Network::start().await;
+    let (merchant, customer) = tokio::join!(User::create(&network, 0), User::create(&network, 10_000));
+    let shop = Shop::start(&merchant).await;
+    shop.issue_request("lost", 200).await;
+    shop.complete_sale("kept", 100, &customer).await;
+    shop.kill_process().await;
+    let key = merchant.open_wallet().derive_file_key("shop-database");
+    let connection = septet_database::open_encrypted(&merchant.get_path("septet-wallet/shop.sqlite"), &key).unwrap();
+    let sql = "REPLACE INTO payments SELECT 2, 'unknown', time_ms, 200, '', 'lost', 1 FROM payments;
+        UPDATE requests SET received_minor_units = 200 WHERE id = 'lost'";
+    connection.execute_batch(sql).unwrap();
+    drop(connection);
+
+    let mut shop = Shop::start(&merchant).await;
+    wait_until("the shop exits", async || shop.process.try_wait().unwrap().is_some()).await;
+    assert_eq!(
+        merchant.get_error_code(&["pay", &customer.get_address().to_string(), "--amount", "1"]).await,
+        "lost_blocks"
+    );
+    merchant.run_command(&["sync"]).await;
+    let shop = Shop::start(&merchant).await;
+    assert_eq!(shop.get_object("requests/lost").await["status"], "open");
+    assert_eq!(shop.get_object("requests/kept").await["status"], "paid");
+    shop.complete_sale("lost", 200, &customer).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn frozen_wallet_skips_the_tags_of_its_shop() {
     let network = Network::start().await;
     let (merchant, customer) = tokio::join!(User::create(&network, 0), User::create(&network, 10_000));
