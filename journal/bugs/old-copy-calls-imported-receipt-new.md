@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** The command consulted the history before its merge revealed the newer copy.
 
-**Fix.** It syncs without a scan first, and the receipt counts as already received if that sync restores its payment.
+**Fix.** It syncs without a scan first, and the receipt counts as already received if that sync restores its payment. The payment of a request counts only once [it is reported or merged](receive-calls-first-import-a-repeat.md).
 
 **Cost.** One sync for each new receipt. Only an import that the newer copy has merged or recorded is on the ledger, and can be recognized.
 

@@ -245,10 +245,13 @@ impl Account {
 
     /// Credits a payment to which no lookup of a request has led. It may still be the payment of one.
     pub(crate) fn credit_payment(&mut self, entry: &BucketEntry, content: NoteContent) {
+        self.credit_content(entry, content, self.find_request(&entry.output.tag));
+    }
+
+    /// Returns the index and the tag of the request that an output with `output_tag` pays.
+    pub(crate) fn find_request(&self, output_tag: &NoteTag) -> Option<(u32, NoteTag)> {
         let mut indexes = (0..self.state.requests.issued_count).rev();
-        let request =
-            indexes.find_map(|index| Some((index, self.derive_request_tag(index).match_output(&entry.output.tag)?)));
-        self.credit_content(entry, content, request);
+        indexes.find_map(|index| Some((index, self.derive_request_tag(index).match_output(output_tag)?)))
     }
 
     /// `request` is the index and the tag that the output matches. Its payer may still hold another copy's request.

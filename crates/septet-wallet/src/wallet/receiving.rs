@@ -172,6 +172,14 @@ impl Wallet {
         })
     }
 
+    /// Returns whether a sync has found the payment of `receipt` by a request's tag and has yet to report it, and no
+    /// copy of the wallet has merged its note. Its import then counts as its report.
+    pub fn is_unreported_receipt(&self, receipt: &Receipt) -> bool {
+        self.state.unreported_entries.contains(&(receipt.certificate.entry.to_reference().sequence, true))
+            && self.state.notes.contains_key(&receipt.position)
+            && self.find_request(&receipt.body.outputs[1].tag).is_some()
+    }
+
     /// Credits the payment of `receipt`, once. A restore finds it without a scan only after [`Self::merge_note`].
     pub async fn import_receipt(&mut self, receipt: &Receipt) -> Result<HistoryEntry> {
         let note = receipt.verify_output(&self.get_committees())?.1;
@@ -197,6 +205,9 @@ impl Wallet {
         match decrypt_note(&self.keys, &entry.output) {
             Some(_) => self.account.apply_scanned_entries(&[*entry]),
             None => self.account.credit_payment(entry, (note, Memo::default(), None)),
+        }
+        if self.is_unreported_receipt(receipt) {
+            self.account.state.unreported_entries.remove(&(reference.sequence, true));
         }
         self.save_state()?;
         Ok(self.state.history[&(reference.sequence, true)].clone())

@@ -301,3 +301,25 @@ async fn recognizes_a_receipt_that_a_newer_copy_has_imported() {
     }
     assert_eq!(payee.sync_balance().await, "9.00");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_each_imported_payment_of_a_request_once() {
+    let network = Network::start().await;
+    let (payee, payer) = tokio::join!(User::create(&network, 0), User::create(&network, 10_000));
+    let requests =
+        [payee.create_request("1", "").await, payee.create_request("2", "").await, payee.create_request("3", "").await];
+    let mut paths = Vec::new();
+    for request in &requests {
+        let reference = get_text(&payer.run_command(&["pay", request]).await["reference"]);
+        paths.push(payer.get_path(&reference));
+        payer.run_command(&["receipt", &reference, "--output", &reference]).await;
+    }
+    network.wait_for_anchor().await;
+    for (index, expected) in [(1, false), (0, false), (0, true), (1, true)] {
+        let result = payee.run_command(&["receive", paths[index].to_str().unwrap()]).await;
+        assert_eq!(result["was_already_received"], expected, "receipt {index}");
+    }
+    let report = payee.run_command(&["sync"]).await;
+    assert_eq!(report["new_entries"].as_array().unwrap().len(), 1, "{report}");
+    assert_eq!(report["new_entries"][0]["amount"], "3.00");
+}

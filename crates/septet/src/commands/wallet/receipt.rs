@@ -101,20 +101,17 @@ pub struct Receive {
     file: PathBuf,
 }
 
-/// Returns whether the history has the payment of `receipt`. An old copy first restores the history of the newer one.
+/// Returns whether the payment of `receipt` was received before. An old copy first restores the history of the newer one.
 async fn check_earlier_receipt(wallet: &mut Wallet, receipt: &Receipt) -> Result<bool> {
     receipt.verify(&wallet.get_committees())?;
     let reference = receipt.certificate.entry.to_reference();
     let is_received = |wallet: &Wallet| {
         wallet.list_history().any(|entry| entry.reference == reference && matches!(entry.event, Event::Received { .. }))
     };
-    if is_received(wallet) {
-        return Ok(true);
+    if !is_received(wallet) {
+        wallet.sync_unacknowledged(SyncOptions { max_scan_count: Some(0) }).await?;
     }
-    let (was_restoring, restore_count) = (wallet.is_restoring(), wallet.get_restore_count());
-    wallet.sync_unacknowledged(SyncOptions { max_scan_count: Some(0) }).await?;
-    // Without a restore, a payment that this sync finds by its tag is new.
-    Ok((was_restoring || wallet.get_restore_count() != restore_count) && is_received(wallet))
+    Ok(is_received(wallet) && !wallet.is_unreported_receipt(receipt))
 }
 
 impl Receive {
