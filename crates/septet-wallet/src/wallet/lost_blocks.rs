@@ -39,6 +39,10 @@ impl State {
     fn rewind_lookups(&mut self, row: PathRow) {
         let prefix_count = self.searched_prefix.note_count;
         let checked_count = row.count_covered_notes(prefix_count);
+        if self.restored_note_count <= self.scanned_note_count {
+            // The restore's scan stays complete, although later syncs may have too many outputs to scan.
+            self.restored_note_count = checked_count.min(self.restored_note_count);
+        }
         let counts = [&mut self.synced_note_count, &mut self.scanned_note_count];
         for position in self.watches.values_mut().chain(counts).filter(|position| **position <= prefix_count) {
             *position = checked_count.min(*position);
@@ -168,6 +172,17 @@ mod tests {
         assert_eq!(state.select_frontier_row(6_000), PathRow::for_frontier(5_000, 6_000));
         let version_2_state = State { paths: Paths::default(), ..state };
         assert!(!version_2_state.exceeds_later_anchor(&Anchor { time_ms: 60_001, root, note_count: 4_999 }));
+    }
+
+    #[test]
+    fn rewind_leaves_a_scanned_restore_complete() {
+        for (scanned_note_count, expected_count) in [(5_000, 0), (4_000, 1_000)] {
+            let searched_prefix = TreePrefix { note_count: 5_000, ..TreePrefix::default() };
+            let mut state =
+                State { searched_prefix, scanned_note_count, restored_note_count: 5_000, ..State::default() };
+            state.rewind_lookups(state.select_frontier_row(70_000));
+            assert_eq!(state.restored_note_count - state.scanned_note_count, expected_count);
+        }
     }
 
     #[test]
