@@ -1,11 +1,13 @@
 //! Banks that claim to have abandoned the wallet's checkpoint. `tests/cases` has restarts that really lose blocks.
 
+use crate::common::commit_order;
 use crate::gateway::Behavior;
 use crate::network::Network;
 use crate::user::{User, select_after};
 use septet_api::endpoint::PAYMENTS;
 use septet_api::reads::ReadResponse;
-use septet_ledger::{Height, Payment};
+use septet_console::model::OrderRequest;
+use septet_ledger::{Height, OrderKind, Payment};
 use serde_json::json;
 
 /// Makes the first `bank_count` banks answer with a checkpoint that is later and lower than any true one.
@@ -53,4 +55,27 @@ async fn recovers_only_when_three_banks_have_abandoned_its_checkpoint() {
     let banks = septet_wallet::Banks::new(network.devnet.network.clone().into(), Default::default()).unwrap();
     assert_eq!(banks.submit_payment(&payment).await.unwrap().unwrap_err().code, septet_api::ErrorCode::SpentNullifier);
     assert_eq!(payer.run_command(&arguments).await["balance"]["available"], "7.00");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the discarded payment commits")]
+async fn known_issue_payment_that_a_frozen_recovery_discards_cannot_commit() {
+    let network = Network::start().await;
+    let payer = User::create(&network, 1_000).await;
+    let arguments = ["withdraw", "--amount", "2", "--beneficiary", "IBAN 1", "--id", "first"];
+    assert!(payer.interrupt_command(&arguments, select_after(0, PAYMENTS.path)).await);
+    let submission = payer.gateways.take_exchanges().into_iter().rfind(|exchange| exchange.is_submission()).unwrap();
+    let freeze = OrderRequest::new_sample(OrderKind::Freeze, "F-1", [payer.get_address().account_id]);
+    let order_id = commit_order(&network.devnet, &freeze).await;
+    network.wait_for_all_banks().await;
+    claim_lost_blocks(&payer, 7);
+    assert_eq!(payer.get_error_code(&arguments).await, "lost_blocks");
+    payer.gateways.set_policy(|_| Behavior::Forward);
+    assert_eq!(payer.run_command(&["sync"]).await["expired_payments"][0]["minor_units"], 200);
+
+    commit_order(&network.devnet, &OrderRequest::new_sample(OrderKind::Unfreeze, "U-1", [order_id])).await;
+    network.wait_for_all_banks().await;
+    let banks = septet_wallet::Banks::new(network.devnet.network.clone().into(), Default::default()).unwrap();
+    let result = banks.submit_payment(&Payment::from_bytes(&submission.body).unwrap()).await.unwrap();
+    assert!(result.is_err(), "the discarded payment commits");
 }
