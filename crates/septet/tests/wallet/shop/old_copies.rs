@@ -8,6 +8,7 @@ use crate::sessions::is_window;
 use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text, select_after};
 use rustix::process::{Pid, Signal, kill_process};
 use septet_api::reads::Table;
+use septet_crypto::Amount;
 use septet_wallet::{Instruction, PaymentId, PaymentRequest};
 use serde_json::{Value, json};
 use std::fs;
@@ -141,6 +142,10 @@ async fn sells_and_reports_transfers_while_frozen() {
     let shop = Shop::start(&merchant).await;
     let earlier_request = shop.issue_request("earlier", 1_000).await;
     shop.kill_process().await;
+    // Two requests of the same ledger second have equal expiries, which is the known issue below.
+    let issue_time_ms = 1000 * (earlier_request.parse::<PaymentRequest>().unwrap().expiry_seconds - 86_400);
+    wait_until("the next second starts", async || network.get_checkpoint().await.time_ms > issue_time_ms).await;
+    network.wait_for_all_banks().await;
     merchant.restore_backup(&backup);
     let shop = Shop::start(&merchant).await;
     let later_request = shop.issue_request("later", 500).await;
@@ -150,6 +155,21 @@ async fn sells_and_reports_transfers_while_frozen() {
     assert_eq!(shop.get_object("requests/later").await["status"], "open");
     customer.run_command(&["pay", &later_request]).await;
     assert_eq!(shop.wait_for_status("requests/later").await["received_minor_units"], 500);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the other copy's payment counts for the sale")]
+async fn known_issue_frozen_shop_separates_requests_with_equal_expiries() {
+    let network = Network::start().await;
+    let (merchant, customer) = tokio::join!(User::create(&network, 0), User::create(&network, 10_000));
+    network.freeze_accounts([merchant.get_address().account_id]).await;
+    let shop = Shop::start(&merchant).await;
+    let sale: PaymentRequest = shop.issue_request("later", 500).await.parse().unwrap();
+    // Another copy issues this request for a sale of the same second.
+    let other_request = PaymentRequest { amount: Some(Amount(1_000)), memo: Default::default(), ..sale };
+    customer.run_command(&["pay", &other_request.to_string()]).await;
+    let payment = shop.wait_for_status("payments").await["payments"][0].take();
+    assert_ne!(payment["request_id"], "later", "the other copy's payment counts for the sale");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
