@@ -136,7 +136,15 @@ impl Gateways {
     }
 
     async fn handle_request(&self, bank_url: &str, method: Method, exchange: Exchange) -> (StatusCode, Body) {
-        let behavior = self.policy.lock()(&exchange);
+        let behavior = {
+            let mut policy = self.policy.lock();
+            let behavior = policy(&exchange);
+            // A test that the policy has woken finds a dropped request once it has set its next policy.
+            if matches!(behavior, Behavior::DropRequest) {
+                self.exchanges.lock().push(Exchange { response_size: 0, ..exchange.clone() });
+            }
+            behavior
+        };
         let forward = async |bank_url: &str| {
             let request = self.client.request(method.clone(), format!("{bank_url}{}", exchange.path));
             let response = request.headers(exchange.headers.clone()).body(exchange.body.clone()).send().await.ok()?;
@@ -147,7 +155,8 @@ impl Gateways {
                 (code.get_status().try_into().unwrap(), serde_json::to_vec(&ApiError::from(*code)).unwrap())
             }
             Behavior::Respond(body) => (StatusCode::OK, body.clone()),
-            Behavior::DropRequest | Behavior::RespondSlowly => Default::default(),
+            Behavior::DropRequest => std::future::pending().await,
+            Behavior::RespondSlowly => Default::default(),
             Behavior::ForwardToFirstBank => loop {
                 match forward(&self.first_bank_url).await {
                     Some(response) if response.0 == StatusCode::OK => break response,
@@ -158,7 +167,7 @@ impl Gateways {
         };
         self.exchanges.lock().push(Exchange { response_size: body.len(), ..exchange.clone() });
         match behavior {
-            Behavior::DropRequest | Behavior::DropResponse => std::future::pending().await,
+            Behavior::DropResponse => std::future::pending().await,
             Behavior::CorruptResponse => body.iter_mut().rev().skip(19).take(1).for_each(|byte| *byte ^= 1),
             Behavior::EditReads(edit) if status.is_success() => {
                 let mut response = decode_response(200, &body).unwrap();

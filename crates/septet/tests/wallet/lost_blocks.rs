@@ -11,7 +11,10 @@ use septet_ledger::{Height, OrderKind, Payment};
 use serde_json::json;
 
 /// Makes the first `bank_count` banks answer with a checkpoint that is later and lower than any true one.
-fn claim_lost_blocks(user: &User, bank_count: usize) {
+///
+/// No bank receives `withheld_payment`, whose requests can outlive the command that was killed after sending them.
+fn claim_lost_blocks(user: &User, bank_count: usize, withheld_payment: &[u8]) {
+    let withheld_payment = withheld_payment.to_vec();
     let edit_response = |response: &mut ReadResponse| {
         if let Some(context) = &mut response.context {
             let checkpoint = &mut context.certified_checkpoint.checkpoint;
@@ -19,6 +22,9 @@ fn claim_lost_blocks(user: &User, bank_count: usize) {
         }
     };
     user.gateways.set_policy(move |exchange| {
+        if exchange.is_submission() && exchange.body == withheld_payment {
+            return Behavior::DropRequest;
+        }
         let is_false = exchange.bank.to_index() < bank_count && exchange.is_context();
         if is_false { Behavior::EditReads(Box::new(edit_response)) } else { Behavior::Forward }
     });
@@ -29,7 +35,7 @@ async fn recovers_only_when_three_banks_have_abandoned_its_checkpoint() {
     let network = Network::start().await;
     let (payer, payee) = tokio::join!(User::create(&network, 1_000), User::create(&network, 0));
     let address = payee.get_address().to_string();
-    claim_lost_blocks(&payer, 2);
+    claim_lost_blocks(&payer, 2, &[]);
     payer.run_command(&["pay", &address, "--amount", "1", "--id", "first"]).await;
     for _ in 0..10 {
         payer.open_wallet().sync(Default::default()).await.unwrap();
@@ -39,9 +45,9 @@ async fn recovers_only_when_three_banks_have_abandoned_its_checkpoint() {
     let arguments = ["pay", &address, "--amount", "2", "--id", "second"];
     assert!(payer.interrupt_command(&arguments, select_after(0, PAYMENTS.path)).await);
     let submission = payer.gateways.take_exchanges().into_iter().rfind(|exchange| exchange.is_submission()).unwrap();
-    claim_lost_blocks(&payer, 7);
+    claim_lost_blocks(&payer, 7, &submission.body);
     assert_eq!(payer.get_error_code(&arguments).await, "lost_blocks");
-    payer.gateways.set_policy(|_| Behavior::Forward);
+    claim_lost_blocks(&payer, 0, &submission.body);
     assert_eq!(payer.get_error_code(&["pay", &address, "--amount", "1", "--id", "first"]).await, "lost_blocks");
 
     // The recovery continues after a kill, and reports the discarded payment only once it cannot commit.
@@ -68,7 +74,7 @@ async fn known_issue_payment_that_a_frozen_recovery_discards_cannot_commit() {
     let freeze = OrderRequest::new_sample(OrderKind::Freeze, "F-1", [payer.get_address().account_id]);
     let order_id = commit_order(&network.devnet, &freeze).await;
     network.wait_for_all_banks().await;
-    claim_lost_blocks(&payer, 7);
+    claim_lost_blocks(&payer, 7, &submission.body);
     assert_eq!(payer.get_error_code(&arguments).await, "lost_blocks");
     payer.gateways.set_policy(|_| Behavior::Forward);
     assert_eq!(payer.run_command(&["sync"]).await["expired_payments"][0]["minor_units"], 200);
