@@ -386,7 +386,8 @@ async fn refuses_the_operations_of_a_worker_and_a_console_of_release_0_2_0_from_
     for reference in ["D-1", "D-2"] {
         assert_eq!(make_deposit(&consoles, account_id, reference, 5).await, None);
     }
-    assert_eq!([Role::Worker, Role::Console].map(list_refusals), [[true, false], [false, true]]);
+    let refusals = [Role::Worker, Role::Worker, Role::Console].map(list_refusals);
+    assert_eq!(refusals, [[true, false], [true, false], [false, true]]);
     let log = std::fs::read_to_string(consoles.cluster.get_log_path(ProcessId::new(to_bank(1), Role::Validator)));
     assert!(log.unwrap().contains("whose release lacks the rule version in force"));
 }
