@@ -10,7 +10,6 @@ or if a column such as a staff number followed the name.
 **Fix.** Each row is compared with the rows in which no delimiter looks like part of a value. It is refused if one of its delimiters does, the cell beside that delimiter does not fit its column,
 and a number follows the amount in a column that has none in those rows. For groups of digits, an extra empty cell counts as that number does.
 
-**Cost.** A valid file is refused if all its first names start with a space and a number follows the amount. So is a row with whole hours, an amount of three digits and a number after it,
-if no other kind of row has whole hours or such a number. The error gives the remedy. [Some shifts remain undetected](payroll-shifted-row-resembles-valid-row.md).
+**Cost.** [Some valid files](payroll-refuses-spreadsheet-export.md) are refused. The error gives the remedy. [Some shifts remain undetected](payroll-shifted-row-resembles-valid-row.md).
 
 **Test.** `refuses_a_divided_value_before_a_displaced_amount`.

@@ -19,6 +19,7 @@ struct ColumnCounts {
     number_count: usize,
     word_count: usize,
     leading_group_count: usize,
+    two_decimal_count: usize,
 }
 
 /// Returns whether `text` could be the part of a name that follows a delimiter.
@@ -64,6 +65,11 @@ fn is_leading_group(text: &str) -> bool {
     (1..=3).contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
+/// Returns whether `text` ends with a decimal point and two digits.
+fn has_two_decimals(text: &str) -> bool {
+    matches!(text.as_bytes(), [.., b'.', b'0'..=b'9', b'0'..=b'9'])
+}
+
 /// Returns whether the comma before `column_index` could be a thousands separator.
 fn has_digit_groups(row: &PayrollRecord<'_>, column_index: u32) -> bool {
     let integer = row.get_cell(column_index).split('.').next().unwrap_or_default();
@@ -86,6 +92,7 @@ fn count_columns<'a>(
         counts.number_count += usize::from(resembles_amount(text, currency));
         counts.word_count += usize::from(is_word(text));
         counts.leading_group_count += usize::from(is_leading_group(text));
+        counts.two_decimal_count += usize::from(has_two_decimals(text));
     }
     counts
 }
@@ -148,13 +155,16 @@ fn check_divided_values(
             (Some(index), Some(_)) => Some(index),
             (None, Some(index)) if may_hide_amount && !has_regular_width => Some(index),
             (Some(index), None) if get_counts(index).word_count == 0 => {
-                (may_hide_amount || has_displaced_number).then_some(index)
+                (may_hide_amount || has_displaced_number && row.is_comma_separated()).then_some(index)
             }
             _ => None,
         };
         let group_index = find_group_index(row).filter(|index| {
             let counts = get_ungrouped_counts(index - 1);
-            let is_misplaced = counts.number_count > 0 && counts.leading_group_count == 0;
+            // A spreadsheet saves whole numbers of any size in one column, unless their format has decimals.
+            let is_misplaced = counts.number_count > 0
+                && counts.leading_group_count == 0
+                && (is_ragged || counts.two_decimal_count >= counts.number_count);
             is_misplaced && (has_displaced_number || is_wide && next_text.is_empty())
         });
         if let Some(index) = word_index.or(group_index) {

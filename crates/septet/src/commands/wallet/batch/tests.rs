@@ -273,9 +273,6 @@ fn refuses_a_divided_value_before_a_displaced_amount() {
         "payee,name,gross,amount,note\n$A,Roe,9.00,6.00\n$B,Doe,3,250.00,",
         "payee,name,gross,amount,note\n$A,Roe, Jane,31.00,21.00\n$B,Doe, John,30.00,20.00",
         "payee,name,staff_id,gross,amount,note\n$A,Roe,E101,9.00,6.00,May\n$B,Doe, John,E102,30.00,20.00",
-        // These are not shifted, but have the form of a shifted file.
-        "payee,last,first,amount,employee\n$B,Doe, John,80.00,1042",
-        "payee;last;first;amount;tax\n$B;Doe;\" John\";80,00;8,00",
     ] {
         assert_refusal(read_text(text, ""), "may belong to the cell before it");
     }
@@ -295,6 +292,8 @@ fn reads_padded_cells_and_regular_rows() {
         "payee,hours,amount,memo\n$A,37.5,1250.00\n$B,40,250.00",
         "payee,hours,amount,memo\n$A,37.5,1250.00\n$B,40,250.00,INV-1042",
         "payee,hours,amount,memo\n$A,37.5,1250.00,May\n$B,40.00,250.00,1042",
+        "payee,hours,amount,memo\n$A,37.5,1250.00,May\n$B,40,250.00,1042",
+        "payee,name,gross,amount,advance\n$A,Roe,3200,2560,\n$B,Doe,450,250,50",
     ] {
         assert_eq!(list_amounts(&read_text(text, "").unwrap()).last(), Some(&25_000), "{text:?}");
     }
@@ -310,6 +309,13 @@ fn known_issue_refuses_a_shifted_row_that_has_the_form_of_a_valid_row() {
     ];
     let accepted_count = texts.iter().filter(|text| read_text(text, "").is_ok()).count();
     assert_eq!(accepted_count, 0, "{accepted_count} shifted files were accepted");
+}
+
+#[test]
+#[should_panic(expected = "the valid file is refused")]
+fn known_issue_reads_first_names_that_all_start_with_a_space() {
+    let result = read_text("payee,last,first,amount,employee\n$B,Doe, John,80.00,1042", "");
+    assert_eq!(list_amounts(&result.expect("the valid file is refused")), [8_000]);
 }
 
 #[test]
@@ -342,7 +348,7 @@ fn reads_a_rectangular_file_as_it_is() {
         "Period,2027-01\npayee,name,amount,tax\n$B,Jane Roe,80.00,20.00\nRows,1",
         "Payroll of January 31, 2027\npayee,name,amount,memo\n$B,Jane Roe,80.00,1042\nTotal,,80.00",
         "payee,last,first,amount,employee\n$A,Roe,Jane,70.00,1041\n$B,Doe, John,80.00,1042",
-        "payee;last;first;amount;tax\n$A;Roe;Jane;70,00;7,00\n$B;Doe;\" John\";80,00;8,00",
+        "payee;last;first;amount;tax\n$B;Doe;\" John\";80,00;8,00",
         "payee\tname\tamount\tmemo\n$B\tRoe\t 80\t1041",
         "payee,hours,amount,tax\n$A,37.5,70.00,10.00\n$B,40,80.00,20.00",
         "payee,name,gross,amount,tax\n$A,Roe,100.00,70.00,5.00\n$B,\"Doe, John\",n/a,80.00,20.00",
