@@ -79,3 +79,8 @@ one call open to each worker. The record of own payments shares the existing 200
 
 All six runs broke P4 by [missing deadlines](bugs/payments-miss-deadlines-despite-quorum.md), and had no other violation. The later commit missed more in each pair, and the ranges overlap.
 The host was contended in its first run.
+
+## With nearly all fixes
+
+[The manual](../docs/performance.md#this-version-against-020) has the runs of `0ec724e` at full size and 3,000 payments/s. The median p50 grew from 135 to 153 ms, and the whole machine's CPU time is unchanged.
+A whole payment of a real wallet on a quiet ledger takes as long as before. Later commits change only wallets, shops and tests.

@@ -184,3 +184,8 @@ wallets' reads, which the load does not make. [The open bug](bugs/paid-request-m
 | A wallet pays itself directly after it finds a payment to its bare address | `receive`. The same after `sync --scan` is not run, because each scan would download about 1 GB. |
 | A withdrawal names the home bank | Not run. It is public, and leaves a seventh of the accounts. |
 | A wrong clock, banks that age an anchor by lying, the first command after 0.1.0, and the mode of a QR file | Not run. The observer has one build, one clock and honest answers, and sees no files. |
+
+## Both builds with all rules
+
+The whole observer found 17 leaks in 0.2.0, and the same four in `90c1b31` and `0ec724e`. [Its table](../tools/observer/README.md#results) has the first and the last run. A compiler and a test cluster ran beside the last 35 s of the run of 0.2.0, which includes its scoring.
+Two timing rules of `0ec724e` gave sets of about 9,000, which 12 and 14 trials cannot tell from 10,000. They gave 15,000 and more in `90c1b31`.
