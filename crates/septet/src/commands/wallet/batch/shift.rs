@@ -19,7 +19,7 @@ struct ColumnCounts {
     number_count: usize,
     word_count: usize,
     leading_group_count: usize,
-    two_decimal_count: usize,
+    padded_decimal_count: usize,
 }
 
 /// Returns whether `text` could be the part of a name that follows a delimiter.
@@ -65,9 +65,9 @@ fn is_leading_group(text: &str) -> bool {
     (1..=3).contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
-/// Returns whether `text` ends with a decimal point and two digits.
-fn has_two_decimals(text: &str) -> bool {
-    matches!(text.as_bytes(), [.., b'.', b'0'..=b'9', b'0'..=b'9'])
+/// Returns whether `text` has two decimals that end in a zero, which only a fixed number format writes.
+fn has_padded_decimals(text: &str) -> bool {
+    matches!(text.as_bytes(), [.., b'.', b'0'..=b'9', b'0'])
 }
 
 /// Returns whether the comma before `column_index` could be a thousands separator.
@@ -92,7 +92,7 @@ fn count_columns<'a>(
         counts.number_count += usize::from(resembles_amount(text, currency));
         counts.word_count += usize::from(is_word(text));
         counts.leading_group_count += usize::from(is_leading_group(text));
-        counts.two_decimal_count += usize::from(has_two_decimals(text));
+        counts.padded_decimal_count += usize::from(has_padded_decimals(text));
     }
     counts
 }
@@ -164,7 +164,7 @@ fn check_divided_values(
             // A spreadsheet saves whole numbers of any size in one column, unless their format has decimals.
             let is_misplaced = counts.number_count > 0
                 && counts.leading_group_count == 0
-                && (is_ragged || counts.two_decimal_count >= counts.number_count);
+                && (is_ragged || counts.padded_decimal_count > 0);
             is_misplaced && (has_displaced_number || is_wide && next_text.is_empty())
         });
         if let Some(index) = word_index.or(group_index) {

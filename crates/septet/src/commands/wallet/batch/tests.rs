@@ -294,6 +294,7 @@ fn reads_padded_cells_and_regular_rows() {
         "payee,hours,amount,memo\n$A,37.5,1250.00,May\n$B,40.00,250.00,1042",
         "payee,hours,amount,memo\n$A,37.5,1250.00,May\n$B,40,250.00,1042",
         "payee,name,gross,amount,advance\n$A,Roe,3200,2560,\n$B,Doe,450,250,50",
+        "payee,name,gross,amount,advance\n$A,Roe,2730.06,2184.05,\n$B,Doe,450,250,50",
     ] {
         assert_eq!(list_amounts(&read_text(text, "").unwrap()).last(), Some(&25_000), "{text:?}");
     }
