@@ -49,6 +49,12 @@ A fourth model checked every other removed or changed line of tests from `90c1b3
 | `027a926`, `9d5dbe1` | Add tests, and parameters to helpers | Existing tests pass the former values |
 | `dc7b2e7` | `pause_bank` waits until the processes have stopped | The fault is stricter, and no assertion changed |
 
+Other models checked later commits that they had not written. `a122070`, `24aceec`, `ff83aeb`, `e3e7c4b` and `e955fc7` are as strict, and `194c476` is stricter.
+`771b854` is broader, but drops a second consecutive refusal that covered the rate-limited log branch. `4da6957` reversed the expectation for two valid one-row files, which was not justified.
+`9445372` restores that refusal. `f642814` restores one of those files, and keeps the other as a test that is expected to fail.
+By reading, `bc68357` keeps every assertion of `sells_and_reports_transfers_while_frozen`, and only adds a wait for the next ledger second. That excludes equal expiries, which made the test fail at times.
+They are [an open bug](bugs/equal-expiries-share-a-fingerprint.md) with its own test, which derives the second request from the first and restores no backup.
+
 ## Scripts that were wrong
 
 - **[The identity secret](bugs/identity-secret-survives-result-key.md).** The script gives the thief the new result key, with which an
