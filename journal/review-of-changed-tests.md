@@ -55,6 +55,9 @@ Other models checked later commits that they had not written. `a122070`, `24acee
 By reading, `bc68357` keeps every assertion of `sells_and_reports_transfers_while_frozen`, and only adds a wait for the next ledger second. That excludes equal expiries, which made the test fail at times.
 They are [an open bug](bugs/equal-expiries-share-a-fingerprint.md) with its own test, which derives the second request from the first and restores no backup.
 
+Another model found the change to the test of lost blocks as strict as before. It found `f642814` less strict: two valid files are no longer expected refusals, and no test required the refusal of a shifted
+semicolon file. That hid [a bug](bugs/payroll-semicolon-shift-pays-gross.md), whose file is now in the test.
+
 ## Scripts that were wrong
 
 - **[The identity secret](bugs/identity-secret-survives-result-key.md).** The script gives the thief the new result key, with which an

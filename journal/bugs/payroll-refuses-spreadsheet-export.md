@@ -8,7 +8,7 @@ Status: fixed for whole numbers and semicolons, and open for names that start wi
 space looked like the second half of `Doe, John`, also between semicolons.
 
 **Fix.** In a file with rows of equal width, a short whole number is suspect only if another number of its column has a trailing zero such as `9.00`, since that format would have given it decimals too.
-A first attempt asked only for two decimals in the others, and still refused three of the four ordinary files. A spaced name before a further number is suspect only between commas.
+A first attempt asked only for two decimals in the others, and still refused three of the four ordinary files. A spaced name before a further number is suspect only between commas, or [beside rows without one](payroll-semicolon-shift-pays-gross.md).
 
 **Cost.** In such a file, `1,250.00` among gross amounts without such a zero joins [the shifts that are not detected](payroll-shifted-row-resembles-valid-row.md).
 

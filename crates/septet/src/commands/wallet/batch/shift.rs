@@ -155,7 +155,9 @@ fn check_divided_values(
             (Some(index), Some(_)) => Some(index),
             (None, Some(index)) if may_hide_amount && !has_regular_width => Some(index),
             (Some(index), None) if get_counts(index).word_count == 0 => {
-                (may_hide_amount || has_displaced_number && row.is_comma_separated()).then_some(index)
+                // Only a comma divides the name of every row. Another delimiter needs a row without the space.
+                let may_be_divided = row.is_comma_separated() || !counts.is_empty();
+                (may_hide_amount || has_displaced_number && may_be_divided).then_some(index)
             }
             _ => None,
         };

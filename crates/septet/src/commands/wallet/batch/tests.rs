@@ -273,6 +273,7 @@ fn refuses_a_divided_value_before_a_displaced_amount() {
         "payee,name,gross,amount,note\n$A,Roe,9.00,6.00\n$B,Doe,3,250.00,",
         "payee,name,gross,amount,note\n$A,Roe, Jane,31.00,21.00\n$B,Doe, John,30.00,20.00",
         "payee,name,staff_id,gross,amount,note\n$A,Roe,E101,9.00,6.00,May\n$B,Doe, John,E102,30.00,20.00",
+        "payee;name;staff_id;gross;amount;note\n$A;Roe;E101;9,00;6,00;May\n$B;Doe; John;E102;30,00;20,00",
     ] {
         assert_refusal(read_text(text, ""), "may belong to the cell before it");
     }
