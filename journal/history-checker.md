@@ -81,3 +81,11 @@ rules, so a rule that fires too often fails too.
 
 As a control, a recorded 30-minute run without violations was checked against its fault log shifted by 12 s. That gave
 two `stall`s and 158,836 `commit_without_quorum`s.
+
+## A record at the full rate
+
+A model extended `tools/history-check` with a schedule of 26 faults, and it ran on `0ec724e` for 22 minutes on 22 cores: 3,000 payments/s with three peaks of 8,000, ten real wallets, a shop, deposits, payouts and 132 orders.
+The base state had 250,000 wallets, and the background load made no reads. The faults were power loss at one, two and all banks, pauses, one-way partitions, slow and full disks, erased and restored disks,
+wrong clocks, failing archives, two Byzantine banks, and changes of rules and keys. They did not overlap.
+
+Of 4,600,835 payments, one missed its deadline. No money was lost or doubled, and 78 of 79 rules held. The other found [reads that timed out](bugs/reads-time-out-after-power-loss.md) despite a quorum.
