@@ -6,6 +6,7 @@ use super::{AGREEMENT_COUNT, Banks};
 use crate::Result;
 use futures::{StreamExt as _, future::try_join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use septet_api::reads::{ReadRequest, ReadResponse, SHARE_COUNT};
 use septet_api::{ApiClient, ClientError};
 use septet_crypto::BankId;
@@ -304,7 +305,10 @@ impl Banks {
 
     fn avoid_group(&self, group: Group) {
         let mut failed_groups = self.failed_groups.lock();
-        if !failed_groups.contains(&group) {
+        if failed_groups.contains(&group) {
+            // A lying bank has replaced a slow one of the selected group. With the same order it would do so again.
+            self.preference.lock().shuffle(&mut rand::rng());
+        } else {
             failed_groups.push_back(group);
         }
         let banks = self.preference.lock().clone();

@@ -150,6 +150,23 @@ fn falsify_first_answers(user: &User, index: usize, old_context: &ContextAnswer)
     });
 }
 
+/// Each command starts with another order of the banks.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn syncs_with_two_lying_banks_and_two_unavailable_ones() {
+    let network = Network::start().await;
+    let user = User::create(&network, 100).await;
+    let old_context = fetch_context(&network, 0).await;
+    user.gateways.set_policy(move |exchange| match exchange.bank.get() {
+        _ if exchange.list_tables().is_empty() => Behavior::Forward,
+        1 | 2 => choose_false_answer(5, exchange, &old_context),
+        3 | 4 => Behavior::Reject(ErrorCode::Unavailable),
+        _ => Behavior::Forward,
+    });
+    for _ in 0..30 {
+        assert_eq!(user.run_command(&["sync", "--full"]).await["balance"]["available"], "1.00");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pays_and_receives_with_two_faulty_banks() {
     let mut network = Network::start().await;
