@@ -53,7 +53,7 @@ fn main() -> ExitCode {
             if wait_for_log() {
                 output.print_error(&error);
             }
-            let is_permanent = error.is::<ConfigurationError>() || septet_node::validator::requires_operator(&error);
+            let is_permanent = error.is::<ConfigurationError>() || septet_validator::requires_operator(&error);
             if is_permanent { ConfigurationError::EXIT_CODE.into() } else { ExitCode::FAILURE }
         }
     }

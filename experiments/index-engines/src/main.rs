@@ -1,14 +1,14 @@
 //! Runs one index engine under an in-memory overlay, with open-loop blocks of random keys.
 #![allow(dead_code, unused_imports, reason = "the store's modules are included whole, and used in part")]
 
-#[path = "../../../crates/septet-store/src/disk/mod.rs"]
+#[path = "../../../crates/bank/septet-store/src/disk/mod.rs"]
 mod disk;
 mod engines;
-#[path = "../../../crates/septet-store/src/error.rs"]
+#[path = "../../../crates/bank/septet-store/src/error.rs"]
 mod error;
-#[path = "../../../crates/septet-store/src/frame.rs"]
+#[path = "../../../crates/bank/septet-store/src/frame.rs"]
 mod frame;
-#[path = "../../../crates/septet-store/src/index/mod.rs"]
+#[path = "../../../crates/bank/septet-store/src/index/mod.rs"]
 mod index;
 
 use anyhow::{Result, ensure};

@@ -7,8 +7,8 @@ use clap::Subcommand;
 use septet_config::BankDirectory;
 use septet_ledger::{Height, Role};
 use septet_messages::validator::RestartEpoch;
-use septet_node::validator::{self, LogStatus, LogSummary};
 use septet_process::BankConnection;
+use septet_validator::{self as validator, LogStatus, LogSummary};
 
 use super::{audit::certificate::read_certificate, bank::DirectoryOption};
 use crate::output::Output;

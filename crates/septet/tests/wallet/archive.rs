@@ -8,8 +8,8 @@ use septet_config::{BankDirectory, files::write_private_file};
 use septet_console::model::{OfficerRole, OrderRequest};
 use septet_crypto::{AccountId, BankId};
 use septet_ledger::{OrderKind, Payment, Role, Sequence, view::GetEntries};
-use septet_node::validator::get_store_directory;
 use septet_process::BankConnection;
+use septet_validator::get_store_directory;
 use std::{ffi::OsStr, fs, net::TcpListener, os::unix::fs::FileExt, path::PathBuf, thread, time::Duration};
 use tokio::process::Command;
 

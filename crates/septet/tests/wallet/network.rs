@@ -10,9 +10,9 @@ use septet_crypto::{AccountId, AccountKey, Amount, BankId, NoteCommitment, Nulli
 use septet_devnet::Devnet;
 use septet_ledger::view::{GetStatus, LedgerStatus};
 use septet_ledger::{Checkpoint, GenesisContent, OrderKind, Role};
-use septet_node::validator::get_store_directory;
 use septet_process::Cluster;
 use septet_store::BaseSource;
+use septet_validator::get_store_directory;
 
 pub const HOME_BANK: BankId = BankId::ALL[2];
 

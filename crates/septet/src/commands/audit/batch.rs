@@ -10,8 +10,8 @@ use septet_crypto::{BankId, Digest};
 use septet_evidence::{LedgerSource, format_time};
 use septet_ledger::{CommitteeChain, Role, batch::Batch, view::GetStatus};
 use septet_messages::worker::{WorkerPool, WorkerRequest, WorkerResponse};
-use septet_node::worker::BatchEvidence;
 use septet_process::BankConnection;
+use septet_worker::BatchEvidence;
 use serde::Serialize;
 use std::{collections::BTreeMap, fmt, path::PathBuf, time::Duration};
 

@@ -65,7 +65,7 @@ fn join_bank(
     let (genesis, members) = if is_successor { consortium.read_files()? } else { consortium.read_and_verify()? };
     let join = if is_successor { join_as_successor } else { join_consortium };
     let directory = join(&bank.directory, &genesis, members.map(|member| member.addresses).into())?;
-    septet_node::validator::initialize(&directory)?;
+    septet_validator::initialize(&directory)?;
     let (bank, ledger_id) = (directory.get_bank(), genesis.get_ledger_id());
     output.print(
         &serde_json::json!({ "bank": bank, "ledger_id": ledger_id }),

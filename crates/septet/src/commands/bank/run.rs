@@ -29,9 +29,9 @@ impl RunOptions {
         };
         let directory = prepare_process(&self.process, role)?;
         match role {
-            Role::Validator => septet_node::validator::run(&directory),
-            Role::Worker => septet_node::worker::run(&directory, self.process.worker_index),
-            Role::Custodian => septet_node::custodian::run(&directory),
+            Role::Validator => septet_validator::run(&directory),
+            Role::Worker => septet_worker::run(&directory, self.process.worker_index),
+            Role::Custodian => septet_custodian::run(&directory),
             Role::Console => septet_console::run(&directory),
         }
     }

@@ -1,0 +1,274 @@
+//! The validator: orders batch certificates, executes blocks and certifies checkpoints.
+//!
+//! Each component owns its state, and this module connects them:
+//!
+//! - [`ordering`] finalizes blocks, with the engine in [`consensus`] and the votes in [`log`].
+//! - [`execution`] owns the store and executes blocks, or lends the store to [`transfer`] when it is far behind.
+//! - [`certifier`] signs the resulting checkpoints and collects five signatures for them.
+//! - [`queries`] and [`results`] answer from certified state.
+//! - [`archive`] moves old history to object storage, and repairs damaged history.
+//! - [`service`] authorizes the requests on the link port and passes each to its component.
+
+mod archive;
+mod background;
+mod certifier;
+mod consensus;
+mod execution;
+mod faults;
+#[doc(hidden)]
+pub mod fuzzing;
+mod hooks;
+mod log;
+mod ordering;
+mod peers;
+mod process;
+mod progress;
+mod queries;
+#[cfg(test)]
+mod replay_benchmark;
+mod results;
+mod service;
+mod timers;
+mod transfer;
+
+use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
+
+use anyhow::{Result, bail};
+use commonware_runtime::Handle;
+use futures::{FutureExt as _, future::BoxFuture};
+use septet_crypto::{BANK_COUNT, BankId, SigningKey};
+use septet_ledger::{Committee, CommitteeChain, CommitteeEpoch, CurrentCommittee, Genesis};
+use septet_link::{Environment, PeerAddress};
+use septet_messages::worker::WorkerPool;
+use septet_store::{Disk, Store, StoreError, StoreOptions};
+
+pub use self::{
+    archive::ArchiveSettings,
+    faults::requires_operator,
+    hooks::Hooks,
+    log::LogStatus,
+    process::{
+        LogSummary, agree_to_restart, discard_blocks_above, get_store_directory, import_certificate, initialize,
+        initialize_log, is_lock_error, mark_log_incomplete, prepare_rejoin, read_log_summary, run, run_with_hooks,
+        seal_log,
+    },
+};
+use self::{
+    certifier::Certifier,
+    execution::{ChainExecutor, ChainHead, Fetcher},
+    faults::{FaultReporter, HaltError},
+    log::LogWriter,
+    ordering::Orderer,
+    peers::Peers,
+    progress::ProgressTracker,
+    queries::QueryService,
+    results::RecentResults,
+    service::LinkService,
+};
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The identity and the addresses of one validator.
+#[derive(Clone)]
+pub struct ValidatorConfig {
+    /// The known committees. The validator is a member of the newest, and stops at the end of its epoch.
+    pub committees: CommitteeChain,
+    /// The validator's bank.
+    pub bank: BankId,
+    /// The bank's consensus key.
+    pub signing_key: SigningKey,
+    /// The address of the link port.
+    pub listen_address: SocketAddr,
+    /// The addresses of all validators, in bank order.
+    pub validator_addresses: [PeerAddress; BANK_COUNT],
+    /// The addresses of this bank's workers.
+    pub worker_addresses: Vec<PeerAddress>,
+    /// The archive. Without one, all history stays in the store, and none is repaired.
+    pub archive: Option<ArchiveSettings>,
+    /// Callbacks on the validator's output; `Arc::new(())` for none.
+    pub hooks: Arc<dyn Hooks>,
+}
+
+impl ValidatorConfig {
+    fn get_genesis(&self) -> &Genesis {
+        self.committees.get_genesis()
+    }
+
+    fn get_committee(&self) -> &Committee {
+        self.committees.get_newest()
+    }
+
+    /// Returns the signers of the checkpoints that a peer sends.
+    fn get_current_committee(&self) -> CurrentCommittee {
+        CurrentCommittee(self.committees.clone())
+    }
+
+    fn get_committee_epoch(&self) -> CommitteeEpoch {
+        self.get_committee().get_epoch()
+    }
+
+    fn connect_workers(&self, context: &impl Environment) -> WorkerPool {
+        let worker_key = self.get_committee().get_bank(self.bank).worker_key;
+        WorkerPool::new(context.child("workers"), self.signing_key.clone(), &self.worker_addresses, worker_key)
+    }
+}
+
+/// What every component uses.
+struct Services<E> {
+    config: Arc<ValidatorConfig>,
+    peers: Arc<Peers>,
+    faults: Arc<FaultReporter<E>>,
+    progress: Arc<ProgressTracker>,
+}
+
+impl<E> Clone for Services<E> {
+    fn clone(&self) -> Self {
+        Self {
+            config: self.config.clone(),
+            peers: self.peers.clone(),
+            faults: self.faults.clone(),
+            progress: self.progress.clone(),
+        }
+    }
+}
+
+/// A name and a future that runs until a fatal error.
+type Task = (&'static str, BoxFuture<'static, Result<Infallible>>);
+
+/// Runs a validator until a fatal error. Its ledger is on `disk`, and its consensus log in the storage of `context`.
+pub async fn start<E: Environment>(
+    context: E,
+    config: ValidatorConfig,
+    disk: Arc<dyn Disk>,
+    options: StoreOptions,
+) -> Result<Infallible> {
+    let (service, writer, tasks) = open_components(&context, config, disk, options).await?;
+    run_tasks(context, &service, writer, tasks).await
+}
+
+/// Opens the log and the store, connects the components, and starts the server.
+async fn open_components<E: Environment>(
+    context: &E,
+    config: ValidatorConfig,
+    disk: Arc<dyn Disk>,
+    options: StoreOptions,
+) -> Result<(Arc<LinkService<E>>, LogWriter<E>, Vec<Task>)> {
+    let (writer, blocks) = LogWriter::open(context.child("log")).await?;
+    if let LogStatus::Halted { reason } = writer.get_log().read_state(|state| state.status.clone()) {
+        bail!(HaltError(reason));
+    }
+    if !writer.get_log().enter_committee(config.get_committee_epoch()) {
+        tracing::warn!("waiting for a committee change that the consensus log has already passed");
+        return std::future::pending().await;
+    }
+    let services = Services {
+        peers: Arc::new(Peers::connect(context, &config)),
+        faults: Arc::new(FaultReporter::new(context.child("faults"), config.hooks.clone())),
+        progress: Arc::default(),
+        config: Arc::new(config),
+    };
+    transfer::install_base(context, &services, &disk).await?;
+    let store = transfer::open_store(context, &services, disk, options).await?;
+
+    let results = Arc::new(RecentResults::new(&services.config));
+    let head = Arc::new(ChainHead::default());
+    let certifier = Arc::new(Certifier::new(context.child("certifier"), services.clone(), store.get_reader()));
+    let log = writer.get_log();
+    let orderer =
+        Arc::new(Orderer::new(context.child("orderer"), &services, log, blocks, head.clone(), certifier.clone()));
+    let executor = ChainExecutor {
+        context: context.child("executor"),
+        services: services.clone(),
+        chain: orderer.get_finalized_chain(),
+        head,
+        fetcher: Fetcher::new(context.child("fetcher"), &services.config),
+        certifier: certifier.clone(),
+        results: results.clone(),
+    };
+    certifier.load_committees(&store)?;
+    certifier.publish_store_state(&store);
+    let service = Arc::new(LinkService {
+        context: context.child("service"),
+        services: services.clone(),
+        orderer: orderer.clone(),
+        certifier: certifier.clone(),
+        queries: QueryService::new(context.child("queries"), services.clone(), store.get_reader()),
+        results,
+        refusal_log_time_ms: Default::default(),
+    });
+    service.clone().start_server().await?;
+    let tasks = vec![
+        ("consensus", orderer.clone().run_consensus().boxed()),
+        ("confirmation", orderer.clone().confirm_store().boxed()),
+        ("connections", consensus::watch_connections(orderer.clone()).boxed()),
+        ("terms", orderer.clone().monitor_terms().boxed()),
+        ("time", orderer.clone().report_time().boxed()),
+        ("backfill", orderer.clone().backfill_blocks().boxed()),
+        (
+            "snapshots",
+            transfer::certify_snapshots(context.child("signer"), services.clone(), store.get_reader()).boxed(),
+        ),
+        ("history", transfer::restore_history(context.child("restorer"), services.clone(), store.get_reader()).boxed()),
+        ("archive", archive::run_archive(context.child("archiver"), services.clone(), store.get_reader()).boxed()),
+        ("execution", run_execution(executor, store).boxed()),
+        ("poller", certifier.poll_peer_checkpoints().boxed()),
+        ("maintenance", run_maintenance(service.clone()).boxed()),
+    ];
+    Ok((service, writer, tasks))
+}
+
+async fn run_execution<E: Environment>(executor: ChainExecutor<E>, store: Store) -> Result<Infallible> {
+    let height = store.get_checkpoint().height;
+    let store = transfer::resume_install(&executor.context, &executor.services, store).await?;
+    if store.get_checkpoint().height != height {
+        executor.certifier.publish_store_state(&store);
+    }
+    executor.execute_chain(store).await
+}
+
+/// Runs `writer` and `tasks` until one fails. A halt stops `tasks` and is then recorded in the log.
+async fn run_tasks<E: Environment>(
+    context: E,
+    service: &LinkService<E>,
+    writer: LogWriter<E>,
+    tasks: Vec<Task>,
+) -> Result<Infallible> {
+    let log = writer.get_log();
+    let orderer = service.orderer.clone();
+    let mut writer = context.child("writer").spawn(|_| writer.run(move |effects| orderer.release_effects(effects)));
+    let tasks: Vec<_> = tasks.into_iter().map(|(name, task)| context.child(name).spawn(|_| task)).collect();
+    let tasks = Handle::select(tasks);
+    let halt_reason = tokio::select! {
+        biased;
+        reason = service.services.faults.wait_for_halt() => reason,
+        result = &mut writer => return result?,
+        result = tasks => match result? {
+            Err(error) if matches!(error.downcast_ref(), Some(StoreError::ConflictingCheckpoint { .. })) => format!("{error:#}"),
+            result => return result,
+        },
+    };
+    log.change_state(|state| state.status = LogStatus::Halted { reason: halt_reason.clone() });
+    tokio::select! {
+        biased;
+        result = writer => result?,
+        () = log.wait_until_durable() => bail!(HaltError(halt_reason)),
+    }
+}
+
+/// Prunes old blocks and publishes the validator's health.
+async fn run_maintenance<E: Environment>(service: Arc<LinkService<E>>) -> Result<Infallible> {
+    let mut stall_detector = progress::StallDetector::default();
+    loop {
+        service.orderer.prune_blocks();
+        let status = service.get_status();
+        let is_stalled = stall_detector.check_height(status.certified_height, MAINTENANCE_INTERVAL);
+        septet_config::set_ready(status.is_ready && !is_stalled);
+        metrics::gauge!("septet_finalized_height").set(status.finalized_height.0 as f64);
+        metrics::gauge!("septet_executed_height").set(status.executed_height.0 as f64);
+        metrics::gauge!("septet_certified_height").set(status.certified_height.0 as f64);
+        metrics::gauge!("septet_certified_time_seconds").set(status.certified_time_ms as f64 / 1_000.0);
+        metrics::gauge!("septet_connected_validators").set(status.connected_peer_count);
+        metrics::counter!("septet_ledger_entries_total").absolute(status.entry_count);
+        service.context.sleep(MAINTENANCE_INTERVAL).await;
+    }
+}

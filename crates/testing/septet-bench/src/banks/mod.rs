@@ -1,0 +1,57 @@
+//! Creates the banks of a benchmark, and runs them on this machine with injected faults.
+
+mod fault_log;
+mod fault_state;
+mod impairment;
+mod local;
+mod network_emulator;
+mod s3_archive;
+mod shared_segments;
+pub mod successors;
+
+pub use fault_log::FaultLog;
+pub use local::{LocalBanks, LocalOptions};
+
+use crate::{base_state::BaseState, simulator::PROVING_KEY, workload::Workload};
+use anyhow::Result;
+use septet_config::BankLayout;
+use septet_crypto::BankId;
+use septet_devnet::{Devnet, DevnetOptions};
+use septet_validator as validator;
+use std::{net::SocketAddr, path::Path};
+
+/// Long enough to compute the real proofs of a replay under one anchor.
+const ANCHOR_LIFETIME_MS: u64 = 24 * 3_600_000;
+
+/// Writes seven bank directories to `path`. Equal arguments give the same ledger on every machine.
+pub fn create_network(
+    path: &Path,
+    workload: &Workload,
+    mut layouts: Vec<BankLayout>,
+    base: &BaseState,
+    map_address: impl FnMut(BankId, BankId, SocketAddr) -> SocketAddr,
+) -> Result<Devnet> {
+    if let Some(policy) = &workload.archive {
+        layouts.iter_mut().for_each(|layout| layout.config.archive.retention_seconds = policy.retention_seconds);
+    }
+    let options = DevnetOptions {
+        seed: Some(workload.seed),
+        has_wallet_tls: workload.wallets.is_some(),
+        map_address: Box::new(map_address),
+        edit_genesis: Box::new(|genesis| {
+            genesis.network_name = "Septet benchmark".into();
+            genesis.format_version = workload.get_first_rule_version();
+            genesis.anchor_lifetime_ms = ANCHOR_LIFETIME_MS;
+            genesis.test_network.as_mut().expect("the options have a proving key").base_state = Some(base.digest);
+        }),
+        ..DevnetOptions::new(layouts.clone(), &PROVING_KEY)
+    };
+    let devnet = Devnet::create(path, options)?;
+    if let Some(base_directory) = &base.directory {
+        for bank in &devnet.banks {
+            septet_store::link_base(base_directory, &validator::get_store_directory(bank))?;
+        }
+    }
+    successors::prepare_replacements(&devnet, workload, &layouts)?;
+    Ok(devnet)
+}
