@@ -22,7 +22,7 @@ from disk import Disk
 from ledger_format import BANKS, Json
 from recorder import ENVIRONMENT, Connection, Recorder
 
-LATEST_RULE_VERSION = 3
+LATEST_RULE_VERSION = 4
 WORKLOAD = """seed = {seed}
 wallet_count = {base_wallet_count}
 preloaded_nullifier_count = 10000

@@ -11,7 +11,7 @@ use std::{
 use anyhow::Context as _;
 use bytes::Bytes;
 use commonware_runtime::Handle;
-use commonware_stream::{Receiver, Sender, Upgrader as _};
+use commonware_stream::{Receiver, Sender, Upgrader as _, sake};
 use futures::{FutureExt as _, StreamExt as _, future::BoxFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use septet_crypto::{PublicKey, SigningKey};
@@ -22,7 +22,7 @@ use crate::{
     connection::{MAX_SILENCE_TIMEOUT, MIN_SILENCE_TIMEOUT, ReadSettings, SilenceError, run_connection},
     convert_public_key, encode_message,
     frame::{MAX_RECORD_SIZE, Message, MessageKind, Reassembler},
-    handshake::{HANDSHAKE_TIMEOUT, Handshake, create_handshake, format_namespace},
+    handshake::{HANDSHAKE_TIMEOUT, Handshake, LINK_VERSION, create_handshake, format_namespace},
     outbox::{ByteBudget, Outbox},
     resolution::AddressCache,
     run_with_timeout,
@@ -38,6 +38,8 @@ const MIN_ATTEMPT_TIMEOUT: Duration = DIAL_INTERVAL.saturating_mul(2);
 const MAX_DOUBLING_COUNT: u32 = 6;
 /// Prevents a busy loop against a server that closes every connection after the handshake.
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+/// A warning follows this many consecutive failed handshakes. A restart or a change of keys causes fewer.
+const LOGGED_REFUSAL_COUNT: u64 = 25;
 
 /// A request that is encoded once and can be sent to several servers. Cloning does not copy the bytes.
 pub struct EncodedRequest<P> {
@@ -356,7 +358,7 @@ impl Dialer {
         context: &E,
     ) -> (impl Sender + use<P, E>, impl Receiver + use<P, E>) {
         let mut attempts = FuturesUnordered::new();
-        let mut attempt_index = 0_u64;
+        let (mut attempt_index, mut refusal_count) = (0_u64, 0_u64);
         loop {
             attempt_index = if attempts.is_empty() { 0 } else { attempt_index + 1 };
             let timeout = MIN_ATTEMPT_TIMEOUT * (1 << attempt_index.trailing_zeros().min(MAX_DOUBLING_COUNT));
@@ -371,6 +373,10 @@ impl Dialer {
                         None => {}
                         Some(Err(error)) => {
                             tracing::debug!(protocol = P::NAME, address = %self.address, %error, "cannot connect");
+                            refusal_count = if error.is::<sake::Error>() { refusal_count + 1 } else { 0 };
+                            if refusal_count == LOGGED_REFUSAL_COUNT {
+                                self.log_refusal::<P>();
+                            }
                             self.status.set(Status::Disconnected);
                         }
                     },
@@ -378,6 +384,16 @@ impl Dialer {
                 }
             }
         }
+    }
+
+    fn log_refusal<P: Protocol>(&self) {
+        tracing::warn!(
+            protocol = P::NAME,
+            address = %self.address,
+            link_version = LINK_VERSION,
+            "the server ends every handshake: it runs a release with another link version, or has other keys than \
+             this process expects; every process of every bank must run the same release"
+        );
     }
 
     async fn dial_once<P: Protocol, E: Environment>(

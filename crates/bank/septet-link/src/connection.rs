@@ -110,7 +110,6 @@ mod tests {
 
     impl Protocol for MockProtocol {
         const NAME: &'static str = "mock";
-        const VERSION: u16 = 1;
         const MAX_MESSAGE_SIZE: usize = 1 << 20;
 
         type Request = ();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use commonware_codec::DecodeExt as _;
-use commonware_cryptography::{ChaCha20Poly1305, ed25519};
+use commonware_cryptography::{ChaCha20Poly1305, ed25519, handshake::sake::Error as HandshakeError};
 use commonware_stream::{SakeCups, cups, sake};
 use septet_crypto::{PublicKey, SigningKey};
 
@@ -13,7 +13,11 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Both ends confirm fresh ephemeral keys, so a replay cannot complete a handshake whatever its timestamp. Any bound
 /// would cut off a bank with a wrong clock from the reports that correct it.
 const MAX_CLOCK_SKEW: Duration = Duration::from_millis(u64::MAX);
-const FRAMING_VERSION: u16 = 1;
+/// The version of the framing and of every protocol's messages. The handshake fails unless both ends have the same one.
+///
+/// A release raises it whenever it changes a message, or relies on behavior that earlier programs lack. No code
+/// therefore has to serve or call an earlier program.
+pub(crate) const LINK_VERSION: u16 = 2;
 
 pub(crate) type Handshake = SakeCups<ed25519::PrivateKey, ChaCha20Poly1305>;
 
@@ -28,7 +32,12 @@ pub(crate) fn create_handshake(signing_key: &SigningKey) -> Handshake {
 }
 
 pub(crate) fn format_namespace<P: Protocol>() -> Vec<u8> {
-    format!("septet/link/{FRAMING_VERSION}/{}/{}", P::NAME, P::VERSION).into_bytes()
+    format!("septet/link/{LINK_VERSION}/{}", P::NAME).into_bytes()
+}
+
+/// Returns whether the peer signed another namespace or other keys than this end expects.
+pub(crate) fn is_signature_mismatch(error: &sake::Error) -> bool {
+    matches!(error, sake::Error::HandshakeError(HandshakeError::InvalidSignature))
 }
 
 /// Converts `signing_key` to commonware's type.

@@ -43,8 +43,6 @@ pub use watched::Watched;
 pub trait Protocol: Send + Sync + 'static {
     /// Name of the protocol. The handshake fails unless both ends use the same name.
     const NAME: &'static str;
-    /// Version of the message encoding. The handshake fails unless both ends use the same version.
-    const VERSION: u16;
     /// Maximum encoded size of a request or a response, in bytes.
     const MAX_MESSAGE_SIZE: usize;
     /// Maximum number of concurrent calls of one client, and of concurrent handlers for one caller key.

@@ -4,8 +4,8 @@ use std::{
     collections::{BTreeMap, VecDeque},
     future::Future,
     net::SocketAddr,
-    sync::Arc,
-    time::Duration,
+    sync::{Arc, OnceLock},
+    time::{Duration, SystemTime},
 };
 
 use anyhow::Context as _;
@@ -14,6 +14,7 @@ use commonware_cryptography::ed25519;
 use commonware_runtime::{Handle, Listener as _, SinkOf, Stream as _, StreamOf};
 use commonware_stream::Upgrader as _;
 use futures::{FutureExt as _, future::BoxFuture};
+use parking_lot::Mutex;
 use septet_crypto::{PublicKey, SigningKey};
 use tokio::sync::{Semaphore, oneshot};
 
@@ -22,7 +23,9 @@ use crate::{
     connection::{MAX_SILENCE_TIMEOUT, ReadSettings, run_connection},
     convert_public_key, encode_message,
     frame::{MAX_RECORD_SIZE, Message, MessageKind, Reassembler},
-    handshake::{HANDSHAKE_TIMEOUT, Handshake, create_handshake, format_namespace},
+    handshake::{
+        HANDSHAKE_TIMEOUT, Handshake, LINK_VERSION, create_handshake, format_namespace, is_signature_mismatch,
+    },
     outbox::{ByteBudget, Outbox},
     pacing::RateLimiter,
     public_list::{InspectedStream, OFFER_MARKER, PublicList, REQUEST_MARKER},
@@ -33,6 +36,8 @@ const MAX_PENDING_HANDSHAKES: usize = 512;
 /// The workers of one bank share a key.
 const MAX_CONNECTIONS_PER_KEY: usize = 64;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A refused caller dials five times a second, and anyone can claim its key.
+const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A running server. Dropping the value does not stop it.
 pub struct Server {
@@ -110,6 +115,7 @@ struct Caller {
     partial_request_budget: ByteBudget,
     request_budget: ByteBudget,
     response_budget: ByteBudget,
+    refusal_log_time: Mutex<Option<SystemTime>>,
 }
 
 impl Caller {
@@ -122,7 +128,25 @@ impl Caller {
             partial_request_budget: ByteBudget::new(P::MAX_BYTES_IN_FLIGHT),
             request_budget: ByteBudget::new(P::MAX_BYTES_IN_FLIGHT),
             response_budget: ByteBudget::new(P::MAX_BYTES_IN_FLIGHT),
+            refusal_log_time: Mutex::default(),
         }
+    }
+
+    /// Logs that a handshake from `address` claimed this caller's key with an invalid signature.
+    fn log_refusal<P: Protocol>(&self, address: SocketAddr, now: SystemTime) {
+        let mut log_time = self.refusal_log_time.lock();
+        if log_time.is_some_and(|time| (time..time + REFUSAL_LOG_INTERVAL).contains(&now)) {
+            return;
+        }
+        *log_time = Some(now);
+        tracing::warn!(
+            protocol = P::NAME,
+            %address,
+            key = %self.key,
+            link_version = LINK_VERSION,
+            "refused a handshake: the caller runs a release with another link version, or expects another process or \
+             key at this address; every process of every bank must run the same release"
+        );
     }
 
     fn create_read_settings<P: Protocol>(&self) -> ReadSettings<'_> {
@@ -158,7 +182,7 @@ impl<P: Protocol> Service<P> {
         // Dropping a sender cancels its handshake.
         let mut pending_handshakes = VecDeque::<oneshot::Sender<()>>::new();
         loop {
-            let Ok((_, sink, stream)) = listener.accept().await else {
+            let Ok((address, sink, stream)) = listener.accept().await else {
                 tracing::warn!(protocol = P::NAME, "cannot accept a connection");
                 context.sleep(ACCEPT_RETRY_DELAY).await;
                 continue;
@@ -172,8 +196,8 @@ impl<P: Protocol> Service<P> {
             let service = self.clone();
             // Not a descendant of the connection's task, so that handlers outlive the connection.
             let call_context = context.child("calls");
-            context.child("connection").spawn(|_| async move {
-                let Err(error) = service.serve_connection(call_context, sink, stream, cancellation).await;
+            context.child("connection").spawn(move |_| async move {
+                let Err(error) = service.serve_connection(call_context, address, sink, stream, cancellation).await;
                 tracing::debug!(protocol = P::NAME, %error, "incoming connection closed");
             });
         }
@@ -182,12 +206,15 @@ impl<P: Protocol> Service<P> {
     async fn serve_connection<E: Environment>(
         self: Arc<Self>,
         context: E,
+        address: SocketAddr,
         sink: SinkOf<E>,
         mut stream: StreamOf<E>,
         cancellation: oneshot::Receiver<()>,
     ) -> anyhow::Result<std::convert::Infallible> {
         let namespace = format_namespace::<P>();
-        let is_allowed = |key| std::future::ready(self.callers.contains_key(&key));
+        let claimed_caller = OnceLock::new();
+        let is_allowed =
+            |key| std::future::ready(self.callers.get(&key).is_some_and(|caller| claimed_caller.set(caller).is_ok()));
         let handshake = async {
             let first_byte = stream.recv(1).await?.coalesce();
             if first_byte.as_ref() == [REQUEST_MARKER] {
@@ -199,7 +226,14 @@ impl<P: Protocol> Service<P> {
             }
             let stream = InspectedStream::new(first_byte, stream);
             let handshake = self.handshake.clone();
-            Ok(handshake.listen(context.child("listen"), &namespace, MAX_RECORD_SIZE, is_allowed, stream, sink).await?)
+            let result =
+                handshake.listen(context.child("listen"), &namespace, MAX_RECORD_SIZE, is_allowed, stream, sink).await;
+            if result.as_ref().is_err_and(is_signature_mismatch)
+                && let Some(caller) = claimed_caller.get()
+            {
+                caller.log_refusal::<P>(address, context.current());
+            }
+            Ok(result?)
         };
         let (key, sender, receiver) = tokio::select! {
             biased;

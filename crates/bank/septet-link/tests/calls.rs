@@ -1,6 +1,7 @@
 //! Calls between a client and a server in the deterministic runtime.
 
 use std::{
+    io,
     net::SocketAddr,
     sync::{
         Arc,
@@ -9,12 +10,15 @@ use std::{
     time::Duration,
 };
 
-use commonware_runtime::{Clock, Runner as _, Supervisor as _, deterministic, deterministic::Context};
+use commonware_cryptography::ChaCha20Poly1305;
+use commonware_runtime::{Clock, Network as _, Runner as _, Supervisor as _, deterministic, deterministic::Context};
+use commonware_stream::{SakeCups, Upgrader as _, cups, sake};
 use futures::future::join_all;
 use septet_crypto::SigningKey;
 use septet_link::{
     AllowedCaller, CallerLimits, Client, LinkError, PeerAddress, Protocol, PublicList, ResponseLimit, Server,
-    offer_public_items, run_with_timeout, serve, serve_with_public_list, wait_for_public_item,
+    convert_public_key, convert_signing_key, offer_public_items, run_with_timeout, serve, serve_with_public_list,
+    wait_for_public_item,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -26,7 +30,6 @@ struct Echo;
 
 impl Protocol for Echo {
     const NAME: &'static str = "echo";
-    const VERSION: u16 = 1;
     const MAX_MESSAGE_SIZE: usize = 4 << 20;
     const MAX_CALLS_IN_FLIGHT: usize = 8;
     type Request = (u64, Vec<u8>);
@@ -114,6 +117,36 @@ fn refuses_unexpected_keys() {
             );
         }
     });
+}
+
+/// Dials as a program of release 0.3.0 does, whose namespace has link version 1.
+#[test]
+fn refuses_an_earlier_link_version_and_logs_the_cause_once() {
+    let (log_reader, log_writer) = io::pipe().unwrap();
+    let subscriber = tracing_subscriber::fmt().with_max_level(tracing::Level::WARN).with_writer(Arc::new(log_writer));
+    let log_guard = tracing::subscriber::set_default(subscriber.finish());
+    deterministic::Runner::default().start(|context| async move {
+        start_server(&context).await;
+        let key_exchange = sake::Sake {
+            signer: convert_signing_key(&create_key(1)),
+            synchrony_bound: TIMEOUT,
+            max_handshake_age: TIMEOUT,
+            version: sake::Version::V1,
+        };
+        let handshake = SakeCups::<_, ChaCha20Poly1305>::new(key_exchange, cups::Version::V1);
+        let is_accepted = async |namespace: &[u8]| {
+            let (sink, stream) = context.dial(get_address()).await.unwrap();
+            let server_key = convert_public_key(&create_key(0).get_public_key());
+            handshake.clone().dial(context.child("dial"), namespace, 1 << 10, server_key, stream, sink).await.is_ok()
+        };
+        for _ in 0..3 {
+            assert!(!is_accepted(b"septet/link/1/echo/1").await);
+        }
+        assert!(is_accepted(b"septet/link/2/echo").await);
+    });
+    drop(log_guard);
+    let log = io::read_to_string(log_reader).unwrap();
+    assert_eq!(log.matches("the caller runs a release with another link version").count(), 1, "{log}");
 }
 
 #[test]

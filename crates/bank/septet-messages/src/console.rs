@@ -22,7 +22,6 @@ pub struct ConsoleProtocol;
 
 impl Protocol for ConsoleProtocol {
     const NAME: &'static str = "console";
-    const VERSION: u16 = 2;
     // Fits the largest document, and a list of 1,000,000 accounts.
     const MAX_MESSAGE_SIZE: usize = 40 << 20;
     // A feed and four downloads for each of the seven authors.

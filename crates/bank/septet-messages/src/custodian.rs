@@ -10,7 +10,6 @@ pub struct CustodianProtocol;
 
 impl Protocol for CustodianProtocol {
     const NAME: &'static str = "custodian";
-    const VERSION: u16 = 1;
     /// This also bounds the size of evidence against a bank that signs too many shares.
     const MAX_MESSAGE_SIZE: usize = CHUNK_SIZE * size_of::<DecryptionShare>() + 1024;
     const MAX_CALLS_IN_FLIGHT: usize = 256;

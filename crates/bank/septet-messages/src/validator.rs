@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BANK_COUNT, Digest, PublicKey, SigningKey, encode, encoding::deserialize_bounded_list};
 use septet_ledger::{
-    CertifiedCheckpoint, CommitteeEpoch, Height, LedgerEntry, RuleVersion,
+    CertifiedCheckpoint, CommitteeEpoch, Height, LedgerEntry,
     batch::{BatchAcknowledgement, BatchCertificate},
     execution::Outcome,
     view::{Query, QueryError, QueryResult, TypedQuery},
@@ -43,7 +43,6 @@ impl ValidatorProtocol {
 
 impl Protocol for ValidatorProtocol {
     const NAME: &'static str = "validator";
-    const VERSION: u16 = 4;
     const MAX_MESSAGE_SIZE: usize = 64 << 20;
 
     type Request = Request;
@@ -73,11 +72,9 @@ impl Protocol for ValidatorProtocol {
                 ResponseLimit { max_size: if is_small { 1 << 16 } else { Self::MAX_MESSAGE_SIZE }, prefix }
             }
             // Only the own bank's validator gets these.
-            Request::GetResults { .. }
-            | Request::Query(_)
-            | Request::PrivateQuery(_)
-            | Request::VersionedQuery(..)
-            | Request::WalletQueries(_) => ResponseLimit::from_size(Self::MAX_MESSAGE_SIZE),
+            Request::GetResults { .. } | Request::Query(_) | Request::PrivateQuery(_) | Request::WalletQueries(_) => {
+                ResponseLimit::from_size(Self::MAX_MESSAGE_SIZE)
+            }
         }
     }
 }
@@ -139,11 +136,6 @@ pub enum Request {
     },
     /// The own bank: the validator's clock, corrected by the other banks' clocks.
     GetTime,
-    /// The own bank: like [`Self::Query`], with the caller's [`RuleVersion::LATEST`], which is otherwise taken for 2.
-    ///
-    /// Under any later version, a worker's [`Query::FindOperations`] and a console's [`Query::GetWalletOperation`] are
-    /// [`Response::Forbidden`].
-    VersionedQuery(Box<Query>, RuleVersion),
     /// The own bank: the state of the consensus log.
     GetLogReport,
 }
@@ -155,7 +147,7 @@ pub enum Response {
     Done,
     /// Answers [`Request::GetResults`]; `None` after [`RESULTS_POLL_TIMEOUT`].
     Results(Option<Box<CertifiedResults>>),
-    /// Answers [`Request::Query`], [`Request::PrivateQuery`] and [`Request::VersionedQuery`].
+    /// Answers [`Request::Query`] and [`Request::PrivateQuery`].
     Query(Result<QueryResult, QueryError>),
     /// Answers [`Request::WalletQueries`], in order.
     WalletQueries(
@@ -367,19 +359,6 @@ impl ValidatorClient {
         timeout: Duration,
     ) -> Result<Q::Output, ValidatorError> {
         Ok(Q::extract_output(self.call_with_query(Request::PrivateQuery(Box::new(query.into())), timeout).await?)?)
-    }
-
-    /// Calls [`Request::VersionedQuery`], or [`Request::Query`] if the validator, of release 0.2.0, cannot decode that.
-    pub async fn run_versioned_query<Q: TypedQuery + Clone>(
-        &self,
-        query: Q,
-        timeout: Duration,
-    ) -> Result<Q::Output, ValidatorError> {
-        let request = Request::VersionedQuery(Box::new(query.clone().into()), RuleVersion::LATEST);
-        match self.call_with_query(request, timeout).await {
-            Err(ValidatorError::Link(LinkError::Malformed(_))) => self.run_query(query, timeout).await,
-            result => Ok(Q::extract_output(result?)?),
-        }
     }
 
     async fn call_with_query(&self, request: Request, timeout: Duration) -> Result<QueryResult, ValidatorError> {

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BankId, Digest, Signature, encoding::deserialize_bounded_list};
 use septet_ledger::{
-    CommitCertificate, Operation, Rejection, RuleVersion,
+    CommitCertificate, Operation, Rejection,
     batch::{Batch, BatchError, BatchHeader, MAX_BATCH_BYTES},
 };
 
@@ -26,7 +26,6 @@ impl WorkerProtocol {
 
 impl Protocol for WorkerProtocol {
     const NAME: &'static str = "worker";
-    const VERSION: u16 = 2;
     const MAX_MESSAGE_SIZE: usize = MAX_BATCH_BYTES + (256 << 10);
     // Both limits exceed a bank's credit windows, so that payment batches cannot exclude control batches.
     const MAX_CALLS_IN_FLIGHT: usize = 32_768;
@@ -45,7 +44,7 @@ pub enum WorkerRequest {
     GetBodies(Digest),
     /// From the same bank: return the bodies of ordered batches, from other workers if necessary.
     FetchBodies(Vec<BatchHeader>),
-    /// From the same bank: commit an operation other than a payment, for a caller that may lack rule version 3.
+    /// From the same bank: commit an operation other than a payment.
     SubmitOperation(Box<Operation>),
     /// From the same bank: return the last invalid batch that this bank signed and sent to this worker.
     GetEvidence(BankId),
@@ -68,9 +67,6 @@ pub enum WorkerRequest {
     ListMissingBatches(#[borsh(deserialize_with = "deserialize_bounded_list::<MAX_DIGEST_COUNT, _>")] Vec<Digest>),
     /// From the same bank's validator: return those of these batches that every worker of every bank reports as missing.
     ListLostBatches(#[borsh(deserialize_with = "deserialize_bounded_list::<MAX_DIGEST_COUNT, _>")] Vec<Digest>),
-    /// Like [`Self::SubmitOperation`], with the caller's [`RuleVersion::LATEST`]. A deposit is
-    /// [`WorkerResponse::Forbidden`] under any later version.
-    SubmitVersionedOperation(Box<Operation>, RuleVersion),
 }
 
 /// A worker's response.

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt as _, future::BoxFuture};
 use septet_crypto::{BankId, Digest, PublicKey, Signature, SigningKey};
 use septet_ledger::{
-    CommitCertificate, Operation, Rejection, RuleVersion,
+    CommitCertificate, Operation, Rejection,
     batch::{BatchHeader, MAX_BATCH_BYTES},
 };
 
@@ -126,27 +126,21 @@ impl WorkerPool {
         timeout: Duration,
     ) -> Result<CommitCertificate, SubmitError> {
         let digest = operation.compute_hash();
-        let encode_request = |request| EncodedRequest::new(&request).map_err(|_| SubmitError::Unsupported);
+        let request = WorkerRequest::SubmitOperation(Box::new(operation));
+        let request = EncodedRequest::new(&request).map_err(|_| SubmitError::Unsupported)?;
         let accept_response = |response| match response {
-            WorkerResponse::Forbidden => Some(Ok(None)),
-            WorkerResponse::Committed(certificate) => Some(Ok(Some(*certificate))),
+            WorkerResponse::Committed(certificate) => Some(Ok(*certificate)),
             WorkerResponse::Rejected(rejection) => Some(Err(SubmitError::Rejected(rejection))),
             WorkerResponse::InvalidBatch(_) => Some(Err(SubmitError::Unsupported)),
             _ => None,
         };
         let attempts = async {
-            // A worker of release 0.2.0 knows only this request, and none runs once the versioned one is necessary.
-            let mut request = encode_request(WorkerRequest::SubmitOperation(Box::new(operation.clone())))?;
-            let mut unversioned_operation = Some(Box::new(operation));
             loop {
-                match self.call_any_worker(&digest, &request, SUBMIT_HEDGE_DELAY, accept_response).await.transpose()? {
-                    Some(Some(certificate)) => return Ok(certificate),
-                    Some(None) if let Some(operation) = unversioned_operation.take() => {
-                        request =
-                            encode_request(WorkerRequest::SubmitVersionedOperation(operation, RuleVersion::LATEST))?;
-                    }
-                    _ => (self.sleep)(SUBMIT_RETRY_DELAY).await,
+                if let Some(result) = self.call_any_worker(&digest, &request, SUBMIT_HEDGE_DELAY, accept_response).await
+                {
+                    return result;
                 }
+                (self.sleep)(SUBMIT_RETRY_DELAY).await;
             }
         };
         tokio::select! {

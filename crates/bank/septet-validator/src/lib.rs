@@ -194,7 +194,6 @@ async fn open_components<E: Environment>(
         certifier: certifier.clone(),
         queries: QueryService::new(context.child("queries"), services.clone(), store.get_reader()),
         results,
-        refusal_log_time_ms: Default::default(),
     });
     service.clone().start_server().await?;
     let tasks = vec![

@@ -2,12 +2,8 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use septet_crypto::{BankId, PublicKey};
-use septet_ledger::{
-    Role, RuleVersion,
-    view::{GetRules, Query, TypedQuery as _},
-};
+use septet_ledger::{Role, view::Query};
 use septet_link::{AllowedCaller, Environment, run_with_timeout, serve_with_public_list};
 use septet_messages::validator::{
     LogReport, PeerMessage, RESULTS_POLL_TIMEOUT, Request, Response, ValidatorProtocol, ValidatorStatus, VotingMode,
@@ -18,8 +14,6 @@ use super::{
     queries::QueryService, results::RecentResults,
 };
 
-const REFUSAL_LOG_INTERVAL_MS: u64 = 10_000;
-
 pub(super) struct LinkService<E: Environment> {
     pub context: E,
     pub services: Services<E>,
@@ -27,8 +21,6 @@ pub(super) struct LinkService<E: Environment> {
     pub certifier: Arc<Certifier<E>>,
     pub queries: QueryService<E>,
     pub results: Arc<RecentResults>,
-    /// When the refusal of an outdated caller was last logged.
-    pub refusal_log_time_ms: Mutex<u64>,
 }
 
 impl<E: Environment> LinkService<E> {
@@ -95,9 +87,11 @@ impl<E: Environment> LinkService<E> {
                 self.queries.wait_for_orders(known_count).await;
                 Response::Done
             }
-            Request::Query(query) if is_own_bank => self.answer_own_query(role, *query, RuleVersion::V2).await,
-            Request::VersionedQuery(query, caller_version) if is_own_bank => {
-                self.answer_own_query(role, *query, caller_version).await
+            Request::Query(query) if is_own_bank => {
+                progress.wait_until_readable().await;
+                // A worker's public query is a wallet's, of which only the banks that the wallet asks may learn.
+                let may_ask_peers = !(role == Role::Worker && query.is_public());
+                Response::Query(self.queries.answer_own_bank(*query, may_ask_peers).await)
             }
             Request::PrivateQuery(query) if is_own_bank => {
                 progress.wait_until_readable().await;
@@ -132,35 +126,6 @@ impl<E: Environment> LinkService<E> {
         };
         config.hooks.edit_response(bank, &mut response).await;
         response
-    }
-
-    /// `caller_version` is the highest rule version that the software of the own bank's process with `role` has.
-    async fn answer_own_query(&self, role: Role, query: Query, caller_version: RuleVersion) -> Response {
-        self.services.progress.wait_until_readable().await;
-        if caller_version < RuleVersion::LATEST && requires_current_release(role, &query) {
-            match self.queries.answer_own_bank(GetRules.into(), false).await.and_then(GetRules::extract_output) {
-                Ok(rules) if caller_version < rules.current => return self.refuse_outdated_caller(role, rules.current),
-                Ok(_) => {}
-                Err(error) => return Response::Query(Err(error)),
-            }
-        }
-        // A worker's public query is a wallet's, of which only the banks that the wallet asks may learn.
-        let may_ask_peers = !(role == Role::Worker && query.is_public());
-        Response::Query(self.queries.answer_own_bank(query, may_ask_peers).await)
-    }
-
-    fn refuse_outdated_caller(&self, role: Role, rule_version: RuleVersion) -> Response {
-        let (now_ms, mut log_time_ms) = (self.orderer.get_time_ms(), self.refusal_log_time_ms.lock());
-        if now_ms.abs_diff(*log_time_ms) >= REFUSAL_LOG_INTERVAL_MS {
-            *log_time_ms = now_ms;
-            tracing::error!(
-                %role,
-                %rule_version,
-                "refusing the operations of an own process whose release lacks the rule version in force; upgrade this \
-                 bank's console, and then its workers"
-            );
-        }
-        Response::Forbidden
     }
 
     fn create_log_report(&self) -> LogReport {
@@ -208,15 +173,6 @@ impl<E: Environment> LinkService<E> {
             connected_peer_count: self.services.peers.list_connected_banks().count() as u8,
         }
     }
-}
-
-/// Returns whether `query` precedes an action that is unsafe if the software of `role` lacks the rule version in force.
-///
-/// A worker looks up each operation other than a payment before it submits it, and an outdated one accepts the deposit
-/// ids of an outdated console. A console looks up a withdrawal before it stores its payout, and an outdated one would
-/// take a standby's note for its own while its worker is refused.
-fn requires_current_release(role: Role, query: &Query) -> bool {
-    matches!((role, query), (Role::Worker, Query::FindOperations(_)) | (Role::Console, Query::GetWalletOperation(_)))
 }
 
 fn has_at_most_one_proposal(messages: &[PeerMessage]) -> bool {

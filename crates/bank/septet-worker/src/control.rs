@@ -6,10 +6,10 @@ use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration}
 
 use septet_crypto::Digest;
 use septet_ledger::{
-    BankAction, CommitCertificate, Operation, RuleVersion, Sequence, SignedAction,
+    CommitCertificate, Operation, Sequence,
     batch::{BatchBuilder, BatchError, BatchKind, MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS},
     execution::Outcome,
-    view::{FindOperations, GetEntries, GetRules, OperationStatus, ProvenEntry},
+    view::{FindOperations, GetEntries, OperationStatus, ProvenEntry},
 };
 use septet_link::{Environment, Watched, run_with_timeout};
 use septet_messages::worker::WorkerResponse;
@@ -57,34 +57,18 @@ fn take_operations(queue: &mut VecDeque<QueuedOperation>) -> Option<Vec<QueuedOp
 }
 
 impl<E: Environment> Worker<E> {
-    /// `caller_version` is the highest rule version that the caller's software has.
-    pub(super) async fn submit_operation(&self, operation: Operation, caller_version: RuleVersion) -> WorkerResponse {
+    pub(super) async fn submit_operation(&self, operation: Operation) -> WorkerResponse {
         let size = borsh::object_length(&operation).unwrap_or(usize::MAX);
         if matches!(operation, Operation::Payment(_)) {
             return WorkerResponse::InvalidBatch(BatchError::WrongKind);
         } else if size > MAX_BATCH_BYTES {
             return WorkerResponse::InvalidBatch(BatchError::InvalidSize);
         }
-        let response =
-            run_with_timeout(&self.context, RESPONSE_TIMEOUT, self.commit_operation(operation, size, caller_version))
-                .await;
+        let response = run_with_timeout(&self.context, RESPONSE_TIMEOUT, self.commit_operation(operation, size)).await;
         response.map_or(WorkerResponse::Pending, |response| response.unwrap_or(WorkerResponse::Unavailable))
     }
 
-    async fn commit_operation(
-        &self,
-        operation: Operation,
-        size: usize,
-        caller_version: RuleVersion,
-    ) -> Option<WorkerResponse> {
-        // A console that lacks the rules in force derives another id for a reference. A payout's note must pass, or
-        // that console would take another's note for its own.
-        if let Operation::Bank(SignedAction { action: BankAction::Deposit(_), .. }) = operation
-            && caller_version < RuleVersion::LATEST
-            && caller_version < self.get_own_validator().run_query(GetRules, QUERY_TIMEOUT).await.ok()?.current
-        {
-            return Some(WorkerResponse::Forbidden);
-        }
+    async fn commit_operation(&self, operation: Operation, size: usize) -> Option<WorkerResponse> {
         let id = operation.compute_id(&self.config.get_genesis().get_ledger_id());
         let cost = (size + CONTROL_OPERATION_COST) as u32;
         let _permit = self.control.window.clone().acquire_many_owned(cost).await.ok()?;
@@ -119,7 +103,7 @@ impl<E: Environment> Worker<E> {
 
     async fn find_operation(&self, id: Digest) -> Option<OperationStatus> {
         self.ledger.get_current_view()?;
-        self.get_own_validator().run_versioned_query(FindOperations(vec![id]), QUERY_TIMEOUT).await.ok()?.pop()
+        self.get_own_validator().run_query(FindOperations(vec![id]), QUERY_TIMEOUT).await.ok()?.pop()
     }
 
     pub(super) async fn group_operations(self: &Arc<Self>) -> Infallible {

@@ -40,7 +40,7 @@ use std::{convert::Infallible, net::SocketAddr, sync::Arc};
 use anyhow::{Context as _, Result};
 use commonware_utils::SystemTimeExt as _;
 use septet_crypto::{BANK_COUNT, BankId, PublicKey, SigningKey};
-use septet_ledger::{Committee, CommitteeChain, Genesis, Role, RuleVersion};
+use septet_ledger::{Committee, CommitteeChain, Genesis, Role};
 use septet_link::{AllowedCaller, Environment, PeerAddress};
 use septet_messages::{
     validator::ValidatorClient,
@@ -224,12 +224,7 @@ impl<E: Environment> Worker<E> {
             WorkerRequest::AcknowledgeBatch { header, source } if is_own_bank && role == Role::Validator => {
                 self.acknowledge_proposed_batch(&header, source).await.map(WorkerResponse::Acknowledged)
             }
-            WorkerRequest::SubmitOperation(operation) if is_own_bank => {
-                Some(self.submit_operation(*operation, RuleVersion::V2).await)
-            }
-            WorkerRequest::SubmitVersionedOperation(operation, caller_version) if is_own_bank => {
-                Some(self.submit_operation(*operation, caller_version).await)
-            }
+            WorkerRequest::SubmitOperation(operation) if is_own_bank => Some(self.submit_operation(*operation).await),
             WorkerRequest::GetEvidence(origin) if is_own_bank => {
                 self.evidence.read_batch(origin).await.ok().map(WorkerResponse::Evidence)
             }

@@ -131,7 +131,7 @@ impl GenesisContent {
                 Err(GenesisError::InvalidField { field, value: format!("{value:?}"), expected })
             }
         };
-        check(self.format_version.is_supported(), "format_version", &self.format_version.0, "1 or 2")?;
+        check(self.format_version.is_supported(), "format_version", &self.format_version.0, "1 to 4")?;
         let bank_names = self.founding_banks.iter().map(|descriptor| ("bank name", &descriptor.name));
         for (field, name) in bank_names.chain([("network_name", &self.network_name)]) {
             check(BankDescriptor::is_valid_name(name), field, name, "1 to 100 bytes of printable text")?;

@@ -17,8 +17,10 @@ impl RuleVersion {
     pub const V2: Self = Self(2);
     /// The rules that `docs/protocol/execution.md` marks with "from version 3".
     pub const V3: Self = Self(3);
+    /// The rules that `docs/protocol/execution.md` marks with "from version 4".
+    pub const V4: Self = Self(4);
     /// The highest version that this software executes.
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
 
     /// Returns whether this software executes the version.
     pub fn is_supported(self) -> bool {

@@ -2,22 +2,9 @@
 
 use septet_console::{ErrorCode, model::*};
 use septet_crypto::{AccountId, Amount, Digest, encode, hash_value};
-use septet_devnet::ProcessId;
-use septet_ledger::{
-    BankAction, Deposit, Operation, Role, RuleVersion, Sequence, SignedAction,
-    view::{FindOperations, GetWalletOperation, Query},
-};
-use septet_link::EncodedRequest;
-use septet_messages::{
-    validator::ValidatorError,
-    worker::{WorkerRequest, WorkerResponse},
-};
-use septet_process::BankConnection;
+use septet_ledger::{BankAction, Deposit, RuleVersion};
 
-use crate::{
-    common::{retry_until_ok, wait_until},
-    consoles::*,
-};
+use crate::{common::wait_until, consoles::*};
 
 /// Returns the sum of the deposits of bank 1 on the ledger. The refusal of an excessive deposit states the rest.
 pub async fn get_deposited_amount(consoles: &Consoles, account_id: AccountId) -> u64 {
@@ -317,77 +304,4 @@ async fn credits_simultaneous_references_with_the_same_digits() {
         assert_eq!(make_deposit(&consoles, account_id, reference, 8).await, Some(ErrorCode::Conflict));
     }
     assert_eq!(get_deposited_amount(&consoles, account_id).await, 7);
-}
-
-/// Submits a deposit and a payout's note as release 0.2.0 does, and returns whether the worker commits each.
-async fn submit_release_transfers(rule_version: RuleVersion) -> Vec<bool> {
-    let consoles = Consoles::start_with_options(|options| {
-        options.edit_genesis = Box::new(move |genesis| genesis.format_version = rule_version);
-    })
-    .await;
-    let (account_id, directory) = (consoles.register_customer(1).await, &consoles.devnet.banks[0]);
-    let deposit = Deposit { deposit_id: hash_value("test", &1_u8), account_id, amount: Amount(5) };
-    let requests = [BankAction::Deposit(deposit), BankAction::RecordPayout(Sequence(0))].map(|action| {
-        let key = directory.secrets.read_approval_key().unwrap();
-        let operation =
-            Operation::Bank(SignedAction::sign(&directory.genesis.get_ledger_id(), to_bank(1), action, &key));
-        (operation.compute_hash(), EncodedRequest::new(&WorkerRequest::SubmitOperation(operation.into())).unwrap())
-    });
-    let submit_all = async |connection: BankConnection| {
-        let accept_response = |response| match response {
-            WorkerResponse::Committed(_) => Some(true),
-            WorkerResponse::Forbidden => Some(false),
-            _ => None,
-        };
-        let mut results = Vec::new();
-        for (digest, request) in &requests {
-            let submit_request = async || {
-                connection.workers.call_any_worker(digest, request, TIMEOUT, accept_response).await.ok_or("no result")
-            };
-            results.push(retry_until_ok(submit_request).await);
-        }
-        Ok(results)
-    };
-    // `BankConnection::run` starts a runtime, which a thread of the test's runtime cannot do.
-    let run_connection = || BankConnection::run(directory, Role::Console, submit_all);
-    std::thread::scope(|scope| scope.spawn(run_connection).join().unwrap()).unwrap()
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn refuses_only_the_deposits_of_release_0_2_0_from_rule_version_3() {
-    assert_eq!(submit_release_transfers(RuleVersion::V2).await, [true; 2]);
-    assert_eq!(submit_release_transfers(RuleVersion::V3).await, [false, true]);
-}
-
-/// In release 0.2.0, a worker sends the first query before each submission, and a console the second before a payout.
-#[tokio::test(flavor = "multi_thread")]
-async fn refuses_the_operations_of_a_worker_and_a_console_of_release_0_2_0_from_rule_version_3() {
-    let consoles = start_under_rules(RuleVersion::V2).await;
-    let (account_id, directory) = (consoles.register_customer(1).await, &consoles.devnet.banks[0]);
-    let queries: [Query; 2] = [FindOperations(vec![Digest::default()]).into(), GetWalletOperation(Sequence(0)).into()];
-    let list_refusals = |role| {
-        let send_queries = async |connection: BankConnection| {
-            let mut refusals = Vec::new();
-            for query in &queries {
-                let is_refused = async || match connection.validator.send_query(query.clone(), TIMEOUT).await {
-                    Err(ValidatorError::Refused) => Ok(true),
-                    result => result.map(|_| false),
-                };
-                refusals.push(retry_until_ok(is_refused).await);
-            }
-            Ok(refusals)
-        };
-        let run_connection = || BankConnection::run(directory, role, send_queries);
-        std::thread::scope(|scope| scope.spawn(run_connection).join().unwrap()).unwrap()
-    };
-    assert_eq!([Role::Worker, Role::Console].map(list_refusals), [[false; 2]; 2]);
-    crate::committees::commit_resolution(&consoles, "rules --rule-version 3");
-    // The second deposit follows a block under version 3, and sends both queries in the form of this release.
-    for reference in ["D-1", "D-2"] {
-        assert_eq!(make_deposit(&consoles, account_id, reference, 5).await, None);
-    }
-    let refusals = [Role::Worker, Role::Worker, Role::Console].map(list_refusals);
-    assert_eq!(refusals, [[true, false], [true, false], [false, true]]);
-    let log = std::fs::read_to_string(consoles.cluster.get_log_path(ProcessId::new(to_bank(1), Role::Validator)));
-    assert!(log.unwrap().contains("whose release lacks the rule version in force"));
 }

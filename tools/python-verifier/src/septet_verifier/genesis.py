@@ -87,7 +87,7 @@ def encode_test_network(section: Any) -> list[bytes]:
 def compute_ledger_id(document: Any) -> bytes:
     version, limits = document["format_version"], document["issuance_limits"]
     banks = [descriptor["bank"] for descriptor in document["banks"]]
-    require(version in (1, 2, 3), f"the genesis has format_version {version!r}, expected 1 to 3")
+    require(version in (1, 2, 3, 4), f"the genesis has format_version {version!r}, expected 1 to 4")
     require(len(limits) == len(BANKS), f"the genesis has {len(limits)} issuance_limits, expected {len(BANKS)}")
     require(banks == list(BANKS), f"the genesis has banks {banks}, expected {list(BANKS)}")
     return compute_hash(

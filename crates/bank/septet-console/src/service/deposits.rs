@@ -7,7 +7,7 @@ use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_crypto::{AccountId, Amount, Digest};
 use septet_ledger::{
     BankAction, Deposit, Operation, RuleVersion, Sequence,
-    view::{GetIssuance, GetRules},
+    view::{GetIssuance, GetRules, GetWalletOperation},
 };
 
 use super::{
@@ -249,11 +249,11 @@ impl Console {
 
     /// Returns false if another console has committed the deposit at `sequence` while this one submitted it too.
     async fn is_own_deposit(&self, sequence: Sequence) -> Result<bool> {
-        let mut committed = self.query_wallet_operation(sequence).await?;
+        let mut committed = self.query_ledger(GetWalletOperation(sequence)).await?;
         if committed.is_none() {
             // A worker can return a certificate before the validator's queries include its entry.
             self.wait_for_current_ledger().await?;
-            committed = self.query_wallet_operation(sequence).await?;
+            committed = self.query_ledger(GetWalletOperation(sequence)).await?;
         }
         match committed.map(|committed| (committed.operation, committed.certificate.entry)) {
             Some((Operation::Bank(signed_action), entry)) => self.is_own_entry(signed_action.action, &entry),

@@ -8,13 +8,10 @@ use std::sync::Arc;
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_crypto::{Amount, Digest};
-use septet_ledger::{
-    BankAction, LedgerEntry, Operation, PaymentReference, Sequence,
-    view::{CommittedOperation, GetWalletOperation},
-};
+use septet_ledger::{BankAction, LedgerEntry, Operation, PaymentReference, Sequence, view::GetWalletOperation};
 
 use super::{
-    Console, Officer, Permission, QUERY_TIMEOUT,
+    Console, Officer, Permission,
     anchors::count_audit_gaps,
     payouts::{check_unpaid, read_payout},
     to_ledger_error,
@@ -113,15 +110,9 @@ impl Console {
         BankAction::RecordPayout(reference.sequence).compute_id(&self.genesis.get_ledger_id(), self.bank)
     }
 
-    /// Under rule version 3, the validator answers this query only if it states the console's version.
-    pub(super) async fn query_wallet_operation(&self, sequence: Sequence) -> Result<Option<CommittedOperation>> {
-        let result = self.get_validator().run_versioned_query(GetWalletOperation(sequence), QUERY_TIMEOUT).await;
-        result.map_err(to_ledger_error)
-    }
-
     /// Returns the withdrawal that the entry with `sequence` makes, if any.
     pub(super) async fn find_withdrawal(&self, sequence: Sequence) -> Result<Option<Withdrawal>> {
-        let Some(committed) = self.query_wallet_operation(sequence).await? else { return Ok(None) };
+        let Some(committed) = self.query_ledger(GetWalletOperation(sequence)).await? else { return Ok(None) };
         committed.verify(&self.directory.committees).map_err(anyhow::Error::from)?;
         let Operation::Payment(payment) = committed.operation else { return Ok(None) };
         Ok(payment.withdrawal.map(|terms| Withdrawal { reference: committed.certificate.entry.to_reference(), terms }))
