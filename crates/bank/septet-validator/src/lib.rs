@@ -2,7 +2,7 @@
 //!
 //! Each component owns its state, and this module connects them:
 //!
-//! - [`ordering`] finalizes blocks, with the engine in [`consensus`] and the votes in [`log`].
+//! - [`ordering`] finalizes blocks, as the application of [`septet_consensus`].
 //! - [`execution`] owns the store and executes blocks, or lends the store to [`transfer`] when it is far behind.
 //! - [`certifier`] signs the resulting checkpoints and collects five signatures for them.
 //! - [`queries`] and [`results`] answer from certified state.
@@ -12,13 +12,9 @@
 mod archive;
 mod background;
 mod certifier;
-mod consensus;
 mod execution;
 mod faults;
-#[doc(hidden)]
-pub mod fuzzing;
 mod hooks;
-mod log;
 mod ordering;
 mod peers;
 mod process;
@@ -36,6 +32,8 @@ use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
 use anyhow::{Result, bail};
 use commonware_runtime::Handle;
 use futures::{FutureExt as _, future::BoxFuture};
+pub use septet_consensus::LogStatus;
+use septet_consensus::LogWriter;
 use septet_crypto::{BANK_COUNT, BankId, SigningKey};
 use septet_ledger::{Committee, CommitteeChain, CommitteeEpoch, CurrentCommittee, Genesis};
 use septet_link::{Environment, PeerAddress};
@@ -46,7 +44,6 @@ pub use self::{
     archive::ArchiveSettings,
     faults::requires_operator,
     hooks::Hooks,
-    log::LogStatus,
     process::{
         LogSummary, agree_to_restart, discard_blocks_above, get_store_directory, import_certificate, initialize,
         initialize_log, is_lock_error, mark_log_incomplete, prepare_rejoin, read_log_summary, run, run_with_hooks,
@@ -57,7 +54,6 @@ use self::{
     certifier::Certifier,
     execution::{ChainExecutor, ChainHead, Fetcher},
     faults::{FaultReporter, HaltError},
-    log::LogWriter,
     ordering::Orderer,
     peers::Peers,
     progress::ProgressTracker,
@@ -197,9 +193,8 @@ async fn open_components<E: Environment>(
     });
     service.clone().start_server().await?;
     let tasks = vec![
-        ("consensus", orderer.clone().run_consensus().boxed()),
+        ("consensus", orderer.consensus.clone().run(orderer.clone()).boxed()),
         ("confirmation", orderer.clone().confirm_store().boxed()),
-        ("connections", consensus::watch_connections(orderer.clone()).boxed()),
         ("terms", orderer.clone().monitor_terms().boxed()),
         ("time", orderer.clone().report_time().boxed()),
         ("backfill", orderer.clone().backfill_blocks().boxed()),

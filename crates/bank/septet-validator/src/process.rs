@@ -5,6 +5,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use anyhow::{Result, bail, ensure};
 use septet_archive::ArchiveStorage;
 use septet_config::BankDirectory;
+use septet_consensus::{LogStatus, LogWriter, VoteState};
 use septet_crypto::BankId;
 use septet_ledger::{CertifiedCheckpoint, CommitteeEpoch, Genesis, Height, Role};
 use septet_link::{Environment, TokioContext, run_process, run_without_signals};
@@ -12,11 +13,8 @@ use septet_messages::validator::{LogReport, RestartConsent, RestartEpoch, View};
 use septet_store::{ArchiveOptions, Disk as _, LocalDisk, Store, StoreError, StoreOptions};
 
 use super::{
-    ArchiveSettings, Hooks, ValidatorConfig,
-    archive::refill_after_disk_loss,
-    background::run_with_low_priority,
+    ArchiveSettings, Hooks, ValidatorConfig, archive::refill_after_disk_loss, background::run_with_low_priority,
     faults::HaltError,
-    log::{LogStatus, LogWriter, VoteState},
 };
 
 /// Consensus and the links need few threads. Execution and queries run on other pools.
@@ -227,7 +225,7 @@ mod tests {
     use commonware_runtime::{Runner as _, Supervisor as _, deterministic};
 
     use super::*;
-    use crate::log::{Record, segments::SegmentWriter};
+    use septet_consensus::fuzzing::{Record, SegmentWriter};
 
     #[test]
     fn keeps_the_consent_of_an_empty_log_in_a_later_committee() {

@@ -18,6 +18,7 @@ use nix::sys::{
     time::TimeValLike as _,
 };
 use rand::{Rng as _, SeedableRng as _, rngs::SmallRng};
+use septet_consensus::Effect;
 use septet_crypto::{BankId, Digest, FieldElement, QUORUM};
 use septet_fixtures::{create_genesis, create_initial_dealings, create_payment_body, derive_link_key};
 use septet_ledger::{
@@ -32,7 +33,7 @@ use septet_messages::{
 };
 use septet_store::{LocalDisk, Reader, StoreOptions};
 
-use super::{ValidatorConfig, log::Effect, open_components, ordering::HashedBlock, run_tasks, service::LinkService};
+use super::{ValidatorConfig, open_components, ordering::HashedBlock, run_tasks, service::LinkService};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

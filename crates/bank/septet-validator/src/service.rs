@@ -10,7 +10,7 @@ use septet_messages::validator::{
 };
 
 use super::{
-    Services, ValidatorConfig, certifier::Certifier, log::LogStatus, ordering::Orderer, peers::is_proposal,
+    LogStatus, Services, ValidatorConfig, certifier::Certifier, ordering::Orderer, peers::is_proposal,
     queries::QueryService, results::RecentResults,
 };
 
@@ -114,7 +114,8 @@ impl<E: Environment> LinkService<E> {
                 Response::CertifiedCheckpoint(progress.read().get_highest_certified().cloned())
             }
             Request::GetVoteReport if is_peer => {
-                Response::VoteReport(Box::new(self.orderer.create_vote_report(bank).await))
+                let is_voting = self.services.progress.read().mode == VotingMode::Voting;
+                Response::VoteReport(Box::new(self.orderer.consensus.create_vote_report(bank, is_voting).await))
             }
             Request::GetStoreReport { .. } if is_peer && progress.read().mode != VotingMode::Restarting => {
                 Response::Unavailable
@@ -129,7 +130,7 @@ impl<E: Environment> LinkService<E> {
     }
 
     fn create_log_report(&self) -> LogReport {
-        self.orderer.log.read_state(|state| LogReport {
+        self.orderer.consensus.read_vote_state(|state| LogReport {
             epoch: state.get_epoch(),
             finalized_view: state.get_finalized_view(),
             is_complete: state.is_complete(),
@@ -142,7 +143,7 @@ impl<E: Environment> LinkService<E> {
         for message in messages {
             match message {
                 PeerMessage::Engine { epoch, channel, bytes } => {
-                    self.orderer.receive_engine_message(bank, epoch, channel, bytes);
+                    self.orderer.consensus.receive_message(bank, epoch, channel, bytes);
                 }
                 PeerMessage::Proposal(block) => self.orderer.cache_proposal(bank, block),
                 PeerMessage::Nonce(nonce) => self.orderer.receive_nonce(bank, nonce),

@@ -2,10 +2,10 @@
 
 use rand::RngExt as _;
 use rand_chacha::ChaCha8Rng;
+use septet_consensus::fuzzing::{self as consensus_log, Record, VoteState};
 use septet_crypto::{decode, encode};
 use septet_ledger::batch::{Batch, BatchHeader};
 use septet_link::fuzzing::{MAX_FRAGMENT_SIZE, reassemble_records};
-use septet_validator::fuzzing::{self as consensus_log, Record, VoteState};
 use septet_worker::fuzzing as batch_log;
 
 use crate::{

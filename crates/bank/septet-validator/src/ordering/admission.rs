@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use septet_consensus::terms::Term;
 use septet_crypto::{BANK_COUNT, BankId, Digest, QUORUM};
 use septet_ledger::{
     Committee, CommitteeChain,
@@ -15,7 +16,6 @@ use super::{
     Orderer,
     block::{is_batch_expired, is_batch_live},
     pool::{PendingBatch, Pool},
-    terms::Term,
 };
 
 /// After an invalid certificate, nothing from its sender is verified for this time.

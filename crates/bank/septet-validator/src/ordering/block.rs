@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use septet_consensus::terms::{compute_suspensions, is_term_start};
 use septet_crypto::{BANK_COUNT, Digest, MAX_FAULTY_BANKS};
 use septet_ledger::{
     batch::{BatchHeader, BatchKind, MAX_BATCH_BYTES},
@@ -14,8 +15,6 @@ use septet_ledger::{
 };
 use septet_link::Protocol as _;
 use septet_messages::validator::{Block, Round, ValidatorProtocol};
-
-use super::terms::{compute_suspensions, is_term_start};
 
 /// A block may list a batch that was created at most this long after the block's time.
 pub const MAX_BATCH_LEAD_MS: u64 = 15_000;

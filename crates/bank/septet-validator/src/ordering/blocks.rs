@@ -2,6 +2,7 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
+use septet_consensus::terms::OPTIMISTIC_VIEW_COUNT;
 use septet_crypto::{BankId, Digest};
 use septet_link::{Environment, run_with_timeout};
 use septet_messages::validator::{Block, MAX_BATCHES_PER_RESPONSE, Request, Response};
@@ -10,7 +11,6 @@ use super::{
     CachedProposal, Orderer,
     block::{HashedBlock, is_within_size_limit},
     chain::{Ancestry, ForkError},
-    terms::OPTIMISTIC_VIEW_COUNT,
 };
 
 /// Number of unverified proposals that are kept for each bank. A leader can be two windows ahead of a voter.
@@ -42,7 +42,7 @@ impl<E: Environment> Orderer<E> {
         block.storage_time.get_or_init(|| self.engine_clock.get_uptime());
         self.chain.update(|chain| {
             if chain.insert_block(block.clone()) {
-                self.log.append_block(block.block.clone());
+                self.consensus.append_block(block.block.clone());
             }
         });
         self.head.offer_block(block);

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use commonware_runtime::AbortOnDrop;
 use futures::future::join_all;
+use septet_consensus::terms::Term;
 use septet_crypto::{BANK_COUNT, BankId, Digest};
 use septet_ledger::batch::{BatchAcknowledgement, BatchHeader};
 use septet_link::{Environment, run_with_timeout};
@@ -13,7 +14,6 @@ use super::{
     Orderer,
     block::{HashedBlock, is_batch_live},
     proposals::{MAX_UNCERTIFIED_BYTES, has_all_batches},
-    terms::Term,
 };
 
 /// A batch counts as missing this long after its proposal arrived. It grows with the timeouts.

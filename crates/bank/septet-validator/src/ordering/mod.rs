@@ -3,6 +3,7 @@
 //! `docs/protocol/ordering.md` specifies the rules. Locks are taken in the order in which [`Orderer`] declares them.
 
 mod admission;
+mod application;
 mod block;
 mod blocks;
 mod chain;
@@ -10,38 +11,29 @@ mod missing_batches;
 mod network_time;
 mod pool;
 mod proposals;
-mod restart;
 mod restart_root;
-mod startup;
+mod startup_nonce;
 mod store_reports;
 mod term_monitor;
-mod terms;
 
 use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use commonware_runtime::AbortOnDrop;
 use parking_lot::Mutex;
+use septet_consensus::{Consensus, ConsensusConfig, ConsensusLog, Effect, EngineClock};
 use septet_crypto::{BANK_COUNT, BankId, Digest};
 use septet_ledger::Height;
 use septet_link::{Environment, Watched};
-use septet_messages::validator::{Block, EngineChannel, RestartEpoch, SignedRestart};
+use septet_messages::validator::Block;
 use septet_messages::worker::WorkerPool;
 use tokio::sync::Semaphore;
 
-pub use self::{
-    block::HashedBlock,
-    terms::{OPTIMISTIC_VIEW_COUNT, TERM_LENGTH, Term},
+pub use self::block::HashedBlock;
+use self::{
+    chain::Chain, network_time::ClockOffsets, pool::Pool, startup_nonce::StartupNonce, term_monitor::TermMonitor,
 };
-use self::{chain::Chain, network_time::ClockOffsets, pool::Pool, startup::StartupNonce, term_monitor::TermMonitor};
 use super::{
-    Services, ValidatorConfig,
-    certifier::Certifier,
-    consensus::{EngineClock, Inbox},
-    execution::ChainHead,
-    faults::FaultReporter,
-    log::{ConsensusLog, Effect, VoteState},
-    peers::Peers,
+    Services, ValidatorConfig, certifier::Certifier, execution::ChainHead, faults::FaultReporter, peers::Peers,
     progress::ProgressTracker,
 };
 
@@ -54,11 +46,11 @@ struct CachedProposal {
 /// The last proposals from each bank.
 type ProposalCaches = [VecDeque<CachedProposal>; BANK_COUNT];
 
-/// The state of ordering. The visible fields are for the consensus engine's adapter.
+/// The state of ordering.
 pub struct Orderer<E: Environment> {
-    pub(super) context: E,
-    pub(super) config: Arc<ValidatorConfig>,
-    pub(super) peers: Arc<Peers>,
+    context: E,
+    config: Arc<ValidatorConfig>,
+    peers: Arc<Peers>,
     faults: Arc<FaultReporter<E>>,
     nonce: Watched<StartupNonce>,
     admission_permits: [Semaphore; BANK_COUNT],
@@ -71,9 +63,8 @@ pub struct Orderer<E: Environment> {
     pool: Watched<Pool>,
     chain: Arc<Watched<Chain>>,
     progress: Arc<ProgressTracker>,
-    pub(super) log: Arc<ConsensusLog>,
-    pub(super) engine_clock: Arc<EngineClock<E>>,
-    pub(super) inbox: Mutex<Inbox>,
+    pub(super) consensus: Arc<Consensus<E>>,
+    engine_clock: Arc<EngineClock<E>>,
     proposals: Watched<ProposalCaches>,
     clock_offsets: Mutex<ClockOffsets>,
     head: Arc<ChainHead>,
@@ -95,8 +86,11 @@ impl<E: Environment> Orderer<E> {
         for block in logged_blocks.into_iter().chain([root]) {
             chain.insert_block(HashedBlock::new(block));
         }
+        let ValidatorConfig { committees, bank, signing_key, .. } = &*services.config;
+        let config = ConsensusConfig { committees: committees.clone(), bank: *bank, signing_key: signing_key.clone() };
+        let consensus = Arc::new(Consensus::new(context.child("consensus"), config, log));
         Self {
-            engine_clock: EngineClock::new(context.child("clock")),
+            engine_clock: consensus.get_clock().clone(),
             workers: services.config.connect_workers(&context),
             context,
             config: services.config.clone(),
@@ -111,8 +105,7 @@ impl<E: Environment> Orderer<E> {
             pool: Default::default(),
             chain: Arc::new(Watched::new(chain)),
             progress: services.progress.clone(),
-            log,
-            inbox: Default::default(),
+            consensus,
             proposals: Default::default(),
             clock_offsets: Default::default(),
             head,
@@ -122,17 +115,6 @@ impl<E: Environment> Orderer<E> {
 
     pub fn get_finalized_chain(&self) -> FinalizedChain {
         FinalizedChain(self.chain.clone())
-    }
-
-    /// Passes a message of `bank` to the engine, unless it belongs to another epoch.
-    pub fn receive_engine_message(&self, bank: BankId, epoch: RestartEpoch, channel: EngineChannel, bytes: Bytes) {
-        if epoch != self.log.read_state(VoteState::get_epoch) {
-            return;
-        }
-        if channel == EngineChannel::Votes {
-            self.log.append_peer_vote(bank, &bytes);
-        }
-        self.inbox.lock().deliver_message(self.context.current(), bank, channel, bytes);
     }
 
     pub fn receive_nonce(&self, bank: BankId, nonce: Digest) {
@@ -159,19 +141,11 @@ impl<E: Environment> Orderer<E> {
     pub fn prune_blocks(&self) {
         let certified_height = self.progress.read().get_highest_certified_height();
         let lowest_retained_height = self.chain.lock_silently().prune_blocks(certified_height);
-        self.log.prune_blocks(lowest_retained_height);
+        self.consensus.prune_blocks(lowest_retained_height);
     }
 
-    pub(super) fn report_misbehavior(&self, bank: BankId, cause: &str) {
+    fn report_misbehavior(&self, bank: BankId, cause: &str) {
         self.faults.report_misbehavior(bank, cause);
-    }
-
-    /// Returns the digest of the block that the epoch after `restart` extends.
-    pub(super) fn get_root_digest(&self, restart: Option<&SignedRestart>) -> Digest {
-        restart.map_or_else(
-            || Block::create_root(&self.config.committees).compute_digest(),
-            |restart| restart.plan.root_digest,
-        )
     }
 }
 

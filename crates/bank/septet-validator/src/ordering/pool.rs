@@ -9,15 +9,15 @@ use std::{
     time::Duration,
 };
 
+use septet_consensus::terms::Term;
 use septet_crypto::{BANK_COUNT, BankId, Digest, Signature};
 use septet_ledger::{
     BankSignatures,
     batch::{BatchCertificate, BatchHeader},
 };
 
-use super::{
-    block::{BlockQuotas, HashedBlock, QUEUE_COUNT, get_queue_index, is_batch_expired, is_batch_live, is_control},
-    terms::Term,
+use super::block::{
+    BlockQuotas, HashedBlock, QUEUE_COUNT, get_queue_index, is_batch_expired, is_batch_live, is_control,
 };
 
 /// Further certificates from an origin are dropped, and it sends them again. Those that a validator relays are kept:

@@ -2,6 +2,10 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use septet_consensus::{
+    IDLE_BLOCK_INTERVAL,
+    terms::{Term, compute_suspensions, is_term_start},
+};
 use septet_crypto::{BANK_COUNT, BankId, Digest};
 use septet_ledger::{
     batch::BatchHeader,
@@ -16,9 +20,8 @@ use super::{
     block::{HashedBlock, is_control},
     chain::{Ancestry, Chain},
     pool::{PendingBatch, Pool},
-    terms::{Term, compute_suspensions, is_term_start},
 };
-use crate::{consensus::IDLE_BLOCK_INTERVAL, log::Effect, timers::record_stage};
+use crate::timers::record_stage;
 
 /// Limits the block rate, and so the cost of consensus. A batch waits for half of it on average.
 const MIN_BLOCK_INTERVAL: Duration = Duration::from_millis(10);
@@ -113,8 +116,7 @@ impl<E: Environment> Orderer<E> {
                 self.certify_batches(certificate_requests).await.into_iter().unzip();
             digests.iter().for_each(|digest| _ = uncertified_digests.remove(digest));
             block.batches.retain(|header| !uncertified_digests.contains(&header.compute_digest()));
-            self.log
-                .queue_effect(Effect::Send { recipient: None, message: PeerMessage::BatchCertificates(certificates) });
+            self.consensus.broadcast_after_sync(PeerMessage::BatchCertificates(certificates));
         }
         self.config.hooks.edit_proposal(&mut block).await;
         let block = HashedBlock::new(Arc::new(block));
@@ -210,8 +212,7 @@ impl<E: Environment> Orderer<E> {
     /// Sends this validator's block `digest` to all peers.
     pub fn broadcast_proposal(&self, digest: &Digest) {
         if let Some(block) = self.chain.lock().get_block(digest) {
-            self.log
-                .queue_effect(Effect::Send { recipient: None, message: PeerMessage::Proposal(block.block.clone()) });
+            self.consensus.broadcast_after_sync(PeerMessage::Proposal(block.block.clone()));
         }
     }
 
@@ -241,9 +242,6 @@ impl<E: Environment> Orderer<E> {
     }
 
     async fn wait_for_vote_permission(&self, view: View) {
-        if self.log.read_state(|state| state.may_lack_notarize_vote(view)) {
-            return std::future::pending().await;
-        }
         self.monitor.wait_until(|monitor| monitor.permits_vote(view).then_some(())).await;
     }
 

@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::StreamExt as _;
+use septet_consensus::{REPORT_POLL_INTERVAL, RESTART_LOG_INTERVAL};
 use septet_crypto::{Digest, MAX_FAULTY_BANKS};
 use septet_ledger::{Checkpoint, Height};
 use septet_link::{Environment, run_blocking, run_with_timeout};
@@ -16,7 +17,7 @@ use septet_messages::{
     worker::MAX_DIGEST_COUNT,
 };
 
-use super::{HashedBlock, Orderer, startup::REPORT_POLL_INTERVAL, store_reports::LOG_INTERVAL};
+use super::{HashedBlock, Orderer};
 use crate::faults::UnprovenEntriesError;
 
 impl<E: Environment> Orderer<E> {
@@ -106,7 +107,7 @@ impl<E: Environment> Orderer<E> {
             }
         });
         loop {
-            match run_with_timeout(&self.context, LOG_INTERVAL, &mut lookup).await {
+            match run_with_timeout(&self.context, RESTART_LOG_INTERVAL, &mut lookup).await {
                 Some(lost_digests) => return lost_digests,
                 None => tracing::warn!(
                     "the restart waits for a batch that this bank's workers have not found or cannot look up; start all workers of all banks"
@@ -159,7 +160,7 @@ impl<E: Environment> Orderer<E> {
 
     /// Returns whether `digest` is that of the store's block at `height`, or of a root that stands for that block.
     async fn is_stored_block(&self, height: Height, digest: Digest) -> Result<bool> {
-        if digest == self.get_root_digest(None) {
+        if digest == self.consensus.get_root_digest(None) {
             return Ok(true);
         }
         let reader = self.certifier.get_reader().clone();

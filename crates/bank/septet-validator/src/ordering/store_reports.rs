@@ -3,19 +3,18 @@
 //! A sealed validator's store grows only to certified heights. The result therefore depends on the seven stores alone,
 //! and not on the time at which a bank reads their reports.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::StreamExt as _;
+use septet_consensus::{REPORT_POLL_INTERVAL, RESTART_LOG_INTERVAL};
 use septet_crypto::{BANK_COUNT, BankId, MAX_FAULTY_BANKS};
 use septet_ledger::{BankSignatures, CertifiedCheckpoint, Checkpoint, Height};
 use septet_link::{Environment, run_blocking};
 use septet_messages::validator::{Request, Response, StoreReport};
 use septet_store::StoreError;
 
-use super::{Orderer, startup::REPORT_POLL_INTERVAL};
+use super::Orderer;
 use crate::progress::is_superseded;
-
-pub(super) const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 type StoreReports = BTreeMap<BankId, StoreReport>;
 
@@ -64,14 +63,14 @@ impl<E: Environment> Orderer<E> {
         let mut reports = StoreReports::from([(self.config.bank, self.create_store_report(heights.into()).await?)]);
         let request = Request::GetStoreReport { heights: heights.into() };
         let mut responses = self.peers.poll_peers(&self.context, request, REPORT_POLL_INTERVAL);
-        let mut log_timer = Box::pin(self.context.sleep(LOG_INTERVAL));
+        let mut log_timer = Box::pin(self.context.sleep(RESTART_LOG_INTERVAL));
         while reports.len() < BANK_COUNT {
             let response = tokio::select! {
                 biased;
                 () = &mut log_timer => {
                     let banks = BankId::ALL.into_iter().filter(|bank| !reports.contains_key(bank)).map(|bank| bank.get());
                     tracing::warn!(banks = ?Vec::from_iter(banks), "the restart waits for the store reports of these banks, which must be running and newer than version 0.2.0");
-                    log_timer = Box::pin(self.context.sleep(LOG_INTERVAL));
+                    log_timer = Box::pin(self.context.sleep(RESTART_LOG_INTERVAL));
                     continue;
                 }
                 response = responses.next() => response,

@@ -10,15 +10,15 @@ use std::{
     time::Duration,
 };
 
+use septet_consensus::{
+    IDLE_BLOCK_INTERVAL, TermOutcome,
+    terms::{Term, is_suspended, is_term_start},
+};
 use septet_crypto::{BANK_COUNT, BankId, Digest, MAX_FAULTY_BANKS};
 use septet_link::{Environment, run_with_timeout};
 use septet_messages::validator::{RestartEpoch, View};
 
-use super::{
-    Orderer,
-    terms::{Term, is_suspended, is_term_start},
-};
-use crate::consensus::{IDLE_BLOCK_INTERVAL, TermOutcome};
+use super::Orderer;
 
 /// A leader marks its next block as its last after this time. Under full load its views run out earlier.
 const TERM_DURATION: Duration = Duration::from_secs(4);
@@ -149,7 +149,7 @@ impl<E: Environment> Orderer<E> {
     /// Records that the block `digest` of `view` is notarized and stored, or finalized if `is_finalized` is true.
     pub fn record_block_certificate(&self, view: View, digest: Digest, is_finalized: bool) {
         let is_last_of_term = self.chain.lock().get_block(&digest).is_some_and(|block| block.is_last_of_term());
-        let sync_duration = self.log.get_last_sync_duration();
+        let sync_duration = self.consensus.get_last_sync_duration();
         self.monitor.update(|monitor| {
             if view <= monitor.finalized_view {
                 return;

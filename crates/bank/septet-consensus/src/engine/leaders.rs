@@ -16,7 +16,7 @@ use septet_crypto::BANK_COUNT;
 use septet_messages::validator::View;
 
 use super::backoff::MIN_VIEW_TIMEOUT;
-use crate::ordering::{OPTIMISTIC_VIEW_COUNT, TERM_LENGTH, Term};
+use crate::terms::{OPTIMISTIC_VIEW_COUNT, TERM_LENGTH, Term};
 
 /// Elects the leaders of [`Term::get_leader`]. The elements identify the banks, in bank order.
 #[derive(Clone)]

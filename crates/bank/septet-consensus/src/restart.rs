@@ -4,7 +4,7 @@
 //! Every operator seals its log, which ends that validator's voting in the old epoch. The validators exchange their
 //! highest notarizations, and all sign the highest of the seven as the root of a new epoch. That block extends every
 //! finalized block, because five validators had logged a block's notarization before it could be finalized.
-//! If all five logs are lost, it may not, and [`super::restart_root`] replaces it with a certified checkpoint.
+//! If all five logs are lost, it may not, and [`Application::prepare_restart_root`] replaces it with a certified checkpoint.
 
 use std::collections::BTreeMap;
 
@@ -12,12 +12,12 @@ use futures::{Stream, StreamExt as _};
 use septet_crypto::{BANK_COUNT, BankId, Digest, Signature};
 use septet_link::Environment;
 use septet_messages::validator::{
-    Request, Response, RestartConsent, RestartEpoch, RestartPlan, SignedRestart, View, VoteReport, VotingMode,
+    RestartConsent, RestartEpoch, RestartPlan, SignedRestart, View, VoteReport, VotingMode,
 };
 
-use super::{Orderer, startup::REPORT_POLL_INTERVAL, store_reports::LOG_INTERVAL};
 use crate::{
-    consensus::Voters,
+    Application, Participant, REPORT_POLL_INTERVAL, RESTART_LOG_INTERVAL,
+    engine::Voters,
     log::{LogStatus, VoteState},
 };
 
@@ -29,12 +29,12 @@ struct RootCandidate {
     digest: Digest,
 }
 
-impl<E: Environment> Orderer<E> {
+impl<E: Environment, A: Application> Participant<E, A> {
     /// Waits until all seven banks have signed one plan for `consent.epoch`, and begins that epoch in the log.
     pub(super) async fn agree_on_restart(&self, consent: RestartConsent) -> anyhow::Result<()> {
         tracing::info!(epoch = %consent.epoch, "waiting until all seven banks agree to restart");
-        self.progress.set_mode(VotingMode::Restarting);
-        let mut reports = self.peers.poll_peers(&self.context, Request::GetVoteReport, REPORT_POLL_INTERVAL);
+        self.set_voting_mode(VotingMode::Restarting);
+        let mut reports = self.application.poll_vote_reports(REPORT_POLL_INTERVAL);
         let (root_digest, signature) = match consent.signed_root {
             Some(signed_root) => signed_root,
             None => match self.select_root(consent.epoch, &mut reports).await? {
@@ -59,22 +59,21 @@ impl<E: Environment> Orderer<E> {
     async fn select_root(
         &self,
         epoch: RestartEpoch,
-        reports: &mut (impl Stream<Item = (BankId, Response)> + Unpin),
+        reports: &mut (impl Stream<Item = (BankId, Box<VoteReport>)> + Unpin),
     ) -> anyhow::Result<Option<Digest>> {
         let Some(logged_digest) = self.find_highest_notarization(epoch, reports).await else { return Ok(None) };
-        let has_restarted = |(_, response): (BankId, Response)| {
-            std::future::ready(matches!(response, Response::VoteReport(report) if self.has_restarted(&report, epoch)))
-        };
+        let has_restarted =
+            |(_, report): (BankId, Box<VoteReport>)| std::future::ready(self.has_restarted(&report, epoch));
         tokio::select! {
             biased;
             _ = reports.any(has_restarted) => Ok(None),
-            root = self.prepare_root(epoch, logged_digest) => root.map(Some),
+            root = self.application.prepare_restart_root(epoch, logged_digest) => root.map(Some),
         }
     }
 
     /// Returns whether `report` proves that all seven banks have signed a restart in `epoch` or a later one.
     fn has_restarted(&self, report: &VoteReport, epoch: RestartEpoch) -> bool {
-        let committee = self.config.get_committee();
+        let committee = self.get_committee();
         report.restart.as_ref().is_some_and(|restart| restart.plan.epoch >= epoch && restart.verify(committee))
     }
 
@@ -82,13 +81,13 @@ impl<E: Environment> Orderer<E> {
     async fn find_highest_notarization(
         &self,
         epoch: RestartEpoch,
-        reports: &mut (impl Stream<Item = (BankId, Response)> + Unpin),
+        reports: &mut (impl Stream<Item = (BankId, Box<VoteReport>)> + Unpin),
     ) -> Option<Digest> {
-        let own_report = Response::VoteReport(Box::new(self.create_vote_report(self.config.bank).await));
+        let own_report = Box::new(self.create_vote_report(self.config.bank, false).await);
         let mut reports = futures::stream::iter([(self.config.bank, own_report)]).chain(reports);
         let mut candidates = BTreeMap::new();
         loop {
-            let Some((bank, Response::VoteReport(report))) = reports.next().await else { continue };
+            let Some((bank, report)) = reports.next().await else { continue };
             if self.has_restarted(&report, epoch) {
                 return None;
             }
@@ -110,7 +109,7 @@ impl<E: Environment> Orderer<E> {
 
     fn verify_candidate(&self, report: &VoteReport) -> Option<RootCandidate> {
         let epoch = match &report.restart {
-            Some(restart) => restart.verify(self.config.get_committee()).then_some(restart.plan.epoch)?,
+            Some(restart) => restart.verify(self.get_committee()).then_some(restart.plan.epoch)?,
             None => RestartEpoch::default(),
         };
         let Some(bytes) = &report.highest_block_certificate else {
@@ -120,8 +119,8 @@ impl<E: Environment> Orderer<E> {
                 digest: self.get_root_digest(report.restart.as_ref()),
             });
         };
-        let certificate = Voters::new(self.config.get_committee(), epoch)
-            .verify_certificate(&mut self.context.child("rng"), bytes)?;
+        let certificate =
+            Voters::new(self.get_committee(), epoch).verify_certificate(&mut self.context.child("rng"), bytes)?;
         Some(RootCandidate { epoch, view: certificate.round.view, digest: certificate.block_digest? })
     }
 
@@ -130,7 +129,7 @@ impl<E: Environment> Orderer<E> {
         let signature = self
             .config
             .signing_key
-            .sign(&RestartPlan { epoch, root_digest }.compute_signed_digest(self.config.get_committee()));
+            .sign(&RestartPlan { epoch, root_digest }.compute_signed_digest(self.get_committee()));
         let consent = RestartConsent { epoch, signed_root: Some((root_digest, signature)) };
         self.log.change_state(|state| state.status = LogStatus::Sealed(consent));
         (root_digest, signature)
@@ -140,22 +139,22 @@ impl<E: Environment> Orderer<E> {
         &self,
         plan: RestartPlan,
         own_signature: Signature,
-        reports: &mut (impl Stream<Item = (BankId, Response)> + Unpin),
+        reports: &mut (impl Stream<Item = (BankId, Box<VoteReport>)> + Unpin),
     ) -> SignedRestart {
         let mut restart = SignedRestart { plan, signatures: [own_signature; BANK_COUNT] };
         let mut has_logged_conflict = false;
-        let committee = self.config.get_committee();
+        let committee = self.get_committee();
         let signed_digest = plan.compute_signed_digest(committee);
-        let mut next_log_time = self.context.current() + LOG_INTERVAL;
+        let mut next_log_time = self.context.current() + RESTART_LOG_INTERVAL;
         while !restart.verify(committee) {
             if self.context.current() >= next_log_time {
                 let banks = BankId::ALL.into_iter().filter(|&bank| {
                     !committee.get_bank(bank).consensus_key.verify(&signed_digest, &restart.signatures[bank.to_index()])
                 });
                 tracing::warn!(banks = ?Vec::from_iter(banks.map(|bank| bank.get())), "the restart waits for the signatures of these banks, whose logs name the cause");
-                next_log_time = self.context.current() + LOG_INTERVAL;
+                next_log_time = self.context.current() + RESTART_LOG_INTERVAL;
             }
-            let Some((bank, Response::VoteReport(report))) = reports.next().await else { continue };
+            let Some((bank, report)) = reports.next().await else { continue };
             if let Some(RestartConsent { epoch, signed_root: Some((root_digest, _)) }) = report.restart_consent
                 && epoch == plan.epoch
                 && root_digest != plan.root_digest

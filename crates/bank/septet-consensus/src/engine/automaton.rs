@@ -1,7 +1,5 @@
 //! The engine's requests for blocks, and its reports of certificates.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use commonware_actor::Feedback;
 use commonware_consensus::{
@@ -16,6 +14,7 @@ use commonware_consensus::{
 use commonware_cryptography::{ed25519::PublicKey, sha256};
 use septet_crypto::Digest;
 use septet_link::Environment;
+use septet_messages::validator::View;
 use tokio::sync::oneshot;
 
 use super::{
@@ -23,20 +22,20 @@ use super::{
     artifact::{Certificate, convert_certificate, create_artifact, get_round},
 };
 use crate::{
+    Application, Participant,
     log::{Artifact, ArtifactKind},
-    ordering::Orderer,
 };
 
-impl<E: Environment> Adapter<E> {
+impl<E: Environment, A: Application> Adapter<E, A> {
     /// Runs `task` until it completes or the engine drops the receiver.
-    fn spawn_request<T, Fut>(&self, task: impl FnOnce(Arc<Orderer<E>>) -> Fut) -> oneshot::Receiver<T>
+    fn spawn_request<T, Fut>(&self, task: impl FnOnce(Participant<E, A>) -> Fut) -> oneshot::Receiver<T>
     where
         T: Send + 'static,
         Fut: Future<Output = T> + Send + 'static,
     {
         let (mut sender, receiver) = oneshot::channel();
-        let task = task(self.validator.clone());
-        self.validator.context.child("request").spawn(|_| async move {
+        let task = task(self.participant.clone());
+        self.participant.context.child("request").spawn(|_| async move {
             tokio::select! {
                 biased;
                 () = sender.closed() => {}
@@ -47,53 +46,67 @@ impl<E: Environment> Adapter<E> {
     }
 }
 
-impl<E: Environment> Automaton for Adapter<E> {
+impl<E: Environment, A> Participant<E, A> {
+    /// Never returns if this bank may have sent a notarize vote in `view` that its log lacks.
+    async fn wait_for_vote_permission(&self, view: View) {
+        if self.log.read_state(|state| state.may_lack_notarize_vote(view)) {
+            std::future::pending().await
+        }
+    }
+}
+
+impl<E: Environment, A: Application> Automaton for Adapter<E, A> {
     type Context = Context<sha256::Digest, PublicKey>;
     type Digest = sha256::Digest;
 
     async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<sha256::Digest> {
         let round = get_round(&context);
         let parent_digest = Digest(context.parent.1.0);
-        self.spawn_request(
-            |validator| async move { sha256::Digest(validator.propose_block(round, parent_digest).await.0) },
-        )
+        self.spawn_request(|participant| async move {
+            participant.wait_for_vote_permission(round.view).await;
+            sha256::Digest(participant.application.propose_block(round, parent_digest).await.0)
+        })
     }
 
     async fn verify(&mut self, context: Self::Context, payload: sha256::Digest) -> oneshot::Receiver<bool> {
         let leader = self.voters.find_bank(&context.leader);
-        self.spawn_request(|validator| async move {
+        self.spawn_request(|participant| async move {
+            let round = get_round(&context);
+            participant.wait_for_vote_permission(round.view).await;
             let result =
-                validator.verify_block(get_round(&context), Digest(context.parent.1.0), Digest(payload.0)).await;
+                participant.application.verify_block(round, Digest(context.parent.1.0), Digest(payload.0)).await;
             if let (Err(violation), Some(leader)) = (result, leader) {
-                validator.report_misbehavior(leader, &format!("it proposed an invalid block: {violation}"));
+                participant
+                    .application
+                    .report_misbehavior(leader, &format!("it proposed an invalid block: {violation}"));
             }
             result.is_ok()
         })
     }
 }
 
-impl<E: Environment> CertifiableAutomaton for Adapter<E> {
+impl<E: Environment, A: Application> CertifiableAutomaton for Adapter<E, A> {
     /// Stores the notarized block, so that five banks hold every finalized block and its ancestors.
     async fn certify(&mut self, _: Round, payload: sha256::Digest) -> oneshot::Receiver<bool> {
-        self.spawn_request(|validator| async move {
-            validator.store_block(&validator.obtain_blocks(Digest(payload.0), 1).await[0]);
+        self.spawn_request(|participant| async move {
+            participant.application.store_notarized_block(Digest(payload.0)).await;
             true
         })
     }
 }
 
-impl<E: Environment> Relay for Adapter<E> {
+impl<E: Environment, A: Application> Relay for Adapter<E, A> {
     type Digest = sha256::Digest;
     type PublicKey = PublicKey;
     type Plan = Plan<PublicKey>;
 
     fn broadcast(&mut self, payload: sha256::Digest, _: Self::Plan) -> Feedback {
-        self.validator.broadcast_proposal(&Digest(payload.0));
+        self.participant.application.broadcast_proposal(&Digest(payload.0));
         Feedback::Ok
     }
 }
 
-impl<E: Environment> Reporter for Adapter<E> {
+impl<E: Environment, A: Application> Reporter for Adapter<E, A> {
     type Activity = Activity<Scheme, sha256::Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
@@ -111,13 +124,13 @@ impl<E: Environment> Reporter for Adapter<E> {
         };
         let Artifact { round, kind, block_digest, .. } = artifact;
         let is_finalization = kind == ArtifactKind::Finalization;
-        self.validator.log.append_artifact(artifact, None);
+        self.participant.log.append_artifact(artifact, None);
         match block_digest {
             _ if kind == ArtifactKind::Notarization => {}
-            Some(digest) => self.validator.record_block_certificate(round.view, digest, is_finalization),
+            Some(digest) => self.participant.application.record_block_certificate(round.view, digest, is_finalization),
             None => {
                 metrics::counter!("septet_consensus_nullified_views_total").increment(1);
-                self.validator.record_nullification(round.view);
+                self.participant.application.record_nullification(round.view);
             }
         }
         Feedback::Ok

@@ -17,7 +17,7 @@ use septet_link::Environment;
 use septet_messages::validator::{EngineChannel, PeerMessage};
 
 use super::{Adapter, Voters};
-use crate::log::Effect;
+use crate::{Application, log::Effect};
 
 /// Messages of one bank on one channel beyond this number are dropped.
 const QUEUE_CAPACITY: NonZeroUsize = NonZeroUsize::new(128).unwrap();
@@ -99,25 +99,25 @@ impl Receiver for ChannelReceiver {
 }
 
 /// Queues the engine's messages behind the log, and logs its votes.
-pub(super) struct ChannelSender<E: Environment> {
-    adapter: Adapter<E>,
+pub(super) struct ChannelSender<E: Environment, A> {
+    adapter: Adapter<E, A>,
     channel: EngineChannel,
     recipients: Recipients<PublicKey>,
 }
 
-impl<E: Environment> ChannelSender<E> {
-    pub fn new(adapter: Adapter<E>, channel: EngineChannel) -> Self {
+impl<E: Environment, A: Application> ChannelSender<E, A> {
+    pub fn new(adapter: Adapter<E, A>, channel: EngineChannel) -> Self {
         Self { adapter, channel, recipients: Recipients::All }
     }
 }
 
-impl<E: Environment> Clone for ChannelSender<E> {
+impl<E: Environment, A: Application> Clone for ChannelSender<E, A> {
     fn clone(&self) -> Self {
         Self { adapter: self.adapter.clone(), channel: self.channel, recipients: self.recipients.clone() }
     }
 }
 
-impl<E: Environment> LimitedSender for ChannelSender<E> {
+impl<E: Environment, A: Application> LimitedSender for ChannelSender<E, A> {
     type PublicKey = PublicKey;
     type Checked<'a> = Self;
 
@@ -126,7 +126,7 @@ impl<E: Environment> LimitedSender for ChannelSender<E> {
     }
 }
 
-impl<E: Environment> CheckedSender for ChannelSender<E> {
+impl<E: Environment, A: Application> CheckedSender for ChannelSender<E, A> {
     type PublicKey = PublicKey;
 
     fn recipients(&self) -> Vec<PublicKey> {
@@ -138,7 +138,7 @@ impl<E: Environment> CheckedSender for ChannelSender<E> {
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
-        let Adapter { validator, voters, is_signer } = &self.adapter;
+        let Adapter { participant, voters, is_signer } = &self.adapter;
         // Peers count a relayed certificate as activity, and would wait for an observer's turn as leader.
         if !is_signer && self.channel != EngineChannel::Resolver {
             return Unreliable::new(Feedback::Ok);
@@ -152,27 +152,29 @@ impl<E: Environment> CheckedSender for ChannelSender<E> {
             let message = PeerMessage::Engine { epoch: voters.epoch, channel: self.channel, bytes: bytes.clone() };
             // Every bank forms the same certificates from the votes, unless a voter withholds its own from some.
             if self.channel == EngineChannel::Certificates && recipient.is_none() {
-                validator.log.defer_broadcast(message);
+                participant.log.defer_broadcast(message);
                 continue;
             }
             let effect = Effect::Send { recipient, message };
             if self.channel == EngineChannel::Votes {
-                validator.log.append_artifact(super::artifact::decode_own_vote(&bytes), [effect]);
+                participant.log.append_artifact(super::artifact::decode_own_vote(&bytes), [effect]);
             } else {
-                validator.log.queue_effect(effect);
+                participant.log.queue_effect(effect);
             }
         }
         Unreliable::new(Feedback::Ok)
     }
 }
 
-impl<E: Environment> Blocker for Adapter<E> {
+impl<E: Environment, A: Application> Blocker for Adapter<E, A> {
     type PublicKey = PublicKey;
 
     fn block(&mut self, peer: PublicKey) -> Feedback {
         if let Some(bank) = self.voters.find_bank(&peer) {
-            self.validator.inbox.lock().blocked_at[bank.to_index()] = Some(self.validator.context.current());
-            self.validator.report_misbehavior(bank, "it sent an invalid or conflicting consensus message");
+            self.participant.inbox.lock().blocked_at[bank.to_index()] = Some(self.participant.context.current());
+            self.participant
+                .application
+                .report_misbehavior(bank, "it sent an invalid or conflicting consensus message");
         }
         Feedback::Ok
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use septet_crypto::{BANK_COUNT, BankId, Digest};
 use septet_messages::validator::{RestartConsent, RestartEpoch, Round, SignedRestart, View};
 
-use crate::ordering::OPTIMISTIC_VIEW_COUNT;
+use crate::terms::OPTIMISTIC_VIEW_COUNT;
 
 /// Own votes of this many views are kept after finalization, for comparison with the votes that peers show.
 const RETAINED_VOTE_VIEW_COUNT: u64 = 2 * (OPTIMISTIC_VIEW_COUNT + 1);
