@@ -15,7 +15,8 @@ use tracing_subscriber::EnvFilter;
 
 const DEFAULT_LOG_FILTER: &str = "error,septet=info";
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
-const DURATION_BUCKETS: [f64; 14] = [0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.3, 0.5, 1.0, 2.0, 5.0, 10.0];
+const DURATION_BUCKETS: [f64; 19] =
+    [0.001, 0.002, 0.005, 0.01, 0.015, 0.02, 0.03, 0.04, 0.05, 0.07, 0.1, 0.15, 0.2, 0.3, 0.5, 1.0, 2.0, 5.0, 10.0];
 
 /// Writes one JSON object per event to standard error. `SEPTET_LOG` selects the events.
 pub fn install_logging() -> Result<()> {

@@ -12,6 +12,7 @@ mod harness_failure;
 pub mod history;
 mod ledger_reader;
 pub mod load;
+pub mod machine;
 pub mod orders;
 mod progress;
 mod random;

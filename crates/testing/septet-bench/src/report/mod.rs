@@ -13,7 +13,7 @@ use crate::{
     checker::Violation,
     history::{History, OrderRecord, PaymentKind, PaymentRecord, ProofSource, Response},
     resources::RoleUsage,
-    run::StorageMeasurements,
+    run::{PhaseProfile, StorageMeasurements},
     stages::StageTimes,
     workload::Workload,
 };
@@ -66,6 +66,7 @@ pub struct Measurements {
     pub resources: BTreeMap<String, RoleUsage>,
     /// Empty unless the banks ran on this machine.
     pub stages: StageTimes,
+    pub phase_profiles: Vec<PhaseProfile>,
     /// Growth of all local bank directories during the run.
     pub disk_bytes: Option<u64>,
     #[serde(flatten)]

@@ -1,12 +1,14 @@
 //! One run of a workload: set-up, load and events, then the check and the report.
 
 mod coordination;
+mod phase_profile;
 mod recording;
 mod resolutions;
 mod setup;
 mod storage_monitor;
 
 pub use coordination::join_run;
+pub use phase_profile::PhaseProfile;
 pub use recording::{CheckResult, Recording};
 pub use setup::RunOptions;
 pub use storage_monitor::StorageMeasurements;
@@ -21,7 +23,6 @@ use crate::{
     progress::start_progress,
     report::{Measurements, Report},
     resources::{GENERATOR_ROLE, ResourceMonitor, measure_directory_bytes},
-    stages::StageTotals,
     workload::{Action, Workload},
 };
 use anyhow::{Context, Result};
@@ -81,11 +82,7 @@ impl Run {
         let arrivals = self.arrivals.lock().take().context("the workload has already been executed")?;
         let measure_disk = || self.local_banks.as_ref().map(|_| measure_directory_bytes(&self.devnet.path));
         let initial_disk_bytes = measure_disk();
-        let read_stage_totals = async || match self.local_banks {
-            Some(_) => StageTotals::read_metrics(&self.devnet).await,
-            None => StageTotals::default(),
-        };
-        let initial_stage_totals = read_stage_totals().await;
+        let initial_stage_totals = self.read_stage_totals().await;
         self.followers.send_start()?;
         let start_us = self.get_clock().read_us();
         let (start, duration) = (self.get_clock().to_instant(start_us), self.get_workload().get_duration());
@@ -99,8 +96,8 @@ impl Run {
         let send_load = async {
             let load = ResourceMonitor::measure(self.generator.send_load(arrivals, start_us), list_processes);
             let storage = Mutex::default();
-            let ((status_queries, resources), faults) = tokio::select! {
-                outputs = async { tokio::join!(load, self.inject_scheduled_faults(start)) } => outputs,
+            let ((status_queries, resources), faults, phase_profiles) = tokio::select! {
+                outputs = async { tokio::join!(load, self.inject_scheduled_faults(start), self.profile_phases(start)) } => outputs,
                 never = self.monitor_storage(start, &storage) => match never {},
             };
             let storage = storage.into_inner();
@@ -108,8 +105,18 @@ impl Run {
             let disk_bytes = measure_disk().zip(initial_disk_bytes).map(|(end, start)| end.saturating_sub(start));
             let proving_time_ms = self.generator.assignment.proving_time.as_secs_f64() * 1e3;
             let history = History { start_us, status_queries: status_queries?, ..History::default() };
-            let stages = read_stage_totals().await.compute_means(&initial_stage_totals);
-            *self.results.lock() = (history, Measurements { proving_time_ms, resources, stages, disk_bytes, storage });
+            let stages = self.read_stage_totals().await.compute_times(&initial_stage_totals);
+            *self.results.lock() = (
+                history,
+                Measurements {
+                    proving_time_ms,
+                    resources,
+                    stages,
+                    phase_profiles: phase_profiles?,
+                    disk_bytes,
+                    storage,
+                },
+            );
             // An order must complete despite the remaining faults, unless it needs a bank that they have stopped.
             let _ = timeout(ORDER_GRACE_PERIOD, orders_finished.notified()).await;
             self.remove_faults()
