@@ -52,7 +52,7 @@ def check_two_person_transfers(consoles: Consoles, network: Network, account_id:
     check_page(checker, "transfer-requests-empty", "Nothing waits")
 
     network.run_wallet_command(WALLET, "sync")
-    withdrawal = network.run_wallet_command(WALLET, "withdraw", "--amount=20000", "--beneficiary=Savings account 5")
+    withdrawal = network.run_wallet_command(WALLET, "withdraw", "--amount=20000", "--beneficiary=DE02120300000000202051")
     click_link(page, "Withdrawals")
     fill_form(page, {"Claim": withdrawal["withdrawal_claim"]})
     click_button(page, "Check claim")
@@ -63,8 +63,8 @@ def check_two_person_transfers(consoles: Consoles, network: Network, account_id:
     expect_text(checker, "Pay the beneficiary now")
     # The browser sends the form again, as it does after a lost response.
     checker.reload()
-    check_page(checker, "payout-repeated", "you alone were told to pay 20000.00 EUR to Savings account 5")
-    page.goto("/payouts?search=saving")
+    check_page(checker, "payout-repeated", "you alone were told to pay 20000.00 EUR to DE02120300000000202051")
+    page.goto("/payouts?search=de0212")
     expect(page.locator("tbody tr")).to_have_count(1)
     check_page(page, "payouts", "Approved by checker-1")
 
@@ -146,7 +146,7 @@ def request_payout(network: Network, number: int) -> tuple[str, int]:
     network.run_command(*checker, "approve", store_request(*deposit))
     network.run_wallet_command(number, "register")
     network.run_wallet_command(number, "sync")
-    claim = network.run_wallet_command(number, "withdraw", "--amount=20000", "--beneficiary=Savings")[
+    claim = network.run_wallet_command(number, "withdraw", "--amount=20000", "--beneficiary=DE02120300000000202051")[
         "withdrawal_claim"
     ]
     return claim, store_request("pay-out", claim)
@@ -257,7 +257,7 @@ def test_registration_deposit_and_payout(consoles: Consoles, network: Network) -
 
     network.run_wallet_command(WALLET, "register")
     network.run_wallet_command(WALLET, "sync")
-    withdrawal = network.run_wallet_command(WALLET, "withdraw", "--amount=200", "--beneficiary=Current account 5")
+    withdrawal = network.run_wallet_command(WALLET, "withdraw", "--amount=200", "--beneficiary=DE89370400440532013000")
     assert withdrawal["balance"]["available"] == "1050.00"
 
     other_page = consoles.open_page(4, "maker", "/payouts")
@@ -300,6 +300,6 @@ def test_registration_deposit_and_payout(consoles: Consoles, network: Network) -
     click_link(checker, "1 open payout")
     click_link(checker, withdrawal["reference"])
     checker.get_by_label("The money was sent").check()
-    check_page(checker, "open-payout-uncertain", "Current account 5")
+    check_page(checker, "open-payout-uncertain", "DE89370400440532013000")
     click_button(checker, "Settle payout")
     check_page(checker, "payout-settled", "Do not pay again")

@@ -10,7 +10,7 @@ source "$support_directory/console_records.sh"
 
 start_devnet
 create_wallet customer 100.00
-run_wallet customer withdraw --amount 50.00 --beneficiary 'DE89 3704 0044' --json >withdrawal.json || abort_setup 'withdraw'
+run_wallet customer withdraw --amount 50.00 --beneficiary 'DE89 3704 0044 0532 0130 00' --json >withdrawal.json || abort_setup 'withdraw'
 claim=$(jq -r .withdrawal_claim withdrawal.json)
 create_backup backup
 # Discarding the output stands for the lost response.

@@ -10,7 +10,7 @@ source "$support_directory/console_records.sh"
 
 start_devnet
 create_wallet customer 100.00
-claim=$(run_wallet customer withdraw --amount 50.00 --beneficiary 'DE89 3704 0044' --json | jq -r .withdrawal_claim)
+claim=$(run_wallet customer withdraw --amount 50.00 --beneficiary 'DE89 3704 0044 0532 0130 00' --json | jq -r .withdrawal_claim)
 create_backup backup
 kill -STOP "$(get_process_id 1 console)"
 trap 'kill -CONT "$(get_process_id 1 console)" 2>/dev/null; clean_up' EXIT

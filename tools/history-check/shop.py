@@ -33,7 +33,7 @@ class Shop:
     def start_server(self) -> None:
         with (self.clients.cluster.output_directory / "logs/shop.log").open("a") as log:
             self.process = subprocess.Popen(
-                ["septet", "wallet", "serve", "--wallet", self.wallet.directory, "--beneficiary", "SHOP"],
+                ["septet", "wallet", "serve", "--wallet", self.wallet.directory, "--beneficiary", "TESTUS33/1"],
                 env=ENVIRONMENT,
                 stdout=log,
                 stderr=log,

@@ -182,8 +182,9 @@ class Wallet:
             self.execute_payment(["pay", "--batch", path, "--id", path.stem], [intent for _, intent in pairs])
 
     def withdraw_amount(self) -> None:
+        beneficiary = f"TESTUS33/{self.clients.create_memo()}"
         intent, has_id = (
-            self.clients.create_intent("withdrawal", self.name, None, random.randint(1, 999)),
+            self.clients.create_intent("withdrawal", self.name, None, random.randint(1, 999), beneficiary),
             random.random() < 0.5,
         )
         words = ["withdraw", "--amount", format_amount(intent["amount"]), "--beneficiary", intent["memo"]]

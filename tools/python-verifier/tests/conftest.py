@@ -130,7 +130,7 @@ def produce_outputs(network: Network) -> Outputs:
     for payer, payee, amount in [(1, 2, "1250.75"), (2, 1, "0.01")]:
         request = network.run_wallet_command(payee, "request", "--amount", amount)["request"]
         payments.append(network.run_wallet_command(payer, "pay", request))
-    payments.append(network.run_wallet_command(2, "withdraw", "--amount=40", "--beneficiary=Account 1"))
+    payments.append(network.run_wallet_command(2, "withdraw", "--amount=40", "--beneficiary=DE02120300000000202051"))
     references, account_ids = [payment["reference"] for payment in payments], [row["account_id"] for row in rows]
     order_ids = {
         "reveal": execute_order(network, "reveal", "reveal", references),

@@ -2,6 +2,7 @@
 
 mod audit_anchor;
 pub mod batch;
+mod beneficiary;
 mod certificate;
 mod checkpoint;
 mod committee;
@@ -30,6 +31,7 @@ pub mod view;
 mod withdrawal_claim;
 
 pub use audit_anchor::AuditAnchor;
+pub use beneficiary::{Beneficiary, BeneficiaryError};
 pub use certificate::{CertificateError, CommitCertificate, LedgerEntry, Sequence};
 pub use checkpoint::{Anchor, CertifiedCheckpoint, Checkpoint};
 pub use committee::{
@@ -56,7 +58,7 @@ pub use resolution::{Resolution, ResolutionAction};
 pub use revocation::compute_revocation_id;
 pub use rule_version::{RuleActivation, RuleSchedule, RuleVersion};
 pub use snapshot::{CertifiedSnapshot, SnapshotId};
-pub use withdrawal_claim::WithdrawalClaim;
+pub use withdrawal_claim::{ReturnClaim, WithdrawalClaim};
 
 /// A court order with the approvals that commit it.
 pub type ApprovedOrder = Approved<Order>;

@@ -1,10 +1,14 @@
-//! What a customer gives the paying bank to have a withdrawal paid out.
+//! What a customer gives the paying bank to have a withdrawal paid out or returned.
 
-use crate::PaymentReference;
-use septet_crypto::{DecodeError, Digest, decode_bech32, encode_bech32, hash_value};
+use crate::{PaymentBody, PaymentReference};
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_crypto::{
+    AccountId, Amount, DecodeError, Digest, FieldElement, Note, decode_bech32, encode_bech32, hash_value,
+};
 use std::{fmt, str::FromStr};
 
 const CLAIM_PREFIX: &str = "septetclaim";
+const RETURN_CLAIM_PREFIX: &str = "septetreturn";
 
 /// The opening of a withdrawal's beneficiary commitment, written `septetclaim1...`. Whoever presents it, the bank
 /// pays `beneficiary`, so a stolen claim is worth nothing.
@@ -12,7 +16,7 @@ const CLAIM_PREFIX: &str = "septetclaim";
 pub struct WithdrawalClaim {
     /// The payment that made the withdrawal.
     pub reference: PaymentReference,
-    /// The destination outside the ledger, such as an IBAN. At most 500 bytes.
+    /// The destination outside the ledger, as it was typed. It is paid only if it is a [`crate::Beneficiary`].
     pub beneficiary: String,
     /// The randomness that hides `beneficiary` from the other banks.
     pub blinding: [u8; 32],
@@ -47,3 +51,41 @@ impl FromStr for WithdrawalClaim {
 }
 
 septet_crypto::impl_serde_as_text!(WithdrawalClaim);
+
+/// The opening of a withdrawal's output 1, an empty note of the account that withdrew, written `septetreturn1...`.
+///
+/// It proves to which account the paying bank returns the money, so nobody can have it returned to another one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReturnClaim {
+    /// The payment that made the withdrawal.
+    pub reference: PaymentReference,
+    /// The owner of the note.
+    pub account_id: AccountId,
+    /// The blinding of the note.
+    pub blinding: FieldElement,
+}
+
+impl ReturnClaim {
+    /// Returns whether the claim opens output 1 of `body`.
+    pub fn is_opening_of(&self, body: &PaymentBody) -> bool {
+        let note = Note { owner: self.account_id, amount: Amount::ZERO, is_registered: false, blinding: self.blinding };
+        note.commit() == body.outputs[1].commitment
+    }
+}
+
+impl fmt::Display for ReturnClaim {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&encode_bech32(RETURN_CLAIM_PREFIX, self))
+    }
+}
+
+impl FromStr for ReturnClaim {
+    type Err = DecodeError;
+
+    fn from_str(text: &str) -> Result<Self, DecodeError> {
+        decode_bech32(RETURN_CLAIM_PREFIX, text)
+            .map_err(|error| DecodeError::new(format!("invalid return claim: {error}")))
+    }
+}
+
+septet_crypto::impl_serde_as_text!(ReturnClaim);

@@ -14,7 +14,9 @@ use crate::{
     consoles::*,
 };
 
-fn run_wallet_command(consoles: &Consoles, arguments: &[&str]) -> Value {
+const IBAN: &str = "DE02120300000000202051";
+
+pub fn run_wallet_command(consoles: &Consoles, arguments: &[&str]) -> Value {
     let mut command = Command::new(EXECUTABLE);
     command.args(["--json", "wallet", "--wallet", "wallet"]).args(arguments).current_dir(&consoles.devnet.path);
     command.env("SEPTET_NETWORK", "network.json").env("SEPTET_WALLET_PASSPHRASE", "a test passphrase");
@@ -38,7 +40,10 @@ pub async fn create_claims<const N: usize>(consoles: &Consoles, amounts: [&str; 
     run_wallet_command(consoles, &["register"]);
     run_wallet_command(consoles, &["sync"]);
     amounts.map(|amount| {
-        let withdrawal = run_wallet_command(consoles, &["withdraw", "--amount", amount, "--beneficiary", "Anna Weiß"]);
+        let withdrawal = run_wallet_command(
+            consoles,
+            &["withdraw", "--amount", amount, "--beneficiary", "de02 1203 0000 0000 2020 51"],
+        );
         withdrawal["withdrawal_claim"].as_str().unwrap().parse().unwrap()
     })
 }
@@ -81,7 +86,7 @@ async fn completes_each_interrupted_payout_once() {
     interrupt_payout(&mut consoles, checker.approve_transfer(2)).await;
     assert_eq!(checker.approve_transfer(2).await.unwrap().amount, Amount(125_000));
     let error = checker.approve_transfer(2).await.unwrap_err();
-    assert!(error.code == ErrorCode::AlreadyPaidOut && error.message.contains("1250.00 EUR to Anna Weiß"), "{error}");
+    assert!(error.code == ErrorCode::AlreadyPaidOut && error.message.contains("1250.00 EUR to DE02"), "{error}");
     let entries = consoles.list_audit_entries(1).await;
     assert!(entries.iter().any(|entry| entry.action == "refuse_second_payout" && entry.officer == "checker-1"));
     assert!(error.message.contains("send it now"), "{error}");
@@ -102,7 +107,7 @@ async fn completes_each_interrupted_payout_once() {
     assert_eq!(get_error_code(checker.complete_payout(restarted.reference, None).await), already_paid);
     assert_eq!(get_error_code(maker.complete_payout(restarted.reference, not_sent).await), Some(ErrorCode::Forbidden));
     let payout = checker.complete_payout(restarted.reference, not_sent).await.unwrap();
-    assert_eq!((payout.amount.0, payout.beneficiary.as_str(), payout.maker.as_str()), (300, "Anna Weiß", "maker-1"));
+    assert_eq!((payout.amount.0, payout.beneficiary.as_str(), payout.maker.as_str()), (300, IBAN, "maker-1"));
     assert_eq!(get_error_code(checker.complete_payout(restarted.reference, not_sent).await), already_paid);
 
     // The older files have one of these payouts as open, and lack the other.
@@ -115,19 +120,19 @@ async fn completes_each_interrupted_payout_once() {
     for claim in [&restarted, &restored] {
         assert_eq!(get_error_code(maker.pay_out_withdrawal(claim).await), already_paid);
         let payout = checker.complete_payout(claim.reference, Some(PayoutFinding::Sent)).await.unwrap();
-        assert_eq!(payout.beneficiary, "Anna Weiß");
+        assert_eq!(payout.beneficiary, IBAN);
     }
     wait_for_states(&consoles, &[]).await;
 
     let reference = retried.reference.to_string();
     for (search, expected_count) in [
         ("", 4),
-        ("weiss", 4),
+        ("de0212", 4),
         ("1,250", 1),
         ("€3.00", 1),
         (&reference, 1),
         ("Otto", 0),
-        ("Weiss 3.00 EUR", 1),
+        ("DE02 3.00 EUR", 1),
         ("1,250 Otto", 0),
     ] {
         let page = maker.list_payouts(&PageQuery { search: search.into(), ..PageQuery::default() }).await.unwrap();
@@ -384,6 +389,6 @@ async fn opens_payout_that_has_only_its_operation() {
     wait_for_states(&consoles, &[PayoutState::Payable]).await;
     // Together they equal the maker's limit.
     for claim in [interrupted, later] {
-        assert_eq!(maker.pay_out_withdrawal(&claim).await.unwrap().beneficiary, "Anna Weiß");
+        assert_eq!(maker.pay_out_withdrawal(&claim).await.unwrap().beneficiary, IBAN);
     }
 }

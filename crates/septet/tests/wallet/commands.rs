@@ -35,11 +35,21 @@ async fn pays_withdraws_and_proves_a_payment() {
     for expected in ["86.50", "85.50"] {
         assert_eq!(payer.run_command(&["pay", &address, "--amount", "1"]).await["balance"]["available"], expected);
     }
-    let withdrawal = payer.run_command(&["withdraw", "--amount", "5.50", "--beneficiary", "IBAN 1", "--id", "a"]).await;
+    for beneficiary in ["not an IBAN", "DE02120300000000202015"] {
+        for action in [&["withdraw", "--amount", "1"][..], &["serve"]] {
+            assert_eq!(
+                payer.get_error_code(&[action, &["--beneficiary", beneficiary]].concat()).await,
+                "invalid_input"
+            );
+        }
+    }
+    let withdrawal = payer
+        .run_command(&["withdraw", "--amount", "5.50", "--beneficiary", "DE02120300000000202051", "--id", "a"])
+        .await;
     assert_eq!(payer.get_error_code(&["pay", &address, "--amount", "1", "--id", "a"]).await, "id_conflict");
     let claim = get_text(&withdrawal["withdrawal_claim"]).parse().unwrap();
     let payout = network.sign_in(HOME_BANK, OfficerRole::Maker).pay_out_withdrawal(&claim).await.unwrap();
-    assert_eq!((payout.amount.0, payout.beneficiary.as_str()), (550, "IBAN 1"));
+    assert_eq!((payout.amount.0, payout.beneficiary.as_str()), (550, "DE02120300000000202051"));
 
     let short_request = payee.run_command(&["request", "--amount", "1", "--expires-in", "1ms"]).await;
     network.wait_for_all_banks().await;
@@ -79,7 +89,7 @@ async fn restores_wallet_from_seed() {
     assert_eq!(output, format!("{reference} is committed\n"));
     assert_eq!(user.run_example(&request).await, output);
     let old_wallet_file = fs::read(user.get_path("septet-wallet/wallet.bin")).unwrap();
-    user.run_command(&["withdraw", "--amount", "20", "--beneficiary", "IBAN 1"]).await;
+    user.run_command(&["withdraw", "--amount", "20", "--beneficiary", "DE02120300000000202051"]).await;
     let address = user.get_address().to_string();
     user.run_command(&["pay", &address, "--amount", "3", "--memo", "to self"]).await;
     let payment =
@@ -175,7 +185,7 @@ async fn spends_every_credited_note() {
         .await;
     assert!(user.open_wallet().wait_for_notes(TIMEOUT).await.unwrap());
     assert_eq!(user.sync_balance().await, "3.00");
-    let withdrawal = user.run_command(&["withdraw", "--amount", "3", "--beneficiary", "IBAN 1"]).await;
+    let withdrawal = user.run_command(&["withdraw", "--amount", "3", "--beneficiary", "DE02120300000000202051"]).await;
     assert_eq!(withdrawal["balance"]["available"], "0.00");
 }
 

@@ -7,7 +7,7 @@ use crate::user::{RESTORE_WITHOUT_SCAN, User};
 use septet_api::reads::{Share, Table};
 use septet_crypto::{Amount, FieldElement, Nullifier};
 use septet_ledger::{NoteTag, PaymentBody, view::GetBucket};
-use septet_wallet::{Instruction, Memo, PaymentId};
+use septet_wallet::{Instruction, PaymentId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Returns the position of each read of a payment's output in `exchanges`, as three colluding banks would compute it.
@@ -87,7 +87,12 @@ async fn reads_no_output_with_a_copied_tag() {
         }
     }
 
-    let withdrawal = Instruction::for_withdrawal(HOME_BANK, Amount(500), Memo::default(), PaymentId::generate());
+    let withdrawal = Instruction::for_withdrawal(
+        HOME_BANK,
+        Amount(500),
+        "DE02120300000000202051".parse().unwrap(),
+        PaymentId::generate(),
+    );
     let body = user.open_wallet().prepare_payment(&withdrawal).await.unwrap().body;
     let (change_tag, nullifier_bytes) = (body.outputs[0].tag, body.nullifiers[0].0.as_bytes());
     network.commit_copies(change_tag, nullifier_bytes, 4).await;

@@ -68,7 +68,7 @@ async fn recovers_only_when_three_banks_have_abandoned_its_checkpoint() {
 async fn known_issue_payment_that_a_frozen_recovery_discards_cannot_commit() {
     let network = Network::start().await;
     let payer = User::create(&network, 1_000).await;
-    let arguments = ["withdraw", "--amount", "2", "--beneficiary", "IBAN 1", "--id", "first"];
+    let arguments = ["withdraw", "--amount", "2", "--beneficiary", "DE02120300000000202051", "--id", "first"];
     assert!(payer.interrupt_command(&arguments, select_after(0, PAYMENTS.path)).await);
     let submission = payer.gateways.take_exchanges().into_iter().rfind(|exchange| exchange.is_submission()).unwrap();
     let freeze = OrderRequest::new_sample(OrderKind::Freeze, "F-1", [payer.get_address().account_id]);

@@ -102,7 +102,7 @@ async fn finds_what_a_newer_copy_did_in_a_plain_sync() {
     assert_eq!(report["balance"]["available"], "120.00");
     assert_ne!(report["new_entries"][0]["tag"], get_tag(&paid_request));
 
-    user.run_command(&["withdraw", "--amount", "70", "--beneficiary", "IBAN 1"]).await;
+    user.run_command(&["withdraw", "--amount", "70", "--beneficiary", "DE02120300000000202051"]).await;
     network.wait_for_anchor().await;
     user.restore_backup(&first_backup);
     assert_eq!(user.sync_balance().await, "50.00");
@@ -113,7 +113,7 @@ async fn records_a_receipt_that_an_old_copy_imports() {
     let network = Network::start_with_notes(100_000).await;
     let (user, other) = tokio::join!(User::create(&network, 1_000), User::create(&network, 50_000));
     let backup = user.create_backup();
-    user.run_command(&["withdraw", "--amount", "10", "--beneficiary", "IBAN 1"]).await;
+    user.run_command(&["withdraw", "--amount", "10", "--beneficiary", "DE02120300000000202051"]).await;
     user.restore_backup(&backup);
     let payment =
         other.run_command(&["pay", &user.get_address().to_string(), "--amount", "200", "--receipts", "."]).await;

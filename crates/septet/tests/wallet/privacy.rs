@@ -9,7 +9,7 @@ use septet_api::endpoint::PROVING_KEY;
 use septet_api::reads::{ContextContent, ContextRead, Share, Table};
 use septet_crypto::{AccountId, Amount, BankId, encode};
 use septet_ledger::Payment;
-use septet_wallet::{Instruction, Memo, PaymentId, generate_mnemonic_for_bank};
+use septet_wallet::{Instruction, PaymentId, generate_mnemonic_for_bank};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cell::Cell, fs, path::Path};
 use tokio::net::TcpListener;
@@ -112,7 +112,12 @@ async fn assert_equal_requests(users: &[User], command: impl AsyncFn(usize, &Use
 }
 
 fn create_withdrawal(amount: u64) -> Instruction {
-    Instruction::for_withdrawal(HOME_BANK, Amount(amount), Memo::default(), PaymentId::generate())
+    Instruction::for_withdrawal(
+        HOME_BANK,
+        Amount(amount),
+        "DE02120300000000202051".parse().unwrap(),
+        PaymentId::generate(),
+    )
 }
 
 /// Each registration and each deposit is alone in its tile, and the accounts have two, one and no deposits.

@@ -17,7 +17,9 @@ async fn acknowledges_no_result_that_was_not_written() {
     let network = Network::start().await;
     let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
     let address = payee.get_address().to_string();
-    for arguments in [["pay", &address, "--amount", "1"], ["withdraw", "--beneficiary=IBAN 1", "--amount", "1"]] {
+    for arguments in
+        [["pay", &address, "--amount", "1"], ["withdraw", "--beneficiary=DE02120300000000202051", "--amount", "1"]]
+    {
         run_without_reader(&payer, &arguments).await;
         assert_eq!(payer.run_command(&arguments).await["was_already_paid"], true);
     }
@@ -72,7 +74,7 @@ async fn writes_the_receipt_that_a_delayed_payment_needs() {
 async fn names_a_committed_payment_whose_certificate_is_unavailable() {
     let network = Network::start().await;
     let user = User::create(&network, 10_000).await;
-    let arguments = ["withdraw", "--amount", "1", "--beneficiary", "IBAN 1", "--id", "first"];
+    let arguments = ["withdraw", "--amount", "1", "--beneficiary", "DE02120300000000202051", "--id", "first"];
     let reference = get_text(&user.run_command(&arguments).await["reference"]);
     user.gateways.set_policy(|_| Behavior::Reject(ErrorCode::Overloaded));
     user.set_connection(None, 1);
@@ -99,7 +101,7 @@ async fn issues_requests_after_the_restore_of_a_frozen_account() {
 async fn reports_a_paid_id_while_a_freeze_holds_another_payment() {
     let network = Network::start().await;
     let user = User::create(&network, 10_000).await;
-    let create_arguments = |id| ["withdraw", "--amount", "1", "--beneficiary", "IBAN 1", "--id", id];
+    let create_arguments = |id| ["withdraw", "--amount", "1", "--beneficiary", "DE02120300000000202051", "--id", id];
     user.run_command(&create_arguments("first")).await;
     user.intercept_payment(&create_arguments("second"), 0).await.unwrap();
     network.freeze_accounts([user.get_address().account_id]).await;

@@ -104,7 +104,7 @@ async fn bounds_requests_and_bytes_on_a_large_ledger() {
     }
     // The old wallet pays after the restore has ended.
     let restored_file = fs::read(payee.get_path("septet-wallet/wallet.bin")).unwrap();
-    payee.run_command(&["withdraw", "--amount", "1", "--beneficiary", "IBAN 1"]).await;
+    payee.run_command(&["withdraw", "--amount", "1", "--beneficiary", "DE02120300000000202051"]).await;
     payee.write_file("septet-wallet/wallet.bin", restored_file);
     network.wait_for_all_banks().await;
     assert_eq!(payee.sync_balance().await, "19.00");

@@ -12,13 +12,13 @@ use septet_api::reads::{DirectoryLayout, Table, TableRead, WINDOW_SIZE};
 use septet_console::model::OrderRequest;
 use septet_crypto::{AccountId, Amount};
 use septet_ledger::{OrderKind, Payment, PaymentBody};
-use septet_wallet::{Banks, ConnectionSettings, Instruction, Memo, PaymentId, SyncOptions};
+use septet_wallet::{Banks, ConnectionSettings, Instruction, PaymentId, SyncOptions};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use tokio::net::TcpListener;
 
-const WITHDRAW: [&str; 5] = ["withdraw", "--amount", "1", "--beneficiary", "IBAN 1"];
+const WITHDRAW: [&str; 5] = ["withdraw", "--amount", "1", "--beneficiary", "DE02120300000000202051"];
 
 /// The requests of one connection.
 #[derive(Debug, Default)]
@@ -124,7 +124,7 @@ async fn reads_each_note_in_a_session_of_its_own() {
     assert!(user.interrupt_command(&WITHDRAW, select_after(0, PAYMENTS.path)).await);
     network.make_deposit(user.fetch_account_id().await, 1_000).await;
     network.wait_for_anchor().await;
-    user.run_command(&["withdraw", "--amount", "20", "--beneficiary", "IBAN 2"]).await;
+    user.run_command(&["withdraw", "--amount", "20", "--beneficiary", "DE89370400440532013000"]).await;
     assert_single_purposes(&user.take_connections());
 
     network.wait_for_anchor().await;
@@ -141,7 +141,7 @@ async fn gives_each_merge_its_own_context() {
     let network = Network::start().await;
     let user = User::create(&network, 0).await;
     network.pay_one_request(&user, 8).await;
-    user.run_command(&["withdraw", "--amount", "8", "--beneficiary", "IBAN 1"]).await;
+    user.run_command(&["withdraw", "--amount", "8", "--beneficiary", "DE02120300000000202051"]).await;
     let connections = user.take_connections();
     let list_payments = |requires_context: bool| {
         let connections = connections.iter().filter(|connection| connection.has_context || !requires_context);
@@ -170,7 +170,12 @@ async fn closes_each_session_after_its_last_request() {
     let mut wallet = user.open_wallet();
     wallet.sync(SyncOptions::default()).await.unwrap();
     wait_until("the sync has closed its connections", async || references.strong_count() == 1).await;
-    let withdrawal = Instruction::for_withdrawal(HOME_BANK, Amount(1), Memo::default(), PaymentId::generate());
+    let withdrawal = Instruction::for_withdrawal(
+        HOME_BANK,
+        Amount(1),
+        "DE02120300000000202051".parse().unwrap(),
+        PaymentId::generate(),
+    );
     wallet.pay(&withdrawal).await.unwrap();
     wait_until("the payment has closed its connections", async || references.strong_count() == 1).await;
     assert!(references.upgrade().unwrap().lock().len() >= 6, "the wallet bypassed the proxy");
@@ -280,7 +285,7 @@ async fn bounds_the_reads_of_a_cohort_whatever_one_account_receives() {
             user.take_connections().into_iter().filter(Connection::has_cohort).flat_map(|session| session.reads);
         assert_eq!(reads.map(|read| read.shares.len()).max(), Some(8));
     }
-    users[1].run_command(&["withdraw", "--amount", "50", "--beneficiary", "IBAN 1"]).await;
+    users[1].run_command(&["withdraw", "--amount", "50", "--beneficiary", "DE02120300000000202051"]).await;
 }
 
 /// The size of the cohorts follows from these counts, without the two largest.
@@ -326,7 +331,7 @@ async fn known_issue_restore_of_a_large_ledger_reads_every_window() {
 }
 
 fn create_withdrawal() -> Instruction {
-    Instruction::for_withdrawal(HOME_BANK, Amount(1), Memo::default(), PaymentId::generate())
+    Instruction::for_withdrawal(HOME_BANK, Amount(1), "DE02120300000000202051".parse().unwrap(), PaymentId::generate())
 }
 
 /// Returns a user with 10.00, and its attempt at a withdrawal that expired during a freeze. The freeze has ended.
@@ -396,7 +401,12 @@ async fn known_issue_exposed_nullifier_is_not_paid_after_an_unfreeze() {
     let network = Network::start().await;
     let user = User::create(&network, 1_000).await;
     let mut wallet = user.open_wallet();
-    let withdrawal = Instruction::for_withdrawal(HOME_BANK, Amount(1), Memo::default(), PaymentId::generate());
+    let withdrawal = Instruction::for_withdrawal(
+        HOME_BANK,
+        Amount(1),
+        "DE02120300000000202051".parse().unwrap(),
+        PaymentId::generate(),
+    );
     wallet.prepare_payment(&withdrawal).await.unwrap();
     let freeze = OrderRequest::new_sample(OrderKind::Freeze, "F-1", [wallet.get_address().account_id]);
     let order_id = commit_order(&network.devnet, &freeze).await;

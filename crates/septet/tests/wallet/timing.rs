@@ -47,7 +47,7 @@ async fn measure_common_commands(network: &Network, [user, other]: [&User; 2], l
     measure_command(
         user,
         &format!("{label}, right after a payment"),
-        &["withdraw", "--amount", "0.01", "--beneficiary", "x"],
+        &["withdraw", "--amount", "0.01", "--beneficiary", "DE02120300000000202051"],
     )
     .await;
     measure_command(user, label, &["receipt", &reference, "--output", "receipt"]).await;

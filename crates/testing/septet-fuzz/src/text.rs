@@ -14,7 +14,7 @@ use septet_config::{BankConfig, BankHosts, BankLayout};
 use septet_crypto::{AccountId, Address};
 use septet_fixtures::create_genesis_content;
 use septet_ledger::{
-    Currency, Genesis, GenesisContent, PaymentReference, WithdrawalClaim,
+    Beneficiary, Currency, Genesis, GenesisContent, PaymentReference, ReturnClaim, WithdrawalClaim,
     view::{FindPayment, GetBucket},
 };
 use septet_table::{Cell, Table};
@@ -28,6 +28,8 @@ pub const DECODERS: &[Decoder] = &[
     describe_type::<PaymentReference>("payment_reference"),
     describe_type::<PaymentRequest>("payment_request"),
     Decoder { name: "withdrawal_claim", check_input: check_text::<WithdrawalClaim>, generate_input: generate_claim },
+    describe_type::<ReturnClaim>("return_claim"),
+    Decoder { name: "beneficiary", check_input: check_text::<Beneficiary>, generate_input: generate_beneficiary },
     describe_path::<GetBucket>("bucket_path"),
     describe_path::<FindPayment>("nullifier_path"),
     Decoder {
@@ -54,6 +56,10 @@ fn check_text<T: FromStr + Display + Debug + PartialEq>(input: &[u8]) -> bool {
 fn generate_claim(rng: &mut ChaCha8Rng) -> Vec<u8> {
     let (reference, beneficiary, blinding) = generate_value(rng);
     WithdrawalClaim { reference, beneficiary, blinding }.to_string().into()
+}
+
+fn generate_beneficiary(rng: &mut ChaCha8Rng) -> Vec<u8> {
+    if rng.random() { "DE02 1203 0000 0000 2020 51".into() } else { format!("TESTUS33/{}", rng.random::<u32>()).into() }
 }
 
 const fn describe_type<T: BorshDeserialize + FromStr + Display + Debug + PartialEq>(name: &'static str) -> Decoder {

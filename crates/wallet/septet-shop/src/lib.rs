@@ -25,7 +25,8 @@ use std::{convert::Infallible, net::SocketAddr, path::Path, sync::Arc, time::Dur
 use anyhow::{Result, ensure};
 use rayon::ThreadPoolBuilder;
 use septet_http::{HttpLimits, HttpServer};
-use septet_wallet::{Memo, Wallet, WalletError};
+use septet_ledger::Beneficiary;
+use septet_wallet::{Wallet, WalletError};
 use tokio::{
     runtime::Handle,
     sync::{oneshot, watch},
@@ -52,7 +53,12 @@ pub struct ShopServer {
 
 impl ShopServer {
     /// Opens the shop of `wallet`, which is in `directory`. Withdrawals go to `beneficiary`, and need one.
-    pub fn open(wallet: Wallet, directory: &Path, address: SocketAddr, beneficiary: Option<Memo>) -> Result<Self> {
+    pub fn open(
+        wallet: Wallet,
+        directory: &Path,
+        address: SocketAddr,
+        beneficiary: Option<Beneficiary>,
+    ) -> Result<Self> {
         ensure!(
             address.ip().is_loopback(),
             "the API has no TLS, so its address must be a loopback address, not {address}"

@@ -10,7 +10,8 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use septet_wallet::{Account, Event, FingerprintedEntry, Memo};
+use septet_ledger::Beneficiary;
+use septet_wallet::{Account, Event, FingerprintedEntry};
 use tokio::sync::{
     Notify, Semaphore,
     broadcast::{self, error::RecvError},
@@ -44,7 +45,7 @@ pub struct Shop {
     pub database: Database,
     pub pool: Mutex<Pool>,
     pub committed_refunds: Mutex<CommittedRefunds>,
-    pub beneficiary: Option<Memo>,
+    pub beneficiary: Option<Beneficiary>,
     /// Tells the spender that it has work.
     pub spender_signal: Notify,
     /// The fields that come from the wallet, and the number of payments that it has received.
@@ -61,7 +62,12 @@ pub struct Shop {
 }
 
 impl Shop {
-    pub fn new(database: Database, account: &Account, beneficiary: Option<Memo>, max_long_poll_count: usize) -> Self {
+    pub fn new(
+        database: Database,
+        account: &Account,
+        beneficiary: Option<Beneficiary>,
+        max_long_poll_count: usize,
+    ) -> Self {
         let shop = Self {
             database,
             pool: Mutex::default(),

@@ -4,6 +4,7 @@ use crate::keys::Salt;
 use crate::{PaymentRequest, Result, WalletError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{AccountId, Address, Amount, BankId, DecodeError, hash_value};
+use septet_ledger::Beneficiary;
 use serde::Serialize;
 use std::{fmt, io, ops::RangeInclusive, str::FromStr};
 
@@ -239,8 +240,10 @@ impl Instruction {
         self
     }
 
-    /// Withdraws `amount` through `paying_bank` to `beneficiary`, such as an IBAN.
-    pub fn for_withdrawal(paying_bank: BankId, amount: Amount, beneficiary: Memo, id: PaymentId) -> Self {
+    /// Withdraws `amount` through `paying_bank` to `beneficiary`.
+    pub fn for_withdrawal(paying_bank: BankId, amount: Amount, beneficiary: Beneficiary, id: PaymentId) -> Self {
+        const { assert!(Beneficiary::MAX_BYTES <= Memo::MAX_BYTES) };
+        let beneficiary = Memo(beneficiary.to_string());
         let destination = Destination::Withdrawal { paying_bank, beneficiary };
         Self { transfer: Transfer { id, amount, destination }, encryption_key: None, request: None, group: None }
     }

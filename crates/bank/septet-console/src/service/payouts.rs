@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
-use septet_ledger::{BankAction, PaymentReference, WithdrawalClaim};
+use septet_ledger::{BankAction, Beneficiary, PaymentReference, WithdrawalClaim};
 
 use super::{
     Console, Officer, Permission,
@@ -43,6 +43,16 @@ pub(super) fn read_payout(row: &Row<'_>) -> rusqlite::Result<Payout> {
 
 pub(super) fn parse_payout_reference(transfer: &Transfer) -> Result<PaymentReference> {
     Ok(transfer.reference.parse().map_err(anyhow::Error::from)?)
+}
+
+/// Returns the canonical form of the beneficiary `text`.
+fn parse_beneficiary(text: &str) -> Result<String> {
+    let beneficiary = text.parse::<Beneficiary>().map_err(|error| {
+        ErrorCode::InvalidInput.with_message(format_args!(
+            "the withdrawal cannot be paid out, but it can be returned to the customer: {error}"
+        ))
+    })?;
+    Ok(beneficiary.get_canonical_form().to_owned())
 }
 
 struct CompletedPayout {
@@ -153,13 +163,16 @@ impl Console {
             InvalidInput,
             "the claim's beneficiary is not the one that withdrawal {reference} commits to"
         );
-        let payee = claim.beneficiary.replace(is_control_character, "\u{fffd}");
+        // The settlement of an uncertain payout shows even an invalid beneficiary, which an earlier release may have paid.
+        let payee = parse_beneficiary(&claim.beneficiary)
+            .unwrap_or_else(|_| claim.beneficiary.replace(is_control_character, "\u{fffd}"));
         let verdict = self.storage.records.write(|connection| {
             let sql = "UPDATE open_payouts SET beneficiary = ?, maker = ? WHERE sequence = ? AND beneficiary IS NULL";
             connection.execute(sql, (&payee, &officer.username, reference.sequence.0))?;
             Ok(check_payable(connection, reference))
         })?;
         self.log_refused_payout(officer, reference, verdict).await?;
+        parse_beneficiary(&claim.beneficiary)?;
         let amount = withdrawal.terms.amount.into();
         Ok(Transfer { kind: TransferKind::Payout, reference: reference.to_string(), payee, amount })
     }
@@ -180,6 +193,8 @@ impl Console {
             if has_payout_record(connection, reference.sequence)? {
                 return Ok(Ok(()));
             }
+            // An earlier release may have stored the request.
+            parse_beneficiary(&transfer.payee)?;
             if let Err(error) = self.authorize_transfer(connection, authorization, transfer)? {
                 return Ok(Err(error));
             }

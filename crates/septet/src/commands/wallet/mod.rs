@@ -51,6 +51,8 @@ enum Action {
     Pay(pay::Pay),
     /// Move money out of the ledger through a bank
     Withdraw(pay::Withdraw),
+    /// Print the claim with which a bank returns a withdrawal that it cannot pay out
+    ReturnClaim(pay::CreateReturnClaim),
     /// Find incoming payments and complete pending ones
     Sync(sync::SyncCommand),
     /// Run the wallet for a shop, with a local HTTP API for requests, payments and refunds
@@ -126,6 +128,7 @@ impl WalletCommand {
             Action::Request(action) => action.run(context).await,
             Action::Pay(action) => action.run(context).await,
             Action::Withdraw(action) => action.run(context).await,
+            Action::ReturnClaim(action) => action.run(context),
             Action::Sync(action) => action.run(context).await,
             Action::Serve(action) => action.run(context).await,
             Action::Balance => report::print_balance(context),

@@ -5,6 +5,7 @@ use super::{Context, batch, create_input_error, receipt};
 use anyhow::{Context as _, Result, ensure};
 use clap::{Args, builder::NonEmptyStringValueParser};
 use septet_crypto::{Amount, BankId};
+use septet_ledger::{Beneficiary, PaymentReference};
 use septet_wallet::{Instruction, Memo, Payee, PaymentId, Wallet};
 use serde_json::json;
 use std::fmt::Write;
@@ -89,9 +90,9 @@ pub struct Withdraw {
     /// The amount in currency units, such as 12.50, which all banks see
     #[arg(long)]
     amount: String,
-    /// Where the bank sends the money, such as an IBAN
-    #[arg(long, value_name = "TEXT")]
-    beneficiary: Memo,
+    /// Where the bank sends the money: an IBAN, or BIC/ACCOUNT in a country without IBANs
+    #[arg(long, value_name = "ACCOUNT")]
+    beneficiary: String,
     /// The bank that pays out [default: the home bank]
     #[arg(long)]
     bank: Option<BankId>,
@@ -102,16 +103,30 @@ pub struct Withdraw {
 
 impl Withdraw {
     pub(super) async fn run(self, context: &Context) -> Result<()> {
-        ensure!(!self.beneficiary.as_str().trim().is_empty(), create_input_error("the beneficiary is empty"));
+        let beneficiary = self.beneficiary.parse::<Beneficiary>().map_err(create_input_error)?;
         let mut wallet = context.open_wallet()?;
         let amount = wallet.get_genesis().currency.parse_amount(&self.amount)?;
         let (bank, id) = (self.bank.unwrap_or(wallet.get_home_bank()), choose_payment_id(self.id.as_deref()));
-        let mut instruction = Instruction::for_withdrawal(bank, amount, self.beneficiary, id);
+        let mut instruction = Instruction::for_withdrawal(bank, amount, beneficiary, id);
         if self.id.is_none() {
             wallet.update_unacknowledged_payments(&instruction).await?;
             wallet.reuse_unacknowledged_id(&mut instruction);
         }
         pay_instruction(context, wallet, &instruction, None).await
+    }
+}
+
+#[derive(Args)]
+pub struct CreateReturnClaim {
+    /// The withdrawal's reference in the history, such as P1042-7F3A9C2B
+    reference: PaymentReference,
+}
+
+impl CreateReturnClaim {
+    pub(super) fn run(self, context: &Context) -> Result<()> {
+        let claim = context.read_account()?.create_return_claim(self.reference)?;
+        let text = format!("Give this to the paying bank. A return shows all banks which account withdrew.\n{claim}");
+        context.output.print(&json!({ "return_claim": claim }), text)
     }
 }
 

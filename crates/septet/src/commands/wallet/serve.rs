@@ -1,33 +1,33 @@
 //! `septet wallet serve`.
 
 use super::{Context, create_input_error};
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use septet_ledger::Beneficiary;
 use septet_process::{install_logging, wait_for_stop_signal};
 use septet_shop::{ShopServer, TOKEN_FILE_NAME};
-use septet_wallet::Memo;
 use serde_json::json;
-use std::net::SocketAddr;
+use std::{net::SocketAddr, str::FromStr as _};
 
 #[derive(clap::Args)]
 pub struct Serve {
     /// The loopback address of the HTTP API
     #[arg(long, default_value = "127.0.0.1:7480", value_name = "IP:PORT")]
     listen: SocketAddr,
-    /// Allow withdrawals through the API, and send them here, such as to an IBAN
-    #[arg(long, value_name = "TEXT")]
-    beneficiary: Option<Memo>,
+    /// Allow withdrawals through the API, and send them to this IBAN, or BIC/ACCOUNT in a country without IBANs
+    #[arg(long, value_name = "ACCOUNT")]
+    beneficiary: Option<String>,
 }
 
 impl Serve {
     pub(super) async fn run(self, context: &Context) -> Result<()> {
-        let has_empty_beneficiary = self.beneficiary.as_ref().is_some_and(|text| text.as_str().trim().is_empty());
-        ensure!(!has_empty_beneficiary, create_input_error("the beneficiary is empty"));
+        let beneficiary = self.beneficiary.as_deref().map(Beneficiary::from_str).transpose();
+        let beneficiary = beneficiary.map_err(create_input_error)?;
         install_logging()?;
         // Each long poll holds a file descriptor, and the wallet needs some for its own files.
         let limit = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).ok();
-        let server = ShopServer::open(context.open_wallet()?, &context.directory, self.listen, self.beneficiary)?;
+        let server = ShopServer::open(context.open_wallet()?, &context.directory, self.listen, beneficiary)?;
         let stop_signal = wait_for_stop_signal()?;
         let url = format!("http://{}", server.get_address());
         let token_path = context.directory.join(TOKEN_FILE_NAME);

@@ -32,7 +32,7 @@ struct Shop {
 
 impl Shop {
     async fn start(user: &User) -> Self {
-        Self::start_with_beneficiary(user, "IBAN 1").await
+        Self::start_with_beneficiary(user, "DE02120300000000202051").await
     }
 
     async fn start_with_beneficiary(user: &User, beneficiary: &str) -> Self {
@@ -223,7 +223,7 @@ async fn refuses_a_wait_beyond_the_limit_and_answers_the_others() {
     const FILE_LIMIT: &str = "512";
     let network = Network::start().await;
     let merchant = User::create(&network, 0).await;
-    let direct_command = Shop::create_command(&merchant, "IBAN 1").into_std();
+    let direct_command = Shop::create_command(&merchant, "DE02120300000000202051").into_std();
     let mut command = Command::new("sh");
     command.args(["-c", r#"ulimit -n "$0" && exec "$@""#, FILE_LIMIT]).arg(direct_command.get_program());
     command

@@ -262,11 +262,11 @@ async fn withdraws_only_to_the_present_beneficiary() {
     shop.kill_process().await;
     merchant.gateways.set_policy(|_| Behavior::Forward);
 
-    let shop = Shop::start_with_beneficiary(&merchant, "IBAN 2").await;
+    let shop = Shop::start_with_beneficiary(&merchant, "DE89370400440532013000").await;
     assert_eq!(shop.put_object("withdrawals/1", &terms).await, paid_withdrawal);
     assert_eq!(get_failure_code(&shop.wait_for_status("withdrawals/2").await), Some("beneficiary_changed"));
     let withdrawal = shop.run_transfer("withdrawals/2", &terms).await;
-    assert_eq!((&withdrawal["status"], &withdrawal["payee"]), (&"paid".into(), &"IBAN 2".into()));
+    assert_eq!((&withdrawal["status"], &withdrawal["payee"]), (&"paid".into(), &"DE89370400440532013000".into()));
 }
 
 /// An old copy would repeat an unrecorded index, and a ledger that commits nothing can show an outdated time.

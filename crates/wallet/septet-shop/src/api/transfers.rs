@@ -78,8 +78,8 @@ pub async fn put_withdrawal(
     Id { id }: Id,
     Body(terms): Body<NewWithdrawal>,
 ) -> Result<Json<Transfer>> {
-    let beneficiary = shop.beneficiary.clone().unwrap_or_default();
-    start_transfer(&shop, Transfer::new(id, terms.minor_units, beneficiary.to_string(), None)).await
+    let beneficiary = shop.beneficiary.as_ref().map(ToString::to_string).unwrap_or_default();
+    start_transfer(&shop, Transfer::new(id, terms.minor_units, beneficiary, None)).await
 }
 
 /// Returns a withdrawal, and optionally waits until it is paid or has failed.

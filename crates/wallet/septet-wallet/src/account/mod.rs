@@ -16,8 +16,8 @@ use crate::keys::Keys;
 use crate::planner::SpendableNote;
 use crate::state::{Identity, Paths, State};
 use crate::{Destination, Event, HistoryEntry, Instruction, PaymentId, Result, Transfer, WalletError, storage};
-use septet_crypto::{AccountKey, Address, BankId, FieldElement, Nullifier};
-use septet_ledger::{Genesis, NetworkFile, WithdrawalClaim};
+use septet_crypto::{AccountKey, Address, BankId, EscrowKeystream, FieldElement, Nullifier};
+use septet_ledger::{Genesis, NetworkFile, PaymentReference, ReturnClaim, WithdrawalClaim};
 use std::{path::Path, sync::Arc};
 
 pub(crate) const NETWORK_FILE_NAME: &str = "network.json";
@@ -183,6 +183,23 @@ impl Account {
         };
         let blinding = self.keys.derive_beneficiary_blinding(&self.state.sent.get(id)?.salt);
         Some(WithdrawalClaim { reference: entry.reference, beneficiary: beneficiary.to_string(), blinding })
+    }
+
+    /// Returns what the paying bank needs to return the withdrawal `reference` to this account.
+    pub fn create_return_claim(&self, reference: PaymentReference) -> Result<ReturnClaim> {
+        let entry = self.state.history.get(&(reference.sequence, false)).filter(|entry| entry.reference == reference);
+        let Some(Event::Sent(Transfer { id, destination: Destination::Withdrawal { .. }, .. })) =
+            entry.map(|entry| &entry.event)
+        else {
+            return Err(WalletError::InvalidInput(format!("{reference} is not a withdrawal of this wallet")));
+        };
+        let escrow_key = self.state.parameters.as_ref().and_then(|parameters| parameters.escrow_key);
+        let (Some(sent), Some(escrow_key)) = (self.state.sent.get(id), escrow_key) else {
+            return Err(WalletError::Unavailable(format!("the wallet must sync before it can prove {reference}")));
+        };
+        let shared_point = self.keys.derive_escrow_randomness(&sent.salt).derive_shared_point(&escrow_key);
+        let blinding = EscrowKeystream::derive(&shared_point.to_affine()).get_output_blinding();
+        Ok(ReturnClaim { reference, account_id: self.keys.address.account_id, blinding })
     }
 
     /// Returns the committed or pending transfer with `id`.

@@ -130,8 +130,12 @@ async fn recognizes_a_restored_payment_of_version_0_1_0() {
 async fn asks_for_the_ledger_time_a_day_after_an_unacknowledged_payment() {
     for (age_ms, expected) in [(DAY_MS / 2, None), (31 * DAY_MS, Some("unavailable"))] {
         let (mut account, directory) = create_account();
-        let instruction =
-            Instruction::for_withdrawal(BankId::ALL[0], Amount(1), Memo::default(), PaymentId::generate());
+        let instruction = Instruction::for_withdrawal(
+            BankId::ALL[0],
+            Amount(1),
+            "DE02120300000000202051".parse().unwrap(),
+            PaymentId::generate(),
+        );
         record_payment(
             &mut account,
             &instruction,
