@@ -39,6 +39,7 @@ pub(crate) fn create_router() -> Router<Arc<Console>> {
         .route("/customers", get(find_customers).post(register_customer))
         .route("/deposits", post(make_deposit))
         .route("/payouts", get(list_payouts).post(pay_out_withdrawal))
+        .route("/returns", get(list_returns).post(request_return))
         .route("/open-payouts", get(list_open_payouts))
         .route("/open-payouts/{reference}/complete", post(complete_payout))
         .route("/transfer-requests", get(list_transfer_requests))
@@ -182,6 +183,14 @@ async fn pay_out_withdrawal(caller: Caller, Body(request): Body<PayoutRequest>) 
     caller.console.pay_out_withdrawal(&caller.officer, &request.claim).await.map(Json)
 }
 
+async fn list_returns(caller: Caller, Query(query): Query<PageQuery>) -> Result<Json<Page<ReturnRecord>>> {
+    caller.console.list_returns(&caller.officer, &query).map(Json)
+}
+
+async fn request_return(caller: Caller, Body(request): Body<ReturnRequest>) -> Result<Json<TransferRequest>> {
+    caller.console.request_return(&caller.officer, &request).await.map(Json)
+}
+
 async fn list_open_payouts(caller: Caller, Query(query): Query<PageQuery>) -> Result<Json<Page<OpenPayout>>> {
     caller.console.list_open_payouts(&caller.officer, &query).map(Json)
 }
@@ -198,7 +207,7 @@ async fn list_transfer_requests(caller: Caller, Query(query): Query<PageQuery>) 
     caller.console.list_transfer_requests(&caller.officer, &query).map(Json)
 }
 
-async fn approve_transfer(caller: Caller, Path(request_number): Path<u64>) -> Result<Json<Transfer>> {
+async fn approve_transfer(caller: Caller, Path(request_number): Path<u64>) -> Result<Json<TransferApproval>> {
     caller.console.approve_transfer(&caller.officer, request_number).await.map(Json)
 }
 

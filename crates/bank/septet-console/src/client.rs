@@ -191,6 +191,16 @@ impl ConsoleClient {
         self.get_json("payouts", query).await
     }
 
+    /// Asks a checker to return a withdrawal to the account that made it.
+    pub async fn request_return(&self, request: &ReturnRequest) -> Result<TransferRequest> {
+        self.post_json("returns", request).await
+    }
+
+    /// Lists the approved returns, newest first.
+    pub async fn list_returns(&self, query: &PageQuery) -> Result<Page<ReturnRecord>> {
+        self.get_json("returns", query).await
+    }
+
     /// Lists the payouts that were interrupted, oldest first.
     pub async fn list_open_payouts(&self, query: &PageQuery) -> Result<Page<OpenPayout>> {
         self.get_json("open-payouts", query).await
@@ -205,17 +215,17 @@ impl ConsoleClient {
         self.post_json(&format!("open-payouts/{reference}/complete"), &completion.into()).await
     }
 
-    /// Lists the deposits and payouts that wait for a checker, oldest first.
+    /// Lists the transfers that wait for a checker, oldest first.
     pub async fn list_transfer_requests(&self, query: &PageQuery) -> Result<Page<TransferRequest>> {
         self.get_json("transfer-requests", query).await
     }
 
-    /// Makes a requested deposit, or records a requested payout. For a payout it succeeds once.
-    pub async fn approve_transfer(&self, request_number: u64) -> Result<Transfer> {
+    /// Makes a requested deposit or return, or records a requested payout. For a payout it succeeds once.
+    pub async fn approve_transfer(&self, request_number: u64) -> Result<TransferApproval> {
         self.post_json(&format!("transfer-requests/{request_number}/approve"), &()).await
     }
 
-    /// Removes a request for a deposit or a payout.
+    /// Rejects a request. Any later transfer of its kind and reference needs a checker.
     pub async fn reject_transfer(&self, request_number: u64) -> Result<()> {
         self.post_json(&format!("transfer-requests/{request_number}/reject"), &()).await
     }

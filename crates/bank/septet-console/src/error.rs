@@ -32,6 +32,8 @@ define_text_enum! {
         CheckerApprovalRequired,
         /// The withdrawal has already been paid out.
         AlreadyPaidOut,
+        /// The withdrawal has been returned to its customer, or is being returned.
+        AlreadyReturned,
         /// The customer has a frozen account, so a new account needs confirmation.
         FrozenOwner,
         /// The account is registered and its identity record is lost, so entering one needs confirmation.
@@ -67,6 +69,7 @@ impl ErrorCode {
             | Self::MakerReviewRequired
             | Self::CheckerApprovalRequired
             | Self::AlreadyPaidOut
+            | Self::AlreadyReturned
             | Self::FrozenOwner
             | Self::IdentityMissing => StatusCode::CONFLICT,
             Self::Throttled => StatusCode::TOO_MANY_REQUESTS,

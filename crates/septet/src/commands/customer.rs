@@ -5,13 +5,13 @@ use clap::{Args, Subcommand};
 use septet_console::{
     model::{
         DepositOptions, DepositRequest, IdentityRecord, PayoutCompletion, PayoutFinding, RegistrationOptions,
-        RegistrationRequest, Transfer, TransferKind, UNKNOWN_TEXT,
+        RegistrationRequest, ReturnRequest, Transfer, TransferKind, UNKNOWN_TEXT,
     },
     parse_account,
     time::format_time,
 };
 use septet_crypto::{AccountId, AccountKey};
-use septet_ledger::{PaymentReference, WithdrawalClaim};
+use septet_ledger::{PaymentReference, ReturnClaim, WithdrawalClaim};
 
 use super::console_access::{CredentialsOption, PageOptions, create_enum_parser, format_page};
 use crate::output::Output;
@@ -87,14 +87,24 @@ enum Action {
         #[arg(long, value_name = "COUNT", requires = "finding")]
         earlier_settlement_count: Option<u8>,
     },
-    /// List the deposits and payouts that wait for a checker, or find them by reference
+    /// Ask a checker to return a withdrawal that cannot be paid out to the account that made it
+    Return {
+        /// The claim that the customer's `septet wallet return-claim` prints
+        claim: ReturnClaim,
+        /// If a payout was recorded: the bank's accounts show that its money was not sent, or has come back
+        #[arg(long)]
+        confirm_unpaid: bool,
+    },
+    /// List the returned withdrawals, or find them by payment reference
+    Returns(PageOptions),
+    /// List the deposits, payouts and returns that wait for a checker, or find them by reference
     Requests(PageOptions),
-    /// Make a requested deposit or record a requested payout (checker)
+    /// Make a requested deposit or return, or record a requested payout (checker)
     Approve {
         /// The number that `customer requests` lists
         request_number: u64,
     },
-    /// Remove a request for a deposit or a payout
+    /// Reject a request; any later attempt with its reference needs a checker
     Reject {
         /// The number that `customer requests` lists
         request_number: u64,
@@ -162,7 +172,8 @@ impl CustomerCommand {
                 let page = client.list_payouts(&options.into()).await?;
                 let table = format_page(&page, ["TIME", "WITHDRAWAL", "AMOUNT", "MAKER", "BENEFICIARY"], |payout| {
                     let (time, amount) = (format_time(payout.created_ms), currency.format_amount(payout.amount));
-                    [time, payout.reference.to_string(), amount, payout.maker.clone(), payout.beneficiary.clone()]
+                    let beneficiary = payout.beneficiary.clone() + if payout.is_returned { " (returned)" } else { "" };
+                    [time, payout.reference.to_string(), amount, payout.maker.clone(), beneficiary]
                 });
                 output.print(&page, table)
             }
@@ -189,6 +200,23 @@ impl CustomerCommand {
                 };
                 output.print(&payout, text)
             }
+            Action::Return { claim, confirm_unpaid } => {
+                let request = client.request_return(&ReturnRequest { claim, confirm_unpaid }).await?;
+                output.print(&request, format_args!("Nothing is credited yet: {}.", request.describe_wait()))
+            }
+            Action::Returns(options) => {
+                let page = client.list_returns(&options.into()).await?;
+                let table = format_page(&page, ["TIME", "WITHDRAWAL", "AMOUNT", "STATE", "ACCOUNT"], |record| {
+                    [
+                        format_time(record.created_ms),
+                        record.reference.to_string(),
+                        currency.format_amount(record.amount),
+                        if record.sequence.is_some() { "credited" } else { "pending" }.into(),
+                        record.account_id.to_string(),
+                    ]
+                });
+                output.print(&page, table)
+            }
             Action::Requests(options) => {
                 let page = client.list_transfer_requests(&options.into()).await?;
                 let table =
@@ -197,16 +225,27 @@ impl CustomerCommand {
                         let (number, amount) = (request.request_number.to_string(), currency.format_amount(amount));
                         [number, kind.to_string(), reference, amount, request.maker.clone(), payee]
                     });
-                output.print(&page, table)
+                let warnings = page.items.iter().flat_map(|request| {
+                    let format_warning = |warning| format!("\nRequest {}: {warning}.", request.request_number);
+                    request.list_warnings().into_iter().map(format_warning)
+                });
+                output.print(&page, format_args!("{table}{}", warnings.collect::<String>()))
             }
             Action::Approve { request_number } => {
-                let transfer = client.approve_transfer(request_number).await?;
-                let (Transfer { reference, payee, .. }, amount) = (&transfer, currency.format_amount(transfer.amount));
-                let text = match transfer.kind {
+                let approval = client.approve_transfer(request_number).await?;
+                let Transfer { kind, reference, payee, amount } = &approval.transfer;
+                let amount = currency.format_amount(*amount);
+                let mut text = match kind {
                     TransferKind::Deposit => describe_deposit(reference, &amount),
                     TransferKind::Payout => describe_payout(reference, &amount, payee),
+                    TransferKind::Return => {
+                        format!("Withdrawal {reference} of {amount} is returned to account {payee}.")
+                    }
                 };
-                output.print(&transfer, text)
+                if let Some(decision) = &approval.earlier_approval {
+                    text += &format!(" This approval added nothing: {decision}.");
+                }
+                output.print(&approval, text)
             }
             Action::Reject { request_number } => {
                 client.reject_transfer(request_number).await?;

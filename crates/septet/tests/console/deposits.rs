@@ -89,11 +89,13 @@ async fn requires_checker_past_daily_limit() {
     // The approval of a replaced request must not apply to its replacement.
     maker.reject_transfer(1).await.unwrap();
     assert_eq!(get_error_code(make_deposit("D-2", Amount(2)).await), Some(ErrorCode::CheckerApprovalRequired));
-    assert_eq!(get_error_code(checker.approve_transfer(1).await), Some(ErrorCode::NotFound));
+    assert_eq!(get_error_code(checker.approve_transfer(1).await), Some(ErrorCode::Conflict));
 
     let [request] = checker.list_transfer_requests(&PageQuery::default()).await.unwrap().items.try_into().unwrap();
     let approvals = futures::future::join_all((0..4).map(|_| checker.approve_transfer(request.request_number))).await;
-    assert!(approvals.contains(&Ok(request.transfer)), "{approvals:?}");
+    assert!(approvals.into_iter().all(|approval| approval.unwrap().transfer == request.transfer));
+    let repetition = checker.approve_transfer(request.request_number).await.unwrap();
+    assert_eq!(repetition.earlier_approval.unwrap().officer, "checker-1");
     let deposit = make_deposit("D-2", Amount(2)).await.unwrap();
     assert_eq!((deposit.checker.as_deref(), deposit.is_repeat), (Some("checker-1"), true));
     assert_eq!(get_deposited_amount(&consoles, account_id).await, MAKER_DAILY_LIMIT + 2);

@@ -14,3 +14,4 @@ mod orders;
 mod outages;
 mod payouts;
 mod restore;
+mod returns;

@@ -48,7 +48,7 @@ pub async fn create_claims<const N: usize>(consoles: &Consoles, amounts: [&str; 
     })
 }
 
-async fn wait_for_states(consoles: &Consoles, expected: &[PayoutState]) {
+pub async fn wait_for_states(consoles: &Consoles, expected: &[PayoutState]) {
     let has_states = async || {
         let page = consoles.get_maker(1).list_open_payouts(&PageQuery::default()).await.unwrap();
         page.items.iter().map(|payout| payout.state).eq(expected.iter().copied())
@@ -84,7 +84,7 @@ async fn completes_each_interrupted_payout_once() {
 
     assert_eq!(get_error_code(maker.pay_out_withdrawal(&approved).await), Some(ErrorCode::CheckerApprovalRequired));
     interrupt_payout(&mut consoles, checker.approve_transfer(2)).await;
-    assert_eq!(checker.approve_transfer(2).await.unwrap().amount, Amount(125_000));
+    assert_eq!(checker.approve_transfer(2).await.unwrap().transfer.amount, Amount(125_000));
     let error = checker.approve_transfer(2).await.unwrap_err();
     assert!(error.code == ErrorCode::AlreadyPaidOut && error.message.contains("1250.00 EUR to DE02"), "{error}");
     let entries = consoles.list_audit_entries(1).await;
@@ -117,10 +117,11 @@ async fn completes_each_interrupted_payout_once() {
     consoles.provision_officers(1);
     wait_for_states(&consoles, &[PayoutState::Uncertain; 2]).await;
     assert_eq!(get_error_code(checker.complete_payout(restored.reference, not_sent).await), Some(ErrorCode::Conflict));
-    for claim in [&restarted, &restored] {
+    for (claim, expected_maker) in [(&restarted, "maker-1"), (&restored, UNKNOWN_TEXT)] {
         assert_eq!(get_error_code(maker.pay_out_withdrawal(claim).await), already_paid);
         let payout = checker.complete_payout(claim.reference, Some(PayoutFinding::Sent)).await.unwrap();
-        assert_eq!(payout.beneficiary, IBAN);
+        assert_eq!((payout.beneficiary.as_str(), payout.maker.as_str()), (IBAN, expected_maker));
+        assert_eq!((payout.checker, payout.settler.as_deref()), (None, Some("checker-1")));
     }
     wait_for_states(&consoles, &[]).await;
 
@@ -148,8 +149,8 @@ async fn completes_each_interrupted_payout_once() {
 pub struct Standby {
     process: tokio::process::Child,
     directory: BankDirectory,
-    maker: ConsoleClient,
-    checker: ConsoleClient,
+    pub maker: ConsoleClient,
+    pub checker: ConsoleClient,
 }
 
 async fn start_with_payments(rule_version: RuleVersion) -> Consoles {
@@ -162,7 +163,7 @@ async fn start_with_payments(rule_version: RuleVersion) -> Consoles {
 
 /// Restores a new backup of bank 1 on another loopback address.
 pub async fn start_standby(consoles: &Consoles) -> Standby {
-    crate::restore::create_backup(consoles, "backup");
+    crate::restore::create_backup(consoles, "standby-backup");
     let (source_path, path) = (&consoles.devnet.banks[0].path, consoles.devnet.path.join("standby"));
     septet_config::files::create_private_directory(&path).unwrap();
     let names = ["genesis.json", "descriptor.json", "secrets"];
@@ -176,7 +177,7 @@ pub async fn start_standby(consoles: &Consoles) -> Standby {
         command.kill_on_drop(true).stdout(std::process::Stdio::null()).stderr(std::process::Stdio::null());
         command
     };
-    assert!(create_command("console restore backup").status().await.unwrap().success());
+    assert!(create_command("console restore standby-backup").status().await.unwrap().success());
     let url = format!("http://{}", directory.config.console.web_listen);
     let [maker, checker] = [OfficerRole::Maker, OfficerRole::Checker].map(|role| {
         let credentials = septet_console::provision_officer(&directory, &url, &format!("{role}-2"), role).unwrap();
@@ -291,7 +292,7 @@ async fn known_issue_settles_no_payout_that_a_paused_console_of_release_0_2_0_ca
 }
 
 /// Repeats the request while an anchor of the other console takes its anchor's number.
-async fn settle_unsent_payout(
+pub async fn settle_unsent_payout(
     checker: &ConsoleClient,
     claim: &WithdrawalClaim,
     earlier_settlement_count: Option<u8>,

@@ -34,7 +34,7 @@ fn install_backup(consoles: &mut Consoles, name: &str) {
 }
 
 /// Restores the console of bank 1, and makes the test officers' credentials valid again.
-async fn restore_backup(consoles: &mut Consoles, name: &str) {
+pub async fn restore_backup(consoles: &mut Consoles, name: &str) {
     install_backup(consoles, name);
     consoles.restart_console(1).await;
     consoles.provision_officers(1);

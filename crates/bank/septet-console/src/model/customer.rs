@@ -1,11 +1,14 @@
 //! The bank's own customers.
 
+use std::fmt;
+
 use septet_crypto::{AccountId, AccountKey, Amount};
 pub use septet_escrow::IdentityRecord;
-use septet_ledger::{PaymentReference, WithdrawalClaim};
+use septet_ledger::{PaymentReference, ReturnClaim, WithdrawalClaim};
 use serde::{Deserialize, Serialize};
 
 use super::define_text_enum;
+use crate::time::format_time;
 
 /// Registers an account. Repeating the request returns the same account.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,8 +122,42 @@ pub struct Payout {
     pub maker: String,
     /// The checker who approved it, unless it was within the maker's daily limit.
     pub checker: Option<String>,
+    /// The checker whose finding completed it, if it was uncertain.
+    pub settler: Option<String>,
     /// The time of the payout.
     pub created_ms: u64,
+    /// Whether the money was not delivered, and was returned to the customer.
+    pub is_returned: bool,
+}
+
+/// Asks a checker to return a withdrawal to the account that made it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReturnRequest {
+    /// The claim that `septet wallet return-claim` prints.
+    pub claim: ReturnClaim,
+    /// Needed if a payout was recorded: the bank's accounts show that its money was not sent, or has come back.
+    #[serde(default)]
+    pub confirm_unpaid: bool,
+}
+
+/// An approved return of a withdrawal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReturnRecord {
+    /// The withdrawal.
+    pub reference: PaymentReference,
+    /// The account that made it, and is credited.
+    pub account_id: AccountId,
+    /// The amount.
+    pub amount: Amount,
+    /// The maker who entered the return.
+    pub maker: String,
+    /// The checker who approved it.
+    pub checker: String,
+    /// The time of the approval.
+    pub created_ms: u64,
+    /// The sequence number of the deposit that credits the account, or `None` while it is pending.
+    pub sequence: Option<u64>,
 }
 
 define_text_enum! {
@@ -144,7 +181,7 @@ pub struct OpenPayout {
     pub amount: Amount,
     /// The beneficiary, once a maker has entered the claim.
     pub beneficiary: Option<String>,
-    /// The maker who entered the claim.
+    /// The maker who entered the payout.
     pub maker: Option<String>,
     /// The checker who approved the payout.
     pub checker: Option<String>,
@@ -188,17 +225,19 @@ define_text_enum! {
         Deposit,
         /// Out of the ledger.
         Payout,
+        /// Into the ledger again, after a withdrawal that cannot be paid out.
+        Return,
     }
 }
 
-/// What a deposit or a payout does.
+/// What a deposit, a payout or a return does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transfer {
-    /// Whether it is a deposit or a payout.
+    /// Which of these it is.
     pub kind: TransferKind,
     /// The bank's reference for a deposit, or the payment reference of a withdrawal.
     pub reference: String,
-    /// The account id of a deposit, or the beneficiary of a payout.
+    /// The account id of a deposit or a return, or the beneficiary of a payout.
     pub payee: String,
     /// The amount.
     pub amount: Amount,
@@ -210,7 +249,7 @@ impl From<Payout> for Transfer {
     }
 }
 
-/// A transfer that exceeds its maker's daily limit, and waits for a checker.
+/// A transfer that needs a checker.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TransferRequest {
     /// Identifies the request. A number is never reused.
@@ -221,4 +260,69 @@ pub struct TransferRequest {
     pub maker: String,
     /// The time of the request.
     pub created_ms: u64,
+    /// For a return: how often a payout was recorded or settled as not sent. The maker has confirmed that none arrived.
+    pub payout_note_count: u64,
+    /// The newest rejection of another request with this reference.
+    pub earlier_rejection: Option<RequestDecision>,
+}
+
+impl TransferRequest {
+    /// Tells the maker that the request waits, and why if that is an earlier rejection.
+    pub fn describe_wait(&self) -> String {
+        let Self { request_number, transfer: Transfer { kind, .. }, .. } = self;
+        let cause = self.earlier_rejection.as_ref().map(|rejection| format!("; {rejection}, with the same reference"));
+        let cause = cause.unwrap_or_default();
+        format!("the {kind} is stored as request {request_number}, and takes effect when a checker approves it{cause}")
+    }
+
+    /// Lists what a checker must know before approving the request.
+    pub fn list_warnings(&self) -> Vec<String> {
+        let rejection =
+            self.earlier_rejection.as_ref().map(|rejection| format!("{rejection}, with the same reference"));
+        let payout = (self.payout_note_count > 0).then(|| {
+            "a payout was recorded; approve only if the bank's accounts show that the money was not sent or has come back"
+                .to_owned()
+        });
+        rejection.into_iter().chain(payout).collect()
+    }
+}
+
+define_text_enum! {
+    /// How a request has ended.
+    RequestOutcome {
+        /// A checker has approved it.
+        Approved,
+        /// An officer has rejected it. Any later transfer of its kind and reference needs a checker.
+        Rejected,
+    }
+}
+
+/// The final decision on a [`TransferRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestDecision {
+    /// The request.
+    pub request_number: u64,
+    /// What was decided.
+    pub outcome: RequestOutcome,
+    /// The officer who decided, or [`UNKNOWN_TEXT`].
+    pub officer: String,
+    /// The time of the decision, unless release 0.3.0 or earlier stored it.
+    pub time_ms: Option<u64>,
+}
+
+impl fmt::Display for RequestDecision {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "request {} was {} by {}", self.request_number, self.outcome, self.officer)?;
+        self.time_ms.map_or(Ok(()), |time_ms| write!(formatter, " at {}", format_time(time_ms)))
+    }
+}
+
+/// The result of an approval.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferApproval {
+    /// The transfer, which has taken effect.
+    #[serde(flatten)]
+    pub transfer: Transfer,
+    /// For a deposit or a return that was approved before: that approval. This one has credited nothing more.
+    pub earlier_approval: Option<RequestDecision>,
 }

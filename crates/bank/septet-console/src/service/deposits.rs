@@ -11,14 +11,22 @@ use septet_ledger::{
 };
 
 use super::{
-    Console, Officer, Permission, deposit_references::contains_deposit_id, jobs::Job, normalize_text, to_ledger_error,
+    Console, Officer, Permission,
+    deposit_references::contains_deposit_id,
+    jobs::Job,
+    normalize_text,
+    request_states::{DecisionSource, decide_request},
+    to_ledger_error,
     transfers::Authorization,
 };
 use crate::{
     ConsoleError, ErrorCode, Result,
     error::require,
     matching::derive_reference_key,
-    model::{DepositOptions, DepositRecord, DepositRequest, Page, PageQuery, Transfer, TransferKind, UNKNOWN_TEXT},
+    model::{
+        DepositOptions, DepositRecord, DepositRequest, Page, PageQuery, RequestOutcome, Transfer, TransferKind,
+        UNKNOWN_TEXT,
+    },
     storage::{RowExt as _, Search, query_rows},
     time::get_time_ms,
 };
@@ -90,7 +98,8 @@ impl Console {
                        SELECT reference, reference_key, payee, amount, maker, ?, ?, ?
                        FROM transfer_requests WHERE request_number = ?";
             connection.execute(sql, (UNKNOWN_TEXT, created_ms, operation_id.to_string(), number))?;
-            connection.execute("DELETE FROM transfer_requests WHERE request_number = ?", [number])?;
+            let source = DecisionSource::Ledger { officer: UNKNOWN_TEXT, time_ms: created_ms };
+            decide_request(connection, number, RequestOutcome::Approved, source)?;
             let detail = format!("{amount_text}, reference {reference:?}, request {number}");
             return self.get_audit_writer().log_console_action(connection, "recover_deposit", account_id, detail);
         }
@@ -214,10 +223,8 @@ impl Console {
         let (mut operation_id, mut is_repeat) = self.storage.records.write(|connection| {
             if let Some(earlier) = self.find_deposit(connection, transfer)? {
                 self.check_repetition(&earlier, transfer)?;
-                // A restore can bring back a request that was approved.
-                let sql = "DELETE FROM transfer_requests WHERE request_number = ?";
-                if connection.execute(sql, [authorization.get_request_number()])? > 0 {
-                    self.log_transfer(connection, authorization.get_officer(), "repeat", transfer)?;
+                if let Authorization::Checker(..) = authorization {
+                    self.complete_transfer(connection, authorization, transfer)?;
                 }
                 let sql =
                     "UPDATE recovered_deposits SET reference_key = derive_reference_key(?) WHERE operation_id = ?";
@@ -274,6 +281,11 @@ impl Console {
             Conflict,
             "the registration of account {account_id} is not committed"
         );
+        self.check_issuance(amount).await
+    }
+
+    /// Fails if a deposit of `amount` exceeds the rest of the bank's issuance limit.
+    pub(super) async fn check_issuance(&self, amount: Amount) -> Result<()> {
         let mut available_amount = self.query_available_issuance().await?;
         if available_amount < u128::from(amount) {
             // The refusal is final, and a ledger that is behind may lack a withdrawal or a higher limit.

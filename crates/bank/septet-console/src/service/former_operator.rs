@@ -1,11 +1,9 @@
 //! The part of the bank's past that another operator, or a result key that is now lost, has made.
 
-use rusqlite::Connection;
 use septet_crypto::BankId;
 use septet_ledger::NewKeys;
 
 use super::Console;
-use crate::{Result, model::UNKNOWN_TEXT};
 
 /// Stands for the officers of a former operator.
 pub(super) const FORMER_OPERATOR: &str = "(former operator)";
@@ -37,17 +35,5 @@ impl Console {
         let changes = self.list_key_changes(self.bank, |keys| keys.result_key.is_some());
         let own_changes: Vec<_> = changes.filter(|&sequence| sequence > takeover_sequence).collect();
         if own_changes.len() > self.storage.key.count_former_keys() { own_changes[0] } else { takeover_sequence }
-    }
-
-    /// Counts the open payouts of a former operator as paid, because this operator's accounts cannot show them.
-    pub(super) fn close_former_payouts(&self, connection: &Connection) -> Result<()> {
-        let sql = "INSERT INTO payouts (sequence, reference, amount, beneficiary, maker, payer, created_ms)
-                   SELECT open_payouts.sequence, reference, amount, coalesce(beneficiary, ?1), ?2, ?2, created_ms
-                   FROM open_payouts CROSS JOIN operations USING (operation_id)
-                   WHERE is_uncertain AND operations.sequence < ?3";
-        connection.execute(sql, (UNKNOWN_TEXT, FORMER_OPERATOR, self.get_takeover_sequence()))?;
-        let sql =
-            "DELETE FROM open_payouts WHERE EXISTS (SELECT 1 FROM payouts WHERE sequence = open_payouts.sequence)";
-        Ok(connection.execute(sql, ()).map(drop)?)
     }
 }

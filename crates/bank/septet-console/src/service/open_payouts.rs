@@ -13,13 +13,19 @@ use septet_ledger::{BankAction, LedgerEntry, Operation, PaymentReference, Sequen
 use super::{
     Console, Officer, Permission,
     anchors::count_audit_gaps,
+    former_operator::FORMER_OPERATOR,
+    payout_notes::create_settlement_note,
     payouts::{check_unpaid, read_payout},
+    request_states::{DecisionSource, decide_request, find_waiting_request},
     to_ledger_error,
 };
 use crate::{
     ConsoleError, ErrorCode, Result,
     error::require,
-    model::{OpenPayout, Page, PageQuery, Payout, PayoutCompletion, PayoutFinding, PayoutState, UNKNOWN_TEXT},
+    model::{
+        OpenPayout, Page, PageQuery, Payout, PayoutCompletion, PayoutFinding, PayoutState, RequestOutcome,
+        TransferKind, UNKNOWN_TEXT,
+    },
     storage::{RowExt as _, Search, query_rows},
     time::{format_time_with_seconds, get_time_ms},
 };
@@ -28,22 +34,14 @@ const OPEN_PAYOUTS: &str = "(SELECT open_payouts.*, operations.sequence IS NOT N
                                     reference AS search_text
                              FROM open_payouts JOIN operations USING (operation_id))";
 
-/// Marks the sequence number of a settlement's note. No entry has that number, and it fits an SQLite integer.
-const SETTLEMENT_FLAG: u64 = 1 << 62;
-/// The lowest bit of the settlement's index in that number.
-const SETTLEMENT_INDEX_SHIFT: u32 = 48;
 /// Logs that a checker was told of an earlier settlement, whose index is the entry's detail.
 const EARLIER_SETTLEMENT_ACTION: &str = "report_earlier_settlement";
-
-/// Returns the action that notes a finding of [`PayoutFinding::NotSent`] after `index` earlier ones for `reference`.
-fn create_settlement_note(reference: PaymentReference, index: u64) -> BankAction {
-    BankAction::RecordPayout(Sequence(reference.sequence.0 | (index << SETTLEMENT_INDEX_SHIFT) | SETTLEMENT_FLAG))
-}
 
 /// A certified withdrawal.
 pub(super) struct Withdrawal {
     pub reference: PaymentReference,
     pub terms: septet_ledger::Withdrawal,
+    pub body: septet_ledger::PaymentBody,
 }
 
 fn read_open_payout(row: &Row<'_>) -> rusqlite::Result<OpenPayout> {
@@ -75,16 +73,18 @@ fn load_open_payout(connection: &Connection, reference: PaymentReference) -> Res
         .ok_or_else(|| ErrorCode::NotFound.with_message(format_args!("withdrawal {reference} has no open payout")))
 }
 
-/// Returns whether the withdrawal with `sequence` has an open or a completed payout.
+/// Returns whether the withdrawal with `sequence` has an open or a completed payout, or an effective return.
 pub(super) fn has_payout_record(connection: &Connection, sequence: Sequence) -> Result<bool> {
-    let sql = "SELECT 1 FROM payouts WHERE sequence = ?1 UNION ALL SELECT 1 FROM open_payouts WHERE sequence = ?1";
+    let sql = "SELECT 1 FROM payouts WHERE sequence = ?1 UNION ALL SELECT 1 FROM open_payouts WHERE sequence = ?1
+               UNION ALL SELECT 1 FROM returns WHERE sequence = ?1 AND is_effective";
     Ok(connection.prepare_cached(sql)?.exists([sequence.0])?)
 }
 
 pub(super) fn to_uncertainty_error(payout: &OpenPayout) -> ConsoleError {
+    let owner = if payout.maker.as_deref() == Some(FORMER_OPERATOR) { "former operator" } else { "bank" };
     ErrorCode::AlreadyPaidOut.with_message(format_args!(
         "the ledger shows a payout of withdrawal {} at {}, and the console cannot tell whether the money was sent; a \
-         checker looks it up in the bank's accounts and settles it under Withdrawals, or with `septet customer \
+         checker looks it up in the {owner}'s accounts and settles it under Withdrawals, or with `septet customer \
          complete-payout`",
         payout.reference,
         format_time_with_seconds(payout.created_ms)
@@ -115,7 +115,8 @@ impl Console {
         let Some(committed) = self.query_ledger(GetWalletOperation(sequence)).await? else { return Ok(None) };
         committed.verify(&self.directory.committees).map_err(anyhow::Error::from)?;
         let Operation::Payment(payment) = committed.operation else { return Ok(None) };
-        Ok(payment.withdrawal.map(|terms| Withdrawal { reference: committed.certificate.entry.to_reference(), terms }))
+        let reference = committed.certificate.entry.to_reference();
+        Ok(payment.withdrawal.map(|terms| Withdrawal { reference, terms, body: payment }))
     }
 
     /// Records that the ledger noted a payout of `withdrawal` in `entry`, unless the database knows that.
@@ -134,10 +135,15 @@ impl Console {
         if connection.execute(sql, (self.derive_payout_id(reference).to_string(), entry.sequence.0))? > 0 {
             self.charge_recovered_transfer(connection, withdrawal.terms.amount.into(), entry.time_ms)?;
         }
-        self.insert_recovered_payout(connection, withdrawal, entry.time_ms, true)
+        self.insert_recovered_payout(connection, withdrawal, entry.time_ms, true)?;
+        if entry.sequence.0 < self.get_takeover_sequence() {
+            let sql = "UPDATE open_payouts SET maker = ? WHERE sequence = ?";
+            connection.execute(sql, (FORMER_OPERATOR, reference.sequence.0))?;
+        }
+        Ok(())
     }
 
-    /// Opens the payout of a stored operation, in place of its request.
+    /// Opens the payout of a stored operation, and approves its request.
     fn insert_recovered_payout(
         &self,
         connection: &Connection,
@@ -146,23 +152,26 @@ impl Console {
         is_uncertain: bool,
     ) -> Result<()> {
         let reference = withdrawal.reference;
-        let sql = "DELETE FROM transfer_requests WHERE kind = 'payout' AND reference = ?
-                   RETURNING payee, maker, request_number";
-        let request = connection.query_one(sql, [reference.to_string()], |row| row.try_into()).optional()?;
-        let (beneficiary, maker, request_number): (Option<String>, Option<String>, Option<u64>) =
-            request.unwrap_or_default();
+        let request = find_waiting_request(connection, TransferKind::Payout, &reference.to_string())?;
+        let request = request.as_ref();
+        if let Some(request) = request {
+            let source = DecisionSource::Ledger { officer: UNKNOWN_TEXT, time_ms: created_ms };
+            decide_request(connection, request.request_number, RequestOutcome::Approved, source)?;
+        }
         let amount = Amount::from(withdrawal.terms.amount);
         connection.execute(
             "INSERT INTO open_payouts
-                 (sequence, reference, amount, beneficiary, maker, request_number, created_ms, operation_id, is_uncertain)
-             VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                 (sequence, reference, amount, beneficiary, maker, checker, request_number, created_ms, operation_id,
+                  is_uncertain)
+             VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
             (
                 reference.sequence.0,
                 reference.to_string(),
                 amount.to_string(),
-                beneficiary,
-                maker,
-                request_number,
+                request.map(|request| &request.transfer.payee),
+                request.map(|request| &request.maker),
+                request.map(|_| UNKNOWN_TEXT),
+                request.map(|request| request.request_number),
                 created_ms,
                 self.derive_payout_id(reference).to_string(),
                 is_uncertain,
@@ -244,11 +253,7 @@ impl Console {
         &self,
         reference: PaymentReference,
     ) -> Result<Option<(u64, LedgerEntry)>> {
-        let (mut newest, mut next_index) = (None, 0);
-        while let Some(entry) = self.find_action_entry(&create_settlement_note(reference, next_index)).await? {
-            newest = Some((next_index, entry));
-            next_index += 1;
-        }
+        let newest = (0..).zip(self.list_payout_notes(reference).await?.into_iter().skip(1)).last();
         let Some((index, entry)) = newest else { return Ok(None) };
         Ok(if self.is_own_entry(create_settlement_note(reference, index), &entry)? { None } else { newest })
     }
@@ -303,6 +308,7 @@ impl Console {
         let records = &self.storage.records;
         self.commit_operation(self.derive_payout_id(reference)).await?;
         self.read_current_actions().await?;
+        self.check_no_effective_return(reference).await?;
         let is_uncertain = || -> Result<bool> {
             Ok(records.read(|connection| load_open_payout(connection, reference))?.state == PayoutState::Uncertain)
         };
@@ -318,6 +324,7 @@ impl Console {
             }
             check_beneficiary(&records.read(|connection| load_open_payout(connection, reference))?)?;
             self.commit_settlement(officer, reference, completion.earlier_settlement_count.unwrap_or(0).into()).await?;
+            self.check_no_effective_return(reference).await?;
             if self.enable_anchors().await? {
                 self.commit_anchor().await?;
             }
@@ -334,7 +341,7 @@ impl Console {
         self.storage.records.read(|connection| load_open_payout(connection, reference))?;
         let finding = completion.finding;
         self.confirm_payout(officer, reference, completion).await.map_err(|error| match error.code {
-            ErrorCode::AlreadyPaidOut | ErrorCode::Conflict => error,
+            ErrorCode::AlreadyPaidOut | ErrorCode::AlreadyReturned | ErrorCode::Conflict => error,
             code => code.with_message(format_args!(
                 "do not pay yet: the payout is stored as open, and the ledger has not confirmed it; repeat the \
                  request, or complete it later under Withdrawals ({error})"
@@ -342,10 +349,10 @@ impl Console {
         })?;
         self.storage.records.write(|connection| {
             let payout = load_open_payout(connection, reference)?;
-            let (action, checker) = match (payout.state == PayoutState::Uncertain, finding) {
-                (false, None) => ("complete_payout", payout.checker.as_ref()),
-                (true, Some(PayoutFinding::NotSent)) => ("settle_unsent_payout", Some(&officer.username)),
-                (true, Some(PayoutFinding::Sent)) => ("settle_sent_payout", Some(&officer.username)),
+            let action = match (payout.state == PayoutState::Uncertain, finding) {
+                (false, None) => "complete_payout",
+                (true, Some(PayoutFinding::NotSent)) => "settle_unsent_payout",
+                (true, Some(PayoutFinding::Sent)) => "settle_sent_payout",
                 (true, None) => return Err(to_uncertainty_error(&payout)),
                 (false, Some(_)) => return Err(create_needless_finding_error(reference)),
             };
@@ -364,19 +371,20 @@ impl Console {
             };
             let sql = "INSERT INTO payouts
                            (sequence, reference, amount, beneficiary, maker, checker, created_ms, payer, request_number,
-                            gap_count)
-                       VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?) RETURNING *";
+                            gap_count, settler)
+                       VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) RETURNING *";
             let values = (
                 reference.sequence.0,
                 reference.to_string(),
                 payout.amount.to_string(),
                 beneficiary,
                 maker,
-                checker,
+                &payout.checker,
                 paid_ms,
                 payer,
                 request_number,
                 count_audit_gaps(connection)?,
+                finding.map(|_| &officer.username),
             );
             Ok(connection.query_one(sql, values, read_payout)?)
         })

@@ -17,6 +17,7 @@ use super::{
     Console,
     deposits::create_discard_error,
     jobs::{Job, JobGuard},
+    returns::get_returned_reference,
 };
 use crate::{ConsoleError, ErrorCode, Result, storage::RowExt as _};
 
@@ -99,7 +100,11 @@ impl Console {
         };
         // Execution knows only the deposit ids since rule version 2, and their prefixes since version 3.
         if let BankAction::Deposit(deposit) = &action {
-            self.review_stored_deposit(deposit, operation_id, false).await.map_err(describe_pending_operation)?;
+            match get_returned_reference(deposit) {
+                Some(reference) => self.confirm_stored_return(reference, operation_id).await,
+                None => self.review_stored_deposit(deposit, operation_id, false).await,
+            }
+            .map_err(describe_pending_operation)?;
         }
         let operation = self.sign_action(action.clone())?;
         self.record_submission(operation.compute_hash());

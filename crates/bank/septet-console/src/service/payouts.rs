@@ -8,9 +8,9 @@ use septet_ledger::{BankAction, Beneficiary, PaymentReference, WithdrawalClaim};
 use super::{
     Console, Officer, Permission,
     anchors::count_audit_gaps,
-    former_operator::FORMER_OPERATOR,
     is_control_character,
-    open_payouts::{find_open_payout, has_payout_record, to_uncertainty_error},
+    open_payouts::{Withdrawal, find_open_payout, has_payout_record, to_uncertainty_error},
+    returns::check_no_return,
     transfers::Authorization,
 };
 use crate::{
@@ -37,7 +37,9 @@ pub(super) fn read_payout(row: &Row<'_>) -> rusqlite::Result<Payout> {
         beneficiary: row.get("beneficiary")?,
         maker: row.get("maker")?,
         checker: row.get("checker")?,
+        settler: row.get("settler")?,
         created_ms: row.get("created_ms")?,
+        is_returned: row.get("is_returned")?,
     })
 }
 
@@ -71,14 +73,12 @@ fn find_payout(connection: &Connection, reference: PaymentReference) -> Result<O
     Ok(connection.query_one(sql, [reference.sequence.0.to_string()], read_row).optional()?)
 }
 
+/// Fails if the withdrawal `reference` is paid out, or is to be returned.
 pub(super) fn check_unpaid(connection: &Connection, reference: PaymentReference) -> Result<()> {
+    check_no_return(connection, reference)?;
     let Some(CompletedPayout { payout, payer, .. }) = find_payout(connection, reference)? else { return Ok(()) };
     let time = format_time_with_seconds(payout.created_ms);
     Err(ErrorCode::AlreadyPaidOut.with_message(match payer.as_deref() {
-        Some(FORMER_OPERATOR) => format!(
-            "the bank's former operator recorded the payout of withdrawal {reference} at {time}; only its accounts \
-             show whether it sent the money"
-        ),
         Some(UNKNOWN_TEXT) => {
             format!("withdrawal {reference} was already paid out at {time}, as a checker has confirmed")
         }
@@ -114,7 +114,11 @@ impl Console {
         if let Some(CompletedPayout { payout, payer: Some(payer), gap_count }) = payout
             && payer == officer.username
         {
-            let is_log_verified = self.wait_for_current_ledger().await.is_ok()
+            let is_ledger_current = self.wait_for_current_ledger().await.is_ok();
+            if is_ledger_current {
+                self.check_no_effective_return(reference).await?;
+            }
+            let is_log_verified = is_ledger_current
                 && self.check_newest_anchor().await.is_ok()
                 && self.find_foreign_settlement(reference).await.is_ok_and(|settlement| settlement.is_none());
             let terms = format!("{} to {}", self.genesis.currency.format_amount(payout.amount), payout.beneficiary);
@@ -145,11 +149,9 @@ impl Console {
         Ok(())
     }
 
-    /// Returns the payout that `claim` would record, if it opens an unpaid, certified withdrawal at this bank.
-    pub async fn check_claim(&self, officer: &Officer, claim: &WithdrawalClaim) -> Result<Transfer> {
-        officer.check_permission(Permission::ServeCustomers)?;
+    /// Returns the certified withdrawal `reference` of the current ledger, if this bank pays it.
+    pub(super) async fn load_claimed_withdrawal(&self, reference: PaymentReference) -> Result<Withdrawal> {
         // The customer may hold a certificate that this bank's validator has not executed yet.
-        let reference = claim.reference;
         self.recover_payout(reference).await?;
         let withdrawal = self.find_withdrawal(reference.sequence).await?;
         let withdrawal = withdrawal.filter(|withdrawal| withdrawal.reference == reference).ok_or_else(|| {
@@ -158,17 +160,28 @@ impl Console {
         let paying_bank = withdrawal.terms.paying_bank;
         let bank_name = self.get_bank_name(paying_bank);
         require!(paying_bank == self.bank, Forbidden, "withdrawal {reference} is payable by {bank_name}");
+        Ok(withdrawal)
+    }
+
+    /// Returns the payout that `claim` would record, if it opens an unpaid, certified withdrawal at this bank.
+    pub async fn check_claim(&self, officer: &Officer, claim: &WithdrawalClaim) -> Result<Transfer> {
+        officer.check_permission(Permission::ServeCustomers)?;
+        let reference = claim.reference;
+        let withdrawal = self.load_claimed_withdrawal(reference).await?;
         require!(
             claim.compute_commitment() == withdrawal.terms.beneficiary_commitment,
             InvalidInput,
             "the claim's beneficiary is not the one that withdrawal {reference} commits to"
         );
+        self.check_no_effective_return(reference).await?;
         // The settlement of an uncertain payout shows even an invalid beneficiary, which an earlier release may have paid.
         let payee = parse_beneficiary(&claim.beneficiary)
             .unwrap_or_else(|_| claim.beneficiary.replace(is_control_character, "\u{fffd}"));
         let verdict = self.storage.records.write(|connection| {
-            let sql = "UPDATE open_payouts SET beneficiary = ?, maker = ? WHERE sequence = ? AND beneficiary IS NULL";
-            connection.execute(sql, (&payee, &officer.username, reference.sequence.0))?;
+            let sql = "UPDATE open_payouts SET beneficiary = ? WHERE sequence = ? AND beneficiary IS NULL";
+            if connection.execute(sql, (&payee, reference.sequence.0))? > 0 {
+                self.log_officer_action(connection, officer, "enter_claim", reference, "")?;
+            }
             Ok(check_payable(connection, reference))
         })?;
         self.log_refused_payout(officer, reference, verdict).await?;
@@ -190,6 +203,7 @@ impl Console {
     ) -> Result<Payout> {
         let reference = parse_payout_reference(transfer)?;
         self.storage.records.write(|connection| {
+            check_no_return(connection, reference)?;
             if has_payout_record(connection, reference.sequence)? {
                 return Ok(Ok(()));
             }

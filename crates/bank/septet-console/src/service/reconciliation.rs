@@ -18,6 +18,7 @@ use super::{
     failures::FailureTracker,
     open_payouts::{Withdrawal, has_payout_record},
     restored_access::{check_database_file, revoke_restored_access},
+    returns::get_returned_reference,
 };
 use crate::{
     Result,
@@ -33,7 +34,8 @@ enum Finding {
     Known,
     Registration(septet_crypto::AccountId, Option<IdentityRecord>),
     Deposit(septet_ledger::Deposit),
-    Payout(Withdrawal),
+    Return(septet_ledger::PaymentReference, septet_ledger::Deposit),
+    Payout(Box<Withdrawal>),
     Anchor(Option<AnchorContent>),
 }
 
@@ -74,7 +76,6 @@ impl Console {
         self.open_interrupted_payouts().await?;
         self.mark_uncertain_payouts()?;
         self.storage.records.write(|connection| {
-            self.close_former_payouts(connection)?;
             self.apply_imported_identities(connection)?;
             self.apply_lost_revocations(connection)
         })?;
@@ -162,12 +163,17 @@ impl Console {
                     Finding::Known
                 }
             }
-            BankAction::Deposit(deposit) if is_lost => Finding::Deposit(deposit),
-            BankAction::Deposit(_) => Finding::Known,
+            BankAction::Deposit(deposit) => match get_returned_reference(&deposit) {
+                Some(reference) => Finding::Return(reference, deposit),
+                None if is_lost => Finding::Deposit(deposit),
+                None => Finding::Known,
+            },
+            // A former operator's payout is opened only if its customer presents a claim.
+            BankAction::RecordPayout(_) if entry.sequence.0 < self.get_takeover_sequence() => Finding::Known,
             BankAction::RecordPayout(sequence) => {
                 let is_recorded = self.storage.records.read(|connection| has_payout_record(connection, sequence))?;
                 let withdrawal = if is_recorded { None } else { self.find_withdrawal(sequence).await? };
-                withdrawal.map_or(Finding::Known, Finding::Payout)
+                withdrawal.map(Box::new).map_or(Finding::Known, Finding::Payout)
             }
             BankAction::AnchorAuditLog(anchor) => {
                 let content = self.open_anchor(&anchor);
@@ -182,8 +188,9 @@ impl Console {
     fn record_action(&self, connection: &Connection, action: &CommittedAction) -> Result<()> {
         let CommittedAction { entry, operation_id, .. } = *action;
         if let Finding::Anchor(content) = &action.finding {
-            let revocation = content.as_ref().and_then(AnchorContent::get_revocation);
-            return revocation.map_or(Ok(()), |revocation| self.apply_revocation(connection, revocation));
+            let Some(revocation) = content.as_ref().and_then(AnchorContent::get_revocation) else { return Ok(()) };
+            self.apply_rejection(connection, revocation, entry.time_ms)?;
+            return self.apply_revocation(connection, revocation);
         }
         if let Finding::Payout(withdrawal) = &action.finding {
             self.insert_uncertain_payout(connection, withdrawal, entry)?;
@@ -195,6 +202,9 @@ impl Console {
             Finding::Known | Finding::Anchor(_) | Finding::Payout(_) => Ok(()),
             Finding::Registration(account_id, identity) => {
                 self.insert_recovered_account(connection, *account_id, identity.as_ref(), entry.time_ms, operation_id)
+            }
+            Finding::Return(reference, deposit) => {
+                self.record_committed_return(connection, (*reference, deposit), entry.time_ms, operation_id)
             }
             Finding::Deposit(deposit) => {
                 self.insert_recovered_deposit(connection, deposit, entry.time_ms, operation_id)

@@ -2,13 +2,17 @@
 //!
 //! The first half is a random id, and the second a keyed hash of the username. Release 0.2.0 put a keyed hash of the
 //! password hash there, which names nobody in a backup that has another password. For a discarded draft, all 32 bytes
-//! are a keyed hash of its id.
+//! are a keyed hash of its id. [`super::rejections`] has the form of a rejected transfer request.
 
 use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::Digest;
 
-use super::{Console, officers::replace_credentials};
-use crate::{Result, model::OfficerStatus, storage::query_rows};
+use super::{Console, officers::replace_credentials, request_states::read_state};
+use crate::{
+    Result,
+    model::{OfficerStatus, RequestDecision, Transfer},
+    storage::query_rows,
+};
 
 const ID_BYTES: usize = 16;
 const CREDENTIALS_DOMAIN: &str = "septet/console/revoked-credentials/v1";
@@ -18,6 +22,7 @@ const USERNAME_DOMAIN: &str = "septet/console/revoked-officer/v1";
 pub(super) enum PendingRevocation {
     Officer([u8; ID_BYTES], String),
     PasswordHash(String),
+    Rejection(Transfer, RequestDecision),
 }
 
 impl PendingRevocation {
@@ -32,7 +37,13 @@ impl PendingRevocation {
                 (None, password_hash) => Self::PasswordHash(password_hash),
             })
         });
-        Ok(revocation.optional()?)
+        if let Some(revocation) = revocation.optional()? {
+            return Ok(Some(revocation));
+        }
+        let sql = "SELECT decided_requests.* FROM decided_requests, console_state WHERE needs_anchor AND is_anchored
+                   LIMIT 1";
+        let state = connection.prepare_cached(sql)?.query_one((), read_state).optional()?;
+        Ok(state.and_then(|(request, decision)| Some(Self::Rejection(request.transfer, decision?))))
     }
 
     pub fn mark_anchored(&self, connection: &Connection) -> Result<()> {
@@ -42,6 +53,10 @@ impl PendingRevocation {
             }
             Self::PasswordHash(hash) => {
                 connection.execute("DELETE FROM pending_revocations WHERE password_hash = ?", [hash])
+            }
+            Self::Rejection(_, decision) => {
+                let sql = "UPDATE decided_requests SET needs_anchor = FALSE WHERE request_number = ?";
+                connection.execute(sql, [decision.request_number])
             }
         }?;
         Ok(())
@@ -57,6 +72,7 @@ impl Console {
                 encoding
             }
             PendingRevocation::PasswordHash(hash) => self.storage.key.hash_value(CREDENTIALS_DOMAIN, hash),
+            PendingRevocation::Rejection(transfer, decision) => self.encode_rejection(transfer, decision),
         }
     }
 

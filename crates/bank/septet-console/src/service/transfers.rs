@@ -1,21 +1,26 @@
-//! Two-person control of deposits and payouts.
+//! Two-person control of deposits, payouts and returns.
 
 use std::sync::Arc;
 
-use rusqlite::{Connection, OptionalExtension as _, Row};
+use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::{AccountId, Amount};
 
 use super::{
     Console, Officer, Permission,
     payouts::{check_payable, parse_payout_reference},
+    request_states::{
+        DecisionSource, REQUESTS, RequestState, Transition, decide_request, find_waiting_request, insert_request,
+        load_request, read_request, read_state, select_transition,
+    },
 };
 use crate::{
     ConsoleError, ErrorCode, Result,
     error::require,
-    matching::{derive_identity_key, is_same_reference},
-    model::{DEFAULT_PAGE_SIZE, Page, PageQuery, Transfer, TransferKind, TransferRequest},
+    model::{
+        DEFAULT_PAGE_SIZE, Page, PageQuery, RequestOutcome, Transfer, TransferApproval, TransferKind, TransferRequest,
+    },
     storage::{RowExt as _, Search, query_rows},
-    time::{DAY_MS, format_time, get_ledger_day, get_time_ms},
+    time::{DAY_MS, format_time, get_ledger_day},
 };
 
 /// The officers on whose word a transfer is made.
@@ -47,44 +52,13 @@ impl<'a> Authorization<'a> {
     }
 }
 
-fn read_request(row: &Row<'_>) -> rusqlite::Result<TransferRequest> {
-    Ok(TransferRequest {
-        request_number: row.get("request_number")?,
-        transfer: Transfer {
-            kind: row.parse_column("kind")?,
-            reference: row.get("reference")?,
-            payee: row.get("payee")?,
-            amount: row.parse_column("amount")?,
-        },
-        maker: row.get("maker")?,
-        created_ms: row.get("created_ms")?,
-    })
-}
-
-fn load_request(connection: &Connection, request_number: u64) -> Result<TransferRequest> {
-    let sql = "SELECT * FROM transfer_requests WHERE request_number = ?";
-    let request = connection.query_one(sql, [request_number.to_string()], read_request).optional()?;
-    request.ok_or_else(|| {
-        ErrorCode::NotFound
-            .with_message(format_args!("request {request_number} does not exist, or was already approved or rejected"))
-    })
-}
-
-fn remove_request(connection: &Connection, request_number: u64) -> Result<TransferRequest> {
-    let request = load_request(connection, request_number)?;
-    connection.execute("DELETE FROM transfer_requests WHERE request_number = ?", [request_number])?;
-    Ok(request)
-}
-
 fn read_recovered_usage(connection: &Connection, day: u64) -> Result<u64> {
     let sql = "SELECT amount FROM recovered_usage WHERE day = ?";
     Ok(connection.query_one(sql, [day], |row| row.parse_column("amount")).optional()?.unwrap_or(0))
 }
 
-fn to_approval_error(kind: TransferKind, request_number: u64) -> ConsoleError {
-    let message =
-        format!("the {kind} is stored as request {request_number}, and takes effect when a checker approves it");
-    ErrorCode::CheckerApprovalRequired.with_message(message)
+fn to_approval_error(request: &TransferRequest) -> ConsoleError {
+    ErrorCode::CheckerApprovalRequired.with_message(request.describe_wait())
 }
 
 impl Console {
@@ -98,29 +72,44 @@ impl Console {
         let Authorization::Maker(maker) = authorization else {
             return Ok(Ok(()));
         };
-        let Transfer { kind, reference, payee, amount } = transfer;
-        let sql = "SELECT * FROM transfer_requests WHERE kind = ? AND replace(reference_key, '-', '') = ?
-                   ORDER BY reference != ?";
-        let values = (kind.to_string(), derive_identity_key(reference), reference);
-        let mut requests = query_rows(connection, sql, values, read_request)?.into_iter();
-        if let Some(request) = requests.find(|request| is_same_reference(&request.transfer.reference, reference)) {
-            let number = request.request_number;
+        let reference = &transfer.reference;
+        if let Some(request) = find_waiting_request(connection, transfer.kind, reference)? {
             require!(
                 request.transfer == *transfer,
                 Conflict,
-                "the reference {reference:?} belongs to request {number}, which has another account, amount or spelling"
+                "the reference {reference:?} belongs to request {}, which has another account, amount or spelling",
+                request.request_number
             );
-            return Ok(Err(to_approval_error(*kind, number)));
+            return Ok(Err(to_approval_error(&self.add_earlier_rejection(connection, request)?)));
         }
-        if self.charge_daily_limit(connection, maker, *amount)? {
+        // No maker overrules a rejection alone.
+        let earlier_rejection = self.find_rejection(connection, transfer)?;
+        if earlier_rejection.is_none() && self.charge_daily_limit(connection, maker, transfer.amount)? {
             return Ok(Ok(()));
         }
-        let sql = "INSERT INTO transfer_requests (kind, reference, reference_key, payee, amount, maker, created_ms)
-                   VALUES (?1, ?2, derive_reference_key(?2), ?3, ?4, ?5, ?6) RETURNING request_number";
-        let values = (kind.to_string(), reference, payee, amount.to_string(), &maker.username, get_time_ms());
-        let request_number = connection.query_one(sql, values, |row| row.get(0))?;
+        let request = insert_request(connection, &maker.username, transfer, 0)?;
         self.log_transfer(connection, maker, "request", transfer)?;
-        Ok(Err(to_approval_error(*kind, request_number)))
+        Ok(Err(to_approval_error(&TransferRequest { earlier_rejection, ..request })))
+    }
+
+    pub(super) fn add_earlier_rejection(
+        &self,
+        connection: &Connection,
+        request: TransferRequest,
+    ) -> Result<TransferRequest> {
+        Ok(TransferRequest { earlier_rejection: self.find_rejection(connection, &request.transfer)?, ..request })
+    }
+
+    /// Explains why a maker cannot make `transfer` alone, if the cause is a waiting or a rejected request.
+    pub fn describe_earlier_request(&self, transfer: &Transfer) -> Result<Option<String>> {
+        self.storage.records.read(|connection| {
+            Ok(match find_waiting_request(connection, transfer.kind, &transfer.reference)? {
+                Some(request) => Some(self.add_earlier_rejection(connection, request)?.describe_wait()),
+                None => self
+                    .find_rejection(connection, transfer)?
+                    .map(|rejection| format!("{rejection}, so this {} needs a checker's approval", transfer.kind)),
+            })
+        })
     }
 
     /// Returns `result`. If it reports a stored request, it first anchors the log, so that the number is never reused.
@@ -164,7 +153,7 @@ impl Console {
         Ok(true)
     }
 
-    /// Logs `transfer` and removes its request. Call it in the transaction that stores the deposit or the payout.
+    /// Logs `transfer` and approves its request. Call it in the transaction that stores the transfer.
     pub(super) fn complete_transfer(
         &self,
         connection: &Connection,
@@ -174,8 +163,11 @@ impl Console {
         match authorization {
             Authorization::Maker(maker) => self.log_transfer(connection, maker, "make", transfer),
             Authorization::Checker(checker, request) => {
-                remove_request(connection, request.request_number)?;
-                self.log_transfer(connection, checker, "approve", transfer)
+                let source = DecisionSource::Officer(&checker.username);
+                match decide_request(connection, request.request_number, RequestOutcome::Approved, source)? {
+                    Transition::Decide => self.log_transfer(connection, checker, "approve", transfer),
+                    Transition::Repeat => Ok(()),
+                }
             }
         }
     }
@@ -192,7 +184,7 @@ impl Console {
         let amount = self.genesis.currency.format_amount(*amount);
         let (subject, detail) = match kind {
             TransferKind::Deposit => (payee, format!("{amount}, reference {reference:?}")),
-            TransferKind::Payout => (reference, amount),
+            TransferKind::Payout | TransferKind::Return => (reference, amount),
         };
         self.log_officer_action(connection, officer, &format!("{verb}_{kind}"), subject, detail)
     }
@@ -202,71 +194,69 @@ impl Console {
         self.log_page_view(officer, "list_transfer_requests", "", query)?;
         let mut search = Search::new("(SELECT *, reference AS search_text FROM transfer_requests)");
         search.add_words(&query.search)?;
-        self.storage.records.read(|connection| search.read_page(connection, "request_number", query, read_request))
+        self.storage.records.read(|connection| {
+            let Page { items, total_count } = search.read_page(connection, "request_number", query, read_request)?;
+            let items = items.into_iter().map(|request| self.add_earlier_rejection(connection, request));
+            Ok(Page { items: items.collect::<Result<_>>()?, total_count })
+        })
     }
 
-    pub fn get_transfer_request(&self, officer: &Officer, request_number: u64) -> Result<TransferRequest> {
+    pub fn get_transfer_request(&self, officer: &Officer, request_number: u64) -> Result<RequestState> {
         officer.check_permission(Permission::ViewCustomers)?;
         self.log_view(officer, "view_transfer_request", request_number, "")?;
         self.storage.records.read(|connection| load_request(connection, request_number))
     }
 
-    /// Returns the newest waiting and rejected deposits to `account_id`, each with the officer who rejected it.
-    pub fn list_deposit_requests(
-        &self,
-        officer: &Officer,
-        account_id: AccountId,
-    ) -> Result<Vec<(TransferRequest, Option<String>)>> {
+    /// Returns the newest waiting and rejected deposits to `account_id`.
+    pub fn list_deposit_requests(&self, officer: &Officer, account_id: AccountId) -> Result<Vec<RequestState>> {
         officer.check_permission(Permission::ViewCustomers)?;
-        let sql = "SELECT request_number, kind, reference, payee, amount, maker, created_ms, NULL AS rejecter
-                   FROM transfer_requests WHERE kind = 'deposit' AND payee = ?1
-                   UNION ALL SELECT * FROM rejected_requests WHERE kind = 'deposit' AND payee = ?1
-                   ORDER BY rejecter NULLS FIRST, request_number DESC LIMIT ?2";
+        let sql = format!(
+            "SELECT * FROM {REQUESTS} WHERE kind = 'deposit' AND payee = ? AND state IS NOT 'approved'
+             ORDER BY state NULLS FIRST, request_number DESC LIMIT ?"
+        );
         let values = (account_id.to_string(), DEFAULT_PAGE_SIZE);
-        let read_row = |row: &Row<'_>| Ok((read_request(row)?, row.get("rejecter")?));
-        self.storage.records.read(|connection| query_rows(connection, sql, values, read_row))
+        self.storage.records.read(|connection| query_rows(connection, &sql, values, read_state))
     }
 
-    /// Returns the request, and the reference of the open or completed payout that has replaced it, if any.
-    fn load_request_and_payout(
-        &self,
-        request_number: u64,
-    ) -> Result<(Result<TransferRequest>, Option<septet_ledger::PaymentReference>)> {
-        self.storage.records.read(|connection| {
-            let request = load_request(connection, request_number);
-            let sql = "SELECT reference FROM open_payouts WHERE request_number = ?1
-                       UNION SELECT reference FROM payouts WHERE request_number = ?1";
-            let reference =
-                connection.query_one(sql, [request_number.to_string()], |row| row.parse_column("reference"));
-            Ok((request, reference.optional()?))
-        })
-    }
-
-    /// Makes the requested deposit, or records the requested payout. For a payout it succeeds once.
-    pub async fn approve_transfer(self: &Arc<Self>, officer: &Officer, request_number: u64) -> Result<Transfer> {
-        officer.check_permission(Permission::ApproveTransfers)?;
-        let (request, payout_reference) = self.load_request_and_payout(request_number)?;
-        if let Some(reference) = payout_reference {
-            return self.complete_payout(officer, reference, None.into()).await.map(Transfer::from);
+    /// Returns the state of a request, with any decision that another console has put on the ledger.
+    async fn load_current_request(&self, request_number: u64) -> Result<RequestState> {
+        let load_state = || self.storage.records.read(|connection| load_request(connection, request_number));
+        if load_state()?.1.is_none() {
+            self.read_current_actions().await?;
         }
-        let request = request?;
-        let authorization = Authorization::Checker(officer, &request);
-        match request.transfer.kind {
-            TransferKind::Deposit => self.execute_deposit(authorization, &request.transfer).await.map(drop)?,
+        load_state()
+    }
+
+    /// Makes the requested transfer. A repetition credits nothing more, and for a payout it fails.
+    pub async fn approve_transfer(
+        self: &Arc<Self>,
+        officer: &Officer,
+        request_number: u64,
+    ) -> Result<TransferApproval> {
+        officer.check_permission(Permission::ApproveTransfers)?;
+        let (request, decision) = self.load_current_request(request_number).await?;
+        select_transition(decision.as_ref(), RequestOutcome::Approved)?;
+        let (authorization, transfer) = (Authorization::Checker(officer, &request), &request.transfer);
+        match transfer.kind {
+            TransferKind::Deposit => self.execute_deposit(authorization, transfer).await.map(drop)?,
+            TransferKind::Return => self.execute_return(officer, &request).await?,
             TransferKind::Payout => {
-                self.recover_payout(parse_payout_reference(&request.transfer)?).await?;
-                self.execute_payout(authorization, &request.transfer).await?;
+                let transfer = self.execute_payout(authorization, transfer).await?.into();
+                return Ok(TransferApproval { transfer, earlier_approval: None });
             }
         }
-        Ok(request.transfer)
+        Ok(TransferApproval { transfer: request.transfer, earlier_approval: decision })
     }
 
     /// Fails if the ledger shows that `transfer` was made.
     async fn check_transfer_absent(&self, transfer: &Transfer) -> Result<()> {
-        if transfer.kind == TransferKind::Payout {
+        if transfer.kind != TransferKind::Deposit {
             let reference = parse_payout_reference(transfer)?;
             self.recover_payout(reference).await?;
-            return self.storage.records.read(|connection| check_payable(connection, reference));
+            return match transfer.kind {
+                TransferKind::Return => self.check_no_effective_return(reference).await,
+                _ => self.storage.records.read(|connection| check_payable(connection, reference)),
+            };
         }
         self.read_current_actions().await?;
         let deposit = self.storage.records.read(|connection| self.find_deposit(connection, transfer))?;
@@ -280,22 +270,25 @@ impl Console {
         }
     }
 
-    /// Removes a request. A maker can enter its deposit or payout again.
+    /// Rejects a request. A maker can enter its transfer again, which then needs a checker whatever its amount.
     pub async fn reject_transfer(&self, officer: &Officer, request_number: u64) -> Result<()> {
         officer.check_permission(Permission::RejectTransfers)?;
-        let (request, payout_reference) = self.load_request_and_payout(request_number)?;
-        if let Some(reference) = payout_reference {
-            self.storage.records.read(|connection| check_payable(connection, reference))?;
-        }
-        let request = request?;
-        self.check_transfer_absent(&request.transfer).await?;
+        let (TransferRequest { transfer, .. }, _) = self.load_current_request(request_number).await?;
+        self.check_transfer_absent(&transfer).await?;
         self.storage.records.write(|connection| {
-            let sql = "INSERT INTO rejected_requests
-                       SELECT request_number, kind, reference, payee, amount, maker, created_ms, ?
-                       FROM transfer_requests WHERE request_number = ?";
-            connection.execute(sql, (&officer.username, request_number.to_string()))?;
-            let request = remove_request(connection, request_number)?;
-            self.log_transfer(connection, officer, "reject", &request.transfer)
-        })
+            let source = DecisionSource::Officer(&officer.username);
+            match decide_request(connection, request_number, RequestOutcome::Rejected, source)? {
+                Transition::Decide => self.log_transfer(connection, officer, "reject", &transfer),
+                Transition::Repeat => Ok(()),
+            }
+        })?;
+        require!(
+            self.anchor_revocations().await,
+            Unavailable,
+            "request {request_number} is rejected, but a restored or a standby console would not know that until the \
+             ledger has noted it; the console keeps trying, and repeating the rejection shows when it has succeeded"
+        );
+        // A second console may have approved the request before the ledger noted the rejection.
+        self.check_transfer_absent(&transfer).await
     }
 }

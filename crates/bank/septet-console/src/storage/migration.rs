@@ -16,6 +16,8 @@ pub(super) const RECORDS_STEPS: &[&str] = &[
     include_str!("schema/records_relays.sql"),
     include_str!("schema/records_former_keys.sql"),
     include_str!("schema/records_deposit_ids.sql"),
+    // After release 0.3.0.
+    include_str!("schema/records_decisions.sql"),
 ];
 
 /// The steps of `content.sqlite`.
@@ -143,6 +145,31 @@ mod tests {
             assert_eq!(read_version(&connection).unwrap(), 1);
             assert_eq!(list_table_queries(&connection), expected_queries);
             migrate_database(&mut connection, steps).unwrap();
+        }
+    }
+
+    #[test]
+    fn removes_only_the_payouts_of_a_former_operator() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut connection = open_database(&directory.path().join("test.sqlite"));
+        let release_step_count = 7;
+        migrate_database(&mut connection, &RECORDS_STEPS[..release_step_count]).unwrap();
+        let former = Some("(former operator)");
+        for (index, payer) in [None, former, former, Some("maker-1"), None].into_iter().enumerate() {
+            let sql = "INSERT INTO payouts (sequence, reference, amount, beneficiary, maker, created_ms, payer)
+                       VALUES (?1, 'P' || ?1, '1', 'name' || char(97 + ?1), 'maker-1', 0, ?2)";
+            connection.execute(sql, (index, payer)).unwrap();
+        }
+        migrate_database(&mut connection, RECORDS_STEPS).unwrap();
+        let sql = "SELECT payout_number, sequence FROM payouts ORDER BY 1";
+        assert_eq!(
+            query_rows(&connection, sql, (), |row| <(u64, u64)>::try_from(row)).unwrap(),
+            [(1, 0), (2, 3), (3, 4)]
+        );
+        for (word, expected) in [("namea", &[1][..]), ("nameb", &[]), ("namec", &[]), ("named", &[2]), ("namee", &[3])]
+        {
+            let sql = "SELECT rowid FROM payout_search WHERE payout_search MATCH ?";
+            assert_eq!(query_rows(&connection, sql, [word], |row| row.get::<_, u64>(0)).unwrap(), expected, "{word}");
         }
     }
 

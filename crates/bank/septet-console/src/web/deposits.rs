@@ -43,13 +43,13 @@ pub(super) fn render_deposit_notice(session: &Session, deposit: &DepositRecord) 
 fn render_requests(session: &Session, account_id: AccountId) -> Result<Markup> {
     let requests = session.console.list_deposit_requests(&session.officer, account_id)?;
     let rows = html! {
-        @for (request, rejecter) in &requests { tr {
+        @for (request, rejection) in &requests { tr {
             td.nowrap { (format_time(request.created_ms)) }
             td { (request.transfer.reference) }
             td.number { (format_money(&session.console.genesis.currency, request.transfer.amount)) }
-            td { (request.maker) @if let Some(rejecter) = rejecter { small { "Rejected by " (rejecter) } } }
+            td { (request.maker) @if let Some(rejection) = rejection { small { "Rejected by " (rejection.officer) } } }
             td {
-                @if rejecter.is_some() { (render_badge("neutral", "Rejected")) }
+                @if rejection.is_some() { (render_badge("neutral", "Rejected")) }
                 @else { (render_badge("warning", "Waits for a checker")) }
             }
         } }

@@ -17,6 +17,7 @@ mod payouts;
 mod registration;
 mod resubmission;
 mod results;
+mod returns;
 mod session;
 mod sign_in;
 mod transfers;
@@ -69,6 +70,7 @@ pub(crate) fn create_router(console: Arc<Console>) -> Routes {
         .merge(registration::create_routes())
         .merge(payouts::create_routes())
         .merge(open_payouts::create_routes())
+        .merge(returns::create_routes())
         .merge(transfers::create_routes())
         .merge(health::create_routes())
         .merge(audit_log::create_routes())

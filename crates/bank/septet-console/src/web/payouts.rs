@@ -8,10 +8,11 @@ use maud::html;
 
 use super::{
     Routes,
-    components::{format_money, render_error, render_paged_table, render_search},
+    components::{capitalize, format_money, render_badge, render_error, render_paged_table, render_search},
     form::{Fields, Submission, respond_with_form},
     layout::render_page,
     open_payouts::render_open_payout_notice,
+    returns::RETURNS_PATH,
     session::Session,
     transfers::{render_completion_page, render_officers, render_request_page, render_transfer},
 };
@@ -39,8 +40,11 @@ fn render_payouts(
             td.nowrap { (format_time(payout.created_ms)) }
             td.nowrap { code { (payout.reference) } }
             td.number { (format_money(&session.console.genesis.currency, payout.amount)) }
-            td { (payout.beneficiary) }
-            td { (render_officers(&payout.maker, payout.checker.as_deref())) }
+            td { (payout.beneficiary) @if payout.is_returned { " " (render_badge("neutral", "Returned")) } }
+            td {
+                (render_officers(&payout.maker, payout.checker.as_deref()))
+                @if let Some(settler) = &payout.settler { small { "Settled by " (settler) } }
+            }
         }
     };
     let headings = ["Time", "Withdrawal", ">Amount", "Beneficiary", "Officer"];
@@ -60,7 +64,8 @@ fn render_payouts(
         (render_search(query, "Payment reference, beneficiary or amount", html! {}))
         (render_paged_table(session, (query, &page), "No withdrawal has been paid out.", &headings, render_cells))
     };
-    Ok(respond_with_form(render_page(session, "Withdrawals", html! {}, content), error))
+    let actions = html! { a.button href=(RETURNS_PATH) { "Returns" } };
+    Ok(respond_with_form(render_page(session, "Withdrawals", actions, content), error))
 }
 
 async fn show_payouts(session: Session, Query(query): Query<PageQuery>) -> Result<Response> {
@@ -73,13 +78,18 @@ async fn check_claim(Submission(session, fields): Submission) -> Result<Response
             Ok(payout) => payout,
             Err(error) => return render_payouts(&session, &PageQuery::default(), &fields, Some(&error)),
         };
+    let earlier_request = session.console.describe_earlier_request(&payout)?;
     let content = html! {
-        p.lead { "The ledger has certified this withdrawal, and it is unpaid. Record the payout before you pay." }
+        @if let Some(notice) = &earlier_request {
+            p.notice.warning role="status" { (capitalize(notice)) "." }
+        } @else {
+            p.lead { "The ledger has certified this withdrawal, and it is unpaid. Record the payout before you pay." }
+        }
         (render_transfer(&session, &payout))
         form.actions method="post" action="/payouts/record" {
             (session.render_csrf_field())
             input type="hidden" name="claim" value=(fields.get_text("claim"));
-            button.primary { "Record payout" }
+            button.primary { @if earlier_request.is_some() { "Send to a checker" } @else { "Record payout" } }
             a.button href="/payouts" { "Cancel" }
         }
     };

@@ -1,4 +1,4 @@
-//! The page of the deposits and payouts that wait for a checker.
+//! The page of the deposits, payouts and returns that wait for a checker.
 
 use axum::{
     response::{IntoResponse as _, Redirect, Response},
@@ -16,9 +16,9 @@ use super::{
     session::Session,
 };
 use crate::{
-    ConsoleError, Result,
+    Result,
     http::{Path, Query},
-    model::{PageQuery, Transfer, TransferKind, TransferRequest},
+    model::{PageQuery, Transfer, TransferApproval, TransferKind, TransferRequest},
     service::Permission,
     time::format_time,
 };
@@ -37,7 +37,7 @@ pub(super) fn render_officers(maker: &str, checker: Option<&str>) -> Markup {
 }
 
 fn render_payee(session: &Session, Transfer { kind, payee, .. }: &Transfer) -> Markup {
-    let account_id = payee.parse().ok().filter(|_| *kind == TransferKind::Deposit);
+    let account_id = payee.parse().ok().filter(|_| *kind != TransferKind::Payout);
     match account_id.and_then(|account_id| session.console.get_customer(&session.officer, account_id).ok()) {
         Some(account) => html! {
             a href={ "/customers/" (payee) } { (get_owner_name(&account)) } small { code { (abbreviate_id(payee)) } }
@@ -56,8 +56,8 @@ pub(super) fn render_transfer(session: &Session, transfer: &Transfer) -> Markup 
     }
 }
 
-/// Tells a maker that a deposit or a payout waits for a checker.
-pub(super) fn render_request_page(session: &Session, notice: &ConsoleError) -> Response {
+/// Tells a maker that a transfer waits for a checker.
+pub(super) fn render_request_page(session: &Session, notice: &impl std::fmt::Display) -> Response {
     let content = html! { p.notice.information role="status" { (capitalize(notice)) ". No money moves until then." } };
     let actions = html! { a.button href=(LIST_PATH) { "Open the requests" } };
     render_page(session, "Sent to a checker", actions, content).into_response()
@@ -66,6 +66,7 @@ pub(super) fn render_request_page(session: &Session, notice: &ConsoleError) -> R
 pub(super) fn render_completion_page(session: &Session, transfer: &Transfer, actions: Markup) -> Markup {
     let (title, notice) = match transfer.kind {
         TransferKind::Deposit => ("Deposit credited", "The ledger has credited the account."),
+        TransferKind::Return => ("Withdrawal returned", "The ledger has credited the account. Do not pay it out."),
         TransferKind::Payout => {
             ("Payout recorded", "Pay the beneficiary now. The console will not accept this claim again.")
         }
@@ -74,9 +75,15 @@ pub(super) fn render_completion_page(session: &Session, transfer: &Transfer, act
     render_page(session, title, actions, content)
 }
 
+fn render_decision_page(session: &Session, transfer: &Transfer, notice: String) -> Markup {
+    let content =
+        html! { p.notice.warning role="status" { (capitalize(notice)) } (render_transfer(session, transfer)) };
+    render_page(session, "Already decided", html! { a.button href=(LIST_PATH) { "Back to the requests" } }, content)
+}
+
 /// A card keeps its buttons beside its own transfer at every width, which a row of a table does not.
 fn render_request(session: &Session, request: &TransferRequest) -> Markup {
-    let TransferRequest { request_number, transfer, maker, created_ms } = request;
+    let TransferRequest { request_number, transfer, maker, created_ms, .. } = request;
     let path = format!("{LIST_PATH}/{request_number}");
     html! {
         li.card.request {
@@ -84,7 +91,10 @@ fn render_request(session: &Session, request: &TransferRequest) -> Markup {
                 h2 { (capitalize(transfer.kind)) " of " (format_money(&session.console.genesis.currency, transfer.amount)) }
                 small { "Request " (request_number) " by " (maker) ", " (format_time(*created_ms)) }
             }
-            div { (render_payee(session, transfer)) small { "Reference: " (transfer.reference) } }
+            div {
+                (render_payee(session, transfer)) small { "Reference: " (transfer.reference) }
+                @for warning in request.list_warnings() { p.notice.warning { (capitalize(warning)) "." } }
+            }
             form.actions method="post" action={ (path) "/approve" } {
                 (session.render_csrf_field())
                 @if session.officer.has_permission(Permission::ApproveTransfers) {
@@ -100,7 +110,7 @@ fn render_request(session: &Session, request: &TransferRequest) -> Markup {
 async fn show_requests(session: Session, Query(query): Query<PageQuery>) -> Result<Markup> {
     let page = session.console.list_transfer_requests(&session.officer, &query)?;
     let content = html! {
-        p.lead { "A checker compares each deposit or payout with the bank's own books. An approval cannot be undone." }
+        p.lead { "A checker compares each transfer with the bank's own books. An approval cannot be undone." }
         (render_open_payout_notice(&session)?)
         @if page.total_count == 0 { p.empty { "Nothing waits for a checker." } }
         ul.requests { @for request in &page.items { (render_request(&session, request)) } }
@@ -110,9 +120,12 @@ async fn show_requests(session: Session, Query(query): Query<PageQuery>) -> Resu
 }
 
 async fn show_rejection(session: Session, Path(request_number): Path<u64>) -> Result<Markup> {
-    let request = session.console.get_transfer_request(&session.officer, request_number)?;
+    let (request, decision) = session.console.get_transfer_request(&session.officer, request_number)?;
+    if let Some(decision) = decision {
+        return Ok(render_decision_page(&session, &request.transfer, format!("{decision}.")));
+    }
     let content = html! {
-        p.lead { "No money moves. A maker can enter the " (request.transfer.kind) " again." }
+        p.lead { "No money moves. A maker can enter the " (request.transfer.kind) " again, which then needs a checker." }
         (render_transfer(&session, &request.transfer))
         form.actions method="post" {
             (session.render_csrf_field())
@@ -124,7 +137,12 @@ async fn show_rejection(session: Session, Path(request_number): Path<u64>) -> Re
 }
 
 async fn approve_transfer(Path(request_number): Path<u64>, Submission(session, _): Submission) -> Result<Markup> {
-    let transfer = session.console.approve_transfer(&session.officer, request_number).await?;
+    let TransferApproval { transfer, earlier_approval } =
+        session.console.approve_transfer(&session.officer, request_number).await?;
+    if let Some(decision) = earlier_approval {
+        let notice = format!("{decision}. The account is credited once, and this approval added nothing.");
+        return Ok(render_decision_page(&session, &transfer, notice));
+    }
     Ok(render_completion_page(&session, &transfer, html! { a.button href=(LIST_PATH) { "Back to the requests" } }))
 }
 

@@ -162,10 +162,13 @@ async fn takes_over_deposits_and_payouts_of_former_operator() {
     let [maker, checker] = [OfficerRole::Maker, OfficerRole::Checker]
         .map(|role| ConsoleClient::for_test_officer(&consoles.devnet.banks[0].path, role).unwrap());
 
-    let settlement = checker.complete_payout(claim.reference, Some(PayoutFinding::NotSent));
-    for error in [maker.pay_out_withdrawal(&claim).await.unwrap_err(), settlement.await.unwrap_err()] {
-        assert!(error.code == ErrorCode::AlreadyPaidOut && error.message.contains("former operator"), "{error}");
-    }
+    assert_eq!(maker.list_payouts(&PageQuery::default()).await.unwrap().total_count, 0);
+    assert_eq!(maker.list_open_payouts(&PageQuery::default()).await.unwrap().total_count, 0);
+    let error = maker.pay_out_withdrawal(&claim).await.unwrap_err();
+    assert!(error.code == ErrorCode::AlreadyPaidOut && error.message.contains("former operator"), "{error}");
+    let payout = crate::payouts::settle_unsent_payout(&checker, &claim, None).await.unwrap();
+    assert_eq!((payout.maker.as_str(), payout.settler.as_deref()), ("(former operator)", Some("checker-1")));
+    assert_eq!(get_error_code(maker.pay_out_withdrawal(&claim).await), Some(ErrorCode::AlreadyPaidOut));
     let request = DepositRequest { reference: "CASH-1".into(), account_id, amount: Amount(5) };
     for (confirm_new_deposit, expected) in [(false, ErrorCode::Conflict), (true, ErrorCode::CheckerApprovalRequired)] {
         let result = maker.deposit_with_options(&request, DepositOptions { confirm_new_deposit }).await;

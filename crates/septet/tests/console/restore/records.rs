@@ -12,7 +12,7 @@ async fn removes_restored_request_of_credited_deposit() {
     restore_backup(&mut consoles, "backup").await;
 
     let rejection = consoles.get_checker(1).reject_transfer(request_number).await;
-    assert_eq!(get_error_code(rejection), Some(ErrorCode::NotFound));
+    assert_eq!(get_error_code(rejection), Some(ErrorCode::Conflict));
     let request = DepositRequest { reference: "WIRE-1".into(), account_id, amount: Amount(MAKER_DAILY_LIMIT + 1) };
     let deposit = consoles.get_maker(1).make_deposit(&request).await.unwrap();
     assert_eq!((deposit.is_repeat, deposit.maker.as_str()), (true, "maker-1"));
@@ -120,4 +120,39 @@ async fn starts_log_generation_when_backup_opens_closed_database() {
     let previous_generation = read_generation();
     create_backup(&consoles, "backup");
     assert_ne!(read_generation(), previous_generation);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keeps_rejections_of_requests_before_and_after_the_backup() {
+    let mut consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    let saved_number = request_deposit(&consoles, "WIRE-1", account_id).await;
+    create_backup(&consoles, "backup");
+    let lost_number = request_deposit(&consoles, "WIRE-2", account_id).await;
+    let standby = crate::payouts::start_standby(&consoles).await;
+    for request_number in [saved_number, lost_number, lost_number] {
+        consoles.get_checker(1).reject_transfer(request_number).await.unwrap();
+    }
+    let error = standby.checker.approve_transfer(lost_number).await.unwrap_err();
+    assert!(error.code == ErrorCode::Conflict && error.message.contains("rejected by checker-1"), "{error}");
+    drop(standby);
+
+    restore_backup(&mut consoles, "backup").await;
+    let (maker, checker) = (consoles.get_maker(1), consoles.get_checker(1));
+    assert_eq!(checker.list_transfer_requests(&PageQuery::default()).await.unwrap().total_count, 0);
+    let error = checker.approve_transfer(saved_number).await.unwrap_err();
+    assert!(error.code == ErrorCode::Conflict && error.message.contains("rejected by checker-1"), "{error}");
+    // The amount is within the maker's limit.
+    for (reference, request_number) in [("wire 1", saved_number), ("wire 2", lost_number)] {
+        let request = DepositRequest { reference: reference.into(), account_id, amount: Amount(1) };
+        let error = maker.make_deposit(&request).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::CheckerApprovalRequired);
+        assert!(error.message.contains(&format!("request {request_number} was rejected by checker-1")), "{error}");
+    }
+    assert_eq!(make_deposit(&consoles, 1, ("WIRE-3", account_id, 1)).await, Ok(false));
+    for request in checker.list_transfer_requests(&PageQuery::default()).await.unwrap().items {
+        assert_eq!(request.earlier_rejection.unwrap().officer, "checker-1");
+        checker.approve_transfer(request.request_number).await.unwrap();
+    }
+    assert_eq!(crate::deposits::get_deposited_amount(&consoles, account_id).await, 3);
 }

@@ -1,0 +1,104 @@
+//! Keeps the rejections of transfer requests in anchors, where restored and standby consoles find them.
+//!
+//! The anchor names the reference as well as the request, because a backup can be older than the request itself.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rusqlite::{Connection, OptionalExtension as _, Row};
+use septet_crypto::{Digest, decode, encode};
+
+use super::{
+    Console,
+    request_states::{DecisionSource, decide_request, find_request, read_decision},
+};
+use crate::{
+    Result,
+    matching::derive_identity_key,
+    model::{RequestDecision, RequestOutcome, Transfer, UNKNOWN_TEXT},
+    storage::query_rows,
+};
+
+/// The other contents of an anchor start with random bytes. One that equals this names no reference.
+const REJECTION_TAG: [u8; 4] = *b"rej1";
+const REFERENCE_DOMAIN: &str = "septet/console/rejected-reference/v1";
+const OFFICER_DOMAIN: &str = "septet/console/rejecting-officer/v1";
+
+/// A rejection, in the 32 bytes that an anchor has for a revocation.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct AnchoredRejection {
+    tag: [u8; 4],
+    request_number: i64,
+    reference_hash: [u8; 12],
+    officer_hash: [u8; 8],
+}
+
+fn truncate_hashes<const N: usize>(hashes: Vec<Digest>) -> Vec<[u8; N]> {
+    hashes.iter().map(|hash| hash.0.as_chunks().0[0]).collect()
+}
+
+impl Console {
+    /// Returns one hash for each hashing key, the current one first. No spelling of the reference changes them.
+    fn list_reference_hashes(&self, transfer: &Transfer) -> Vec<[u8; 12]> {
+        let value = (transfer.kind.to_string(), derive_identity_key(&transfer.reference));
+        truncate_hashes(self.storage.key.list_hashes(REFERENCE_DOMAIN, &value))
+    }
+
+    fn list_officer_hashes(&self, username: &str) -> Vec<[u8; 8]> {
+        truncate_hashes(self.storage.key.list_hashes(OFFICER_DOMAIN, username))
+    }
+
+    pub(super) fn encode_rejection(&self, transfer: &Transfer, decision: &RequestDecision) -> Digest {
+        let rejection = AnchoredRejection {
+            tag: REJECTION_TAG,
+            request_number: decision.request_number.cast_signed(),
+            reference_hash: self.list_reference_hashes(transfer)[0],
+            officer_hash: self.list_officer_hashes(&decision.officer)[0],
+        };
+        Digest(encode(&rejection).try_into().expect("the fields have 32 bytes"))
+    }
+
+    /// Records the rejection that the `encoding` of an anchor at `time_ms` has, if any, unless the database knows it.
+    pub(super) fn apply_rejection(&self, connection: &Connection, encoding: Digest, time_ms: u64) -> Result<()> {
+        let rejection: AnchoredRejection = decode(&encoding.0).map_err(anyhow::Error::from)?;
+        let (REJECTION_TAG, Ok(request_number)) = (rejection.tag, u64::try_from(rejection.request_number)) else {
+            return Ok(());
+        };
+        let usernames: Vec<String> = query_rows(connection, "SELECT username FROM officers", (), |row| row.get(0))?;
+        let officer = usernames.iter().find(|name| self.list_officer_hashes(name).contains(&rejection.officer_hash));
+        let officer = officer.map_or(UNKNOWN_TEXT, String::as_str);
+        let state = find_request(connection, request_number)?
+            .filter(|(request, _)| self.list_reference_hashes(&request.transfer).contains(&rejection.reference_hash));
+        match state {
+            Some((_, Some(_))) => return Ok(()),
+            Some((_, None)) => {
+                let source = DecisionSource::Ledger { officer, time_ms };
+                decide_request(connection, request_number, RequestOutcome::Rejected, source)?;
+            }
+            None => {
+                let sql = "INSERT OR IGNORE INTO recovered_rejections VALUES (?, ?, ?, ?)";
+                if connection.execute(sql, (rejection.reference_hash, request_number, officer, time_ms))? == 0 {
+                    return Ok(());
+                }
+            }
+        }
+        let detail = format!("rejected by {officer}");
+        self.get_audit_writer().log_console_action(connection, "recover_rejection", request_number, detail)
+    }
+
+    /// Returns the newest rejection of a request with the kind of `transfer`, and the letters and digits of its reference.
+    pub(super) fn find_rejection(
+        &self,
+        connection: &Connection,
+        transfer: &Transfer,
+    ) -> Result<Option<RequestDecision>> {
+        let read_row = |row: &Row<'_>| read_decision(row);
+        let sql = "SELECT * FROM decided_requests WHERE state = 'rejected' AND kind = ? AND identity_key = ?
+                   ORDER BY decided_ms DESC LIMIT 1";
+        let values = (transfer.kind.to_string(), derive_identity_key(&transfer.reference));
+        let mut rejections = Vec::from_iter(connection.query_one(sql, values, read_row).optional()?);
+        for hash in self.list_reference_hashes(transfer) {
+            let sql = "SELECT 'rejected' AS state, * FROM recovered_rejections WHERE reference_hash = ?";
+            rejections.extend(query_rows(connection, sql, [hash], read_row)?);
+        }
+        Ok(rejections.into_iter().flatten().max_by_key(|rejection| rejection.time_ms))
+    }
+}
