@@ -52,7 +52,9 @@ def check_two_person_transfers(consoles: Consoles, network: Network, account_id:
     check_page(checker, "transfer-requests-empty", "Nothing waits")
 
     network.run_wallet_command(WALLET, "sync")
-    withdrawal = network.run_wallet_command(WALLET, "withdraw", "--amount=20000", "--beneficiary=DE02120300000000202051")
+    withdrawal = network.run_wallet_command(
+        WALLET, "withdraw", "--amount=20000", "--beneficiary=DE02120300000000202051"
+    )
     click_link(page, "Withdrawals")
     fill_form(page, {"Claim": withdrawal["withdrawal_claim"]})
     click_button(page, "Check claim")

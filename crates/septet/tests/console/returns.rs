@@ -86,19 +86,24 @@ async fn lets_the_ledger_decide_between_a_return_and_the_payout_of_a_standby() {
     for (_, return_claim) in &claims {
         numbers.push(request_return(maker, return_claim, false).await.unwrap());
     }
-    standby.maker.pay_out_withdrawal(&claims[0].0).await.unwrap();
+    // The ledger notes the payout in either case. The other console's anchors can make it uncertain.
+    let code = get_error_code(standby.maker.pay_out_withdrawal(&claims[0].0).await);
+    assert!(matches!(code, None | Some(ErrorCode::AlreadyPaidOut)), "{code:?}");
     assert_eq!(get_error_code(checker.approve_transfer(numbers[0]).await), Some(ErrorCode::AlreadyPaidOut));
     checker.approve_transfer(numbers[1]).await.unwrap();
     assert_eq!(get_error_code(standby.maker.pay_out_withdrawal(&claims[1].0).await), RETURNED);
 
-    let mut paid_count = 1;
+    let mut unreturned_count = 1;
     for ((claim, _), &number) in claims.iter().zip(&numbers).skip(2) {
         let (payout, approval) =
             tokio::join!(standby.maker.pay_out_withdrawal(claim), checker.approve_transfer(number));
         assert!(payout.is_err() || approval.is_err(), "withdrawal {} is paid and returned", claim.reference);
-        paid_count += u64::from(approval.is_err());
+        unreturned_count += u64::from(approval.is_err());
     }
-    assert_eq!(get_deposited_amount(&consoles, claims[0].1.account_id).await, DEPOSITED_AMOUNT - 100 * paid_count);
+    assert_eq!(
+        get_deposited_amount(&consoles, claims[0].1.account_id).await,
+        DEPOSITED_AMOUNT - 100 * unreturned_count
+    );
 }
 
 /// The return's note commits, and the console is lost before it submits the deposit.

@@ -66,7 +66,7 @@ impl Scenario {
         let checker = self.consoles.get_checker(1);
         let requests = checker.list_transfer_requests(&PageQuery::default()).await.unwrap().items;
         if let Some(request) = requests.choose(&mut self.rng) {
-            let transfer = checker.approve_transfer(request.request_number).await.unwrap();
+            let transfer = checker.approve_transfer(request.request_number).await.unwrap().transfer;
             self.model.deposits.push((transfer.reference, transfer.amount.0));
         }
     }

@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# The package's backup script keeps the newest backups of a running console, and the console starts from one.
+# Expected: two of three backups remain, a failed backup removes none, and other files stay.
+script_path=$(cd "$(dirname "$0")/../../deploy" && pwd)/back-up-console
+support_directory=$(cd "$(dirname "$0")/support" && pwd)
+source "$(dirname "$0")/lib.sh"
+source "$support_directory/console_records.sh"
+
+start_devnet
+mkdir -p backups/manual
+bank_directory=$(realpath "$SEPTET_BANK_DIRECTORY")
+back_up_console() { SEPTET_BANK_DIRECTORY=$1 "$script_path" backups 2 >/dev/null; }
+back_up_console "$bank_directory" || abort_setup 'the first backup'
+first_paths=(backups/automatic-*)
+for _ in 1 2; do back_up_console "$bank_directory" || record_failure 'a later backup failed'; done
+back_up_console /nonexistent 2>/dev/null && record_failure 'the script hides a failed backup'
+paths=(backups/automatic-*)
+[[ ${#paths[@]} == 2 && ! -e ${first_paths[0]} && -d backups/manual ]] || record_failure "the directory has $(ls backups)"
+
+stop_console KILL
+septet console restore "${paths[1]}" >/dev/null || record_failure 'the newest backup cannot be restored'
+start_console
+report_result 'the two newest backups remain, and the console starts from the last'
