@@ -1,6 +1,6 @@
 # A discarded draft commits from a clone of the console's machine
 
-Status: open
+Status: fixed
 
 **Found** by a model testing the [fix for restored standbys](discarded-draft-commits-from-unanchored-standby.md). Release 0.2.0 has the bug too.
 
@@ -11,10 +11,10 @@ With the validator running, the clone withdraws the order in time.
 **Cause.** A [snapshot](machine-snapshot-revives-token.md) logs no `detect_restore`, so `needs_restore_anchor` is false and the clone approves without an anchor.
 `is_draft_shared` is then false at the first console, which commits no revocation. The clone serves its feed before it has read the ledger.
 
-**Untried fixes.** Require an anchor before the approval of any draft that is older than the process, which misses only snapshots with memory. Or revoke every
-discarded draft. No time was left to build and test either.
+**Fix.** Every discarded draft is revoked on the ledger, so no copy can commit it. That replaces four conditions under which a draft was revoked, the anchor
+that named the others, and the anchor that a restored draft needed before its approval. The cost is that other banks see the id of each discarded draft. Anchors of
+0.3.0 that name a draft are still read, and a console revokes that release's unexpired discarded drafts when it starts.
 
-**Workaround.** Run `console backup` and `console restore` on the clone before its console starts, so that it logs a restore. The case passed in one run with that step.
+**Rejected.** An anchor before the approval of any draft that is older than the process misses snapshots with memory.
 
-**Test.** `tests/cases/discarded_draft_commits_from_machine_snapshot.sh`, which is expected to fail. It stops the bank's worker while the clone approves, which excludes
-a periodic anchor. It is marked as intermittent, because it passes if one of its waits expires on an overloaded machine.
+**Test.** `tests/cases/discarded_draft_commits_from_machine_snapshot.sh`.

@@ -1,6 +1,6 @@
 # A snapshot of the machine can undo what no anchor covers
 
-Status: open
+Status: fixed for sign-outs and request numbers, and open for the audit entries after the last anchor
 
 **Found.** A model reading the documents, which admit it.
 
@@ -11,9 +11,11 @@ so a sign-out and audit entries vanished, and request numbers repeated.
 restore, revokes all tokens and skips the request numbers. Each costs a ledger entry and its latency, and up to 10 s in an outage.
 Other banks see when one of them or a revocation happened, but not which.
 
-**Still open.** Only state outside the machine can reveal a snapshot. Rule version 1 has no anchors, and an outage delays them. Other
-audit entries wait up to a minute, because an anchor for each would tell the other banks when officers work on orders. Ending all tokens at
+In an outage no anchor commits. A sign-out then fails, as a disabling does, and request numbers continue from the block time at every restart.
+
+**Why the rest has no fix.** A snapshot equals the machine at an earlier time, so only state outside the machine can reveal it, and the ledger is the only such state that a
+console has. An anchor before each audit entry would tell the other banks when officers work on orders, and would stop all work, even reading, in an outage. Ending all tokens at
 every start would break each program that uses the API across a restart.
 
-**Tests** (tests/console/restore). `keeps_token_signed_out_after_snapshot` and `reuses_no_request_number_after_snapshot`. Expected
-to fail, under rule version 1: `known_issue_snapshot_revives_signed_out_token`.
+**Tests** (tests/console/restore). `keeps_token_signed_out_after_snapshot`, `fails_a_sign_out_that_a_snapshot_could_undo` and `reuses_no_request_number_after_snapshot`. Expected
+to fail: `known_issue_reports_audit_entries_that_a_snapshot_undoes`.

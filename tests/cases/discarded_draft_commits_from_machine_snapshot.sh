@@ -11,15 +11,6 @@ load_snapshot() { rm -f "$console_directory"/*-{wal,shm}; cp -r "$1/." "$console
 approve_as() { run_order "$1" "$2" approve "$order_id"; }
 is_order_final() { [[ $(get_order_status 2 "$order_id") =~ ^(committed|withdrawn)$ ]]; }
 
-# A console revokes every withdrawn draft until it has read back its own statements from all peers.
-discard_probe_draft() {
-    local probe_id
-    probe_id=$(propose_order 1 "PROBE-$SECONDS-$RANDOM" freeze "$(get_account_id customer)") &&
-        run_order 1 checker withdraw "$probe_id" --reason Probe && rm -f audit.log &&
-        septet officer export-log --output audit.log --credentials "$(get_bank_directory 1)/officers/auditor-1.json" &&
-        grep -q discard_draft audit.log
-}
-
 start_banks
 create_wallet customer
 order_id=$(propose_order 1 OWN freeze "$(get_account_id customer)") || abort_setup 'order propose'
@@ -34,8 +25,7 @@ table ip outage {
 END
 start_role 1 console
 wait_until 120 has_order 1 "$order_id" || abort_setup 'the clone does not answer'
-wait_until 60 approve_as 1 maker && wait_until 60 approve_as 1 checker ||
-    report_result 'the clone approves no draft without an anchor'
+wait_until 60 approve_as 1 maker && wait_until 60 approve_as 1 checker || abort_setup 'the clone approves no draft'
 stop_role 1 console
 cp -a "$console_directory" clone
 nft delete table ip outage
@@ -44,7 +34,6 @@ load_snapshot primary
 start_role 1 worker
 start_role 1 console
 wait_until 120 is_role_ready 1 console
-wait_until 90 discard_probe_draft
 wait_until 120 run_order 1 checker withdraw "$order_id" --reason Vacated || abort_setup 'order withdraw'
 stop_role 1 console
 

@@ -278,61 +278,33 @@ async fn revokes_a_restored_draft_whose_approval_is_void() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn revokes_only_a_draft_that_a_standby_may_have_published() {
-    let consoles = Consoles::start().await;
-    let enter_draft =
-        async |number| consoles.get_maker(1).propose_order(&create_freeze(number)).await.unwrap().order_id;
-    let is_revoked_by_withdrawal = async |order_id| {
-        consoles.get_checker(1).withdraw_order(order_id, "Vacated").await.unwrap();
-        consoles.get_checker(1).get_order_review(order_id).await.unwrap().revocation_sequence.is_some()
-    };
-    // A console revokes every draft until it has read back its own statements.
-    wait_until("a draft is only discarded", async || !is_revoked_by_withdrawal(enter_draft(1).await).await).await;
-    let earlier_id = enter_draft(2).await;
-    let _standby = crate::payouts::start_standby(&consoles).await;
-    wait_for_row(&consoles, 1, &format!("SELECT 1 FROM audit_log WHERE action = '{MISSING_ENTRIES_ACTION}'")).await;
-    assert!(is_revoked_by_withdrawal(earlier_id).await, "the ledger has no revocation of the withdrawn order");
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn resumes_the_revocation_of_a_draft_after_a_restart() {
     let mut consoles = Consoles::start().await;
     let (maker, checker) = (consoles.get_maker(1).clone(), consoles.get_checker(1).clone());
     let is_revoked = async |order_id| {
         retry_until_ok(async || checker.get_order_review(order_id).await).await.revocation_sequence.is_some()
     };
-    // A console revokes every draft until it has read back its own statements.
-    let discard_draft = async || {
-        let order_id = maker.propose_order(&create_freeze(1)).await.unwrap().order_id;
-        checker.withdraw_order(order_id, "Vacated").await.unwrap();
-        if is_revoked(order_id).await { Err("the draft is revoked") } else { Ok(order_id) }
-    };
-    let discarded_id = retry_until_ok(discard_draft).await;
     let order_id = maker.propose_order(&create_freeze(2)).await.unwrap().order_id;
-    let validator = ProcessId::new(to_bank(1), Role::Validator);
-    consoles.cluster.kill_processes(|process| process == validator);
+    let worker = ProcessId::new(to_bank(1), Role::Worker);
+    consoles.cluster.kill_processes(|process| process == worker);
     tokio::select! {
-        Ok(()) = checker.withdraw_order(order_id, "Vacated") => panic!("a withdrawal succeeds without a validator"),
+        Ok(()) = checker.withdraw_order(order_id, "Vacated") => panic!("a withdrawal succeeds without a worker"),
         _ = consoles.wait_for_status(1, order_id, OrderStatus::Withdrawn) => {}
     }
     consoles.kill_console(1);
-    consoles.cluster.start_process(validator).unwrap();
+    consoles.cluster.start_process(worker).unwrap();
     consoles.start_console(1);
     wait_until("the ledger has the revocation", async || is_revoked(order_id).await).await;
-    assert!(!is_revoked(discarded_id).await);
 }
 
-/// Returns a draft of bank 1 that was discarded without a revocation. `before_discard` runs before each attempt.
-async fn discard_private_draft(consoles: &Consoles, before_discard: impl Fn()) -> OrderId {
-    // A console revokes every draft until it has read back its own statements.
-    retry_until_ok(async || {
-        let order_id = consoles.get_maker(1).propose_order(&create_freeze(1)).await.unwrap().order_id;
-        before_discard();
-        consoles.get_maker(1).withdraw_order(order_id, "Vacated").await.unwrap();
-        let review = consoles.get_maker(1).get_order_review(order_id).await.unwrap();
-        review.revocation_sequence.map_or(Ok(order_id), Err)
-    })
-    .await
+/// Enters a draft at bank 1, calls `before_discard`, and discards the draft.
+async fn discard_draft(consoles: &Consoles, before_discard: impl FnOnce()) -> OrderId {
+    let order_id = consoles.get_maker(1).propose_order(&create_freeze(1)).await.unwrap().order_id;
+    before_discard();
+    consoles.get_maker(1).withdraw_order(order_id, "Vacated").await.unwrap();
+    let review = consoles.get_maker(1).get_order_review(order_id).await.unwrap();
+    assert!(review.revocation_sequence.is_some(), "the ledger has no revocation of the discarded draft");
+    order_id
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -343,7 +315,7 @@ async fn revives_no_discarded_draft_after_a_restore() {
         let _ = fs::remove_dir_all(consoles.devnet.path.join("backup"));
         run_command(&consoles, "bank-1", "console backup --output backup");
     };
-    let discarded_id = discard_private_draft(&consoles, replace_backup).await;
+    let discarded_id = discard_draft(&consoles, replace_backup).await;
     consoles.kill_console(1);
     fs::remove_dir_all(consoles.get_data_directory(1)).unwrap();
     restore_console(&mut consoles).await;
@@ -357,24 +329,7 @@ async fn revives_no_discarded_draft_after_a_restore() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn approves_no_restored_draft_before_an_anchor_covers_the_restore() {
-    let mut consoles = Consoles::start().await;
-    let order_id = consoles.get_maker(1).propose_order(&create_freeze(1)).await.unwrap().order_id;
-    run_command(&consoles, "bank-1", "console backup --output backup");
-    let worker = ProcessId::new(to_bank(1), Role::Worker);
-    consoles.cluster.kill_processes(|process| process == worker);
-    restore_console(&mut consoles).await;
-    consoles.get_maker(1).approve_order(order_id).await.unwrap();
-    assert_eq!(get_error_code(consoles.get_checker(1).approve_order(order_id).await), Some(ErrorCode::Unavailable));
-    // No other console can have a draft that is newer than the restore.
-    consoles.propose_order(&create_freeze(2), &[1]).await;
-    consoles.cluster.start_process(worker).unwrap();
-    retry_until_ok(async || consoles.get_checker(1).approve_order(order_id).await).await;
-    consoles.wait_for_status(2, order_id, OrderStatus::Pending).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn revokes_a_discarded_draft_that_a_copy_has_as_published() {
+async fn withdraws_a_discarded_draft_that_a_copy_has_as_published() {
     let mut consoles = Consoles::start().await;
     let replace_backup = || {
         let _ = fs::remove_dir_all(consoles.devnet.path.join("backup"));
@@ -382,20 +337,14 @@ async fn revokes_a_discarded_draft_that_a_copy_has_as_published() {
         run_command(&consoles, "bank-1", "console backup --output backup");
         execute_sql(&consoles, 1, "UPDATE orders SET is_draft = TRUE");
     };
-    let order_id = discard_private_draft(&consoles, replace_backup).await;
+    let order_id = discard_draft(&consoles, replace_backup).await;
     restore_console(&mut consoles).await;
-    assert_eq!(consoles.get_maker(1).get_order(order_id).await.unwrap().order.status, OrderStatus::Withdrawn);
-    let is_revoked =
-        async || consoles.get_maker(1).get_order_review(order_id).await.unwrap().revocation_sequence.is_some();
-    wait_until("the ledger has the revocation", is_revoked).await;
+    consoles.wait_for_status(1, order_id, OrderStatus::Withdrawn).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn withdraws_a_revoked_draft_before_a_restored_console_serves() {
     let mut consoles = Consoles::start().await;
-    // A console that cannot read back its own statements from bank 7 revokes a draft without an anchor.
-    consoles.kill_console(7);
-    consoles.restart_console(1).await;
     let order_id = consoles.get_maker(1).propose_order(&create_freeze(1)).await.unwrap().order_id;
     run_command(&consoles, "bank-1", "console backup --output backup");
     consoles.get_maker(1).withdraw_order(order_id, "Vacated").await.unwrap();
@@ -413,18 +362,10 @@ async fn warns_of_a_withdrawn_draft_until_the_ledger_has_its_revocation() {
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         String::from_utf8_lossy(&output.stdout).contains("can still commit")
     };
-    let discarded_id = discard_private_draft(&consoles, || {}).await;
+    let discarded_id = discard_draft(&consoles, || {}).await;
     let order_id = consoles.get_maker(1).propose_order(&create_freeze(2)).await.unwrap().order_id;
     let worker = ProcessId::new(to_bank(1), Role::Worker);
     consoles.cluster.kill_processes(|process| process == worker);
-    // After a restore or a gap, every earlier draft needs a revocation.
-    consoles.kill_console(1);
-    execute_sql(&consoles, 1, "UPDATE console_state SET file_identity = ''");
-    consoles.start_console(1);
-    let is_serving =
-        async || get_error_code(consoles.get_maker(1).get_profile().await) == Some(ErrorCode::Unauthenticated);
-    wait_until("the restored console answers", is_serving).await;
-    consoles.provision_officers(1);
     tokio::select! {
         Ok(()) = consoles.get_checker(1).withdraw_order(order_id, "Vacated") => panic!("a revocation needs a worker"),
         _ = consoles.wait_for_status(1, order_id, OrderStatus::Withdrawn) => {}
@@ -528,15 +469,18 @@ async fn refuses_a_rejection_directly_after_the_approval_of_a_standby() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the bank has rejected an order that it had approved")]
-async fn known_issue_refuses_a_rejection_after_an_approval_that_only_a_silent_console_has() {
+async fn confirms_no_rejection_while_a_silent_console_may_have_the_approval_of_a_standby() {
     let mut consoles = Consoles::start().await;
     let order_id = consoles.propose_order(&create_freeze(1), &[2]).await;
     consoles.wait_for_status(1, order_id, OrderStatus::Pending).await;
+    drop(crate::payouts::start_standby(&consoles).await);
+    wait_for_row(&consoles, 1, &format!("SELECT 1 FROM audit_log WHERE action = '{MISSING_ENTRIES_ACTION}'")).await;
     consoles.kill_console(2);
     insert_standby_approval(&consoles, order_id);
-    let rejection = consoles.get_checker(1).reject_order(order_id, "No legal basis").await;
-    assert!(rejection.is_err(), "the bank has rejected an order that it had approved");
+    let error = consoles.get_checker(1).reject_order(order_id, "No legal basis").await.unwrap_err();
+    assert!(error.code == ErrorCode::Unavailable && error.message.contains("not confirmed"), "{error}");
+    consoles.restart_console(2).await;
+    consoles.wait_until(1, order_id, |detail| detail.order.own_decision == Some(Decision::Approved)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

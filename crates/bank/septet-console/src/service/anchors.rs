@@ -1,8 +1,7 @@
 //! Fixes the end of the audit log on the ledger, so that a truncated or restored log is detected.
 //!
 //! Anchors are encrypted, have one size, and are submitted at a fixed interval whether or not the log has grown. Only
-//! a revocation, a sign-out, a request for a checker, its rejection and a discarded draft add one, and other banks cannot
-//! tell which.
+//! a revocation, a sign-out, a request for a checker and its rejection add one, and other banks cannot tell which.
 
 use std::{
     sync::{
@@ -14,7 +13,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, OptionalExtension as _};
-use septet_crypto::{Digest, OrderId};
+use septet_crypto::Digest;
 use septet_ledger::{
     AuditAnchor, BankAction, LedgerEntry, Operation, RuleVersion, SignedAction,
     view::{FindOperations, GetEntries, GetRules, OperationStatus},
@@ -46,8 +45,6 @@ const MAX_REVOCATION_WAIT: Duration = Duration::from_secs(10);
 pub(super) struct AnchorState {
     /// A number that the ledger is known to have, or 0.
     known_number: AtomicU64,
-    /// A number of audit entries that an anchor is known to cover, or 0.
-    covered_entry_count: AtomicU64,
     submission_lock: Mutex<()>,
 }
 
@@ -131,8 +128,6 @@ impl Console {
         let Some((entry, anchor)) = self.find_newest_anchor().await? else { return Ok(None) };
         let content = self.open_anchor(&anchor);
         if self.is_anchor_in_log(content.as_ref())? {
-            let entry_count = content.as_ref().map_or(0, |content| content.entry_count);
-            self.anchors.covered_entry_count.fetch_max(entry_count, Ordering::Relaxed);
             let to_head = |content: AnchorContent| AuditHead { entry_count: content.entry_count, hash: content.hash };
             return Ok(content.map(|content| AnchoredHead { head: to_head(content), entry }));
         }
@@ -179,15 +174,6 @@ impl Console {
         self.submit_anchor().await
     }
 
-    /// Commits an anchor that names the discarded draft `order_id`. Returns `false` if the rules allow no anchors.
-    pub(super) async fn anchor_discarded_draft(&self, order_id: OrderId) -> Result<bool> {
-        if !self.enable_anchors().await? {
-            return Ok(false);
-        }
-        let _lock = self.anchors.submission_lock.lock().await;
-        self.submit_anchor_with(self.encode_discarded_draft(order_id)).await.map(|()| true)
-    }
-
     /// Submits an anchor with any pending revocation. The caller holds the submission lock.
     async fn submit_anchor(&self) -> Result<()> {
         let Some(pending) = self.storage.records.read(PendingRevocation::find)? else {
@@ -214,38 +200,13 @@ impl Console {
             "an earlier attempt is anchor {number}"
         );
         self.anchors.known_number.fetch_max(number, Ordering::Relaxed);
-        self.anchors.covered_entry_count.fetch_max(content.entry_count, Ordering::Relaxed);
-        Ok(())
-    }
-
-    /// Returns whether the draft `order_id` is older than a restore that no anchor is known to cover.
-    ///
-    /// Without that anchor, the console from which the backup came would discard the draft without a revocation.
-    pub(super) fn needs_restore_anchor(&self, connection: &Connection, order_id: OrderId) -> Result<bool> {
-        let sql = "SELECT 1 FROM orders, console_state WHERE order_id = ?1 AND is_draft AND is_anchored AND 'detect_restore' = (
-                       SELECT action FROM audit_log
-                       WHERE number > ?2 AND (action = 'detect_restore' OR action = 'enter_order' AND subject = ?1)
-                       ORDER BY number DESC LIMIT 1
-                   )";
-        let covered_entry_count = self.anchors.covered_entry_count.load(Ordering::Relaxed);
-        Ok(connection.prepare_cached(sql)?.exists((order_id.to_string(), covered_entry_count))?)
-    }
-
-    /// Waits for the anchor that any of `order_ids` needs, and then applies the discards that precede that anchor.
-    pub(super) async fn anchor_restore(&self, order_ids: &[OrderId]) -> Result<()> {
-        for &order_id in order_ids {
-            if self.storage.records.read(|connection| self.needs_restore_anchor(connection, order_id))? {
-                self.anchor_log().await?;
-                return self.read_own_actions(false).await;
-            }
-        }
         Ok(())
     }
 
     /// Waits until an anchor covers the log's current entries, so that a machine snapshot cannot undo them unnoticed.
     ///
-    /// After a timeout, the next periodic anchor covers them.
-    pub(super) async fn anchor_log(&self) -> Result<()> {
+    /// Returns `false` after a timeout. The next periodic anchor then covers them.
+    pub(super) async fn anchor_log(&self) -> Result<bool> {
         let head = self.storage.records.read(|connection| self.get_audit_writer().read_head(connection))?;
         let attempt_anchor = || async {
             if self.enable_anchors().await? {
@@ -261,8 +222,7 @@ impl Console {
                 sleep(POLL_INTERVAL).await;
             }
         };
-        let _ = tokio::time::timeout(MAX_REVOCATION_WAIT, retry_anchor).await;
-        Ok(())
+        Ok(tokio::time::timeout(MAX_REVOCATION_WAIT, retry_anchor).await.is_ok())
     }
 
     async fn submit_revocations(&self) -> Result<()> {
@@ -285,15 +245,14 @@ impl Console {
     }
 
     /// Applies the revocations of any anchors after `read_number`, and returns the number of the newest one.
-    async fn read_new_anchors(self: &Arc<Self>, read_number: u64) -> Result<u64> {
+    async fn read_new_anchors(&self, read_number: u64) -> Result<u64> {
         if self.find_anchor_entry(read_number + 1).await?.is_none() {
             return Ok(read_number);
         }
         let _lock = self.anchors.submission_lock.lock().await;
         self.check_newest_anchor().await?;
         let newest_number = self.anchors.known_number.load(Ordering::Relaxed);
-        self.read_own_actions(false).await?;
-        self.revoke_discarded_drafts().map(|()| newest_number)
+        self.read_own_actions(false).await.map(|()| newest_number)
     }
 
     /// Submits anchors, and keeps the part of the ledger that the next start must read short.

@@ -152,11 +152,9 @@ impl Console {
             }),
         ];
         // Earlier releases showed an order as failed after a temporary refusal. Only its revocation makes that final.
-        // A withdrawn draft is revoked too, unless the console has found that no other one can have published it.
         let sql = "SELECT order_id FROM orders WHERE sequence IS NULL AND approval_deadline_ms >= ? AND proposer = ?
                        AND coalesce(withdrawal_reason, ledger_rejection) NOTNULL
-                       AND (NOT is_draft OR withdrawal_reason NOTNULL
-                           AND order_id NOT IN (SELECT subject FROM audit_log WHERE action = 'discard_draft'))";
+                       AND (NOT is_draft OR withdrawal_reason NOTNULL)";
         let read_revocation = |row: &Row<'_>| row.parse_column("order_id").map(Job::RevokeOrder);
         for job in
             records.read(|connection| query_rows(connection, sql, (get_time_ms(), self.bank.get()), read_revocation))?

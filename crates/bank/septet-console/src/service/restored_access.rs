@@ -69,12 +69,16 @@ impl Console {
     pub(super) async fn finish_restore(&self, start_ms: u64) -> Result<bool> {
         let file_identity = self.storage.read_file_identity()?;
         let block_time_ms = self.refresh_ledger_status().await?.time_ms;
+        let marker_path = self.directory.path.join(START_MARKER_NAME);
         let is_restored = self.storage.records.write(|connection| {
             let is_restored: bool =
                 connection.query_one("SELECT is_restored FROM console_state", (), |row| row.get(0))?;
             if is_restored {
                 // Only a block from after the start is later than everything that the lost history has used.
                 require!(block_time_ms > start_ms, Unavailable, "this bank's ledger is not advancing");
+            }
+            // Any later start can be that of a machine snapshot, which nothing may reveal.
+            if is_restored || marker_path.exists() {
                 skip_lost_request_numbers(connection, block_time_ms)?;
             }
             // The lost history may have used the current code, and a wrong clock may have stored a future one.
@@ -85,7 +89,6 @@ impl Console {
             connection.execute("UPDATE console_state SET file_identity = ?, is_restored = FALSE", [file_identity])?;
             Ok(is_restored)
         })?;
-        let marker_path = self.directory.path.join(START_MARKER_NAME);
         if !marker_path.exists() {
             files::write_private_file(&marker_path, &[])?;
         }

@@ -167,7 +167,7 @@ impl Console {
             self.log_transfer(connection, officer, "request", &transfer)?;
             self.add_earlier_rejection(connection, stored_request)
         })?;
-        self.anchor_log().await.map(|()| stored_request)
+        self.anchor_log().await.map(|_| stored_request)
     }
 
     /// Stores the return of `request` unless it is stored, and waits until the ledger has credited it.

@@ -1,8 +1,8 @@
 //! Revocations of officers' credentials, in the 32 bytes that an anchor has for one.
 //!
 //! The first half is a random id, and the second a keyed hash of the username. Release 0.2.0 put a keyed hash of the
-//! password hash there, which names nobody in a backup that has another password. For a discarded draft, all 32 bytes
-//! are a keyed hash of its id. [`super::rejections`] has the form of a rejected transfer request.
+//! password hash there, which names nobody in a backup that has another password. Release 0.3.0 also named a discarded
+//! draft, with a keyed hash of its id in all 32 bytes. [`super::rejections`] has the form of a rejected transfer request.
 
 use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::Digest;

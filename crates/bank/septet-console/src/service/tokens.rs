@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::hash_value;
 use tokio::time::sleep;
@@ -9,6 +10,7 @@ use tokio::time::sleep;
 use super::{Console, Officer};
 use crate::{
     ErrorCode, Result,
+    error::require,
     model::{IssuedToken, Secret, define_text_enum},
     storage::RowExt as _,
     time::{MAX_CLOCK_LEAD_MS, MINUTE_MS, get_block_time_ms, get_token_time_ms},
@@ -32,6 +34,10 @@ define_text_enum! {
 
 fn hash_token(token: &Secret) -> [u8; 32] {
     hash_value("septet/console/token/v1", token.expose()).0
+}
+
+fn format_officer_context(username: &str) -> String {
+    format!("the browser state of {username}")
 }
 
 pub(super) fn insert_token(
@@ -110,13 +116,29 @@ impl Console {
         Ok(officer)
     }
 
+    /// Encrypts `value`, so that a browser can hold it until the officer `username` has signed in.
+    pub fn seal_for_officer(&self, username: &str, value: &impl BorshSerialize) -> Result<Vec<u8>> {
+        Ok(self.storage.key.seal_value(&format_officer_context(username), value)?)
+    }
+
+    /// Decrypts the output of [`Self::seal_for_officer`]. Returns `None` if it is for another officer, or malformed.
+    pub fn open_for_officer<T: BorshDeserialize>(&self, officer: &Officer, sealed: &[u8]) -> Option<T> {
+        self.storage.key.open_value(&format_officer_context(&officer.username), sealed).ok()
+    }
+
     /// Ends the session or revokes the API token with which `officer` authenticated.
     pub async fn revoke_token(&self, officer: &Officer, token: &Secret) -> Result<()> {
         self.storage.records.write(|connection| {
             self.log_officer_action(connection, officer, "sign_out", "", "")?;
             Ok(connection.execute("DELETE FROM tokens WHERE token_hash = ?", [hash_token(token)]).map(drop)?)
         })?;
-        self.anchor_log().await
+        require!(
+            self.anchor_log().await?,
+            Unavailable,
+            "you are signed out, but the ledger has not recorded that yet, so an older snapshot of this console's machine \
+             would still accept the token; the console keeps submitting the record"
+        );
+        Ok(())
     }
 
     /// Moves back the times of tokens that were issued or used under a fast clock, so that they last no longer.

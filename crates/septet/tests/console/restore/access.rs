@@ -1,6 +1,8 @@
 //! Officers and tokens across restores.
 
 use septet_console::{ConsoleClient, Credentials, generate_totp_code, open_records};
+use septet_devnet::ProcessId;
+use septet_ledger::Role;
 
 use super::*;
 use crate::committees::commit_resolution;
@@ -183,18 +185,26 @@ async fn keeps_token_signed_out_after_snapshot() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the signed-out token works")]
-async fn known_issue_snapshot_revives_signed_out_token() {
-    // Without anchors, the result does not depend on when the periodic one is due.
-    let mut consoles = Consoles::start_with_options(|options| {
-        options.edit_genesis = Box::new(|genesis| genesis.format_version = RuleVersion::V1);
-    })
-    .await;
+async fn fails_a_sign_out_that_a_snapshot_could_undo() {
+    let mut consoles = Consoles::start().await;
+    consoles.cluster.kill_processes(|process| process == ProcessId::new(to_bank(1), Role::Worker));
+    assert_eq!(get_error_code(consoles.get_maker(1).revoke_token().await), Some(ErrorCode::Unavailable));
+    assert_eq!(get_error_code(consoles.get_maker(1).get_profile().await), Some(ErrorCode::Unauthenticated));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the audit log has neither the entry nor a gap")]
+async fn known_issue_reports_audit_entries_that_a_snapshot_undoes() {
+    let mut consoles = Consoles::start().await;
+    // Without a worker, the result does not depend on when the periodic anchor is due.
+    consoles.cluster.kill_processes(|process| process == ProcessId::new(to_bank(1), Role::Worker));
     consoles.kill_console(1);
     let files = consoles.read_console_files(1);
     consoles.restart_console(1).await;
-    consoles.get_maker(1).revoke_token().await.unwrap();
+    consoles.get_maker(1).list_orders(&OrderFilter::default(), &PageQuery::default()).await.unwrap();
     consoles.overwrite_console_files(1, &files);
     consoles.restart_console(1).await;
-    assert!(consoles.get_maker(1).get_profile().await.is_err(), "the signed-out token works");
+    let entries = consoles.list_audit_entries(1).await;
+    let has_trace = entries.iter().any(|entry| ["list_orders", MISSING_ENTRIES_ACTION].contains(&&*entry.action));
+    assert!(has_trace, "the audit log has neither the entry nor a gap");
 }

@@ -103,8 +103,7 @@ async fn starts_without_its_hashing_key_only_after_a_replacement() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the discarded draft is open again")]
-async fn known_issue_revives_no_draft_that_was_discarded_under_a_lost_result_key() {
+async fn revives_no_draft_that_was_discarded_under_a_lost_result_key() {
     let mut consoles = Consoles::start().await;
     let order_id = consoles.get_maker(1).propose_order(&create_freeze(1)).await.unwrap().order_id;
     create_backup(&consoles, "backup");
@@ -112,16 +111,7 @@ async fn known_issue_revives_no_draft_that_was_discarded_under_a_lost_result_key
     let secret_paths = fs::read_dir(&secrets_path).unwrap().map(|entry| entry.unwrap().path());
     let secrets = Vec::from_iter(secret_paths.map(|path| (fs::read(&path).unwrap(), path)));
     replace_result_key(&mut consoles).await;
-    // A console revokes every draft until it has read back its own statements.
-    let maker = consoles.get_maker(1);
-    let is_only_discarded = async || {
-        let probe_id = maker.propose_order(&create_freeze(2)).await.unwrap().order_id;
-        maker.withdraw_order(probe_id, "Vacated").await.unwrap();
-        maker.get_order_review(probe_id).await.unwrap().revocation_sequence.is_none()
-    };
-    wait_until("a draft is only discarded", is_only_discarded).await;
-    maker.withdraw_order(order_id, "Vacated").await.unwrap();
-    assert_eq!(maker.get_order_review(order_id).await.unwrap().revocation_sequence, None);
+    consoles.get_maker(1).withdraw_order(order_id, "Vacated").await.unwrap();
     erase_console(&mut consoles);
     fs::remove_dir_all(&secrets_path).unwrap();
     files::create_private_directory(&secrets_path).unwrap();
@@ -129,7 +119,7 @@ async fn known_issue_revives_no_draft_that_was_discarded_under_a_lost_result_key
     install_backup(&mut consoles, "backup");
     replace_result_key(&mut consoles).await;
     let status = consoles.get_maker(1).get_order(order_id).await.unwrap().order.status;
-    assert!(status != OrderStatus::Draft, "the discarded draft is open again");
+    assert_eq!(status, OrderStatus::Withdrawn);
 }
 
 /// Gives bank 1 to a new operator, who has the same directory and addresses.

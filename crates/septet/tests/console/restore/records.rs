@@ -98,6 +98,9 @@ async fn discards_deposit_whose_reference_committed_late() {
 async fn reuses_no_request_number_after_snapshot() {
     let mut consoles = Consoles::start().await;
     let account_id = consoles.register_customer(1).await;
+    // Without a worker, no anchor reveals the snapshot.
+    let worker = septet_devnet::ProcessId::new(to_bank(1), septet_ledger::Role::Worker);
+    consoles.cluster.kill_processes(|process| process == worker);
     consoles.kill_console(1);
     let files = consoles.read_console_files(1);
     consoles.restart_console(1).await;

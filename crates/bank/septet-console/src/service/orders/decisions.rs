@@ -1,18 +1,15 @@
 //! This bank's reviews, approvals, rejections and withdrawals, and the tally of all banks' statements.
 
-use std::{
-    collections::HashMap,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use rusqlite::{Connection, OptionalExtension as _, Row};
+use rusqlite::{Connection, Row};
 use septet_crypto::{BankId, OrderId, SigningKey};
 use septet_ledger::Order;
 use septet_messages::console::{Statement, StatementKind};
 
 use super::{
-    intake::check_approval_deadline, load_order, records::find_order, revocation::create_late_withdrawal_error,
+    commit::INTERACTIVE_QUERY_TIMEOUT, intake::check_approval_deadline, load_order, records::find_order,
+    revocation::create_late_withdrawal_error,
 };
 use crate::{
     ConsoleError, ErrorCode, Result,
@@ -20,18 +17,14 @@ use crate::{
     model::{
         ApprovalOutcome, Decision, MAX_BULK_APPROVALS, MISSING_ENTRIES_ACTION, OfficerRole, OrderRecord, OrderStatus,
     },
-    service::{
-        Console, Officer, Permission,
-        jobs::{Job, JobGuard},
-        normalize_text,
-    },
+    service::{Console, Officer, Permission, jobs::Job, normalize_text},
     storage::{RowExt as _, query_rows},
-    time::get_time_ms,
+    time::{DAY_MS, get_time_ms},
 };
 
 /// Keeps each transaction short, so that a bulk approval does not delay an urgent one.
 const APPROVALS_PER_TRANSACTION: usize = 200;
-const KEY_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
+const LEDGER_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) fn normalize_reason(reason: &str) -> Result<String> {
     normalize_text("the reason", reason, 500)
@@ -109,11 +102,10 @@ impl Console {
             TooLarge,
             "order_ids has more than {MAX_BULK_APPROVALS} orders"
         );
-        if officer.role == OfficerRole::Checker {
-            self.anchor_restore(order_ids).await?;
-        }
-        // A key replacement that has just committed must not be missed. An approval needs no validator otherwise.
-        let _ = tokio::time::timeout(KEY_REFRESH_TIMEOUT, self.refresh_ledger_status()).await;
+        // A key replacement that has just committed must not be missed, nor a draft that a second console has just
+        // discarded. An approval needs no validator otherwise.
+        let refresh = futures::future::join(self.refresh_ledger_status(), self.read_revocations(true));
+        let _ = tokio::time::timeout(LEDGER_REFRESH_TIMEOUT, refresh).await;
         let read_key = || (officer.role == OfficerRole::Checker).then(|| self.read_approval_key()).transpose();
         let approval_key = read_key()?;
         let mut outcomes = Vec::from_iter(order_ids.iter().map(|&order_id| ApprovalOutcome { order_id, error: None }));
@@ -194,12 +186,6 @@ impl Console {
             MakerReviewRequired,
             "a maker at this bank must review the order before a checker approves it"
         );
-        require!(
-            !self.needs_restore_anchor(connection, order_id)?,
-            Unavailable,
-            "the draft is older than a restore, and the ledger has no anchor of that restore yet; check this bank's \
-             workers and validator, and approve it again"
-        );
         if let Some(error) = blocked_lifts.get(&order_id) {
             return Err(error.clone());
         }
@@ -216,7 +202,7 @@ impl Console {
     pub async fn reject_order(self: &Arc<Self>, officer: &Officer, order_id: OrderId, reason: &str) -> Result<()> {
         officer.check_permission(Permission::DecideOrders)?;
         let reason = normalize_reason(reason)?;
-        self.read_own_statements().await;
+        let silent_banks = self.read_own_statements().await;
         self.storage.records.write(|connection| {
             let order = load_order(connection, order_id)?;
             check_open(&order)?;
@@ -233,75 +219,55 @@ impl Console {
             self.publish_statement(connection, &Statement { order_id, kind: StatementKind::Rejection(reason) })
         })?;
         self.notify_readers(self.bank);
+        require!(
+            silent_banks.is_empty() || !self.may_have_second_console(order_id).await?,
+            Unavailable,
+            "the rejection is stored, but not confirmed: a second console of this bank may have approved the order, and \
+             the consoles of {}, which could have that approval, do not answer; repeat the rejection when they do",
+            self.format_bank_names(&silent_banks)
+        );
         Ok(())
     }
 
-    /// Discards a draft, or revokes a published order on the ledger. Repeating a withdrawal is not an error.
+    /// Returns whether another console may have acted for this bank since the day before `order_id` arrived here.
+    async fn may_have_second_console(&self, order_id: OrderId) -> Result<bool> {
+        if !matches!(tokio::time::timeout(INTERACTIVE_QUERY_TIMEOUT, self.check_newest_anchor()).await, Ok(Ok(_))) {
+            return Ok(true);
+        }
+        // A copy of the database logs its restore, and the console from which it came logs the copy's anchors as a gap.
+        let sql = "SELECT 1 FROM audit_log WHERE action IN (?, 'detect_restore')
+                       AND time_ms + ? >= (SELECT coalesce(min(received_ms), 0) FROM statements WHERE order_id = ?)";
+        let values = (MISSING_ENTRIES_ACTION, DAY_MS, order_id.to_string());
+        self.storage.records.read(|connection| Ok(connection.prepare(sql)?.exists(values)?))
+    }
+
+    /// Withdraws an order, and revokes its id on the ledger. Repeating a withdrawal is not an error.
+    ///
+    /// A draft is revoked too, because any copy of this console's database could publish it.
     pub async fn withdraw_order(self: &Arc<Self>, officer: &Officer, order_id: OrderId, reason: &str) -> Result<()> {
         officer.check_permission(Permission::DecideOrders)?;
         let reason = normalize_reason(reason)?;
-        // Without all own statements, a draft may be an order that the bank published in the lost part of its history.
-        // Approvals under a replaced key are never recovered.
-        let genesis_key = self.genesis.founding_banks[self.bank.to_index()].approval_key;
-        let has_own_statements = self.orders.recovered_peer_count.load(Ordering::Acquire) == self.peers.len()
-            && self.get_approval_key(self.bank) == Some(genesis_key);
         let store_withdrawal = |connection: &Connection, is_revocable| {
             self.store_withdrawal(connection, officer, order_id, reason.clone(), is_revocable)
         };
         // The fifth approval can arrive at any time, so only the transaction can tell whether the ledger must be asked.
-        let is_published = self.storage.records.write(|connection| {
-            let is_approved = load_order(connection, order_id)?.status == OrderStatus::Approved;
-            (!is_approved).then(|| store_withdrawal(connection, false)).transpose()
-        })?;
-        let is_published = match is_published {
-            Some(is_published) => is_published,
-            None => {
-                let is_revocable = self.check_revocable(order_id).await?;
-                self.storage.records.write(|connection| store_withdrawal(connection, is_revocable))?
-            }
-        };
-        let revocation_guard = JobGuard(self, Job::RevokeOrder(order_id));
-        if !is_published && has_own_statements && self.discard_draft(order_id).await? {
-            self.storage.records.write(|connection| {
-                self.get_audit_writer().log_console_action(connection, "discard_draft", order_id, "")
-            })?;
-            std::mem::forget(revocation_guard);
-            return Ok(());
+        let is_stored = self
+            .storage
+            .records
+            .write(|connection| {
+                let is_approved = load_order(connection, order_id)?.status == OrderStatus::Approved;
+                (!is_approved).then(|| store_withdrawal(connection, false)).transpose()
+            })?
+            .is_some();
+        if !is_stored {
+            let is_revocable = self.check_revocable(order_id).await?;
+            self.storage.records.write(|connection| store_withdrawal(connection, is_revocable))?;
         }
         self.notify_readers(self.bank);
-        drop(revocation_guard);
+        self.start_job(Job::RevokeOrder(order_id));
         self.submit_revocation(order_id).await
     }
 
-    /// Names the withdrawn draft `order_id` in an anchor, for any later restore. Returns whether it needs no revocation.
-    async fn discard_draft(&self, order_id: OrderId) -> Result<bool> {
-        let commit_anchor = async {
-            self.wait_for_current_ledger().await?;
-            self.anchor_discarded_draft(order_id).await
-        };
-        let is_anchored = commit_anchor.await.map_err(|error| {
-            error.code.with_message(format_args!(
-                "the draft is discarded here, but a second or a restored console of this bank could still publish it; \
-                 the console revokes it on the ledger as soon as it can ({error})"
-            ))
-        })?;
-        Ok(is_anchored && !self.is_draft_shared(order_id)?)
-    }
-
-    /// Returns whether another console may have the draft `order_id` too, as of the newest anchor that was checked.
-    ///
-    /// That takes a copy of the database. The copy logs its restore, and this console logs the copy's anchors as a gap.
-    fn is_draft_shared(&self, order_id: OrderId) -> Result<bool> {
-        let sql = "SELECT action != 'enter_order' FROM audit_log
-                   WHERE action IN (?, 'detect_restore') OR action = 'enter_order' AND subject = ?
-                   ORDER BY number DESC LIMIT 1";
-        let values = (MISSING_ENTRIES_ACTION, order_id.to_string());
-        self.storage
-            .records
-            .read(|connection| Ok(connection.query_one(sql, values, |row| row.get(0)).optional()?.unwrap_or(true)))
-    }
-
-    /// Returns whether the other banks have received the order.
     fn store_withdrawal(
         &self,
         connection: &Connection,
@@ -309,7 +275,7 @@ impl Console {
         order_id: OrderId,
         reason: String,
         is_revocable: bool,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         let order = load_order(connection, order_id)?;
         require!(
             order.proposer == self.bank,
@@ -328,15 +294,14 @@ impl Console {
             return Err(create_late_withdrawal_error());
         }
         if order.status == OrderStatus::Withdrawn {
-            return Ok(is_published);
+            return Ok(());
         }
         if !(order.status == OrderStatus::Approved && is_revocable) {
             check_open(&order)?;
         }
         self.log_officer_action(connection, officer, "withdraw_order", order_id, &reason)?;
         let statement = Statement { order_id, kind: StatementKind::Withdrawal(reason) };
-        self.record_own_withdrawal(connection, &statement, is_published)?;
-        Ok(is_published)
+        self.record_own_withdrawal(connection, &statement, is_published)
     }
 
     /// Stores `statement`, and appends it to the feed only if its order `is_published`.

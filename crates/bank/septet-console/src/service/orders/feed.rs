@@ -1,9 +1,6 @@
 //! Reads each bank's statements: from its own console, and from the other consoles, which relay them.
 
-use std::{
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::{BankId, MAX_FAULTY_BANKS, OrderId, PublicKey, Signature, encode, hash_value};
@@ -151,8 +148,8 @@ impl Console {
             || end == self.storage.records.read(|connection| source.read_cursor(connection, console_key))?)
     }
 
-    /// Reads what a standby has published for this bank before this call, from every relay that answers in time.
-    pub(super) async fn read_own_statements(self: &Arc<Self>) {
+    /// Reads what a standby has published for this bank before this call, and lists the relays that did not answer in time.
+    pub(super) async fn read_own_statements(self: &Arc<Self>) -> Vec<BankId> {
         let read_relay = |server| async move {
             let source = FeedSource { server, author: self.bank };
             loop {
@@ -164,8 +161,10 @@ impl Console {
                 }
             }
         };
-        let reads = futures::future::join_all(self.peers.keys().copied().map(read_relay));
-        let _ = tokio::time::timeout(CONNECTION_TIMEOUT, reads).await;
+        let find_silent = |server| async move {
+            tokio::time::timeout(CONNECTION_TIMEOUT, read_relay(server)).await.is_err().then_some(server)
+        };
+        futures::future::join_all(self.peers.keys().copied().map(find_silent)).await.into_iter().flatten().collect()
     }
 
     async fn follow_author(self: Arc<Self>, source: FeedSource) {
@@ -191,8 +190,6 @@ impl Console {
     ///
     /// It then keeps reading, because a standby can act for the bank while this console hangs.
     async fn recover_own_statements(self: Arc<Self>, source: FeedSource) {
-        while self.read_relay_page(source).await.is_none_or(|statement_count| statement_count == MAX_FEED_PAGE_SIZE) {}
-        self.orders.recovered_peer_count.fetch_add(1, Ordering::Release);
         loop {
             self.read_relay_page(source).await;
         }

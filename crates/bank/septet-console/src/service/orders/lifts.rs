@@ -73,7 +73,7 @@ impl Console {
         self.check_lift_order(lifted_id, &self.list_waiting_freezes(&[], MAX_FAULTY_BANKS + 1)?, &[]).await
     }
 
-    fn format_bank_names(&self, banks: &[BankId]) -> String {
+    pub(super) fn format_bank_names(&self, banks: &[BankId]) -> String {
         Vec::from_iter(banks.iter().map(|&bank| self.get_bank_name(bank))).join(", ")
     }
 

@@ -21,7 +21,7 @@ mod submission;
 mod targets;
 mod void_approvals;
 
-use std::{collections::HashMap, sync::atomic::AtomicUsize};
+use std::collections::HashMap;
 
 pub(super) use decisions::clear_open_reviews;
 pub(crate) use intake::PreparedOrder;
@@ -36,8 +36,6 @@ use tokio::sync::watch;
 #[derive(Default)]
 pub(super) struct OrderState {
     synchronization: watch::Sender<Option<commit::Synchronization>>,
-    /// Number of other consoles from which this one has read back all of its own statements.
-    recovered_peer_count: AtomicUsize,
     /// The approved orders that the ledger refuses for a temporary cause.
     deferrals: Mutex<HashMap<OrderId, Rejection>>,
 }

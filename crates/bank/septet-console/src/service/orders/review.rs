@@ -1,6 +1,5 @@
 //! What this bank's ledger and other orders add to an order that an officer reviews.
 
-use rusqlite::Connection;
 use septet_crypto::OrderId;
 use septet_ledger::{OrderKind, TargetLabel, view::AccountStatus};
 
@@ -17,18 +16,6 @@ async fn limit_query_time<T>(query: impl Future<Output = Result<T>>) -> Result<T
     result.map_err(|_| to_ledger_error(format_args!("no answer within {INTERACTIVE_QUERY_TIMEOUT:?}")))?
 }
 
-/// A withdrawn order needs one until it expires, unless it is a draft that no other console can publish.
-fn needs_revocation(connection: &Connection, order: &OrderRecord) -> Result<bool> {
-    // The audit log has no index of subjects, so the search ends at the newest entry that matches.
-    let sql = "SELECT 1 FROM orders WHERE order_id = ?1 AND is_draft AND 'discard_draft' = (
-                   SELECT action FROM audit_log WHERE subject = ?1 AND action IN ('withdraw_order', 'discard_draft')
-                   ORDER BY number DESC LIMIT 1
-               )";
-    Ok(order.status == OrderStatus::Withdrawn
-        && order.approval_deadline_ms >= get_time_ms()
-        && !connection.prepare_cached(sql)?.exists([order.order_id.to_string()])?)
-}
-
 impl Console {
     /// Compares an order with the other orders and with the ledger.
     pub async fn review_order(&self, officer: &Officer, order_id: OrderId) -> Result<OrderReview> {
@@ -43,7 +30,7 @@ impl Console {
             still_frozen_count: 0,
             is_court_key_registered: false,
             court_key_error: None,
-            needs_revocation: self.storage.records.read(|connection| needs_revocation(connection, &order))?,
+            needs_revocation: order.status == OrderStatus::Withdrawn && order.approval_deadline_ms >= get_time_ms(),
             revocation_sequence: None,
             ledger_error: None,
         };

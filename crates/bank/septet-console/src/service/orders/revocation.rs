@@ -1,4 +1,4 @@
-//! Records the withdrawal of a published order on the ledger, after which no bank can commit the order.
+//! Records the withdrawal of an order on the ledger, after which no bank can commit the order.
 
 use std::{sync::Arc, time::Duration};
 
@@ -16,7 +16,7 @@ use septet_messages::{
 use super::decisions::insert_statement;
 use crate::{
     ConsoleError, ErrorCode, Result,
-    service::{Console, failures::FailureTracker, jobs::Job, operations::SUBMIT_TIMEOUT},
+    service::{Console, failures::FailureTracker, operations::SUBMIT_TIMEOUT},
     storage::{RowExt as _, query_rows},
     time::get_time_ms,
 };
@@ -65,12 +65,9 @@ impl Console {
         })
     }
 
-    /// Returns what an anchor says of the discarded draft `order_id`.
-    pub(in crate::service) fn encode_discarded_draft(&self, order_id: OrderId) -> Digest {
-        self.storage.key.hash_value(DISCARDED_DRAFT_DOMAIN, &order_id)
-    }
-
     /// Withdraws the draft that an anchor's `encoding` names, which this copy of the database may have published.
+    ///
+    /// Release 0.3.0 wrote such anchors, and revoked no draft that they name. The console does that when it starts.
     pub(in crate::service) fn apply_discarded_draft(&self, connection: &Connection, encoding: Digest) -> Result<()> {
         let sql = "SELECT order_id, is_draft FROM orders
                    WHERE sequence IS NULL AND proposer = ? AND withdrawal_reason IS NULL";
@@ -84,22 +81,6 @@ impl Console {
                 let statement = Statement { order_id, kind: StatementKind::Withdrawal(reason.into()) };
                 self.record_own_withdrawal(connection, &statement, !is_draft)?;
             }
-        }
-        Ok(())
-    }
-
-    /// Starts the revocation of each unexpired order that [`Self::apply_discarded_draft`] has withdrawn.
-    pub(in crate::service) fn revoke_discarded_drafts(self: &Arc<Self>) -> Result<()> {
-        let sql = "SELECT order_id FROM orders WHERE sequence IS NULL AND approval_deadline_ms >= ?
-                       AND proposer = ? AND withdrawal_reason = ?";
-        let values = (get_time_ms(), self.bank.get(), DISCARDED_DRAFT_REASON);
-        let order_ids: Vec<OrderId> = self
-            .storage
-            .records
-            .read(|connection| query_rows(connection, sql, values, |row| row.parse_column("order_id")))?;
-        for order_id in order_ids {
-            self.notify_readers(self.bank);
-            self.start_job(Job::RevokeOrder(order_id));
         }
         Ok(())
     }

@@ -26,7 +26,11 @@ struct Refusal {
     hint: &'static str,
 }
 
-const DISCARD: Refusal = Refusal { action: "withdraw", label: "Discard the draft", hint: "It stays within this bank." };
+const DISCARD: Refusal = Refusal {
+    action: "withdraw",
+    label: "Discard the draft",
+    hint: "The reason stays within this bank. The ledger records only the id of the draft.",
+};
 const WITHDRAW: Refusal = Refusal {
     action: "withdraw",
     label: "Withdraw the order",
