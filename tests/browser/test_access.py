@@ -1,5 +1,6 @@
 """Sign-in, roles, CSRF protection and the audit log."""
 
+import json
 import time
 
 import pyotp
@@ -46,14 +47,37 @@ def get_csrf_token(page: Page) -> str:
     return page.locator("[name=csrf_token]").first.input_value()
 
 
+def read_audit_log(consoles: Consoles, bank: int) -> list[dict[str, str]]:
+    export = consoles.open_page(bank, "auditor", "/").request.get("/audit-log/export")
+    return [json.loads(line) for line in export.text().splitlines()]
+
+
+def sign_in_again(page: Page, credentials: dict[str, str]) -> None:
+    """Sign in with the next code, because the current one may have been used."""
+    code = pyotp.TOTP(credentials["totp_secret"]).at(int(time.time()) + 30)
+    sign_in(page, credentials["username"], credentials["password"], code)
+
+
 @pytest.mark.parametrize("role", ROLES)
 def test_role_is_refused_other_roles_requests(consoles: Consoles, role: str) -> None:
     page = consoles.open_page(3, role, "/")
     form: dict[str, str | float | bool] = {"csrf_token": get_csrf_token(page), "role": "maker"}
+    refused_requests = set()
     for roles, requests in PERMITTED_REQUESTS.items():
         for method, path in map(str.split, requests):
             response = page.request.post(path, form=form) if method == "POST" else page.request.get(path)
             assert (response.status == 403) == (role not in roles.split()), f"{method} {path}: {response.status}"
+            if response.status == 403:
+                refused_requests.add(f"{method} {path}")
+    if role != "auditor":
+        headers = {"Authorization": f"Bearer {consoles.network.read_credentials(3, role)['api_token']}"}
+        assert page.request.get("/api/v1/audit-log", headers=headers).status == 403
+        refused_requests.add("GET /api/v1/audit-log")
+    assert refused_requests == {
+        f"{entry['detail']} {entry['subject']}"
+        for entry in read_audit_log(consoles, 3)
+        if (entry["action"], entry["officer"]) == ("refuse_access", f"{role}-1")
+    }
 
 
 def test_form_needs_csrf_token_and_same_origin(consoles: Consoles) -> None:
@@ -153,11 +177,35 @@ def test_form_survives_expired_session(consoles: Consoles, network: Network) -> 
     page.context.clear_cookies()
     click_button(page, "Create invitation")
     check_page(page, "session-expired", "sign in to send it again")
-    code = pyotp.TOTP(credentials["totp_secret"]).at(int(time.time()) + 30)
-    sign_in(page, credentials["username"], credentials["password"], code)
+    sign_in_again(page, credentials)
     check_page(page, "form-kept", "checker-2")
     click_button(page, "Send again")
     expect_text(page, "Give this link to checker-2")
+    assert "view_kept_form" in [entry["action"] for entry in read_audit_log(consoles, 6)]
+
+
+def test_kept_form_is_shown_only_to_its_author(consoles: Consoles, network: Network) -> None:
+    page = consoles.open_anonymous_page(7)
+    page.context.add_cookies(consoles.open_page(7, "maker", "/").context.cookies())  # type: ignore[arg-type]
+    page.goto("/customers/new")
+    for field in page.locator("main input[required]").all():
+        field.fill("1990-01-31" if field.get_attribute("type") == "date" else "Confidential")
+    page.context.clear_cookies()
+    page.locator("main button.primary").click()
+    expect_text(page, "sign in to send it again")
+    sign_in_source = page.content()
+    sign_in_again(page, network.read_credentials(7, "administrator"))
+    expect(page.get_by_role("button", name="Sign out")).to_be_visible()
+    assert "Confidential" not in page.content()
+    assert "Confidential" not in sign_in_source
+
+
+def test_cookie_is_secure_behind_proxy(consoles: Consoles, network: Network) -> None:
+    credentials = network.read_credentials(5, "administrator")
+    form: dict[str, str | float | bool] = {**credentials, "code": pyotp.TOTP(credentials["totp_secret"]).now()}
+    request = consoles.open_anonymous_page(5).request
+    response = request.post("/sign-in", form=form, headers={"X-Forwarded-Proto": "https"}, max_redirects=0)
+    assert response.headers["set-cookie"].endswith("; Secure")
 
 
 def test_password_change(consoles: Consoles, network: Network) -> None:

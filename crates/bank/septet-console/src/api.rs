@@ -68,7 +68,7 @@ pub(crate) fn create_router() -> Router<Arc<Console>> {
 #[from_request(via(Json), rejection(ConsoleError))]
 struct Body<T>(T);
 
-fn get_bearer_token(headers: &HeaderMap) -> Secret {
+pub(crate) fn get_bearer_token(headers: &HeaderMap) -> Secret {
     let token = get_header(headers, header::AUTHORIZATION).and_then(|value| value.strip_prefix("Bearer "));
     token.unwrap_or_default().to_owned().into()
 }

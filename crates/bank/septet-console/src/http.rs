@@ -19,6 +19,7 @@ use axum::{
 };
 use septet_table::MAX_FILE_BYTES;
 use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     ConsoleError, ErrorCode, Result,
@@ -46,15 +47,34 @@ const SECURITY_HEADERS: [(&str, &str); 6] = [
     ("cache-control", "no-store"),
 ];
 
+/// Returns whether browsers may send this console's cookies only over TLS or to their own machine.
+///
+/// A production console without a certificate listens on loopback, where it cannot tell whether a proxy terminates TLS.
+pub(crate) fn requires_https(console: &Console) -> bool {
+    console.directory.config.console.tls.is_some() || console.genesis.test_network.is_none()
+}
+
 pub(crate) async fn add_security_headers(State(console): ConsoleState, request: Request, next: Next) -> Response {
+    let is_https = requires_https(&console) || get_header(request.headers(), "x-forwarded-proto") == Some("https");
     let mut response = next.run(request).await;
-    let transport_header =
-        console.directory.config.console.tls.as_ref().map(|_| ("strict-transport-security", "max-age=31536000"));
+    let transport_header = is_https.then_some(("strict-transport-security", "max-age=31536000"));
     for (name, value) in SECURITY_HEADERS.into_iter().chain(transport_header) {
         response.headers_mut().insert(HeaderName::from_static(name), HeaderValue::from_static(value));
     }
+    for (_, cookie) in response.headers_mut().iter_mut().filter(|(name, _)| is_https && *name == header::SET_COOKIE) {
+        *cookie = HeaderValue::from_bytes(&[cookie.as_bytes(), b"; Secure"].concat()).expect("both parts are valid");
+    }
     metrics::counter!("septet_console_responses_total", "status" => response.status().as_str().to_owned()).increment(1);
     response
+}
+
+/// Runs the request in its own task, which ends if the request is cancelled.
+///
+/// The server polls all requests of an HTTP/2 connection in one task, which a handler's `block_in_place` would suspend.
+pub(crate) async fn spawn_handler(request: Request, next: Next) -> Response {
+    AbortOnDropHandle::new(tokio::spawn(next.run(request)))
+        .await
+        .unwrap_or_else(|error| ConsoleError::from(anyhow::Error::from(error)).into_response())
 }
 
 pub(crate) fn get_header(headers: &HeaderMap, name: impl header::AsHeaderName) -> Option<&str> {
@@ -133,5 +153,41 @@ impl IntoResponse for ExportedFile {
         ];
         (headers, Body::from_stream(futures::stream::poll_fn(move |context| receiver.poll_recv(context))))
             .into_response()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use axum::{Router, middleware::from_fn, routing::get};
+    use septet_http::{HttpLimits, HttpServer};
+    use tokio::sync::Notify;
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn serves_a_connection_while_one_of_its_handlers_blocks() {
+        static IS_BLOCKING: Notify = Notify::const_new();
+        static IS_RELEASED: Notify = Notify::const_new();
+        let block_until_released = async || {
+            IS_BLOCKING.notify_one();
+            let release = tokio::time::timeout(Duration::from_secs(60), IS_RELEASED.notified());
+            tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(release)).is_ok().to_string()
+        };
+        let router = Router::new()
+            .route("/block", get(block_until_released))
+            .route("/release", get(async || IS_RELEASED.notify_one()))
+            .layer(from_fn(spawn_handler));
+        let server = HttpServer::bind(([127, 0, 0, 1], 0).into(), None, HttpLimits::default()).unwrap();
+        let url = format!("http://{}", server.get_address());
+        tokio::spawn(server.serve(router));
+        let client = reqwest::Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
+        let release = async {
+            IS_BLOCKING.notified().await;
+            client.get(format!("{url}/release")).send().await.unwrap()
+        };
+        let (response, _) = tokio::join!(client.get(format!("{url}/block")).send(), release);
+        assert_eq!(response.unwrap().text().await.unwrap(), "true");
     }
 }

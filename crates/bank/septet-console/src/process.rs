@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     extract::{Request, State},
-    middleware::{Next, from_fn_with_state},
+    http::StatusCode,
+    middleware::{Next, from_fn, from_fn_with_state},
     response::{IntoResponse as _, Response},
 };
 use commonware_runtime::Supervisor as _;
@@ -15,10 +16,10 @@ use septet_link::{TokioContext, run_process};
 use tokio::time::timeout;
 
 use crate::{
-    ErrorCode, api,
+    ErrorCode, Result, api,
     error::STORAGE_FAILURE,
     http::{self, ConsoleState},
-    service::Console,
+    service::{Console, tokens::TokenKind},
     web,
 };
 
@@ -26,6 +27,7 @@ use crate::{
 const ASYNC_THREAD_COUNT: usize = 4;
 /// A request waits this long for a console that has just started.
 const MAX_RECONCILIATION_WAIT: Duration = Duration::from_secs(3);
+const MAX_LOGGED_PATH_LENGTH: usize = 200;
 
 /// Runs the console of `directory` until the process receives SIGTERM or SIGINT.
 pub fn run(directory: &BankDirectory) -> anyhow::Result<()> {
@@ -33,6 +35,7 @@ pub fn run(directory: &BankDirectory) -> anyhow::Result<()> {
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::debug!(%error, "cannot disable transparent huge pages");
     }
+    crate::time::get_time_zone()?;
     let runtime_directory = directory.get_data_directory(Role::Console, 0).join("runtime");
     run_process(&runtime_directory, ASYNC_THREAD_COUNT, |context| serve_console(context, directory))
 }
@@ -50,6 +53,26 @@ async fn wait_for_reconciliation(State(console): ConsoleState, request: Request,
     if path.starts_with("/api/") { error.into_response() } else { web::render_startup_page(&console, &error) }
 }
 
+/// Logs each request of an authenticated officer that is refused, whichever check has refused it.
+async fn log_refused_access(State(console): ConsoleState, request: Request, next: Next) -> Result<Response> {
+    let (method, uri) = (request.method().clone(), request.uri().clone());
+    let (kind, token) = if uri.path().starts_with("/api/") {
+        (TokenKind::Api, api::get_bearer_token(request.headers()))
+    } else {
+        (TokenKind::Session, web::Cookie::Session.read_value(&console, request.headers()).unwrap_or_default())
+    };
+    let response = next.run(request).await;
+    // The path of an invitation is a secret, and so can be a query, which has the search text.
+    if response.status() == StatusCode::FORBIDDEN
+        && !uri.path().starts_with("/enroll/")
+        && let Ok(officer) = console.authenticate_token(kind, &token)
+    {
+        let path: String = uri.path().chars().take(MAX_LOGGED_PATH_LENGTH).collect();
+        console.log_view(&officer, "refuse_access", path, method.as_str())?;
+    }
+    Ok(response)
+}
+
 async fn serve_console(context: TokioContext, directory: &BankDirectory) -> anyhow::Result<()> {
     let config = &directory.config.console;
     let tls = config.tls.as_ref().map(|tls| TlsIdentity::load(&tls.certificate, &tls.private_key)).transpose()?;
@@ -61,7 +84,9 @@ async fn serve_console(context: TokioContext, directory: &BankDirectory) -> anyh
     console.serve_peers(config.listen).await?;
     let router = api::create_router()
         .merge(web::create_router(console.clone()))
+        .layer(from_fn_with_state(console.clone(), log_refused_access))
         .layer(from_fn_with_state(console.clone(), wait_for_reconciliation))
+        .layer(from_fn(http::spawn_handler))
         .layer(from_fn_with_state(console.clone(), http::add_security_headers))
         .with_state(console.clone());
 

@@ -81,7 +81,8 @@ pub async fn check_session_limits(console: &TestConsole) {
     // A form is kept through the sign-in, unless it has a password.
     let response = console.send_form("/payouts", &cookie, [("claim", "typed")]).await;
     assert_eq!(response.status(), 401);
-    assert!(response.text().await.unwrap().contains("claim=typed"));
+    let page = response.text().await.unwrap();
+    assert!(page.contains("name=\"kept_form\" value=\"A") && !page.contains("typed"), "{page}");
     assert_eq!(console.send_form("/password", &cookie, [("password", "typed")]).await.status(), 303);
     let link = console.request_page("/sign-in?kept_form=claim%3Dtyped", "");
     assert!(!link.send().await.unwrap().text().await.unwrap().contains("typed"));

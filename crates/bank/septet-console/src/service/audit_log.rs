@@ -144,7 +144,7 @@ impl Console {
     }
 
     /// Logs a view, unless the officer made the identical one in the current minute.
-    pub(super) fn log_view(&self, officer: &Officer, action: &str, subject: impl Display, detail: &str) -> Result<()> {
+    pub fn log_view(&self, officer: &Officer, action: &str, subject: impl Display, detail: &str) -> Result<()> {
         let minute = get_time_ms() / MINUTE_MS;
         let view_hash =
             hash_value("septet/console/view/v1", &(minute, &officer.username, action, subject.to_string(), detail));

@@ -34,6 +34,7 @@ use axum::{
 };
 use maud::html;
 
+pub(crate) use self::session::Cookie;
 use self::{
     components::{capitalize, render_error},
     layout::{list_sections, render_page, render_public_page},

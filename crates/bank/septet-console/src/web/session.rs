@@ -13,6 +13,7 @@ use subtle::ConstantTimeEq as _;
 use crate::{
     ConsoleError, Result,
     error::require,
+    http::{get_header, requires_https},
     model::Secret,
     service::{
         Console, Officer,
@@ -30,12 +31,12 @@ pub(super) struct Session {
     pub officer: Officer,
     pub uri: Uri,
     pub token: Secret,
-    /// Whether the page's script sent the request to refresh its live regions.
-    pub is_refresh: bool,
+    /// Whether the page's script sent the request to refresh only the live regions that are quick to render.
+    pub is_quick_refresh: bool,
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum Cookie {
+pub(crate) enum Cookie {
     Session,
     /// The seed of the authenticator key that an invitation's page shows.
     Enrollment,
@@ -44,7 +45,7 @@ pub(super) enum Cookie {
 impl Cookie {
     /// The name has the bank's number because cookies ignore ports, and a test network's consoles share one host.
     fn format_name(self, console: &Console) -> String {
-        let prefix = if console.directory.config.console.tls.is_some() { "__Host-" } else { "" };
+        let prefix = if requires_https(console) { "__Host-" } else { "" };
         let purpose = match self {
             Self::Session => "session",
             Self::Enrollment => "enrollment",
@@ -52,17 +53,16 @@ impl Cookie {
         format!("{prefix}septet_{purpose}_{}", console.bank)
     }
 
-    /// Returns the header that sets the cookie to `value`, or deletes it.
+    /// Returns the header that sets the cookie to `value`, or deletes it. [`crate::http::add_security_headers`] adds `Secure`.
     pub fn create_header(self, console: &Console, value: Option<&Secret>) -> [(HeaderName, String); 1] {
         let value = value.map_or("; Max-Age=0", Secret::expose);
-        let transport = if console.directory.config.console.tls.is_some() { "; Secure" } else { "" };
         let policy = match self {
             Self::Session => "Strict",
             // An invitation is opened from another site, such as the officer's mail.
             Self::Enrollment => "Lax",
         };
         let name = self.format_name(console);
-        [(header::SET_COOKIE, format!("{name}={value}; Path=/; HttpOnly; SameSite={policy}{transport}"))]
+        [(header::SET_COOKIE, format!("{name}={value}; Path=/; HttpOnly; SameSite={policy}"))]
     }
 
     pub fn read_value(self, console: &Console, headers: &HeaderMap) -> Option<Secret> {
@@ -73,20 +73,32 @@ impl Cookie {
     }
 }
 
+/// Returns the officer to whom the form with `csrf_token` was shown.
+pub(super) fn get_form_author(csrf_token: &str) -> &str {
+    csrf_token.rsplit_once(':').map_or("", |(username, _)| username)
+}
+
 impl Session {
     pub fn authenticate(console: &Arc<Console>, headers: &HeaderMap, uri: &Uri) -> Result<Self> {
         let token = Cookie::Session.read_value(console, headers).unwrap_or_default();
-        let is_refresh = headers.contains_key(REFRESH_HEADER);
-        let officer = if is_refresh {
+        let refresh = get_header(headers, REFRESH_HEADER);
+        let officer = if refresh.is_some() {
             console.authenticate_token(TokenKind::Session, &token)?
         } else {
             console.extend_session(&token)?
         };
-        Ok(Self { console: console.clone(), officer, uri: uri.clone(), token, is_refresh })
+        Ok(Self {
+            console: console.clone(),
+            officer,
+            uri: uri.clone(),
+            token,
+            is_quick_refresh: refresh == Some("quick"),
+        })
     }
 
+    /// The token starts with the username, so that a form names its author after the session has ended.
     fn derive_csrf_token(&self) -> String {
-        hash_value("septet/console/csrf-token/v1", self.token.expose()).to_string()
+        format!("{}:{}", self.officer.username, hash_value("septet/console/csrf-token/v1", self.token.expose()))
     }
 
     pub fn render_csrf_field(&self) -> Markup {

@@ -81,17 +81,19 @@ async fn sign_in(State(console): ConsoleState, uri: Uri, fields: Fields) -> Resu
         Err(error) => return Ok(render_sign_in(&console, &fields, Some(&error))),
     };
     let cookie = Cookie::Session.create_header(&console, Some(&token));
-    if fields.get_text(KEPT_FORM_FIELD).is_empty() {
-        return Ok((cookie, Redirect::to(restrict_destination(fields.get_text("next")))).into_response());
-    }
     let officer = console.authenticate_token(TokenKind::Session, &token)?;
-    Ok((cookie, render_kept_form(&Session { console, officer, uri, token, is_refresh: false }, &fields))
-        .into_response())
+    Ok(match render_kept_form(&Session { console, officer, uri, token, is_quick_refresh: false }, &fields)? {
+        Some(page) => (cookie, page).into_response(),
+        None => (cookie, Redirect::to(restrict_destination(fields.get_text("next")))).into_response(),
+    })
 }
 
-async fn sign_out(Submission(session, _): Submission) -> Result<Response> {
-    session.console.revoke_token(&session.officer, &session.token).await?;
-    Ok((Cookie::Session.create_header(&session.console, None), Redirect::to("/sign-in")).into_response())
+async fn sign_out(Submission(Session { console, officer, token, .. }, _): Submission) -> Response {
+    let cookie = Cookie::Session.create_header(&console, None);
+    match console.revoke_token(&officer, &token).await {
+        Ok(()) => (cookie, Redirect::to("/sign-in")).into_response(),
+        Err(error) => (cookie, render_sign_in(&console, &Fields::default(), Some(&error))).into_response(),
+    }
 }
 
 #[cfg(test)]

@@ -36,7 +36,7 @@ function replaceRegion(region, update) {
  * @param {Element[]} regions
  */
 async function refreshRegions(regions) {
-  const headers = { "X-Background-Refresh": "true" };
+  const headers = { "X-Background-Refresh": "quick" };
   const response = await fetch(location.href, { headers, signal: AbortSignal.timeout(REFRESH_TIMEOUT_MS) });
   if (response.redirected) {
     // The session has ended. Sending a form keeps its text through the sign-in, but leaving the page would lose it.

@@ -237,8 +237,11 @@ pub async fn show_order(session: Session, Path(order_id): Path<OrderId>) -> Resu
     let detail = session.console.get_order(&session.officer, order_id)?;
     let order = &detail.order;
     // The review reads every target, so it is outside the regions that refresh themselves.
-    let review =
-        if session.is_refresh { None } else { Some(session.console.review_order(&session.officer, order_id).await?) };
+    let review = if session.is_quick_refresh {
+        None
+    } else {
+        Some(session.console.review_order(&session.officer, order_id).await?)
+    };
     let stale_warning = render_stale_warning(&session).await?;
     let content = html! {
         p.lead { (order.case_number) " · " (order.court) }
