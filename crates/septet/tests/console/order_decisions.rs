@@ -473,8 +473,9 @@ async fn confirms_no_rejection_while_a_silent_console_may_have_the_approval_of_a
     let mut consoles = Consoles::start().await;
     let order_id = consoles.propose_order(&create_freeze(1), &[2]).await;
     consoles.wait_for_status(1, order_id, OrderStatus::Pending).await;
-    drop(crate::payouts::start_standby(&consoles).await);
+    let standby = crate::payouts::start_standby(&consoles).await;
     wait_for_row(&consoles, 1, &format!("SELECT 1 FROM audit_log WHERE action = '{MISSING_ENTRIES_ACTION}'")).await;
+    drop(standby);
     consoles.kill_console(2);
     insert_standby_approval(&consoles, order_id);
     let error = consoles.get_checker(1).reject_order(order_id, "No legal basis").await.unwrap_err();
