@@ -50,8 +50,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--rule-version",
         type=int,
-        default=3,
-        choices=[1, 2, 3],
+        default=4,
+        choices=[3, 4],
         help="of the genesis; later versions are activated under load",
     )
     parser.add_argument(

@@ -46,10 +46,12 @@ async fn wait_for_reconciliation(State(console): ConsoleState, request: Request,
     if path.starts_with("/assets/") || timeout(MAX_RECONCILIATION_WAIT, console.reconciliation.wait()).await.is_ok() {
         return next.run(request).await;
     }
-    let error = ErrorCode::Unavailable.with_message(
-        "the console has started, and serves no request until it has compared its records with the ledger; that needs \
-         this bank's validator and a quorum of banks",
-    );
+    let error = console.get_outdated_rules_error().unwrap_or_else(|| {
+        ErrorCode::Unavailable.with_message(
+            "the console has started, and serves no request until it has compared its records with the ledger; that \
+             needs this bank's validator and a quorum of banks",
+        )
+    });
     if path.starts_with("/api/") { error.into_response() } else { web::render_startup_page(&console, &error) }
 }
 
@@ -81,6 +83,10 @@ async fn serve_console(context: TokioContext, directory: &BankDirectory) -> anyh
     crate::storage::StorageKey::add_checksums(&directory.secrets)?;
     crate::storage::install_result_key(directory).await?;
     let console = Arc::new(Console::open(context.child("console"), directory)?);
+    let weak_console = Arc::downgrade(&console);
+    septet_config::set_readiness_check("rule_version", move || {
+        Some(weak_console.upgrade()?.get_outdated_rules_error()?.message)
+    });
     console.serve_peers(config.listen).await?;
     let router = api::create_router()
         .merge(web::create_router(console.clone()))

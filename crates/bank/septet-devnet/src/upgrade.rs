@@ -10,7 +10,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Devnet {
-    /// Activates each rule version up to [`RuleVersion::LATEST`] with all banks' approvals. The banks must be ready.
+    /// Activates each rule version up to [`RuleVersion::LATEST`] with all banks' approvals. It needs no console.
     ///
     /// It starts a runtime, so it must not be called inside one.
     pub fn activate_latest_rules(&self) -> Result<()> {

@@ -56,7 +56,7 @@ pub use reference::PaymentReference;
 pub use rejection::Rejection;
 pub use resolution::{Resolution, ResolutionAction};
 pub use revocation::compute_revocation_id;
-pub use rule_version::{RuleActivation, RuleSchedule, RuleVersion};
+pub use rule_version::{OutdatedRulesError, RuleActivation, RuleSchedule, RuleVersion};
 pub use snapshot::{CertifiedSnapshot, SnapshotId};
 pub use withdrawal_claim::{ReturnClaim, WithdrawalClaim};
 

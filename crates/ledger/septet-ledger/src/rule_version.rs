@@ -22,6 +22,12 @@ impl RuleVersion {
     /// The highest version that this software executes.
     pub const LATEST: Self = Self::V4;
 
+    /// The lowest version under which consoles serve, and operators pass resolutions other than an activation.
+    ///
+    /// Earlier versions lack rules on which that work relies. They still execute, so that a ledger can replay its
+    /// history, settle payments and activate the next version.
+    pub const MIN_OPERATIONAL: Self = Self::V3;
+
     /// Returns whether this software executes the version.
     pub fn is_supported(self) -> bool {
         (Self::V1..=Self::LATEST).contains(&self)
@@ -52,7 +58,24 @@ pub struct RuleSchedule {
     pub pending: Option<RuleActivation>,
 }
 
+/// The ledger's rule version is below the one that an action needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the ledger runs rule version {current}, and this needs version {required}; to finish the upgrade, the banks' \
+     operators activate each later version, starting with `septet resolution propose rules --rule-version {}`",
+    current.0 + 1
+)]
+pub struct OutdatedRulesError {
+    current: RuleVersion,
+    required: RuleVersion,
+}
+
 impl RuleSchedule {
+    /// Fails unless `required` or a later version is in force.
+    pub fn require_version(&self, required: RuleVersion) -> Result<(), OutdatedRulesError> {
+        if self.current < required { Err(OutdatedRulesError { current: self.current, required }) } else { Ok(()) }
+    }
+
     /// Returns the version under which the block at `height`, the next one, is executed.
     pub fn get_version_at(&self, height: Height) -> RuleVersion {
         self.pending.filter(|pending| pending.height <= height).map_or(self.current, |pending| pending.rule_version)

@@ -8,6 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use septet_console::{Credentials, model::OfficerRole};
 use septet_crypto::{Amount, BankId};
 use septet_devnet::{Cluster, Devnet, DevnetOptions, Program, create_loopback_layouts};
+use septet_ledger::Role;
 use septet_process::{probe_banks, wait_for_stop_signal, wait_until_ready};
 use septet_proof::{Trapdoor, generate_test_parameters};
 use serde_json::json;
@@ -158,13 +159,16 @@ async fn start_devnet(devnet: &Devnet, output: Output) -> Result<()> {
         stop_supervisor(&devnet.path).await?;
     }
     let mut supervisor = if is_running(&devnet.path)? { None } else { Some(spawn_supervisor(&devnet.path)?) };
-    let check_supervisor = || match supervisor.as_mut().map(Child::try_wait).transpose()?.flatten() {
+    let mut check_supervisor = || match supervisor.as_mut().map(Child::try_wait).transpose()?.flatten() {
         Some(_) => bail!("{}", fs::read_to_string(devnet.path.join(LOG_FILE))?.trim_start_matches("error: ").trim()),
         None => Ok(()),
     };
-    wait_until_ready(&devnet.banks, STARTUP_TIMEOUT, |_| true, check_supervisor).await?;
+    // On a ledger of an earlier release, the consoles can wait for the activation.
+    wait_until_ready(&devnet.banks, STARTUP_TIMEOUT, |process| process.role != Role::Console, &mut check_supervisor)
+        .await?;
     let upgraded_devnet = devnet.clone();
     tokio::task::spawn_blocking(move || upgraded_devnet.activate_latest_rules()).await??;
+    wait_until_ready(&devnet.banks, STARTUP_TIMEOUT, |_| true, check_supervisor).await?;
     drop(progress);
     print_instructions(devnet, output)
 }

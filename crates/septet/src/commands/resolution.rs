@@ -242,6 +242,20 @@ fn check_rule_version(rule_version: RuleVersion) -> Result<()> {
     Ok(())
 }
 
+/// Refuses any resolution but an activation while the ledger's rule version is below [`RuleVersion::MIN_OPERATIONAL`].
+fn check_active_rules(directory: &BankDirectory, action: &ResolutionAction, output: Output) -> Result<()> {
+    if directory.genesis.format_version >= RuleVersion::MIN_OPERATIONAL
+        || matches!(action, ResolutionAction::ActivateRules { .. })
+    {
+        return Ok(());
+    }
+    let rules = run_with_current_keys(directory, async |context, directory| {
+        let connection = BankConnection::connect(context, directory, Role::Console)?;
+        retry_validator_query(output, async || query_validator(&connection, GetRules).await).await
+    })?;
+    Ok(rules.require_version(RuleVersion::MIN_OPERATIONAL)?)
+}
+
 fn check_court_name(court: &str) -> Result<()> {
     let has_other_character = court
         .contains(|character: char| is_control_character(character) || (character.is_whitespace() && character != ' '));
@@ -464,6 +478,7 @@ fn submit_resolution(options: &FileOptions, other_files: &[PathBuf], output: Out
     let replaces_own_key =
         matches!(content.action, ResolutionAction::ReplaceApprovalKey { bank, .. } if bank == directory.get_bank());
     ensure!(count >= QUORUM || replaces_own_key, "the resolution has {count} approvals, expected at least {QUORUM}");
+    check_active_rules(&directory, &content.action, output)?;
     // The change for which the validator restarts may have replaced this bank's own keys or addresses.
     let (keys, directory) = run_with_current_keys(&directory, async |context, directory| {
         let connection = BankConnection::connect(context, directory, Role::Console)?;
@@ -544,6 +559,7 @@ impl ResolutionCommand {
         if let Self::Approve { expected_id, .. } = self {
             check_resolution_id(&file.resolution.content, expected_id)?;
             let content = &file.resolution.content;
+            check_active_rules(&directory, &content.action, output)?;
             let approval = content.sign_approval(&select_approval_key(&directory, content)?);
             file.resolution.approvals.0.insert(directory.get_bank(), approval);
             files::write_json(&options.file, &file)?;

@@ -64,12 +64,21 @@ pub async fn start_prepared_devnet<'a>(
     edit_options: impl FnOnce(&mut DevnetOptions<'a>),
     prepare_files: impl FnOnce(&Devnet),
 ) -> (Cluster, Devnet, Resources) {
+    let (mut cluster, devnet, resources) = spawn_devnet(edit_options, prepare_files);
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    (cluster, devnet, resources)
+}
+
+/// Like [`start_prepared_devnet`], and does not wait until the processes are ready.
+pub fn spawn_devnet<'a>(
+    edit_options: impl FnOnce(&mut DevnetOptions<'a>),
+    prepare_files: impl FnOnce(&Devnet),
+) -> (Cluster, Devnet, Resources) {
     let (directory, ports) = (tempfile::tempdir().unwrap(), PortReservation::acquire().unwrap());
     let devnet = create_devnet(directory.path(), &ports, edit_options);
     prepare_files(&devnet);
     let mut cluster = Cluster::new(&devnet.banks, Program::from_septet(EXECUTABLE));
     cluster.start_all().unwrap();
-    cluster.wait_until_ready(TIMEOUT).await.unwrap();
     (cluster, devnet, Resources { directory, _ports: ports })
 }
 

@@ -2,13 +2,15 @@
 
 use std::{collections::BTreeMap, fs, path::PathBuf};
 
+use septet_config::BankDirectory;
 use septet_console::{
     ConsoleClient, ErrorCode,
     model::{AuditEntry, OfficerRole, OrderDetail, OrderRequest, OrderStatus, RegistrationRequest},
 };
 use septet_crypto::{AccountId, AccountKey, Amount, BankId, OrderId};
 use septet_devnet::{Cluster, Devnet, DevnetOptions, ProcessId};
-use septet_ledger::{OrderKind, Role};
+use septet_ledger::{GenesisContent, OrderKind, Role, RuleVersion};
+use septet_process::BankConnection;
 
 use crate::common::{self, Resources};
 pub use crate::common::{EXECUTABLE, TIMEOUT};
@@ -32,6 +34,15 @@ pub fn create_freeze(number: u64) -> OrderRequest {
     OrderRequest::new_sample(OrderKind::Freeze, &format!("F-{number}"), [AccountId(number.into())])
 }
 
+/// Runs `task` with the console's connection to its bank, on a thread that can start a runtime.
+pub fn run_on_connection<T: Send>(
+    directory: &BankDirectory,
+    task: impl AsyncFnOnce(BankConnection) -> anyhow::Result<T> + Send,
+) -> T {
+    let run_task = || BankConnection::run(directory, Role::Console, task);
+    std::thread::scope(|scope| scope.spawn(run_task).join().unwrap()).unwrap()
+}
+
 pub struct Consoles {
     pub cluster: Cluster,
     pub devnet: Devnet,
@@ -50,6 +61,20 @@ impl Consoles {
             edit_options(options);
         })
         .await;
+        Self::new(cluster, devnet, resources)
+    }
+
+    /// Starts a ledger with the first rule version `rule_version`, and waits for every process but the consoles.
+    pub async fn start_under_rules(rule_version: RuleVersion) -> Self {
+        let edit_genesis = move |genesis: &mut GenesisContent| genesis.format_version = rule_version;
+        let (mut cluster, devnet, resources) =
+            common::spawn_devnet(|options| options.edit_genesis = Box::new(edit_genesis), |_| {});
+        let is_awaited = |process: ProcessId| process.role != Role::Console;
+        septet_process::wait_until_ready(&devnet.banks, TIMEOUT, is_awaited, || cluster.check_alive()).await.unwrap();
+        Self::new(cluster, devnet, resources)
+    }
+
+    fn new(cluster: Cluster, devnet: Devnet, resources: Resources) -> Self {
         let create_clients =
             |path| OfficerRole::ALL.iter().map(|&role| ConsoleClient::for_test_officer(path, role).unwrap()).collect();
         let clients = devnet.banks.iter().map(|bank| bank.path.as_path()).map(create_clients).collect();

@@ -2,7 +2,7 @@
 
 use septet_console::{ErrorCode, model::*};
 use septet_crypto::{AccountId, Amount, Digest, encode, hash_value};
-use septet_ledger::{BankAction, Deposit, RuleVersion};
+use septet_ledger::{BankAction, Deposit, Operation, SignedAction};
 
 use crate::{common::wait_until, consoles::*};
 
@@ -141,7 +141,7 @@ async fn reports_unknown_outcome_after_failed_write() {
 /// Makes the committed deposits of bank 1 those of a second console, which this one has not read.
 fn hide_deposits(consoles: &Consoles) {
     let database = septet_console::open_records(&consoles.devnet.banks[0]).unwrap();
-    let sql = "BEGIN IMMEDIATE; DELETE FROM deposits;
+    let sql = "BEGIN IMMEDIATE; DELETE FROM deposits; DELETE FROM recovered_deposits;
                UPDATE console_state SET next_sequence = (SELECT max(sequence) + 1 FROM operations);
                DELETE FROM operations WHERE operation_id NOT IN (SELECT operation_id FROM accounts); COMMIT";
     database.execute_batch(sql).unwrap();
@@ -152,32 +152,15 @@ async fn make_deposit(consoles: &Consoles, account_id: AccountId, reference: &st
     get_error_code(consoles.get_maker(1).make_deposit(&request).await)
 }
 
-async fn start_under_rules(rule_version: RuleVersion) -> Consoles {
-    Consoles::start_with_options(|options| {
-        options.edit_genesis = Box::new(move |genesis| genesis.format_version = rule_version);
-    })
-    .await
-}
-
-async fn check_simultaneous_spellings(rule_version: RuleVersion) {
-    let consoles = start_under_rules(rule_version).await;
+#[tokio::test(flavor = "multi_thread")]
+async fn credits_no_other_spelling_of_a_simultaneous_deposit() {
+    let consoles = Consoles::start().await;
     let account_id = consoles.register_customer(1).await;
     assert_eq!(make_deposit(&consoles, account_id, "INV-2027-0114", 5).await, None);
     hide_deposits(&consoles);
     let error_code = make_deposit(&consoles, account_id, "INV 2027 0114", 5).await;
     assert_eq!(get_deposited_amount(&consoles, account_id).await, 5, "both spellings are credited");
     assert_eq!(error_code, Some(ErrorCode::Conflict));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn credits_no_other_spelling_of_a_simultaneous_deposit() {
-    check_simultaneous_spellings(RuleVersion::V3).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "both spellings are credited")]
-async fn known_issue_credits_no_other_spelling_of_a_simultaneous_deposit_under_rule_version_2() {
-    check_simultaneous_spellings(RuleVersion::V2).await;
 }
 
 /// Returns the operation id and the action of release 0.2.0 for a `reference` that has only lowercase letters, digits,
@@ -197,20 +180,6 @@ fn create_release_deposit(
     deposit_id.0[..16].copy_from_slice(&[b"septet/2", &characters_hash.0[8..16]].concat());
     let action = BankAction::Deposit(Deposit { deposit_id, account_id, amount: Amount(amount) });
     (action.compute_id(&directory.genesis.get_ledger_id(), to_bank(1)), action)
-}
-
-/// A console of that release may still run, and relies on the ledger to refuse a reference's id.
-#[tokio::test(flavor = "multi_thread")]
-async fn derives_the_deposit_ids_of_release_0_2_0() {
-    let consoles = start_under_rules(RuleVersion::V2).await;
-    let (directory, account_id) = (&consoles.devnet.banks[0], consoles.register_customer(1).await);
-    for (reference, amount) in [("1-23", 1), ("12-3", 2), ("счет1", 3)] {
-        assert_eq!(make_deposit(&consoles, account_id, reference, amount).await, None);
-        let expected = create_release_deposit(&consoles, account_id, reference, amount).0.to_string();
-        let sql = "SELECT operation_id FROM deposits WHERE reference = ?";
-        let records = septet_console::open_records(directory).unwrap();
-        assert_eq!(records.query_one(sql, [reference], |row| row.get::<_, String>(0)).unwrap(), expected);
-    }
 }
 
 /// Stores each reference and amount of `deposits` as release 0.2.0 does, and waits until none is pending.
@@ -238,22 +207,20 @@ async fn submit_stored_release_deposits(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn credits_stored_references_that_release_0_2_0_distinguished() {
-    for rule_version in [RuleVersion::V2, RuleVersion::V3] {
-        let mut consoles = start_under_rules(rule_version).await;
-        let account_id = consoles.register_customer(1).await;
-        assert_eq!(make_deposit(&consoles, account_id, "cash1-23", 1).await, None);
-        // The last deposit repeats the account and the amount of the previous one.
-        let deposits = [("cash123", 2), ("cash4-56", 4), ("cash456", 8), ("cash7-89", 16), ("cash789", 16)];
-        let deposits = deposits.into_iter().map(|(reference, amount)| (reference.into(), amount));
-        submit_stored_release_deposits(&mut consoles, account_id, deposits).await;
-        assert_eq!(get_deposited_amount(&consoles, account_id).await, 31, "{rule_version:?}");
-        for (reference, amount, expected) in
-            [("cash1-23", 1, None), ("cash123", 2, None), ("cash123", 32, Some(ErrorCode::Conflict))]
-        {
-            assert_eq!(make_deposit(&consoles, account_id, reference, amount).await, expected, "{reference}");
-        }
-        assert_eq!(get_deposited_amount(&consoles, account_id).await, 31, "{rule_version:?}");
+    let mut consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    assert_eq!(make_deposit(&consoles, account_id, "cash1-23", 1).await, None);
+    // The last deposit repeats the account and the amount of the previous one.
+    let deposits = [("cash123", 2), ("cash4-56", 4), ("cash456", 8), ("cash7-89", 16), ("cash789", 16)];
+    let deposits = deposits.into_iter().map(|(reference, amount)| (reference.into(), amount));
+    submit_stored_release_deposits(&mut consoles, account_id, deposits).await;
+    assert_eq!(get_deposited_amount(&consoles, account_id).await, 31);
+    for (reference, amount, expected) in
+        [("cash1-23", 1, None), ("cash123", 2, None), ("cash123", 32, Some(ErrorCode::Conflict))]
+    {
+        assert_eq!(make_deposit(&consoles, account_id, reference, amount).await, expected, "{reference}");
     }
+    assert_eq!(get_deposited_amount(&consoles, account_id).await, 31);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -272,11 +239,20 @@ async fn credits_only_the_first_spelling_that_release_0_2_0_stored() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn submits_no_stored_deposit_that_repeats_one_of_rule_version_1() {
-    let consoles = start_under_rules(RuleVersion::V1).await;
-    let account_id = consoles.register_customer(1).await;
+async fn submits_no_stored_deposit_that_repeats_one_of_release_0_1_0() {
+    let consoles = Consoles::start().await;
+    let (directory, account_id) = (&consoles.devnet.banks[0], consoles.register_customer(1).await);
+    // The ledger cannot relate this id to the one that the console derives.
+    let seed = directory.secrets.read_seed(septet_config::SecretName::Result).unwrap();
+    let hashing_key = hash_value("septet/console/hashing-key/v1", &*seed);
+    let deposit_id = hash_value("septet/console/deposit-id/v1", &(hashing_key, "INV-2027-0114"));
+    let action = BankAction::Deposit(Deposit { deposit_id, account_id, amount: Amount(5) });
+    let key = directory.secrets.read_approval_key().unwrap();
+    let operation = Operation::Bank(SignedAction::sign(&directory.genesis.get_ledger_id(), to_bank(1), action, &key));
+    run_on_connection(directory, async |connection| {
+        Ok(connection.workers.submit_operation(operation, TIMEOUT).await?)
+    });
     assert_eq!(make_deposit(&consoles, account_id, "INV-2027-0114", 5).await, None);
-    crate::committees::commit_resolution(&consoles, "rules --rule-version 2");
     // The console reads the first deposit from the ledger only after it has stored the second.
     let sql = "CREATE TRIGGER reset_next_sequence AFTER INSERT ON deposits BEGIN
                    UPDATE console_state SET next_sequence = 0;

@@ -15,3 +15,4 @@ mod outages;
 mod payouts;
 mod restore;
 mod returns;
+mod rule_versions;

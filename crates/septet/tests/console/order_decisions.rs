@@ -13,7 +13,7 @@ use septet_devnet::ProcessId;
 use septet_escrow::{BadShareEvidence, ChunkHeader, ChunkTargets, ResultSecretKey};
 use septet_ledger::{
     Approvable as _, Approved, BankAction, CaseReference, MAX_FREEZE_ACCOUNTS, Operation, Order, OrderAction,
-    OrderKind, Rejection, Role, RuleVersion, SignedAction,
+    OrderKind, Rejection, Role, SignedAction,
 };
 use septet_link::{Client, TokioContext};
 use septet_messages::{
@@ -181,26 +181,22 @@ async fn gets_orders_that_their_connected_approver_has_lost() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn commits_or_withdraws_an_order_after_a_temporary_refusal() {
-    let consoles = Consoles::start_with_options(|options| {
-        options.edit_genesis = Box::new(|genesis| genesis.format_version = RuleVersion::V1);
-    })
-    .await;
-    let (account_id, court_key) =
-        (consoles.register_customer(1).await, ResultSecretKey::from_seed(&[7; 32]).get_public_key());
+    let consoles = Consoles::start().await;
+    let request = OrderRequest::new_sample(OrderKind::Freeze, "F-1", [1_u64, 2].map(|number| AccountId(number.into())));
+    let first_id = consoles.propose_order(&request, &[1, 2, 3, 4, 5]).await;
+    consoles.wait_for_status(1, first_id, OrderStatus::Committed).await;
+    fill_freeze_list(&consoles, FREEZE_TREE_CAPACITY - 2);
     let mut order_ids = Vec::new();
-    for case_number in ["I-1", "I-2"] {
-        let request = OrderRequest::new_sample(OrderKind::Identify, case_number, [account_id]);
-        let request = OrderRequest { court: "Court".into(), court_key: Some(court_key), ..request };
-        order_ids.push(consoles.propose_order(&request, &[1, 2, 3, 4]).await);
+    for number in [3, 4] {
+        order_ids.push(consoles.propose_order(&create_freeze(number), &[1, 2, 3, 4]).await);
     }
-    commit_resolution(&consoles, "bank-1", "rules --rule-version 2");
     for &order_id in &order_ids {
         consoles.approve_order(order_id, &[5]).await;
         let detail = consoles.wait_until(1, order_id, |detail| detail.order.ledger_rejection.is_some()).await;
         assert_eq!(detail.order.status, OrderStatus::Approved);
     }
     consoles.get_checker(1).withdraw_order(order_ids[0], "Vacated").await.unwrap();
-    register_court_key(&consoles, "Court", &court_key.to_string());
+    consoles.propose_order(&OrderRequest::new_sample(OrderKind::Unfreeze, "U-1", [first_id]), &[1, 2, 3, 4, 5]).await;
     consoles.wait_for_status(7, order_ids[1], OrderStatus::Committed).await;
     consoles.wait_for_status(7, order_ids[0], OrderStatus::Withdrawn).await;
 }
@@ -560,11 +556,8 @@ async fn replaces_a_void_approval_with_a_relayed_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn submits_a_lift_after_a_queued_freeze_under_rule_version_2() {
-    let consoles = Consoles::start_with_options(|options| {
-        options.edit_genesis = Box::new(|genesis| genesis.format_version = RuleVersion::V2);
-    })
-    .await;
+async fn submits_a_lift_after_a_queued_freeze() {
+    let consoles = Consoles::start().await;
     let first_id = consoles.propose_order(&create_freeze(1), &[1, 2, 3, 4, 5]).await;
     consoles.wait_for_status(1, first_id, OrderStatus::Committed).await;
     let wider_request = OrderRequest::new_sample(OrderKind::Freeze, "F-9", [AccountId(1.into()), AccountId(3.into())]);
@@ -730,11 +723,9 @@ async fn signs_no_lift_before_the_ledger_has_an_approved_freeze() {
     assert_eq!(consoles.wait_until(5, lift_id, |_| true).await.order.approval_count, 4);
 }
 
-async fn check_lift_without_the_fifth_approver(rule_version: RuleVersion) {
-    let mut consoles = Consoles::start_with_options(|options| {
-        options.edit_genesis = Box::new(move |genesis| genesis.format_version = rule_version);
-    })
-    .await;
+#[tokio::test(flavor = "multi_thread")]
+async fn signs_no_lift_while_an_unreachable_bank_may_have_approved_a_freeze() {
+    let mut consoles = Consoles::start().await;
     let [freeze_id, lift_id] = approve_unsubmitted_freeze(&mut consoles).await;
     consoles.kill_console(5);
     [1, 2, 3, 4, 6, 7].into_iter().for_each(|bank| consoles.start_console(bank));
@@ -746,17 +737,6 @@ async fn check_lift_without_the_fifth_approver(rule_version: RuleVersion) {
     retry_until_ok(async || consoles.get_checker(6).approve_order(lift_id).await).await;
     let lift = consoles.wait_for_status(6, lift_id, OrderStatus::Committed).await.order;
     assert!(consoles.wait_for_status(6, freeze_id, OrderStatus::Committed).await.order.sequence < lift.sequence);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn signs_no_lift_while_an_unreachable_bank_may_have_approved_a_freeze() {
-    check_lift_without_the_fifth_approver(RuleVersion::V3).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the lift is signed before the approved freeze")]
-async fn known_issue_signs_no_lift_before_an_unread_freeze_approval_under_rule_version_2() {
-    check_lift_without_the_fifth_approver(RuleVersion::V2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -918,9 +898,7 @@ fn fill_freeze_list(consoles: &Consoles, account_count: usize) {
             operations.into_iter().map(|operation| connection.workers.submit_operation(operation, TIMEOUT));
         Ok(futures::future::try_join_all(submissions).await.map(drop)?)
     };
-    // `BankConnection::run` starts a runtime, which a thread of the test's runtime cannot do.
-    let run_connection = || BankConnection::run(&banks[0], Role::Console, submit_all);
-    std::thread::scope(|scope| scope.spawn(run_connection).join().unwrap()).unwrap();
+    run_on_connection(&banks[0], submit_all);
 }
 
 #[tokio::test(flavor = "multi_thread")]

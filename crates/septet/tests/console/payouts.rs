@@ -6,7 +6,7 @@ use septet_bench::simulator::PROVING_KEY;
 use septet_config::BankDirectory;
 use septet_console::{ConsoleClient, ErrorCode, model::*};
 use septet_crypto::Amount;
-use septet_ledger::{RuleVersion, WithdrawalClaim};
+use septet_ledger::WithdrawalClaim;
 use serde_json::Value;
 
 use crate::{
@@ -153,12 +153,21 @@ pub struct Standby {
     pub checker: ConsoleClient,
 }
 
-async fn start_with_payments(rule_version: RuleVersion) -> Consoles {
-    Consoles::start_with_options(|options| {
-        options.proving_key = Some(&PROVING_KEY);
-        options.edit_genesis = Box::new(move |genesis| genesis.format_version = rule_version);
-    })
-    .await
+async fn start_with_payments() -> Consoles {
+    Consoles::start_with_options(|options| options.proving_key = Some(&PROVING_KEY)).await
+}
+
+/// Returns how often the console of `directory` has found an anchor of another console.
+fn count_audit_gaps(directory: &BankDirectory) -> u64 {
+    let sql = "SELECT count(*) FROM audit_log WHERE action = ?";
+    septet_console::open_records(directory).unwrap().query_one(sql, [MISSING_ENTRIES_ACTION], |row| row.get(0)).unwrap()
+}
+
+/// Like [`start_standby`], and waits until the first console has read the anchor with which the standby starts.
+async fn start_detected_standby(consoles: &Consoles) -> Standby {
+    let standby = start_standby(consoles).await;
+    wait_until("the console detects its standby", async || count_audit_gaps(&consoles.devnet.banks[0]) > 0).await;
+    standby
 }
 
 /// Restores a new backup of bank 1 on another loopback address.
@@ -188,8 +197,9 @@ pub async fn start_standby(consoles: &Consoles) -> Standby {
     Standby { process, directory, maker, checker }
 }
 
-async fn check_resumed_console(rule_version: RuleVersion) {
-    let mut consoles = start_with_payments(rule_version).await;
+#[tokio::test(flavor = "multi_thread")]
+async fn repeats_nothing_that_standby_console_did() {
+    let mut consoles = start_with_payments().await;
     let [approved, rejected, interrupted] = create_claims(&consoles, ["20", "30", "1"]).await;
     let [maker, checker] = [consoles.get_maker(1), consoles.get_checker(1)].map(Clone::clone);
     let needs_checker = Some(ErrorCode::CheckerApprovalRequired);
@@ -220,23 +230,14 @@ async fn check_resumed_console(rule_version: RuleVersion) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn repeats_nothing_that_standby_console_did() {
-    check_resumed_console(RuleVersion::LATEST).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn repeats_nothing_that_standby_console_did_under_rule_version_1() {
-    check_resumed_console(RuleVersion::V1).await;
-}
-
-/// Rule version 1 has no anchors, whose timing could make the payout uncertain at both consoles.
-#[tokio::test(flavor = "multi_thread")]
 async fn reports_a_payout_and_a_deposit_of_two_simultaneous_consoles_once() {
-    let mut consoles = start_with_payments(RuleVersion::V1).await;
+    let mut consoles = start_with_payments().await;
     let [claim] = create_claims(&consoles, ["1"]).await;
     let account_id = consoles.register_customer(2).await;
     let deposit = DepositRequest { reference: "D-2".into(), account_id, amount: Amount(5) };
-    let standby = start_standby(&consoles).await;
+    let standby = start_detected_standby(&consoles).await;
+    let count_gaps = || [&consoles.devnet.banks[0], &standby.directory].map(count_audit_gaps);
+    let gap_counts = count_gaps();
     let makers = [consoles.get_maker(1).clone(), standby.maker.clone()];
     let worker = septet_devnet::ProcessId::new(to_bank(1), septet_ledger::Role::Worker);
     consoles.cluster.kill_processes(|process| process == worker);
@@ -257,18 +258,20 @@ async fn reports_a_payout_and_a_deposit_of_two_simultaneous_consoles_once() {
     let mut repeat_flags = Vec::from_iter(deposits.into_iter().map(|deposit| deposit.unwrap().is_repeat));
     codes.sort_by_key(Option::is_some);
     repeat_flags.sort_unstable();
-    assert_eq!((codes, repeat_flags), (vec![None, Some(ErrorCode::AlreadyPaidOut)], vec![false, true]));
+    assert_eq!((codes[1], repeat_flags), (Some(ErrorCode::AlreadyPaidOut), vec![false, true]));
+    // A periodic anchor of one console makes the open payout uncertain at the other.
+    assert!(codes[0].is_none() || (codes[0] == codes[1] && count_gaps() != gap_counts), "{codes:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn repeats_no_instruction_to_pay_after_a_standby_settled_under_rule_version_1() {
-    let consoles = start_with_payments(RuleVersion::V1).await;
+async fn repeats_no_instruction_to_pay_after_a_standby_settled() {
+    let consoles = start_with_payments().await;
     let [claim] = create_claims(&consoles, ["1"]).await;
-    let (maker, standby) = (consoles.get_maker(1), start_standby(&consoles).await);
+    let (maker, standby) = (consoles.get_maker(1), start_detected_standby(&consoles).await);
     maker.pay_out_withdrawal(&claim).await.unwrap();
     assert!(maker.pay_out_withdrawal(&claim).await.unwrap_err().message.contains("send it now"));
     assert_eq!(get_error_code(standby.maker.pay_out_withdrawal(&claim).await), Some(ErrorCode::AlreadyPaidOut));
-    standby.checker.complete_payout(claim.reference, Some(PayoutFinding::NotSent)).await.unwrap();
+    settle_unsent_payout(&standby.checker, &claim, None).await.unwrap();
     let error = maker.pay_out_withdrawal(&claim).await.unwrap_err();
     assert!(error.message.contains("do not pay"), "{error}");
 }
@@ -277,7 +280,7 @@ async fn repeats_no_instruction_to_pay_after_a_standby_settled_under_rule_versio
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "a console of release 0.2.0 can complete the settled payout")]
 async fn known_issue_settles_no_payout_that_a_paused_console_of_release_0_2_0_can_complete() {
-    let mut consoles = start_with_payments(RuleVersion::LATEST).await;
+    let mut consoles = start_with_payments().await;
     let [claim] = create_claims(&consoles, ["1"]).await;
     let maker = consoles.get_maker(1).clone();
     interrupt_payout(&mut consoles, maker.pay_out_withdrawal(&claim)).await;
@@ -305,8 +308,9 @@ pub async fn settle_unsent_payout(
     .await
 }
 
-async fn check_simultaneous_settlements(rule_version: RuleVersion) {
-    let mut consoles = start_with_payments(rule_version).await;
+#[tokio::test(flavor = "multi_thread")]
+async fn tells_one_of_two_simultaneous_checkers_to_pay() {
+    let mut consoles = start_with_payments().await;
     let [claim] = create_claims(&consoles, ["1"]).await;
     let maker = consoles.get_maker(1).clone();
     interrupt_payout(&mut consoles, maker.pay_out_withdrawal(&claim)).await;
@@ -332,18 +336,8 @@ async fn check_simultaneous_settlements(rule_version: RuleVersion) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn tells_one_of_two_simultaneous_checkers_to_pay() {
-    check_simultaneous_settlements(RuleVersion::LATEST).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn tells_one_of_two_simultaneous_checkers_to_pay_under_rule_version_1() {
-    check_simultaneous_settlements(RuleVersion::V1).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn notes_no_settlement_for_an_unknown_beneficiary() {
-    let mut consoles = start_with_payments(RuleVersion::LATEST).await;
+    let mut consoles = start_with_payments().await;
     let [claim] = create_claims(&consoles, ["1"]).await;
     consoles.kill_console(1);
     let files = consoles.read_console_files(1);
@@ -363,7 +357,7 @@ async fn notes_no_settlement_for_an_unknown_beneficiary() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn recognizes_its_own_entry_after_an_approval_key_replacement() {
-    let mut consoles = start_with_payments(RuleVersion::LATEST).await;
+    let mut consoles = start_with_payments().await;
     let [claim] = create_claims(&consoles, ["1"]).await;
     let maker = consoles.get_maker(1).clone();
     interrupt_payout(&mut consoles, maker.pay_out_withdrawal(&claim)).await;

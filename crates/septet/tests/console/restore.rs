@@ -11,7 +11,6 @@ use std::{fs, process::Command};
 use septet_config::SecretName;
 use septet_console::{ErrorCode, model::*, provision_officer};
 use septet_crypto::{AccountId, Amount, hash_value};
-use septet_ledger::RuleVersion;
 
 use crate::consoles::*;
 
@@ -272,11 +271,10 @@ async fn reconciles_each_kind_of_restore_before_serving() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn disables_restored_officers_on_ledger_without_anchors() {
-    let mut consoles = Consoles::start_with_options(|options| {
-        options.edit_genesis = Box::new(|genesis| genesis.format_version = RuleVersion::V1);
-    })
-    .await;
+async fn disables_the_officers_of_a_backup_from_before_anchors() {
+    let mut consoles = Consoles::start().await;
+    let sql = "UPDATE console_state SET is_anchored = FALSE";
+    septet_console::open_records(&consoles.devnet.banks[0]).unwrap().execute(sql, ()).unwrap();
     assert_eq!(run_console_command(&consoles, "backup --directory bank-1 --output backup"), "");
     let account_id = serve_later_customer(&consoles, 1).await;
     disable_checker(&consoles, 1).await;

@@ -18,7 +18,7 @@ pub const MAX_DOCUMENT_BYTES: usize = 32 << 20;
 /// Maximum number of orders in one approval request.
 pub const MAX_BULK_APPROVALS: usize = 10_000;
 
-/// What a reviewer must know of a court key that is not known to be registered, as under rule version 1.
+/// What a reviewer must know of a court key that is not known to be registered, as when the ledger is unavailable.
 pub const COURT_KEY_WARNING: &str =
     "Whoever holds the court key can read the result. Approve only if the court's document states exactly this key.";
 

@@ -15,8 +15,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::Digest;
 use septet_ledger::{
-    AuditAnchor, BankAction, LedgerEntry, Operation, RuleVersion, SignedAction,
-    view::{FindOperations, GetEntries, GetRules, OperationStatus},
+    AuditAnchor, BankAction, LedgerEntry, Operation, SignedAction,
+    view::{FindOperations, GetEntries, OperationStatus},
 };
 use tokio::{
     sync::Mutex,
@@ -34,7 +34,7 @@ use crate::{
 };
 
 const ANCHOR_INTERVAL: Duration = Duration::from_secs(60);
-/// Another process can store or anchor a revocation, and the ledger can activate the rules that allow anchors.
+/// Another process can store or anchor a revocation.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const NO_REVOCATION: Digest = Digest([0; 32]);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -155,20 +155,6 @@ impl Console {
         })
     }
 
-    /// Returns whether the ledger's rules allow anchors, and records it once they do.
-    pub(super) async fn enable_anchors(&self) -> Result<bool> {
-        let sql = "SELECT is_anchored FROM console_state";
-        if self.storage.records.read(|connection| Ok(connection.query_one(sql, (), |row| row.get(0))?))? {
-            return Ok(true);
-        }
-        let is_allowed = self.query_ledger(GetRules).await?.current >= RuleVersion::V2;
-        if is_allowed {
-            let sql = "UPDATE console_state SET is_anchored = TRUE";
-            self.storage.records.write(|connection| Ok(connection.execute(sql, ())?))?;
-        }
-        Ok(is_allowed)
-    }
-
     pub(super) async fn commit_anchor(&self) -> Result<()> {
         let _lock = self.anchors.submission_lock.lock().await;
         self.submit_anchor().await
@@ -209,11 +195,9 @@ impl Console {
     pub(super) async fn anchor_log(&self) -> Result<bool> {
         let head = self.storage.records.read(|connection| self.get_audit_writer().read_head(connection))?;
         let attempt_anchor = || async {
-            if self.enable_anchors().await? {
-                let _lock = self.anchors.submission_lock.lock().await;
-                if self.check_newest_anchor().await?.is_none_or(|anchor| anchor.head.entry_count < head.entry_count) {
-                    self.submit_anchor().await?;
-                }
+            let _lock = self.anchors.submission_lock.lock().await;
+            if self.check_newest_anchor().await?.is_none_or(|anchor| anchor.head.entry_count < head.entry_count) {
+                self.submit_anchor().await?;
             }
             Result::<()>::Ok(())
         };
@@ -226,7 +210,6 @@ impl Console {
     }
 
     async fn submit_revocations(&self) -> Result<()> {
-        self.enable_anchors().await?;
         let _lock = self.anchors.submission_lock.lock().await;
         while self.has_pending_revocation() {
             self.submit_anchor().await?;
@@ -267,9 +250,7 @@ impl Console {
                 let start_time = Instant::now();
                 if start_time >= due_time {
                     self.read_own_actions(false).await?;
-                    if self.enable_anchors().await? {
-                        self.commit_anchor().await?;
-                    }
+                    self.commit_anchor().await?;
                     due_time = start_time + ANCHOR_INTERVAL;
                 }
                 Ok(())

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_crypto::Digest;
-use septet_ledger::{Deposit, RuleVersion};
+use septet_ledger::Deposit;
 
 use super::{Console, deposits::read_deposit};
 use crate::{
@@ -120,26 +120,15 @@ impl Console {
     }
 
     /// The id derives from the reference, so that a restored console finds the reference's deposit on the ledger.
-    ///
-    /// Before rule version 3, a console of release 0.2.0 may derive it too, and that does not fold other scripts.
-    pub(super) fn derive_deposit_id(&self, reference: &str, rule_version: RuleVersion) -> Digest {
-        if rule_version < RuleVersion::V3 {
-            self.hash_reference(reference)[0]
-        } else {
-            self.hash_reference(&fold_scripts(reference))[0]
-        }
+    pub(super) fn derive_deposit_id(&self, reference: &str) -> Digest {
+        self.hash_reference(&fold_scripts(reference))[0]
     }
 
     /// Returns the id for `reference` after the ledger has refused an earlier one.
-    pub(super) fn derive_second_deposit_id(
-        &self,
-        connection: &Connection,
-        reference: &str,
-        rule_version: RuleVersion,
-    ) -> Result<Digest> {
+    pub(super) fn derive_second_deposit_id(&self, connection: &Connection, reference: &str) -> Result<Digest> {
         let deposits = self.list_similar_deposits(connection, reference)?;
         let committed_count = deposits.iter().filter(|deposit| deposit.record.sequence.is_some()).count() as u32;
-        let mut deposit_id = self.derive_deposit_id(reference, rule_version);
+        let mut deposit_id = self.derive_deposit_id(reference);
         for (byte, count_byte) in deposit_id.0[NUMBER_BYTES].iter_mut().zip(committed_count.to_be_bytes()) {
             *byte ^= count_byte;
         }

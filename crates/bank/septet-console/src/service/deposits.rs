@@ -6,8 +6,8 @@ use anyhow::Context as _;
 use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_crypto::{AccountId, Amount, Digest};
 use septet_ledger::{
-    BankAction, Deposit, Operation, RuleVersion, Sequence,
-    view::{GetIssuance, GetRules, GetWalletOperation},
+    BankAction, Deposit, Operation, Sequence,
+    view::{GetIssuance, GetWalletOperation},
 };
 
 use super::{
@@ -61,11 +61,9 @@ impl Console {
         authorization: Authorization<'_>,
         transfer: &Transfer,
         account_id: AccountId,
-        rule_version: RuleVersion,
     ) -> Result<Digest> {
         let Transfer { reference, payee, amount, .. } = transfer;
-        let deposit =
-            Deposit { deposit_id: self.derive_deposit_id(reference, rule_version), account_id, amount: *amount };
+        let deposit = Deposit { deposit_id: self.derive_deposit_id(reference), account_id, amount: *amount };
         let operation_id = self.insert_operation(connection, BankAction::Deposit(deposit))?;
         let (maker, checker) = authorization.get_usernames();
         connection.execute(
@@ -117,7 +115,7 @@ impl Console {
         let reference: Option<String> = self.storage.records.read(|connection| {
             Ok(connection.query_one(sql, [operation_id.to_string()], |row| row.get(0)).optional()?)
         })?;
-        let folded_id = reference.map(|reference| self.derive_deposit_id(&reference, RuleVersion::V3));
+        let folded_id = reference.map(|reference| self.derive_deposit_id(&reference));
         Ok(contains_deposit_id(folded_id.as_slice(), deposit.deposit_id))
     }
 
@@ -131,10 +129,9 @@ impl Console {
         operation_id: Digest,
         is_id_refused: bool,
     ) -> Result<()> {
-        // From rule version 3, the ledger itself refuses a reference that it has credited since its activation,
-        // unless the deposit was stored with an id of an earlier version.
-        let rule_version = self.query_ledger(GetRules).await?.current;
-        if is_id_refused || rule_version < RuleVersion::V3 || !self.has_folded_id(deposit, operation_id)? {
+        // The ledger itself refuses a reference that it has credited since the activation of rule version 3, unless
+        // the deposit was stored with an id of an earlier version.
+        if is_id_refused || !self.has_folded_id(deposit, operation_id)? {
             self.wait_for_current_ledger().await?;
         }
         self.read_own_actions(false).await?;
@@ -153,7 +150,7 @@ impl Console {
             if !is_used && !is_id_refused {
                 return self.check_older_deposits(connection, &transfer, created_ms).map(|()| true);
             }
-            let deposit_id = self.derive_second_deposit_id(connection, reference, rule_version)?;
+            let deposit_id = self.derive_second_deposit_id(connection, reference)?;
             if is_used || deposit_id == deposit.deposit_id {
                 connection.execute("DELETE FROM deposits WHERE reference = ?", [reference])?;
                 let detail =
@@ -215,10 +212,8 @@ impl Console {
             self.read_own_actions(false).await?;
         }
         // A repetition stores no deposit, and needs no validator.
-        let mut rule_version = RuleVersion::LATEST;
         if find_earlier_deposit()?.is_none() {
             self.check_deposit(account_id, transfer.amount).await?;
-            rule_version = self.query_ledger(GetRules).await?.current;
         }
         let (mut operation_id, mut is_repeat) = self.storage.records.write(|connection| {
             if let Some(earlier) = self.find_deposit(connection, transfer)? {
@@ -235,7 +230,7 @@ impl Console {
             if let Err(error) = self.authorize_transfer(connection, authorization, transfer)? {
                 return Ok(Err(error));
             }
-            Ok(Ok((self.insert_deposit(connection, authorization, transfer, account_id, rule_version)?, false)))
+            Ok(Ok((self.insert_deposit(connection, authorization, transfer, account_id)?, false)))
         })??;
         while let Err(error) = self.commit_operation(operation_id).await {
             if error != create_discard_error() {

@@ -151,6 +151,17 @@ impl Console {
                 row.parse_column("operation_id").map(Job::SubmitOperation)
             }),
         ];
+        self.resume_revocations()?;
+        for (database, sql, read_job) in sources {
+            for job in database.read(|connection| query_rows(connection, sql, (), read_job))? {
+                self.start_job(job);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn resume_revocations(self: &Arc<Self>) -> Result<()> {
+        let records = &self.storage.records;
         // Earlier releases showed an order as failed after a temporary refusal. Only its revocation makes that final.
         let sql = "SELECT order_id FROM orders WHERE sequence IS NULL AND approval_deadline_ms >= ? AND proposer = ?
                        AND coalesce(withdrawal_reason, ledger_rejection) NOTNULL
@@ -160,11 +171,6 @@ impl Console {
             records.read(|connection| query_rows(connection, sql, (get_time_ms(), self.bank.get()), read_revocation))?
         {
             self.start_job(job);
-        }
-        for (database, sql, read_job) in sources {
-            for job in database.read(|connection| query_rows(connection, sql, (), read_job))? {
-                self.start_job(job);
-            }
         }
         Ok(())
     }

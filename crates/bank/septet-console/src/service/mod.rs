@@ -27,6 +27,7 @@ mod restored_access;
 pub(crate) mod results;
 mod returns;
 mod revocations;
+mod rule_version;
 mod sign_in;
 mod sign_in_limiter;
 pub(crate) mod tokens;
@@ -49,7 +50,7 @@ use septet_config::BankDirectory;
 use septet_crypto::{BANK_COUNT, BankId, Digest, PublicKey, SigningKey};
 pub use septet_evidence::is_control_character;
 use septet_ledger::{
-    Genesis, Role,
+    Genesis, OutdatedRulesError, Role,
     view::{GetStatus, LedgerStatus, TypedQuery},
 };
 use septet_link::{Client, TokioContext};
@@ -69,6 +70,7 @@ pub(crate) struct Console {
     pub directory: BankDirectory,
     /// Set once the database agrees with the ledger.
     pub reconciliation: tokio::sync::SetOnce<()>,
+    outdated_rules: Mutex<Option<OutdatedRulesError>>,
     context: TokioContext,
     console_key: SigningKey,
     /// Distinguishes this process's signatures on the ledger from those of another console of the bank.
@@ -125,6 +127,7 @@ impl Console {
             orders: Default::default(),
             jobs: Default::default(),
             reconciliation: Default::default(),
+            outdated_rules: Mutex::default(),
             anchors: Default::default(),
             sign_in_limiter: Default::default(),
             recent_views: Default::default(),

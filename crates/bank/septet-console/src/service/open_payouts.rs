@@ -325,9 +325,7 @@ impl Console {
             check_beneficiary(&records.read(|connection| load_open_payout(connection, reference))?)?;
             self.commit_settlement(officer, reference, completion.earlier_settlement_count.unwrap_or(0).into()).await?;
             self.check_no_effective_return(reference).await?;
-            if self.enable_anchors().await? {
-                self.commit_anchor().await?;
-            }
+            self.commit_anchor().await?;
         }
         Ok(())
     }

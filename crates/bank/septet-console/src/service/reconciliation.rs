@@ -63,9 +63,10 @@ impl Console {
     }
 
     /// `start_ms` keeps the block time at which the ledger was first known to be current.
-    async fn attempt_reconciliation(&self, start_ms: &mut Option<u64>) -> Result<Duration> {
+    async fn attempt_reconciliation(self: &Arc<Self>, start_ms: &mut Option<u64>) -> Result<Duration> {
         // The validator may have been restored too. The others answer no replaced console key, which thus signs no entry.
         let block_time_ms = self.wait_for_current_ledger().await?.time_ms;
+        self.check_rule_version().await?;
         check_database_file(&self.directory, &self.storage, &self.get_audit_writer())?;
         if start_ms.is_none() {
             self.storage.import_previous_databases()?;
@@ -77,10 +78,11 @@ impl Console {
         self.mark_uncertain_payouts()?;
         self.storage.records.write(|connection| {
             self.apply_imported_identities(connection)?;
-            self.apply_lost_revocations(connection)
+            self.apply_lost_revocations(connection)?;
+            // From here on, an anchor names each revocation of credentials, which a restore relies on.
+            Ok(connection.execute("UPDATE console_state SET is_anchored = TRUE", ())?)
         })?;
         let anchor_delay = self.compute_anchor_delay(self.check_newest_anchor().await?, block_time_ms)?;
-        self.enable_anchors().await?;
         // A console that was taken for lost learns of its replacement from that one's anchors.
         Ok(if self.finish_restore(start_ms).await? { Duration::ZERO } else { anchor_delay })
     }

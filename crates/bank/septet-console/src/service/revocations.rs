@@ -26,10 +26,10 @@ pub(super) enum PendingRevocation {
 }
 
 impl PendingRevocation {
-    /// Returns one, unless the ledger's rules allow no anchors.
+    /// Returns any one of them.
     pub fn find(connection: &Connection) -> Result<Option<Self>> {
-        let sql = "SELECT revocation_id, username FROM revocations, console_state WHERE is_pending AND is_anchored
-                   UNION ALL SELECT NULL, password_hash FROM pending_revocations, console_state WHERE is_anchored
+        let sql = "SELECT revocation_id, username FROM revocations WHERE is_pending
+                   UNION ALL SELECT NULL, password_hash FROM pending_revocations
                    LIMIT 1";
         let revocation = connection.prepare_cached(sql)?.query_one((), |row| {
             Ok(match row.try_into()? {

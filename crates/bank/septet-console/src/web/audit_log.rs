@@ -65,7 +65,7 @@ async fn verify_log(Submission(session, _): Submission) -> Result<Markup> {
             @if let Some(anchor) = anchor {
                 p { (capitalize(anchor)) ", and the log has them all. It fixes newer entries within a minute." }
             } @else {
-                p { "No anchor on the ledger matches the log yet. Under rule version 2, the console adds one every minute." }
+                p { "No anchor on the ledger matches the log yet. The console adds one every minute." }
             }
         }
         section.card {

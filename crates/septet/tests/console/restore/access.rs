@@ -2,7 +2,7 @@
 
 use septet_console::{ConsoleClient, Credentials, generate_totp_code, open_records};
 use septet_devnet::ProcessId;
-use septet_ledger::Role;
+use septet_ledger::{Role, RuleVersion};
 
 use super::*;
 use crate::committees::commit_resolution;
@@ -86,13 +86,9 @@ async fn detects_copy_without_file_identity() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn anchors_revocation_right_after_activation() {
-    let mut consoles = Consoles::start_with_options(|options| {
-        options.edit_genesis = Box::new(|genesis| genesis.format_version = RuleVersion::V1);
-    })
-    .await;
-    commit_resolution(&consoles, "rules --rule-version 2");
-    // This commits in a later block, under the new rules.
-    consoles.register_customer(1).await;
+    let mut consoles = Consoles::start_under_rules(RuleVersion::V2).await;
+    commit_resolution(&consoles, "rules --rule-version 3");
+    consoles.cluster.wait_until_ready(TIMEOUT).await.unwrap();
     disable_checker(&consoles, 1).await;
     create_backup(&consoles, "backup");
     install_backup(&mut consoles, "backup");

@@ -95,7 +95,8 @@ impl Event {
                 check_banks("approving_banks", approving_banks)
             }
             Action::ActivateRules { rule_version, approving_banks } => {
-                check_range("rule_version", rule_version.0.into(), 2.0, RuleVersion::LATEST.0.into())?;
+                let min_version = RuleVersion::MIN_OPERATIONAL.0 + 1;
+                check_range("rule_version", rule_version.0.into(), min_version.into(), RuleVersion::LATEST.0.into())?;
                 check_quorum(approving_banks)
             }
             Action::ReplaceKeys { bank, approving_banks } | Action::ReplaceBank { bank, approving_banks } => {

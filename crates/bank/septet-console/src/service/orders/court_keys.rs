@@ -6,18 +6,13 @@ use septet_ledger::view::GetCourtKeys;
 use crate::{ErrorCode, Result, service::Console};
 
 impl Console {
-    /// Returns whether `court_key` is registered for `court`, which is false only under rule version 1.
-    ///
     /// Fails with [`ErrorCode::InvalidInput`] if the ledger would refuse an order of `court` that names the key.
-    pub(super) async fn check_court_key(&self, court: &str, court_key: ResultPublicKey) -> Result<bool> {
-        if !self.has_second_rule_version().await? {
-            return Ok(false);
-        }
+    pub(super) async fn check_court_key(&self, court: &str, court_key: ResultPublicKey) -> Result<()> {
         if !self.query_ledger(GetCourtKeys).await?.get_courts().contains_key(&court_key) {
             self.confirm_current_ledger().await?;
         }
         let message = match self.query_ledger(GetCourtKeys).await?.get_courts().get(&court_key) {
-            Some(registered_court) if registered_court == court => return Ok(true),
+            Some(registered_court) if registered_court == court => return Ok(()),
             Some(registered_court) => {
                 format!("the court key is registered for the court {registered_court:?}, but the order names {court:?}")
             }

@@ -247,21 +247,22 @@ impl Console {
     pub async fn withdraw_order(self: &Arc<Self>, officer: &Officer, order_id: OrderId, reason: &str) -> Result<()> {
         officer.check_permission(Permission::DecideOrders)?;
         let reason = normalize_reason(reason)?;
-        let store_withdrawal = |connection: &Connection, is_revocable| {
-            self.store_withdrawal(connection, officer, order_id, reason.clone(), is_revocable)
-        };
+        let store_withdrawal =
+            |connection: &Connection| self.store_withdrawal(connection, officer, order_id, reason.clone());
         // The fifth approval can arrive at any time, so only the transaction can tell whether the ledger must be asked.
         let is_stored = self
             .storage
             .records
             .write(|connection| {
                 let is_approved = load_order(connection, order_id)?.status == OrderStatus::Approved;
-                (!is_approved).then(|| store_withdrawal(connection, false)).transpose()
+                (!is_approved).then(|| store_withdrawal(connection)).transpose()
             })?
             .is_some();
         if !is_stored {
-            let is_revocable = self.check_revocable(order_id).await?;
-            self.storage.records.write(|connection| store_withdrawal(connection, is_revocable))?;
+            if self.is_order_accepted(order_id).await? {
+                return Err(create_late_withdrawal_error());
+            }
+            self.storage.records.write(store_withdrawal)?;
         }
         self.notify_readers(self.bank);
         self.start_job(Job::RevokeOrder(order_id));
@@ -274,7 +275,6 @@ impl Console {
         officer: &Officer,
         order_id: OrderId,
         reason: String,
-        is_revocable: bool,
     ) -> Result<()> {
         let order = load_order(connection, order_id)?;
         require!(
@@ -296,7 +296,7 @@ impl Console {
         if order.status == OrderStatus::Withdrawn {
             return Ok(());
         }
-        if !(order.status == OrderStatus::Approved && is_revocable) {
+        if order.status != OrderStatus::Approved {
             check_open(&order)?;
         }
         self.log_officer_action(connection, officer, "withdraw_order", order_id, &reason)?;

@@ -6,13 +6,9 @@
 use std::{collections::HashMap, time::Duration};
 
 use septet_crypto::{BankId, MAX_FAULTY_BANKS, OrderId, QUORUM};
-use septet_ledger::{
-    OrderAction, Rejection, RuleVersion,
-    view::{FindOperations, GetOrder, GetRules, OperationStatus},
-};
-use tokio::time::{Instant, sleep, timeout};
+use septet_ledger::{OrderAction, Rejection, view::GetOrder};
+use tokio::time::{Instant, sleep};
 
-use super::commit::INTERACTIVE_QUERY_TIMEOUT;
 use crate::{
     ConsoleError, Result,
     error::require,
@@ -45,10 +41,7 @@ impl Console {
         let deadline = Instant::now() + FREEZE_WAIT_TIMEOUT;
         let mut errors = HashMap::new();
         while !lifts.is_empty() {
-            // Before rule version 3, a console may run a release that cannot tell the end of its feed.
-            let rules = timeout(INTERACTIVE_QUERY_TIMEOUT, self.query_ledger(GetRules)).await;
-            let is_upgrading = matches!(rules, Ok(Ok(rules)) if rules.current < RuleVersion::V3);
-            let unread_banks = if is_upgrading { Vec::new() } else { self.list_unread_banks().await };
+            let unread_banks = self.list_unread_banks().await;
             let waiting_freezes = self.list_waiting_freezes(&unread_banks, QUORUM);
             errors.clear();
             for (&lift_id, &lifted_id) in lifts {
@@ -139,22 +132,14 @@ impl Console {
                     Some(Rejection::FreezeListFull) => FULL_LIST_ADVICE,
                     _ => "",
                 };
+                // The ledger commits a queued freeze before any later lift of its accounts.
                 require!(
-                    accounts.is_disjoint(&lifted_accounts) || self.is_ordered_before_lifts(freeze_id).await?,
+                    accounts.is_disjoint(&lifted_accounts) || self.is_order_accepted(freeze_id).await?,
                     Unavailable,
                     "the lift waits for the freeze {freeze_id}, which names one of its accounts and {state}{advice}"
                 );
             }
         }
         Ok(())
-    }
-
-    /// Returns whether the ledger commits `freeze_id` before any lift that is submitted from now on.
-    async fn is_ordered_before_lifts(&self, freeze_id: OrderId) -> Result<bool> {
-        Ok(match self.query_ledger(FindOperations(vec![freeze_id.0])).await?.pop() {
-            Some(OperationStatus::Committed(_)) => true,
-            Some(OperationStatus::Queued) => self.query_ledger(GetRules).await?.current >= RuleVersion::V3,
-            Some(OperationStatus::Absent) | None => false,
-        })
     }
 }

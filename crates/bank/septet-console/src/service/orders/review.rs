@@ -65,7 +65,7 @@ impl Console {
                 let Some(court_key) = order.get_court_key().filter(|_| order.is_open()) else { return Ok(()) };
                 match self.check_court_key(&order.court, court_key).await {
                     Err(error) if error.code == ErrorCode::InvalidInput => review.court_key_error = Some(error.message),
-                    result => review.is_court_key_registered = result?,
+                    result => review.is_court_key_registered = result.map(|()| true)?,
                 }
             }
         }

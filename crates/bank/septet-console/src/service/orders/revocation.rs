@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use rusqlite::Connection;
 use septet_crypto::{BankId, Digest, OrderId};
 use septet_ledger::{
-    BankAction, Rejection, RuleVersion, compute_revocation_id,
-    view::{FindOperations, GetRules, MAX_QUERY_ITEMS, OperationStatus},
+    BankAction, Rejection, compute_revocation_id,
+    view::{FindOperations, MAX_QUERY_ITEMS, OperationStatus},
 };
 use septet_messages::{
     console::{Statement, StatementKind},
@@ -21,7 +21,6 @@ use crate::{
     time::get_time_ms,
 };
 
-const RULES_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Normally the proposer's feed announces a withdrawal much sooner, and with its reason.
 const REVOCATION_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const DISCARDED_DRAFT_DOMAIN: &str = "septet/console/discarded-draft/v1";
@@ -34,11 +33,6 @@ pub(super) fn create_late_withdrawal_error() -> ConsoleError {
 }
 
 impl Console {
-    /// Returns whether the ledger has revocations and registered court keys.
-    pub(super) async fn has_second_rule_version(&self) -> Result<bool> {
-        Ok(self.query_ledger(GetRules).await?.current >= RuleVersion::V2)
-    }
-
     /// Returns the sequence number of the revocation of `order_id` by its `proposer`, if it is committed.
     pub(super) async fn find_revocation(&self, proposer: BankId, order_id: OrderId) -> Result<Option<u64>> {
         let revocation_id = compute_revocation_id(&self.genesis.get_ledger_id(), proposer, order_id);
@@ -46,14 +40,6 @@ impl Console {
             Some(OperationStatus::Committed(certificate)) => Some(certificate.entry.sequence.0),
             Some(OperationStatus::Absent | OperationStatus::Queued) | None => None,
         })
-    }
-
-    /// Returns whether the ledger can revoke an order that has five approvals. Fails if it has accepted the order.
-    pub(super) async fn check_revocable(&self, order_id: OrderId) -> Result<bool> {
-        if self.is_order_accepted(order_id).await? {
-            return Err(create_late_withdrawal_error());
-        }
-        self.has_second_rule_version().await
     }
 
     /// Marks an order as withdrawn because the ledger has its revocation.
@@ -120,11 +106,11 @@ impl Console {
         Ok(())
     }
 
-    /// Succeeds if the ledger has the revocation, or if its rule version has no revocations.
+    /// Succeeds once the ledger has the revocation.
     pub(super) async fn submit_revocation(&self, order_id: OrderId) -> Result<()> {
         let operation = self.sign_action(BankAction::RevokeOrder(order_id))?;
         match self.workers.submit_operation(operation, SUBMIT_TIMEOUT).await {
-            Ok(_) | Err(SubmitError::Rejected(Rejection::InactiveRule)) => Ok(()),
+            Ok(_) => Ok(()),
             Err(SubmitError::Rejected(Rejection::CommittedOrder)) => Err(create_late_withdrawal_error()),
             Err(error) => Err(ErrorCode::Unavailable.with_message(format_args!(
                 "the withdrawal is stored, and is final once the ledger records it; the console keeps submitting it; \
@@ -133,11 +119,8 @@ impl Console {
         }
     }
 
-    /// The job that completes a withdrawal after a timeout, a restart or the activation of rule version 2.
+    /// The job that completes a withdrawal after a timeout or a restart.
     pub(in crate::service) async fn revoke_order(&self, order_id: OrderId) -> Result<()> {
-        while !self.has_second_rule_version().await? {
-            tokio::time::sleep(RULES_POLL_INTERVAL).await;
-        }
         if self.find_revocation(self.bank, order_id).await?.is_some() {
             return Ok(());
         }
