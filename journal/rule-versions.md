@@ -32,4 +32,5 @@ is committed with the script that made it. The first archive had 30 MB, almost a
 the benchmark's public trapdoor, from which the test derives that key. The remaining 3.6 MB are mostly encrypted databases.
 
 The archive has no unpaid request, because a request expires within 90 days and the test would then fail. It has one that
-was paid and that the payee had not seen.
+was paid and that the payee had not seen. The archive of 0.3.0 does have open requests and pending orders, and its test sets
+the clock of all processes to ten minutes after the archive's end with `faketime`. It has 11 MB.

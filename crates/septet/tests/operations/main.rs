@@ -20,8 +20,13 @@ fn create_command(directory: &Path, arguments: &str) -> Command {
 }
 
 fn run_successfully(directory: &Path, arguments: &str) -> Value {
-    let output = create_command(directory, arguments).output().unwrap();
-    assert!(output.status.success(), "septet {arguments}: {}", String::from_utf8_lossy(&output.stderr));
+    read_json_output(create_command(directory, arguments))
+}
+
+#[track_caller]
+fn read_json_output(mut command: Command) -> Value {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{:?}: {}", command.get_args(), String::from_utf8_lossy(&output.stderr));
     serde_json::from_str(str::from_utf8(&output.stdout).unwrap().lines().last().unwrap()).unwrap()
 }
 
@@ -38,10 +43,15 @@ fn assert_configuration_error(directory: &Path, arguments: &str, expected_messag
 
 #[track_caller]
 fn assert_exits(directory: &Path, arguments: &str, expected_code: i32, expected_message: &str) {
-    let output = create_command(directory, arguments).output().unwrap();
+    assert_command_exits(create_command(directory, arguments), expected_code, expected_message);
+}
+
+#[track_caller]
+fn assert_command_exits(mut command: Command, expected_code: i32, expected_message: &str) {
+    let output = command.output().unwrap();
     let message = String::from_utf8_lossy(&output.stderr);
-    assert_eq!(output.status.code(), Some(expected_code), "septet {arguments}: {message}");
-    assert!(message.contains(expected_message), "septet {arguments}: {message}");
+    assert_eq!(output.status.code(), Some(expected_code), "{:?}: {message}", command.get_args());
+    assert!(message.contains(expected_message), "{:?}: {message}", command.get_args());
 }
 
 fn modify_json(path: &Path, modify: impl FnOnce(&mut Value)) {

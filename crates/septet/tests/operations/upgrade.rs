@@ -1,6 +1,8 @@
 //! The data of a release, which `tests/release-data/create` archived after all seven banks crashed.
 
-use crate::{create_command, run_successfully};
+mod open_work;
+
+use crate::create_command;
 use septet_bench::simulator::PROVING_KEY;
 use septet_config::BankLayout;
 use septet_config::SecretStore;
@@ -13,6 +15,7 @@ use std::{
     fs,
     path::Path,
     process::{Command, Stdio},
+    sync::LazyLock,
     time::{Duration, Instant},
 };
 use tempfile::TempDir;
@@ -28,6 +31,8 @@ const GENESIS: &str = "--genesis devnet/genesis.json";
 struct ReleaseData {
     commit: &'static str,
     directory: TempDir,
+    /// How far the clock of every command and bank is behind the real one.
+    clock_delay: Duration,
     _ports: PortReservation,
 }
 
@@ -66,20 +71,35 @@ impl ReleaseData {
         for bank in Devnet::open(&directory.path().join("devnet")).unwrap().banks {
             fs::write(bank.get_proving_key_path(&circuit.proving_key_hash), &bytes).unwrap();
         }
-        Self { commit, directory, _ports: ports }
+        Self { commit, directory, clock_delay: Duration::ZERO, _ports: ports }
     }
 
+    fn create_command(&self, arguments: &str) -> Command {
+        static FAKETIME_LIBRARY: LazyLock<String> = LazyLock::new(|| {
+            let output = Command::new("faketime").args(["-m", "now", "printenv", "LD_PRELOAD"]).output();
+            String::from_utf8(output.expect("this test needs the program faketime").stdout).unwrap().trim().to_owned()
+        });
+        let mut command = create_command(self.directory.path(), arguments);
+        if !self.clock_delay.is_zero() {
+            command.env("LD_PRELOAD", &*FAKETIME_LIBRARY).env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
+            command.env("FAKETIME", format!("-{}", self.clock_delay.as_secs()));
+        }
+        command
+    }
+
+    #[track_caller]
     fn run(&self, arguments: &str) -> Value {
-        run_successfully(self.directory.path(), arguments)
+        crate::read_json_output(self.create_command(arguments))
     }
 
+    #[track_caller]
     fn assert_fails(&self, arguments: &str, expected_message: &str) {
-        crate::assert_fails(self.directory.path(), arguments, expected_message);
+        crate::assert_command_exits(self.create_command(arguments), 1, expected_message);
     }
 
     fn retry_until_success(&self, arguments: &str) {
         let start = Instant::now();
-        while let output = create_command(self.directory.path(), arguments).output().unwrap()
+        while let output = self.create_command(arguments).output().unwrap()
             && !output.status.success()
         {
             assert!(start.elapsed() < TIMEOUT, "septet {arguments}: {}", String::from_utf8_lossy(&output.stderr));
@@ -100,8 +120,8 @@ impl ReleaseData {
     }
 
     /// From the second release on, a console notices that its files are a copy, and revokes every token.
-    fn provision_officers(&self) {
-        for (bank, role) in (1..=5).flat_map(|bank| ["maker", "checker", "auditor"].map(|role| (bank, role))) {
+    fn provision_officers(&self, bank: u8) {
+        for role in ["maker", "checker", "auditor"] {
             let path = format!("devnet/bank-{bank}/officers/{role}-1.json");
             let url = get_text(&self.read_json(&path), "console_url").to_owned();
             let show_orders = format!("order list --credentials {path}");
@@ -172,7 +192,7 @@ impl ReleaseData {
         self.assert_fails(&format!("customer pay-out {claim} {maker}"), "already");
     }
 
-    /// The secret files of the releases have no checksum. Bank 7's processes have already read theirs.
+    /// The secret files of the first two releases have no checksum. Bank 7's processes have already read theirs.
     fn check_damaged_keys(&self) {
         let arguments = "key backup --directory devnet/bank-7 --output new-keys.backup";
         for name in ["console/result.key", "worker/signing.key", "custodian/decryption.key", "console/approval.key"] {
@@ -194,7 +214,7 @@ impl ReleaseData {
     fn check_reveals(&self) {
         let maker = format_credentials(1, "maker");
         let reference = get_text(&self.read_json("unseen-payment.json"), "reference").to_owned();
-        let deadline = jiff::Timestamp::now() + Duration::from_secs(86_400);
+        let deadline = jiff::Timestamp::now() - self.clock_delay + Duration::from_secs(86_400);
         let proposal = self.run(&format!(
             "order propose reveal {reference} --court Court --case-number reveal-2 --legal-basis Act --document order.txt \
              --deadline {deadline:.0} --recipients 1,2,3 {maker}"
@@ -219,48 +239,56 @@ impl Drop for ReleaseData {
     }
 }
 
-fn check_release(commit: &'static str) -> ReleaseData {
-    let data = ReleaseData::unpack(commit);
+/// Starts the banks, and checks what the archive of every release has.
+fn check_release(data: &ReleaseData) {
     data.check_offline_files();
     data.run("devnet up --directory devnet");
     let rules = data.run("resolution show-rules --directory devnet/bank-1");
     assert_eq!(rules["current"], rules["latest_supported"]);
     data.check_wallets();
-    if commit != FIRST_RELEASE {
-        data.provision_officers();
+    if data.commit != FIRST_RELEASE {
+        (1..=5).for_each(|bank| data.provision_officers(bank));
     }
     data.check_transfers();
     data.check_reveals();
-    data.check_damaged_keys();
     data.run("audit ledger --directory devnet/bank-1");
     data.run(&format!("officer export-log --output new-audit.log {}", format_credentials(1, "auditor")));
     assert!(data.read_text("new-audit.log").starts_with(&data.read_text("audit.log")));
-    data
 }
 
 #[test]
 fn opens_all_data_of_the_release() {
-    check_release(FIRST_RELEASE);
+    let data = ReleaseData::unpack(FIRST_RELEASE);
+    check_release(&data);
+    data.check_damaged_keys();
 }
 
-async fn read_released_sale(data: &ReleaseData) -> Value {
-    let command = create_command(data.directory.path(), "wallet serve --wallet shop --listen 127.0.0.1:0");
+/// Starts the shop, and returns its answer to a `GET` of each of `paths`.
+async fn read_shop_records<const COUNT: usize>(data: &ReleaseData, paths: [&str; COUNT]) -> [Value; COUNT] {
+    let command = data.create_command("wallet serve --wallet shop --listen 127.0.0.1:0");
     let mut process = tokio::process::Command::from(command).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
     let line = BufReader::new(process.stdout.take().unwrap()).lines().next_line().await.unwrap().unwrap();
-    let url = format!("{}/v1/requests/sale", get_text(&serde_json::from_str(&line).unwrap(), "url"));
-    let call = reqwest::Client::builder().no_proxy().build().unwrap().get(url);
-    let response = call.bearer_auth(data.read_text("shop/shop-token")).send().await.unwrap();
-    serde_json::from_slice(&response.bytes().await.unwrap()).unwrap()
+    let url = get_text(&serde_json::from_str(&line).unwrap(), "url").to_owned();
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let mut records = paths.map(|_| Value::Null);
+    for (record, path) in records.iter_mut().zip(paths) {
+        let call = client.get(format!("{url}/v1/{path}")).bearer_auth(data.read_text("shop/shop-token"));
+        *record = serde_json::from_slice(&call.send().await.unwrap().bytes().await.unwrap()).unwrap();
+    }
+    process.kill().await.unwrap();
+    records
 }
 
-#[tokio::test]
-async fn opens_all_data_of_the_second_release() {
-    let data = check_release("a4e529d");
+/// Completes the customer's pending payment to the shop, which has `shop_balance` afterwards.
+async fn check_shop(data: &ReleaseData, shop_balance: &str) {
     let shop_address = get_text(&data.read_json("shop.json"), "address").to_owned();
     data.run(&format!("wallet pay {shop_address} --amount 3 --id pending --wallet customer"));
-    assert_eq!([data.sync_balance("customer"), data.sync_balance("shop")], ["90.00", "110.00"]);
-    assert_eq!(read_released_sale(&data).await["status"], "paid");
+    assert_eq!([data.sync_balance("customer"), data.sync_balance("shop")], ["90.00", shop_balance]);
+    assert_eq!(read_shop_records(data, ["requests/sale"]).await[0]["status"], "paid");
+}
 
+/// Restores the keys and the console of bank 1, and leaves the banks stopped.
+fn restore_backups(data: &ReleaseData) {
     data.run("devnet down --directory devnet");
     fs::remove_dir_all(data.directory.path().join("devnet/bank-1/secrets")).unwrap();
     data.run("key restore keys.backup --directory devnet/bank-1");
@@ -268,6 +296,15 @@ async fn opens_all_data_of_the_second_release() {
     SecretStore::write_seed_file(&key_path, &SecretStore::read_seed_file(&key_path).unwrap()).unwrap();
     data.run("key restore keys.backup --directory devnet/bank-1");
     data.run("console restore console-backup --directory devnet/bank-1");
+}
+
+#[tokio::test]
+async fn opens_all_data_of_the_second_release() {
+    let data = ReleaseData::unpack("a4e529d");
+    check_release(&data);
+    data.check_damaged_keys();
+    check_shop(&data, "110.00").await;
+    restore_backups(&data);
     // Release 0.2.0 wrote this file when it replaced the result key.
     let hashing_key_path = data.directory.path().join("devnet/bank-2/secrets/console/hashing.key");
     septet_config::files::write_private_file(&hashing_key_path, &[&b"septet-secret-v1\n"[..], &[7; 32]].concat())

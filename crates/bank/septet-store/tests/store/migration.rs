@@ -1,4 +1,4 @@
-//! The stores that releases 0cf39a3 and a4e529d left when their banks crashed.
+//! The stores that releases 0cf39a3, a4e529d and fa8179a left when their banks crashed.
 
 use crate::{
     archive::{MemoryStorage, archive_all},
@@ -162,6 +162,23 @@ fn extends_and_archives_the_unmasked_store_after_a_crash_at_every_write_of_its_u
     let mut scan = archiver.start_scan(0);
     while archiver.run_scan_step(&mut scan).unwrap() {}
     assert!(archiver.start_repair().unwrap().is_none() && !store.get_reader().is_refilling_archive());
+}
+
+#[test]
+fn reads_and_extends_the_archive_of_the_third_release() {
+    let directory = extract_release("fa8179a").unwrap();
+    let (disk, genesis) = read_store(&directory).unwrap();
+    let (store, storage) = (open_store(&disk, &genesis).unwrap(), Arc::<MemoryStorage>::default());
+    store.get_reader().record_certified(certify_checkpoint(store.get_checkpoint())).unwrap();
+    read_objects(&storage, &directory.path().join(ARCHIVE_PATH), "").unwrap();
+    let options = ArchiveOptions { retention: Duration::ZERO, segment_size: 4_096 };
+    let mut archiver = Archiver::new(store.get_reader(), storage, options);
+    let expected = read_ledger(&store);
+    archive_all(&mut archiver).unwrap();
+    assert!(store.get_reader().get_checkpoint(Height(1)).is_err() && read_ledger(&store) == expected);
+    let mut scan = archiver.start_scan(0);
+    while archiver.run_scan_step(&mut scan).unwrap() {}
+    assert!(archiver.start_repair().unwrap().is_none());
 }
 
 #[test]
