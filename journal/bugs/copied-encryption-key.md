@@ -1,8 +1,9 @@
 # Before rule version 3, a copied key can displace a proposal
 
-Status: open
+Status: fixed
 
-Rule version 3 fixes it. Versions 1 and 2 are released, and their execution cannot change.
+Rule version 3 fixes it. Versions 1 and 2 are released, and their execution cannot change, so operators
+[approve no key replacement](../current-programs-only.md) under them.
 
 **Found.** A model reviewing the cryptography saw that an encryption key's proof of possession does not name its bank. A faulty bank can
 copy the key from another bank's proposal. If five banks approve the copy first, the honest proposal gets `key_in_use`, and its
@@ -18,4 +19,4 @@ compare proposals, which are files that pass between operators. They cannot appl
 **Cost.** A key has three bits less entropy, and takes eight draws on average. Under rule version 3, seven of eight unused keys that 0.2.0 generated must be
 generated again. Five banks can still bar any point by approving its removal or registration as a court key.
 
-**Tests.** `refuses_a_copied_key`, and, expected to fail, `known_issue_refuses_a_copied_key_under_version_2` (septet-store).
+**Tests.** `refuses_a_copied_key`, and `refuses_console_work_and_resolutions_until_rule_version_3` (tests/console/rule_versions.rs).

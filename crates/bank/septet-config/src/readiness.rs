@@ -47,7 +47,7 @@ pub fn require_incoming_connections(
         (count < min_count).then(|| {
             format!(
                 "the {caller_role}s of {count} other banks are connected to it, expected at least {min_count}; \
-                 they are down, or their bank.toml or a firewall does not let them reach it"
+                 they are down or run another release, or their bank.toml or a firewall does not let them reach it"
             )
         })
     });

@@ -173,8 +173,9 @@ fn known_issue_refuses_a_deposit_id_of_version_1() {
 }
 
 /// Bank 2 proposes the public keys of a pending proposal of bank 7, in each kind of resolution.
-fn check_copied_keys(rule_version: RuleVersion) {
-    let mut bank = create_bank(rule_version);
+#[test]
+fn refuses_a_copied_key() {
+    let mut bank = create_bank(RuleVersion::V3);
     let (keys, none) = (list_successor_keys(BANK_7), NewKeys::default());
     let encryption_key = keys.encryption_key.unwrap();
     let digest =
@@ -200,17 +201,9 @@ fn check_copied_keys(rule_version: RuleVersion) {
         assert_eq!(rejection, Some(Rejection::ForeignKey), "the ledger accepts a copy of another bank's proposed key");
     }
     bank.assert_accepted(&bank.create_replacement(BANK_7, keys));
-}
 
-#[test]
-fn refuses_a_copied_key() {
-    check_copied_keys(RuleVersion::V3);
-}
-
-#[test]
-#[should_panic(expected = "the ledger accepts a copy of another bank's proposed key")]
-fn known_issue_refuses_a_copied_key_under_version_2() {
-    check_copied_keys(RuleVersion::V2);
+    let mut bank = create_bank(RuleVersion::V2);
+    bank.assert_accepted(&bank.create_replacement(BANK_2, NewKeys { result_key: keys.result_key, ..none }));
 }
 
 #[test]
@@ -225,13 +218,4 @@ fn known_issue_stops_payments_at_the_fifth_approval_during_a_run_of_freezes() {
         to_rejection(bank.submit_operation(&payment)).is_some(),
         "an account pays while its approved freeze is queued"
     );
-}
-
-#[test]
-#[should_panic(expected = "rule version 1 commits a withdrawn order")]
-fn known_issue_refuses_a_withdrawn_order_under_version_1() {
-    let mut bank = create_bank(RuleVersion::V1);
-    let freeze = bank.create_freeze(0, [0]);
-    bank.submit_operation(&bank.sign_action(BankAction::RevokeOrder(bank.compute_order_id(&freeze))));
-    assert!(to_rejection(bank.submit_operation(&freeze)).is_some(), "rule version 1 commits a withdrawn order");
 }

@@ -69,7 +69,7 @@ impl<E: Environment> Orderer<E> {
                 biased;
                 () = &mut log_timer => {
                     let banks = BankId::ALL.into_iter().filter(|bank| !reports.contains_key(bank)).map(|bank| bank.get());
-                    tracing::warn!(banks = ?Vec::from_iter(banks), "the restart waits for the store reports of these banks, which must be running and newer than version 0.2.0");
+                    tracing::warn!(banks = ?Vec::from_iter(banks), "the restart waits for the store reports of these banks, which must be running");
                     log_timer = Box::pin(self.context.sleep(RESTART_LOG_INTERVAL));
                     continue;
                 }

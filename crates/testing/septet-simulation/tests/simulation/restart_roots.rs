@@ -133,7 +133,7 @@ fn known_issue_imports_a_certificate_whose_checkpoint_is_above_the_store() {
     import_later_certificate(Result::unwrap);
 }
 
-/// Answers no request for a store report, like version 0.2.0.
+/// Answers no request for a store report.
 struct MissingStoreReports;
 
 impl Hooks for MissingStoreReports {
@@ -165,7 +165,7 @@ fn names_the_bank_whose_store_report_is_missing_and_continues_when_it_arrives() 
         cluster.set_hooks(BANKS[6], Arc::new(MissingStoreReports));
         erase_and_seal_logs(cluster, 5).await?;
         cluster.start_banks(&BANKS);
-        let expected = "the restart waits for the store reports of these banks, which must be running and newer than version 0.2.0 banks=[7]";
+        let expected = "the restart waits for the store reports of these banks, which must be running banks=[7]";
         let is_logged = async || String::from_utf8_lossy(&log.0.lock()).contains(expected).then_some(());
         cluster.wait_for("a warning that names bank 7", is_logged).await?;
         cluster.set_hooks(BANKS[6], Arc::new(()));
