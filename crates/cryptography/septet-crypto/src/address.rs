@@ -1,6 +1,6 @@
 //! Addresses, and the checksummed text form of the other values that people copy.
 
-use crate::{AccountId, DecodeError, encoding};
+use crate::{AccountId, DecodeError, encoding, parse_pasted_text};
 use bech32::primitives::decode::CheckedHrpstring;
 use bech32::{Bech32m, Hrp};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,15 +15,19 @@ pub fn encode_bech32<T: BorshSerialize>(prefix: &'static str, value: &T) -> Stri
     bech32::encode::<Bech32m>(Hrp::parse_unchecked(prefix), &bytes).expect("the encoding is shorter than 600 bytes")
 }
 
-/// Decodes the output of [`encode_bech32`] in either letter case, ignoring the whitespace that line wrapping adds.
+/// Decodes the output of [`encode_bech32`] in either letter case, and in any form that [`parse_pasted_text`] accepts.
 pub fn decode_bech32<T: BorshDeserialize>(prefix: &'static str, text: &str) -> Result<T, DecodeError> {
-    let text = text.replace(char::is_whitespace, "").to_ascii_lowercase();
-    if text.rsplit_once('1').is_none_or(|(actual_prefix, _)| actual_prefix != prefix) {
-        return Err(DecodeError::new(format!("expected \"{prefix}1\" followed by letters and digits other than 1")));
-    }
-    let checked = CheckedHrpstring::new::<Bech32m>(&text)
-        .map_err(|_| DecodeError::new("checksum mismatch: a character is wrong, missing or extra"))?;
-    encoding::decode_versioned(FORMAT_VERSION, &checked.byte_iter().collect::<Vec<_>>())
+    parse_pasted_text(text, "", |text| {
+        let text = text.to_ascii_lowercase();
+        if text.rsplit_once('1').is_none_or(|(actual_prefix, _)| actual_prefix != prefix) {
+            return Err(DecodeError::new(format!(
+                "expected \"{prefix}1\" followed by letters and digits other than 1"
+            )));
+        }
+        let checked = CheckedHrpstring::new::<Bech32m>(&text)
+            .map_err(|_| DecodeError::new("checksum mismatch: a character is wrong, missing or extra"))?;
+        encoding::decode_versioned(FORMAT_VERSION, &checked.byte_iter().collect::<Vec<_>>())
+    })
 }
 
 /// What a payer needs to know of a payee, written `septet1...`.

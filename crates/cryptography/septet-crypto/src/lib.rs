@@ -13,6 +13,7 @@ mod merkle;
 mod note;
 mod note_tree;
 mod passphrase;
+mod pasted_text;
 pub mod poseidon;
 mod signature;
 
@@ -29,4 +30,5 @@ pub use merkle::{Children, MerklePath, TREE_ARITY};
 pub use note::{Note, SpendingKey, derive_account_tag};
 pub use note_tree::*;
 pub use passphrase::{PassphraseKey, SealedBytes};
+pub use pasted_text::parse_pasted_text;
 pub use signature::{PublicKey, Signature, SigningKey};

@@ -2,7 +2,7 @@
 
 use crate::Sequence;
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{DecodeError, Digest};
+use septet_crypto::{DecodeError, Digest, parse_pasted_text};
 use std::{fmt, str::FromStr};
 
 /// A sequence number and the first four bytes of the body hash, written like `P1042-7F3A9C2B`.
@@ -32,17 +32,16 @@ impl fmt::Display for PaymentReference {
 impl FromStr for PaymentReference {
     type Err = DecodeError;
 
-    /// Accepts either letter case, stray spaces, and the dashes that word processors substitute for a hyphen.
+    /// Accepts either letter case, pasted text, and the dashes that word processors substitute for a hyphen.
     fn from_str(text: &str) -> Result<Self, DecodeError> {
-        let parse_parts = || {
-            let is_dash = |character| matches!(character, '-' | '\u{2010}'..='\u{2015}');
-            let (sequence, checksum) = text.trim().strip_prefix(['P', 'p'])?.split_once(is_dash)?;
-            let checksum = hex::FromHex::from_hex(checksum.trim()).ok()?;
-            Some(Self { sequence: Sequence(sequence.trim().parse().ok()?), checksum })
+        const DASHES: &str = "-\u{2010}\u{2011}\u{2012}\u{2013}\u{2014}\u{2015}";
+        let parse_parts = |text: &str| {
+            let (sequence, checksum) =
+                text.strip_prefix(['P', 'p'])?.split_once(|character| DASHES.contains(character))?;
+            Some(Self { sequence: Sequence(sequence.parse().ok()?), checksum: hex::FromHex::from_hex(checksum).ok()? })
         };
-        parse_parts().ok_or_else(|| {
-            DecodeError::new("expected a payment reference such as P1042-7F3A9C2B: P, a number, a hyphen, 8 hex digits")
-        })
+        let cause = "expected a payment reference such as P1042-7F3A9C2B: P, a number, a hyphen, 8 hex digits";
+        parse_pasted_text(text, DASHES, |text| parse_parts(text).ok_or_else(|| DecodeError::new(cause)))
     }
 }
 
@@ -54,7 +53,8 @@ mod tests {
 
     #[test]
     fn parses_references_as_people_type_them() {
-        for text in ["P1042-0F3A9C2B", " p1042-0f3a9c2b\u{a0}", "P 1042 \u{2013} 0F3A9C2B"] {
+        for text in ["P1042-0F3A9C2B", " p1042-0f3a9c2b\u{a0}", "P 1042 \u{2013} 0F3A9C2B", "(P1042-\u{200b}0F3A9C2B)."]
+        {
             assert_eq!(text.parse::<PaymentReference>().unwrap().to_string(), "P1042-0F3A9C2B");
         }
         for text in ["", "1042-0F3A9C2B", "P1042", "P1042-F3A9C2B", "P1042-0F3A9C2B0", "P-0F3A9C2B", "P1O42-0F3A9C2B"] {

@@ -95,8 +95,14 @@ impl FromStr for PaymentRequest {
     type Err = DecodeError;
 
     fn from_str(text: &str) -> Result<Self, DecodeError> {
+        // HTML mail escapes the separator of the parameters.
+        septet_crypto::parse_pasted_text(text, ":?&=%+*-._", |text| Self::parse_uri(&text.replace("&amp;", "&")))
+    }
+}
+
+impl PaymentRequest {
+    fn parse_uri(text: &str) -> Result<Self, DecodeError> {
         let create_error = |cause: &dyn fmt::Display| DecodeError::new(format!("invalid payment request: {cause}"));
-        let text = text.replace(char::is_whitespace, "");
         let (address, query) = (text.split_once(':'))
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case(URI_SCHEME))
             .and_then(|(_, remainder)| remainder.split_once('?'))
@@ -155,7 +161,13 @@ mod tests {
                 memo: memo.parse().unwrap(),
             };
             let uri = request.to_string();
+            let pasted = format!("> <\u{200e}{}>.", uri.replace('&', "\u{200b}\r\n> &amp;"));
+            prop_assert_eq!(pasted.parse(), Ok(Payee::Request(request.clone())));
             prop_assert_eq!(uri.parse(), Ok(Payee::Request(request)));
+            for part in ["septet1", "&tag="] {
+                let message = uri.replace(part, &format!("{part}…")).parse::<Payee>().unwrap_err().to_string();
+                prop_assert_eq!(message.matches("U+2026").count(), 1, "{}", message);
+            }
             prop_assert!(uri.replace("&tag=04", "&tag=05").parse::<Payee>().is_err());
             prop_assert!(uri[..uri.len() - 1].parse::<Payee>().is_err());
         }
