@@ -1,6 +1,6 @@
 # A payroll paid 12.00 for an unquoted `12,50` before an omitted name
 
-Status: fixed
+Status: fixed by [the confirmation of ambiguous files](../ambiguous-input.md), which replaces the rules and tests below
 
 **Found** by a model testing payrolls, under the header `payee,amount,name`.
 

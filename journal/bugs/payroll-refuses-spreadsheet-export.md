@@ -1,6 +1,6 @@
 # A payroll refused files that a spreadsheet had saved
 
-Status: fixed for whole numbers and semicolons, and open for names that start with a space
+Status: fixed by [the confirmation of ambiguous files](../ambiguous-input.md), which replaces the rules and tests below
 
 **Found** by a model testing [the check for split amounts](payroll-split-gross-amount-is-paid.md). Of 600 generated payrolls that LibreOffice had saved, it refused 15 that 0.2.0 accepts.
 

@@ -1,6 +1,6 @@
 # A payroll pays another column if a shifted row has the form of a valid one
 
-Status: open
+Status: fixed by [the confirmation of ambiguous files](../ambiguous-input.md), which replaces the rules and tests below
 
 **Found** by a model testing payrolls. Under `payee,name,gross,amount`, the only row `B,Doe, John,3000` has an unquoted comma and no amount. It pays 3,000.
 So do `B,Doe,John,3000,2000` under five headings, and `B,Doe,1,250.00,950` pays 250.00 if the other rows have gross amounts such as `900`.

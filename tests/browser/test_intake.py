@@ -133,3 +133,45 @@ def test_typed_reason_survives_end_of_session(consoles: Consoles) -> None:
         page.context.add_cookies(
             [{"name": item["name"], "value": item["value"], "domain": item["domain"], "path": "/"} for item in cookies]
         )
+
+
+def preview_freeze(consoles: Consoles, case_number: str, rows: list[str]) -> Page:
+    page = fill_freeze(consoles, case_number)
+    upload_file(page, "Upload a text, CSV or XLSX file", "annex.csv", "\n".join(rows).encode())
+    click_button(page, "Preview")
+    return page
+
+
+def test_freeze_list_with_amounts_needs_a_confirmation(consoles: Consoles) -> None:
+    rows = ["Account,Amount", f"{'31' + '00' * 31},500.00"]
+    page = preview_freeze(consoles, "IN-AMOUNT", rows)
+    check_page(page, "order-preview-amounts", "A freeze holds an account's whole balance")
+    expect(page.get_by_role("row", name='Column B ("Amount") is ignored')).to_contain_text("500.00")
+    checkbox = page.get_by_label("Freeze the whole balance of each valid account")
+    expect(checkbox).to_have_attribute("required", "")
+    checkbox.evaluate("checkbox => checkbox.required = false")
+    click_button(page, "Send to a checker")
+    expect_text(page, "the whole balance of each account is to be frozen")
+
+    page = preview_freeze(consoles, "IN-AMOUNT", rows)
+    page.get_by_label("Freeze the whole balance of each valid account").check()
+    send_to_checker(page)
+
+
+def test_preview_names_the_cause_of_each_row(consoles: Consoles) -> None:
+    accounts = [f"{number:02x}" + "00" * 31 for number in (0x32, 0x33)]
+    rows = [
+        "Name,Account",
+        f"First Ltd,{accounts[0]}",
+        f"Second Ltd,{'f9' * 32}",
+        f"Third Ltd,1. Smith: {accounts[1]}",
+        "Total Energies SE,",
+        "Total,4",
+    ]
+    page = preview_freeze(consoles, "IN-CAUSES", rows)
+    expect(page.get_by_role("row", name="Row 3 ")).to_contain_text("one of them is mistyped")
+    expect(page.get_by_role("row", name="Row 4 ")).to_contain_text("other text beside its accounts")
+    expect(page.get_by_role("row", name="Row 5 ")).to_contain_text("no value in the column of accounts")
+    expect(page.get_by_role("row", name="Row 6 ")).to_contain_text("Title, header, total or note")
+    expect(page.get_by_label("Leave out 3 invalid rows")).to_be_visible()
+    expect(page.get_by_label("Freeze the whole balance")).to_have_count(0)

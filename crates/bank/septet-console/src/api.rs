@@ -223,7 +223,9 @@ async fn preview_order(caller: Caller, request: Request) -> Result<Json<OrderPre
 async fn propose_order(caller: Caller, request: Request) -> Result<Json<OrderRecord>> {
     let request = caller.read_order_request(request).await?;
     let prepared = caller.console.prepare_order(&caller.officer, &request).await?;
-    caller.console.store_draft(&caller.officer, &prepared, request.exclude_invalid_rows).map(Json)
+    let OrderRequest { exclude_invalid_rows, accept_ambiguities, .. } = request;
+    let confirmations = crate::service::orders::ListConfirmations { exclude_invalid_rows, accept_ambiguities };
+    caller.console.store_draft(&caller.officer, &prepared, confirmations).map(Json)
 }
 
 async fn list_orders(

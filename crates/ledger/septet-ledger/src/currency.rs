@@ -18,13 +18,13 @@ pub struct Currency {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AmountError {
     /// The text is not a non-negative decimal number in this currency.
-    #[error("amount {text:?} is not a non-negative number of {code}, such as 1234.50")]
-    Malformed { text: String, code: String },
+    #[error("amount {text:?} is not a non-negative number of {code}, such as {example}")]
+    Malformed { text: String, code: String, example: String },
     /// The only separator may mark either thousands or decimals.
     #[error(
-        "amount {text:?} is ambiguous: {separator:?} may separate thousands or decimals; omit thousands separators"
+        "amount {text:?} is ambiguous: {separator:?} may separate thousands or decimals; omit thousands separators, as in {example}"
     )]
-    Ambiguous { text: String, separator: char },
+    Ambiguous { text: String, separator: char, example: String },
     /// The amount is not a whole number of minor units.
     #[error("amount {text:?} has more than {decimals} decimals")]
     TooPrecise { text: String, decimals: u8 },
@@ -67,9 +67,15 @@ impl Currency {
         format!("{} {}", self.format_number(minor_units), self.code)
     }
 
+    /// Returns a number in this currency's notation, such as `1250.00`, for hints and error messages.
+    pub fn format_example(&self) -> String {
+        self.format_number(1250 * 10u128.pow(self.decimals.min(Self::MAX_DECIMALS).into()))
+    }
+
     /// Parses currency units into minor units: `1234.5`, `1,234.50`, `1.234,50` or `1 234,50 EUR`.
     ///
-    /// `1,234` and `1.234` are refused, since their meaning differs between countries.
+    /// `1,234` and `1.234` are refused, since their meaning differs between countries. The exception is `1.234` in a
+    /// currency with three decimals, which is the output of [`Self::format_number`].
     pub fn parse_amount(&self, text: &str) -> Result<Amount, AmountError> {
         let uppercase = text.trim().to_uppercase();
         let without_code = uppercase.strip_suffix(&self.code).or_else(|| uppercase.strip_prefix(&self.code));
@@ -78,13 +84,16 @@ impl Currency {
 
         let last_separator = number.chars().rfind(|character| matches!(character, '.' | ','));
         let decimal_separator = last_separator.filter(|separator| number.matches(*separator).count() == 1);
-        if let Some(separator) = decimal_separator.filter(|_| remove_group_separators(number).is_some()) {
-            return Err(AmountError::Ambiguous { text, separator });
+        if let Some(separator) = decimal_separator
+            && (separator, self.decimals) != ('.', 3)
+            && remove_group_separators(number).is_some()
+        {
+            return Err(AmountError::Ambiguous { text, separator, example: self.format_example() });
         }
         let (integer, fraction) = decimal_separator.and_then(|mark| number.split_once(mark)).unwrap_or((number, ""));
         let is_well_formed = integer.len() + fraction.len() > 0 && fraction.bytes().all(|byte| byte.is_ascii_digit());
         let Some(integer) = remove_group_separators(integer).filter(|_| is_well_formed) else {
-            return Err(AmountError::Malformed { text, code: self.code.clone() });
+            return Err(AmountError::Malformed { text, code: self.code.clone(), example: self.format_example() });
         };
         let (fraction, decimals) = (fraction.trim_end_matches('0'), usize::from(self.decimals));
         if fraction.len() > decimals {
@@ -125,9 +134,22 @@ mod tests {
         assert!(matches!(parse_euros("184467440737095516.16"), Err(AmountError::TooLarge { .. })));
     }
 
+    #[test]
+    fn reads_a_single_separator_by_the_decimals_of_the_currency() {
+        let dinars = Currency { code: "KWD".into(), decimals: 3 };
+        for text in ["12.500", "12.500 KWD", "12.5", "12,5"] {
+            assert_eq!(dinars.parse_amount(text), Ok(Amount(12_500)), "{text:?}");
+        }
+        assert_eq!(dinars.parse_amount("1,234.500"), Ok(Amount(1_234_500)));
+        assert!(dinars.parse_amount("12,500").unwrap_err().to_string().ends_with("as in 1250.000"));
+        let yen = Currency { code: "JPY".into(), decimals: 0 };
+        assert!(matches!(yen.parse_amount("12.500"), Err(AmountError::Ambiguous { .. })));
+        assert!(matches!(yen.parse_amount("12.50"), Err(AmountError::TooPrecise { .. })));
+    }
+
     proptest! {
         #[test]
-        fn parses_its_own_output(minor_units: u64, shift in 0..64, decimals in prop::sample::select(&[0, 2, 4][..])) {
+        fn parses_its_own_output(minor_units: u64, shift in 0..64, decimals in 0..=Currency::MAX_DECIMALS) {
             let currency = Currency { code: "XTS".into(), decimals };
             let amount = Amount(minor_units >> shift);
             prop_assert_eq!(currency.parse_amount(&currency.format_amount(amount)), Ok(amount));

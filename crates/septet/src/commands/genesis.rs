@@ -25,9 +25,9 @@ pub struct CreateOptions {
     /// ISO 4217 currency code
     #[arg(long)]
     currency: String,
-    /// Digits after the decimal separator
-    #[arg(long, default_value_t = 2)]
-    decimals: u8,
+    /// Digits after the decimal separator, for a currency to which ISO 4217 assigns no minor unit
+    #[arg(long)]
+    decimals: Option<u8>,
     /// Each bank's initial issuance limit, in currency units
     #[arg(long, value_name = "AMOUNT")]
     issuance_limit: String,
@@ -100,10 +100,25 @@ impl ConsortiumFiles {
     }
 }
 
+/// Returns the currency `code` with its minor unit in ISO 4217, in which shops and other programs send their amounts.
+fn create_currency(code: &str, requested_decimals: Option<u8>) -> Result<Currency> {
+    let code = code.to_uppercase();
+    let iso_decimals = iso_currency::Currency::from_code(&code).and_then(|currency| currency.exponent());
+    let decimals = (iso_decimals.map(u8::try_from).transpose()?.or(requested_decimals))
+        .with_context(|| format!("ISO 4217 has no minor unit for --currency {code}; correct it, or give --decimals"))?;
+    if let Some(requested_decimals) = requested_decimals {
+        ensure!(
+            requested_decimals == decimals,
+            "--decimals is {requested_decimals}, but {code} has {decimals} decimals in ISO 4217; omit --decimals"
+        );
+    }
+    Ok(Currency { code, decimals })
+}
+
 impl CreateOptions {
     fn write_files(self) -> Result<Genesis> {
         let members = read_descriptors(&self.descriptors)?;
-        let currency = Currency { code: self.currency.to_uppercase(), decimals: self.decimals };
+        let currency = create_currency(&self.currency, self.decimals)?;
         let issuance_limit = currency.parse_amount(&self.issuance_limit).context("--issuance-limit is invalid")?;
         let descriptors = members.each_ref().map(|member| member.descriptor.clone());
         let genesis = Genesis::try_from(GenesisContent {
@@ -145,5 +160,23 @@ impl GenesisCommand {
         let mut value = serde_json::to_value(&summary)?;
         value["genesis"] = serde_json::to_value(&genesis)?;
         output.print(&value, text)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::create_currency;
+
+    #[test]
+    fn takes_the_decimals_from_iso_4217() {
+        for (code, expected) in [("jpy", 0), ("EUR", 2), ("KWD", 3), ("CLF", 4)] {
+            assert_eq!(create_currency(code, None).unwrap().decimals, expected, "{code}");
+            assert_eq!(create_currency(code, Some(expected)).unwrap().decimals, expected, "{code}");
+            assert!(create_currency(code, Some(1)).unwrap_err().to_string().contains("omit --decimals"));
+        }
+        for code in ["XAU", "EUO"] {
+            assert!(create_currency(code, None).unwrap_err().to_string().contains("give --decimals"));
+            assert_eq!(create_currency(code, Some(1)).unwrap().decimals, 1);
+        }
     }
 }

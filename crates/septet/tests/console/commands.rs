@@ -46,6 +46,24 @@ pub fn register_court_key(consoles: &Consoles, court: &str, court_key: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn freezes_a_list_with_amounts_only_after_a_confirmation() {
+    let consoles = &Consoles::start().await;
+    let list = format!("account,amount\n{},500.00\n", consoles.register_customer(1).await);
+    std::fs::write(consoles.devnet.path.join("targets.csv"), &list).unwrap();
+    let arguments = "propose freeze --targets-file targets.csv --court Court --case-number C-8 --legal-basis Act \
+         --document genesis.json --deadline 2099-01-31";
+    let proposal = format_order_command(1, "maker", arguments);
+    let (result, code) = run_command(consoles, &proposal, "");
+    assert_eq!(code, "invalid_targets");
+    assert_eq!(result["preview"]["ambiguities"][0]["text"], "500.00");
+    let request = septet_console::model::OrderRequest::new_sample(septet_ledger::OrderKind::Freeze, "C-8", [list]);
+    let error = consoles.get_maker(1).propose_order(&request).await.unwrap_err();
+    assert!(error.to_string().contains("whole balance"), "{error}");
+    assert_eq!(run_successfully(consoles, &format_order_command(1, "auditor", "list"))["total_count"], 0);
+    assert_eq!(run_successfully(consoles, &format!("{proposal} --accept-ambiguities"))["order"]["status"], "draft");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn delivers_identities_that_only_the_court_can_read() {
     let consoles = &Consoles::start().await;
     let (directory, account_id) = (&consoles.devnet.path, consoles.register_customer(1).await);

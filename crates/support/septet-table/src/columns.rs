@@ -1,8 +1,10 @@
 //! Finds records by the names in a header row.
 
+use std::{collections::BTreeMap, fmt};
+
 use crate::{
     Exclusion, Field, ReportedRow, RowLocation, Table, TableError,
-    table::{Row, format_column_letters},
+    table::{Row, format_column_letters, truncate_text},
 };
 
 /// A column that the caller expects. Headings match regardless of letter case, spaces and punctuation.
@@ -35,19 +37,9 @@ impl<'a, const N: usize> Record<'a, N> {
         self.row.iter_cells().map(|(_, text)| text)
     }
 
-    /// Returns the text of every displayed cell to the right of the column `column_index`.
-    pub fn iter_texts_after(&self, column_index: u32) -> impl Iterator<Item = &'a str> {
-        self.iter_cells().filter(move |&(index, _)| index > column_index).map(|(_, text)| text)
-    }
-
     /// Returns the column index and the text of every displayed cell of the row.
     pub fn iter_cells(&self) -> impl Iterator<Item = (u32, &'a str)> {
         self.row.iter_cells()
-    }
-
-    /// Returns the cells that start with a space, unless all cells after the first do.
-    pub fn iter_spaced_cells(&self) -> impl Iterator<Item = (u32, &'a str)> {
-        self.row.iter_spaced_cells()
     }
 
     /// Returns the text in the column `column_index`, which is empty if the row has none.
@@ -55,19 +47,9 @@ impl<'a, const N: usize> Record<'a, N> {
         self.row.get_cell(column_index)
     }
 
-    /// Returns whether the cell in the column `column_index` starts with a space and does not end with one.
-    pub fn has_leading_space(&self, column_index: u32) -> bool {
-        self.row.has_leading_space(column_index)
-    }
-
     /// Returns whether commas delimit the row's cells.
     pub fn is_comma_separated(&self) -> bool {
-        self.row.get_comma_count() > 0
-    }
-
-    /// Returns whether both rows are of a text file, and this one has more cells, counting empty ones.
-    pub fn is_wider_than(&self, other: &Self) -> bool {
-        self.row.is_wider_than(other.row)
+        self.row.is_comma_separated()
     }
 
     /// Reports that the caller does not use the row.
@@ -90,13 +72,66 @@ pub struct Records<'a, const N: usize> {
     pub skipped_rows: Vec<ReportedRow>,
 }
 
+/// A column that has content, and that the caller has not requested.
+pub struct UnreadColumn<'a> {
+    index: u32,
+    heading: &'a str,
+    /// The column's non-empty cells, hidden ones included. There is at least one.
+    pub cells: Vec<(RowLocation, &'a str)>,
+}
+
+impl UnreadColumn<'_> {
+    /// Returns whether the heading is one of `names`, regardless of letter case, spaces and punctuation.
+    pub fn has_heading(&self, names: &[&str]) -> bool {
+        matches_heading(self.heading, names)
+    }
+}
+
+impl fmt::Display for UnreadColumn<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&format_column(self.index, self.heading))
+    }
+}
+
+impl<'a, const N: usize> Records<'a, N> {
+    /// Returns the other columns in which any of `records` has content.
+    pub fn list_unread_columns(&self, records: &[&Record<'a, N>]) -> Vec<UnreadColumn<'a>> {
+        let iter_all_cells =
+            |row: Row<'a>| row.iter_cells().chain(row.iter_excluded_cells().map(|(index, text, _)| (index, text)));
+        let headings: BTreeMap<_, _> = iter_all_cells(self.header.row).collect();
+        let mut columns = BTreeMap::new();
+        for record in records {
+            for (index, text) in iter_all_cells(record.row).filter(|cell| !self.column_indexes.contains(&Some(cell.0)))
+            {
+                let heading = headings.get(&index).copied().unwrap_or_default();
+                let column = columns.entry(index).or_insert_with(|| UnreadColumn { index, heading, cells: Vec::new() });
+                column.cells.push((record.get_location(), text));
+            }
+        }
+        columns.into_values().collect()
+    }
+}
+
+/// Names a column in a message, such as `column B ("Amount")`.
+pub(crate) fn format_column(index: u32, heading: &str) -> String {
+    let letters = format_column_letters(index);
+    match heading {
+        "" => format!("column {letters}"),
+        _ => format!("column {letters} ({:?})", truncate_text(heading.chars())),
+    }
+}
+
+pub(crate) fn matches_heading(text: &str, names: &[&str]) -> bool {
+    names.iter().any(|name| normalize_heading(name).eq(normalize_heading(text)))
+}
+
 fn normalize_heading(heading: &str) -> impl Iterator<Item = char> {
     heading.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase)
 }
 
 impl Column<'_> {
     fn has_heading(&self, text: &str) -> bool {
-        self.aliases.iter().chain([&self.name]).any(|name| normalize_heading(name).eq(normalize_heading(text)))
+        matches_heading(text, &[self.name]) || matches_heading(text, self.aliases)
     }
 
     fn find_headings<'a>(&self, row: Row<'a>) -> impl Iterator<Item = (u32, &'a str)> {
@@ -142,63 +177,22 @@ fn find_first_exclusion(row: Row<'_>) -> Option<Exclusion> {
     row.iter_excluded_cells().map(|(_, _, exclusion)| exclusion).min()
 }
 
-/// Returns whether `text` could follow the digits of an amount. A date or an ordinal number is a memo.
-fn could_end_amount(text: &str) -> bool {
-    !text.contains(char::is_numeric) && !["st", "nd", "rd", "th", "e", "er", "º", "ª"].contains(&text)
-}
-
-/// Returns whether a comma between `left` and `right` could be a decimal or thousands separator.
-fn could_be_one_number(left: &str, right: &str) -> bool {
-    let count_digits = |text: &str| text.bytes().take_while(u8::is_ascii_digit).count();
-    let left = left.trim_start_matches(|character: char| !character.is_ascii_digit());
-    let has_decimals = left.rsplit_once('.').is_some_and(|(_, digits)| digits.len() != 3);
-    let first_word = right.split(char::is_whitespace).next().unwrap_or_default();
-    left.chars().all(|character| character.is_ascii_digit() || character.is_whitespace() || ".'’".contains(character))
-        && count_digits(left) > 0
-        && !has_decimals
-        && (1..=3).contains(&count_digits(right))
-        && could_end_amount(
-            first_word.trim_start_matches(|character: char| character.is_ascii_digit() || character == '.'),
-        )
-}
-
-/// Refuses an unquoted `1,234.50` whose second part fills an empty or omitted column. If the file `is_rectangular`, a
-/// row is taken as written, unless the second part is in one of `column_indexes` or is three digits with decimals.
-fn check_split_numbers(row: Row<'_>, is_rectangular: bool, column_indexes: &[Option<u32>]) -> Result<(), TableError> {
-    for &index in column_indexes.iter().flatten() {
-        let (left, right) = (row.get_cell(index), row.get_cell(index.saturating_add(1)));
-        let is_group = left.matches(char::is_numeric).count() <= 3 && right.find('.') == Some(3);
-        if row.get_comma_count() > 0
-            && could_be_one_number(left, right)
-            && (is_group || !is_rectangular || column_indexes.contains(&Some(index + 1)))
-        {
-            return Err(TableError::AmbiguousNumber { location: row.get_location(), text: format!("{left},{right}") });
-        }
-    }
-    Ok(())
-}
-
 impl Table {
     /// Returns whether the file is delimited text, and not a workbook.
     pub fn is_text(&self) -> bool {
         self.sheet_names.is_empty()
     }
 
-    /// Classifies the rows by the first displayed row that names all required `columns`. Other columns are ignored.
+    /// Classifies the rows by the first displayed row that names all required `columns`.
+    ///
+    /// The cells of a text file are those that a spreadsheet displays, so `12,50` can be two. The caller must decide
+    /// whether that, or one of [`Records::list_unread_columns`], leaves a record ambiguous.
     pub fn select_columns<const N: usize>(&self, columns: &[Column<'_>; N]) -> Result<Records<'_, N>, TableError> {
         let header = self.find_header(columns)?;
         let mut column_indexes = [None; N];
         for (column_index, column) in column_indexes.iter_mut().zip(columns) {
             *column_index = column.find_index(header)?;
         }
-        let required = column_indexes.iter().zip(columns).filter(|(_, column)| column.is_required);
-        let required_indexes = Vec::from_iter(required.filter_map(|(index, _)| *index));
-        let is_record = |&row: &Row<'_>| {
-            row.get_order() > header.get_order()
-                && required_indexes.iter().all(|&index| !row.get_cell(index).is_empty())
-        };
-        let is_rectangular =
-            self.iter_rows().filter(is_record).all(|row| row.get_comma_count() == header.get_comma_count());
         let get_last_index = |row: Row<'_>| row.iter_cells().next_back().map(|(column_index, _)| column_index);
         let last_header_index = get_last_index(header);
         let create_record = |row| Record {
@@ -235,7 +229,6 @@ impl Table {
                     return Err(TableError::ExcessCells(row.get_location()));
                 }
                 check_exclusions(row, &column_indexes)?;
-                check_split_numbers(row, is_rectangular, &column_indexes)?;
                 selection.records.extend((!is_blank).then(|| create_record(row)));
             }
         }

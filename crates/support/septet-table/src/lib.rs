@@ -13,7 +13,7 @@ mod writer;
 
 use std::path::PathBuf;
 
-pub use columns::{Column, Record, Records};
+pub use columns::{Column, Record, Records, UnreadColumn};
 pub use list::{ALL_COLUMNS, List, ListFormat};
 pub use table::{Exclusion, Field, MAX_FILE_BYTES, MAX_ROW_COUNT, ReportedRow, RowLocation, Table, read_bounded_file};
 pub use writer::{Cell, write_csv, write_xlsx};
@@ -51,9 +51,6 @@ pub enum TableError {
     /// A row of a delimited file is wider than the header.
     #[error("{0} has more cells than the header; put quotation marks around values that contain the delimiter")]
     ExcessCells(RowLocation),
-    /// Two adjacent cells of a comma-separated file could be one number.
-    #[error("{location}: {text} could be one number or two cells; write amounts with a decimal point and no comma")]
-    AmbiguousNumber { location: RowLocation, text: String },
     /// Several columns contain values of the list.
     #[error("several columns contain {item_name}: {}; select one column, or \"all\"", candidates.join(", "))]
     AmbiguousColumn { item_name: &'static str, candidates: Vec<String> },

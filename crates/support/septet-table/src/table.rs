@@ -43,7 +43,7 @@ pub enum Exclusion {
     HiddenCell,
     /// The cell's text, or a part of it, is struck through.
     Strikethrough,
-    /// The cell has a formula whose result the file does not contain.
+    /// The cell has a formula whose result is missing from the file, or marked there as out of date.
     Uncalculated,
     /// A conditional format may strike the cell through.
     ConditionalStrikethrough,
@@ -65,7 +65,7 @@ impl fmt::Display for Exclusion {
             Self::ConditionalNumberFormat => {
                 "a conditional format can change the cell's number format; remove that rule"
             }
-            Self::Uncalculated => "the formula has no stored result; recalculate and save the file in a spreadsheet",
+            Self::Uncalculated => "the formula has no stored result that is up to date; recalculate and save the file in a spreadsheet, or replace the formula with its value",
         })
     }
 }
@@ -102,8 +102,6 @@ struct StoredCell {
     exclusion: Option<Exclusion>,
     /// Whether the text had one before it was trimmed.
     has_line_break: bool,
-    /// Whether the text started with a space and did not end with one before it was trimmed.
-    follows_space: bool,
 }
 
 struct StoredRow {
@@ -193,7 +191,6 @@ impl Table {
             text: text_start..self.text.len() as u32,
             exclusion,
             has_line_break: field.text.contains('\n'),
-            follows_space: field.text.starts_with(' ') && !field.text.ends_with(' '),
         });
         self.numbers.extend(field.number.map(|number| (cell_index, number)));
         let sheet_index = self.sheet_names.len().saturating_sub(1) as u32;
@@ -243,8 +240,8 @@ impl<'a> Row<'a> {
         self.stored.sheet_index
     }
 
-    pub fn get_comma_count(self) -> u32 {
-        if self.table.is_comma_separated { self.stored.delimiter_count } else { 0 }
+    pub fn is_comma_separated(self) -> bool {
+        self.table.is_comma_separated
     }
 
     /// Returns whether both rows are of a text file, and this one has more cells, counting empty ones.
@@ -278,18 +275,6 @@ impl<'a> Row<'a> {
     pub fn iter_cells(self) -> impl DoubleEndedIterator<Item = (u32, &'a str)> {
         let cells = self.iter_stored_cells().filter(|(_, cell, _)| cell.exclusion.is_none());
         cells.map(|(_, cell, text)| (cell.column_index, text))
-    }
-
-    /// Returns the cells whose delimiter a space follows as in prose, unless that holds for all cells after the first.
-    pub fn iter_spaced_cells(self) -> impl Iterator<Item = (u32, &'a str)> {
-        let iter_cells = move || self.iter_stored_cells().filter(|(_, cell, _)| cell.column_index > 0);
-        let is_uniform = iter_cells().all(|(_, cell, _)| cell.follows_space);
-        let cells = iter_cells().filter(move |(_, cell, _)| cell.follows_space && !is_uniform);
-        cells.map(|(_, cell, text)| (cell.column_index, text))
-    }
-
-    pub fn has_leading_space(self, column_index: u32) -> bool {
-        self.iter_stored_cells().any(|(_, cell, _)| cell.column_index == column_index && cell.follows_space)
     }
 
     /// Returns the column index, the text and the exclusion of each excluded non-empty cell.

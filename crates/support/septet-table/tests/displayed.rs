@@ -1,5 +1,7 @@
 //! A file means what a spreadsheet displays.
 
+use std::io::{self, Cursor, Write as _};
+
 use proptest::prelude::*;
 use rust_xlsxwriter::{ConditionalFormatFormula, FilterCondition, Format, Formula, Workbook};
 use septet_table::{Column, List, ListFormat, ReportedRow, Table};
@@ -42,7 +44,7 @@ fn reports_items_that_are_not_displayed() {
     workbook.add_worksheet().set_hidden(true).write(0, 0, format_id(30)).unwrap();
 
     let list = extract_list(workbook.save_to_buffer().unwrap());
-    assert_eq!(list.items.iter().map(|&(_, id)| id).collect::<Vec<_>>(), [2, 7, 9, 11]);
+    assert_eq!(list.items.iter().map(|&(_, id)| id).collect::<Vec<_>>(), [2, 7, 9]);
     let expected = [
         (2, "column is hidden"),
         (3, "row is hidden"),
@@ -51,11 +53,43 @@ fn reports_items_that_are_not_displayed() {
         (6, "hidden by its format"),
         (8, "merged cells"),
         (10, "no stored result"),
+        (11, "no stored result that is up to date"),
         (1, "sheet is hidden"),
     ];
     assert_eq!(list_row_numbers(&list.invalid_rows), expected.map(|(row_number, _)| row_number));
     for (row, (_, cause)) in list.invalid_rows.iter().zip(expected) {
         assert!(row.cause.contains(cause), "{row}");
+    }
+}
+
+/// Returns a workbook whose only cell is a formula with a stored result, under the calculation settings `attributes`.
+fn create_formula_workbook(attributes: &str) -> Vec<u8> {
+    let mut workbook = Workbook::new();
+    workbook.add_worksheet().write(0, 0, Formula::new("B1").set_result(format_id(11))).unwrap();
+    let mut source = zip::ZipArchive::new(Cursor::new(workbook.save_to_buffer().unwrap())).unwrap();
+    let mut output = zip::ZipWriter::new(Cursor::new(Vec::new()));
+    for index in 0..source.len() {
+        let mut entry = source.by_index(index).unwrap();
+        output.start_file(entry.name().unwrap(), zip::write::SimpleFileOptions::default()).unwrap();
+        let content = io::read_to_string(&mut entry).unwrap().replace(r#"fullCalcOnLoad="1""#, attributes);
+        output.write_all(content.as_bytes()).unwrap();
+    }
+    output.finish().unwrap().into_inner()
+}
+
+#[test]
+fn takes_a_formula_result_unless_the_workbook_awaits_calculation() {
+    for (attributes, is_current) in [
+        ("", true),
+        (r#"fullCalcOnLoad="0" calcCompleted="1""#, true),
+        (r#"calcMode="manual""#, true),
+        (r#"calcMode="manual" calcOnSave="0""#, false),
+        (r#"calcCompleted="false""#, false),
+        (r#"fullCalcOnLoad="true""#, false),
+    ] {
+        let list = extract_list(create_formula_workbook(attributes));
+        let expected = (usize::from(is_current), usize::from(!is_current));
+        assert_eq!((list.items.len(), list.invalid_rows.len()), expected, "{attributes}");
     }
 }
 

@@ -70,46 +70,6 @@ fn refuses_ambiguous_records() {
 }
 
 #[test]
-fn refuses_number_split_by_unquoted_comma() {
-    for rows in [
-        "memo\nA,1,234.50,",
-        "memo\nA,12,50",
-        "memo\nA,1.234,50 EUR",
-        "note\nA,12,50,",
-        "note\nA,1,234.50",
-        "note,team\nA,12,50",
-    ] {
-        let result = read_records(format!("payee,amount,{rows}"));
-        assert!(matches!(result, Err(TableError::AmbiguousNumber { .. })), "{rows:?}: {result:?}");
-    }
-    for amount in [
-        "€1,234.50",
-        "EUR 1,234.50",
-        "$12,50",
-        "12,50€",
-        "12,50eur",
-        "12,50Euro",
-        "1,250.--",
-        "1,250/-",
-        "1,5k",
-        "1\u{a0}234,50\u{a0}€",
-    ] {
-        let result = read_records(format!("payee,amount,memo\nA,{amount}"));
-        assert!(matches!(result, Err(TableError::AmbiguousNumber { .. })), "{amount:?}: {result:?}");
-    }
-    for (text, expected) in [
-        ("payee,amount,memo\nA,€1200,13th salary", "€1200"),
-        ("payee,amount,memo\nA,12.00,50", "12.00"),
-        ("payee,amount,memo\nA,\"12,50\",7", "12,50"),
-        ("payee,amount,memo\nA,12,01/2027", "12"),
-        ("payee,amount,hours\nA,1200,40", "1200"),
-        ("payee;amount;memo\nA;12;50", "12"),
-    ] {
-        assert_eq!(read_records(text).unwrap()[0][1], expected, "{text:?}");
-    }
-}
-
-#[test]
 fn finds_list_with_or_without_header() {
     for text in [
         "#1\n#2\n#3",
@@ -121,7 +81,7 @@ fn finds_list_with_or_without_header() {
         "#1,#a\n#2,#b\n#3,#c",
         "● #1\n· #2\n▪ #3",
         "a) #1\n(iv) #2\n1.1 #3",
-        "#\u{ad}1\n#\u{200b}2\n◦ #3",
+        "#1\n#2\n◦ #3",
         "Annex\n\nNo;Item\n1;#1\nNo;Item\n2; #2\n\n3;#3\nEnd of list",
     ] {
         let list = extract_list(text, None).unwrap();
@@ -198,37 +158,6 @@ fn ignores_another_delimiter_at_the_end_of_each_line() {
         assert!(matches!(extract_list(&text, None), Err(TableError::AmbiguousColumn { .. })), "{text:?}");
         assert_eq!(get_items(&extract_list(&text, Some("Recipient")).unwrap()), [2, 4]);
     }
-}
-
-#[test]
-fn reports_a_row_whose_cells_an_unquoted_delimiter_has_shifted() {
-    for (text, column, expected) in [
-        ("Name;Sender;Recipient\nRoe;#1;#2\nDoe; John;#3;#4", "Recipient", &[2][..]),
-        ("Name;Sender;Recipient;Note\nRoe;#1;#2;\nDoe; John;#3;#4;", "Recipient", &[2]),
-        ("Name,Sender,Recipient,Note\nRoe,#1,#2,\nDoe, John,#3,#4,", "Recipient", &[2]),
-        ("Name,Sender,Recipient\nDoe, John,#3,\nRoe,#1,#2", "Recipient", &[2]),
-        ("Name,Sender,Recipient,Note\nRoe,#1,#2\nDoe, John,#3,#4x", "Recipient", &[2]),
-        ("Roe,#1,#2\nDoe, John,#3,#4", "C", &[2]),
-        ("Name,Sender,Recipient\nDoe, John,#3,#4", "Recipient", &[]),
-        ("Name,Sender,Recipient,Note\nDoe, John,#3,#4,", "Recipient", &[]),
-        ("Name,Sender,Agent,Recipient\nRoe,#1,#5,#2\nDoe, John,#3,#6,#4", "Recipient", &[2]),
-        ("Name,Sender,Recipient\nRoe,#1,#2,urgent\nDoe, John,#3,#4", "Recipient", &[2]),
-        ("Name,Sender,Recipient,Note\nRoe,#1,#2,urgent, see page 2\nDoe, John,#3,#4,", "Recipient", &[2]),
-    ] {
-        let list = extract_list(text, Some(column)).unwrap();
-        assert_eq!((&get_items(&list)[..], list.invalid_rows.len()), (expected, 1), "{text:?}");
-    }
-    for (text, column) in [
-        ("Name,Item\nRoe,#1,urgent\nDoe,#2", "Item"),
-        ("Name,Recipient,Sender\nRoe,#1,#3,\nDoe,#2,#4,urgent", "Recipient"),
-        ("Name,Sender,Recipient\nRoe,#3,#1\nDoe,cash,#2", "Recipient"),
-        ("Case 12, annex B\nRoe,#1,#3\nDoe,#2,#4", "B"),
-    ] {
-        let list = extract_list(text, Some(column)).unwrap();
-        assert_eq!((get_items(&list), list.invalid_rows), (vec![1, 2], vec![]), "{text:?}");
-    }
-    let list = extract_list("Name,Item\nRoe,#1,urgent\nDoe,#2", None).unwrap();
-    assert_eq!((get_items(&list), list.invalid_rows), (vec![1, 2], vec![]));
 }
 
 #[test]

@@ -69,6 +69,10 @@ pub struct OrderRequest {
     /// Whether to propose the valid targets although other rows are invalid.
     #[serde(default)]
     pub exclude_invalid_rows: bool,
+    /// Whether to propose the targets although the preview has ambiguities. A freeze then holds whole balances,
+    /// whatever amounts the file names.
+    #[serde(default)]
+    pub accept_ambiguities: bool,
     /// Whether a freeze may name accounts that no bank has registered. Otherwise they count as mistyped.
     #[serde(default)]
     pub allow_unregistered: bool,
@@ -98,6 +102,7 @@ impl OrderRequest {
             targets: targets.into_iter().map(|target| format!("{target}\n")).collect::<String>().into(),
             column: None,
             exclude_invalid_rows: false,
+            accept_ambiguities: false,
             allow_unregistered: true,
             recipient_banks: BankId::ALL.into_iter().take(recipient_count).collect(),
             court_key: None,
@@ -113,14 +118,14 @@ pub fn has_result(kind: OrderKind) -> bool {
     }
 }
 
-/// A row of the target file that adds no target.
+/// A row of the target file that adds no target, or that is ambiguous.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowReport {
     /// The row's position, such as `row 12`.
     pub location: String,
     /// The start of the row's text.
     pub text: String,
-    /// Why the row adds no target.
+    /// Why the row is reported.
     pub cause: String,
 }
 
@@ -159,8 +164,10 @@ pub struct OrderPreview {
     pub invalid_rows: Vec<RowReport>,
     /// Every row that repeats an earlier row's target.
     pub duplicate_rows: Vec<RowReport>,
-    /// Every title, header and note.
+    /// Every title, header, total and note.
     pub skipped_rows: Vec<RowReport>,
+    /// One cell of each ignored column that can limit the order, and every row whose cells can have shifted.
+    pub ambiguities: Vec<RowReport>,
     /// The most recent overlapping orders.
     pub overlaps: Page<Overlap>,
 }

@@ -32,7 +32,9 @@ pub(super) fn group_digits(number: impl Display) -> String {
 }
 
 pub(super) fn format_money(currency: &Currency, amount: impl Into<u128>) -> String {
-    format!("{}\u{a0}{}", group_digits(currency.format_number(amount)), currency.code)
+    // Without decimals, `1,250` would be ambiguous to its reader and to `Currency::parse_amount`.
+    let separator = if currency.decimals == 0 { "\u{202f}" } else { "," };
+    format!("{}\u{a0}{}", group_digits(currency.format_number(amount)).replace(',', separator), currency.code)
 }
 
 /// Formats `count` with `noun`, whose plural must end in `s`.

@@ -85,7 +85,7 @@ pub(super) fn render_deposits(
                 (session.render_csrf_field())
                 .columns {
                     (fields.create_input("amount", &format!("Amount in {}", currency.code))
-                        .with_hint("For example 1250.00. A deposit cannot be reversed."))
+                        .with_hint(&format!("For example {}. A deposit cannot be reversed.", session.console.genesis.currency.format_example())))
                     (fields.create_input("reference", "Reference")
                         .with_hint("From the bank's own books. Each reference is credited once, in any spelling."))
                 }

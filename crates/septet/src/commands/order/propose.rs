@@ -59,6 +59,9 @@ pub struct ProposeOptions {
     /// Propose the valid targets although other rows are invalid
     #[arg(long)]
     exclude_invalid_rows: bool,
+    /// Propose the targets although the list is ambiguous. A freeze holds whole balances, whatever amounts it names
+    #[arg(long)]
+    accept_ambiguities: bool,
     /// Also freeze accounts that no bank has registered, instead of reporting them as mistyped
     #[arg(long)]
     allow_unregistered: bool,
@@ -73,8 +76,8 @@ impl ProposeOptions {
         let request = self.read_request()?;
         let progress = output.start_progress("Checking the targets", None);
         let preview = client.preview_order(&request).await?;
-        let is_valid = preview.target_count > 0 && (preview.invalid_rows.is_empty() || request.exclude_invalid_rows);
-        let order = if is_valid && !is_dry_run { Some(client.propose_order(&request).await?) } else { None };
+        let refusal = find_refusal(&request, &preview);
+        let order = if refusal.is_none() && !is_dry_run { Some(client.propose_order(&request).await?) } else { None };
         progress.finish_and_clear();
 
         let mut text = format_preview(&preview);
@@ -90,11 +93,7 @@ impl ProposeOptions {
             );
         }
         output.print(&serde_json::json!({ "order": order, "preview": preview }), text)?;
-        let message = match preview.target_count {
-            0 => "the list has no valid target",
-            _ => "nothing was proposed; correct the invalid rows, or pass --exclude-invalid-rows",
-        };
-        if is_valid { Ok(()) } else { Err(ErrorCode::InvalidTargets.with_message(message).into()) }
+        refusal.map_or(Ok(()), |message| Err(ErrorCode::InvalidTargets.with_message(message).into()))
     }
 
     fn read_request(self) -> Result<OrderRequest> {
@@ -115,10 +114,31 @@ impl ProposeOptions {
             targets,
             column: self.column,
             exclude_invalid_rows: self.exclude_invalid_rows,
+            accept_ambiguities: self.accept_ambiguities,
             allow_unregistered: self.allow_unregistered,
             recipient_banks: self.recipients.into_iter().collect(),
             court_key: self.court_key.map(|key| key.parse()).transpose().context("invalid --court-key")?,
         })
+    }
+}
+
+/// Returns why the console would not store `request`.
+fn find_refusal(request: &OrderRequest, preview: &OrderPreview) -> Option<&'static str> {
+    if preview.target_count == 0 {
+        Some("the list has no valid target")
+    } else if !preview.invalid_rows.is_empty() && !request.exclude_invalid_rows {
+        Some("nothing was proposed; correct the invalid rows, or pass --exclude-invalid-rows")
+    } else if preview.ambiguities.is_empty() || request.accept_ambiguities {
+        None
+    } else if request.kind == OrderKind::Freeze {
+        Some(
+            "nothing was proposed, because the list is ambiguous; a freeze cannot be limited to an amount, so pass \
+             --accept-ambiguities only if the court orders the whole balance of each valid account to be frozen",
+        )
+    } else {
+        Some(
+            "nothing was proposed, because the list is ambiguous; pass --accept-ambiguities if its targets are correct",
+        )
     }
 }
 
@@ -127,9 +147,12 @@ fn format_preview(preview: &OrderPreview) -> String {
     if preview.unregistered_count > 0 {
         text += &format!("Unregistered accounts: {}\n", preview.unregistered_count);
     }
-    for (label, rows) in
-        [("Skipped", &preview.skipped_rows), ("Duplicate", &preview.duplicate_rows), ("Invalid", &preview.invalid_rows)]
-    {
+    for (label, rows) in [
+        ("Skipped", &preview.skipped_rows),
+        ("Duplicate", &preview.duplicate_rows),
+        ("Invalid", &preview.invalid_rows),
+        ("Ambiguous", &preview.ambiguities),
+    ] {
         text.extend(
             rows.iter().map(|RowReport { location, text, cause }| format!("{label} {location} {text:?}: {cause}\n")),
         );

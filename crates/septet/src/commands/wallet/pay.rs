@@ -25,6 +25,9 @@ pub struct Pay {
     /// Pay each row of a CSV or XLSX file with the columns payee, amount and optionally memo
     #[arg(long, value_name = "FILE", requires = "id", conflicts_with_all = ["payee", "amount", "memo"])]
     batch: Option<PathBuf>,
+    /// The sum of all rows of the batch, from your books. A file that can be read in more than one way needs it
+    #[arg(long, value_name = "AMOUNT", requires = "batch")]
+    expected_total: Option<String>,
     /// Your name for the payment or the batch, such as 2027-01. Each name is paid once, even with a reissued request
     #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
     id: Option<String>,
@@ -66,7 +69,15 @@ impl Pay {
     pub(super) async fn run(self, context: &Context) -> Result<()> {
         if let Some(path) = &self.batch {
             let batch_name = self.id.as_deref().unwrap_or_default();
-            return batch::pay_file(context, path, batch_name, self.receipts.as_deref(), self.confirm_new).await;
+            return batch::pay_file(
+                context,
+                path,
+                batch_name,
+                self.expected_total.as_deref(),
+                self.receipts.as_deref(),
+                self.confirm_new,
+            )
+            .await;
         }
         let payee = self.payee.unwrap_or_default().parse()?;
         let mut wallet = context.open_wallet()?;

@@ -29,13 +29,17 @@ fn is_bullet(character: char) -> bool {
 }
 
 /// Returns whether `word` is a bullet, or a list number such as `1.`, `1.1`, `a)` or `(iv)`.
-fn is_marker(word: &str) -> bool {
+pub(super) fn is_marker(word: &str) -> bool {
     let is_number = |text: &str| text.split('.').all(|part| part.parse::<u32>().is_ok());
+    // An amount such as `500.00` is no list number.
+    let is_section_number = |text: &str| {
+        text.contains('.') && is_number(text) && text.split('.').all(|part| part.len() <= 2 && !part.starts_with('0'))
+    };
     let is_letter = |text: &str| text.parse().is_ok_and(char::is_alphabetic);
     let is_numeral = |text: &str| !text.is_empty() && text.chars().all(|character| "ivxlcIVXLC".contains(character));
     match word.trim_start_matches(['(', '[']).strip_suffix(['.', ')', ']']).map(|label| label.trim_end_matches('.')) {
         Some(label) => is_number(label) || is_letter(label) || is_numeral(label),
-        None => word.contains('.') && is_number(word) || word.parse().is_ok_and(is_bullet),
+        None => is_section_number(word) || word.parse().is_ok_and(is_bullet),
     }
 }
 
@@ -49,12 +53,24 @@ fn strip_list_punctuation(text: &str) -> &str {
 impl<T> ListFormat<T> {
     /// Parses a cell that holds one item, or several and nothing else.
     pub(super) fn parse_cell(&self, text: &str) -> Result<Vec<T>, String> {
-        // Documents mark the places at which a long word may be wrapped.
-        let text = text.replace(['\u{ad}', '\u{200b}'], "");
-        let text = strip_list_punctuation(&text);
+        let text = strip_list_punctuation(text);
         (self.parse_item)(text).map(|item| vec![item]).or_else(|cause| {
-            let items = split_words(text).map(self.parse_item).collect::<Result<Vec<_>, _>>();
-            items.ok().filter(|items| !items.is_empty()).ok_or(cause)
+            let words: Vec<_> = split_words(text).collect();
+            let results: Vec<_> = words.iter().map(|word| (self.parse_item)(word)).collect();
+            // An item in brackets beside another one can be a remark on that.
+            let has_brackets = words.iter().any(|word| word.starts_with(['(', '[']));
+            let valid_count = results.iter().flatten().count();
+            if valid_count == words.len().max(1) && !has_brackets {
+                return results.into_iter().collect();
+            }
+            let mut item_results = words.iter().zip(results).filter(|(word, _)| (self.contains_item)(word));
+            Err(match item_results.find_map(|(_, result)| result.err()) {
+                Some(word_cause) => word_cause,
+                None if valid_count == 0 => cause,
+                None => {
+                    format!("the cell has other text beside its {}; remove it, or give it a column", self.item_name)
+                }
+            })
         })
     }
 

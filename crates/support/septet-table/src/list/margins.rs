@@ -10,9 +10,59 @@ const HEADING_WORDS: [&str; 14] = [
     "account", "address", "adresse", "compte", "conto", "cuenta", "id", "item", "konto", "payment", "refer", "référ",
     "target", "wallet",
 ];
-/// The first words of a row that ends a list.
-const CLOSING_WORDS: [&str; 12] =
-    ["count", "date", "dated", "end", "ende", "fin", "note", "page", "signed", "source", "summe", "total"];
+/// The words that label a count or a sum.
+const TOTAL_WORDS: [&str; 13] = [
+    "anzahl",
+    "count",
+    "gesamt",
+    "gesamtsumme",
+    "insgesamt",
+    "number",
+    "subtotal",
+    "sum",
+    "summe",
+    "totaal",
+    "total",
+    "totale",
+    "zwischensumme",
+];
+/// The words that label a note below a list.
+const NOTE_WORDS: [&str; 7] = ["date", "end", "ende", "fin", "note", "page", "source"];
+/// The other words of such labels, as in "Grand total in EUR" and "End of the list".
+const FILLER_WORDS: [&str; 30] = [
+    "account",
+    "accounts",
+    "amount",
+    "annex",
+    "chf",
+    "comptes",
+    "de",
+    "der",
+    "entries",
+    "eur",
+    "gbp",
+    "grand",
+    "in",
+    "items",
+    "konten",
+    "la",
+    "list",
+    "liste",
+    "of",
+    "one",
+    "order",
+    "payment",
+    "payments",
+    "references",
+    "row",
+    "rows",
+    "target",
+    "targets",
+    "the",
+    "usd",
+];
+/// The first words of a signature line. No name starts with them.
+const SIGNATURE_WORDS: [&str; 2] = ["dated", "signed"];
 /// The values that stand for a missing item, and are never a heading.
 const PLACEHOLDERS: [&str; 10] = ["-", "?", "inconnu", "missing", "n/a", "none", "tbc", "tbd", "unbekannt", "unknown"];
 /// The words with which a remark says that an item is missing, as in "not known".
@@ -31,8 +81,43 @@ fn count_cells(row: Row<'_>) -> usize {
     row.iter_cells().count()
 }
 
+/// Returns whether `row` is one cell of prose. Most words of a long name start with a capital letter.
 fn is_sentence(row: Row<'_>) -> bool {
-    count_cells(row) == 1 && row.iter_cells().all(|(_, text)| text.split_whitespace().count() >= MIN_SENTENCE_WORDS)
+    let is_prose = |text: &str| {
+        let word_count = text.split_whitespace().count();
+        let capitalized_count = text.split_whitespace().filter(|word| word.starts_with(char::is_uppercase)).count();
+        word_count >= MIN_SENTENCE_WORDS && 2 * capitalized_count <= word_count
+    };
+    count_cells(row) == 1 && row.iter_cells().all(|(_, text)| is_prose(text))
+}
+
+/// Returns whether `text` has one of `label_words`, and otherwise only numbers and [`FILLER_WORDS`].
+fn is_label(text: &str, label_words: &[&str]) -> bool {
+    let words = || text.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty());
+    words().any(|word| label_words.contains(&word))
+        && words().all(|word| label_words.contains(&word) || FILLER_WORDS.contains(&word))
+}
+
+/// Returns the displayed cells of `row` in lowercase, with spaces between them.
+fn join_cells(row: Row<'_>) -> String {
+    Vec::from_iter(row.iter_cells().map(|(_, text)| text.to_lowercase())).join(" ")
+}
+
+/// Returns whether `row` is the label of a total and its value. `Total Energies SE` and a lone `Total` can be names.
+fn is_total(row: Row<'_>) -> bool {
+    let text = join_cells(row);
+    let has_value = text.trim_start_matches(|character: char| !character.is_alphabetic()).contains(char::is_numeric);
+    is_label(&text, &TOTAL_WORDS)
+        && (has_value || split_alphanumeric(&text).count() > 1 && !text.starts_with(char::is_numeric))
+}
+
+/// Returns whether `row` is a note by its label. `Page Group plc` and `Page, Anna` are names.
+fn is_labeled_note(row: Row<'_>) -> bool {
+    let text = join_cells(row);
+    let label = text.split_once(':').map(|(label, _)| label);
+    split_alphanumeric(&text).next().is_some_and(|word| SIGNATURE_WORDS.contains(&word))
+        || is_label(&text, &NOTE_WORDS) && text != "page" && !text.starts_with(char::is_numeric)
+        || label.is_some_and(|label| is_label(label, &NOTE_WORDS) || is_label(label, &TOTAL_WORDS))
 }
 
 /// Returns the number of hexadecimal digits in `text`, if it consists mostly of them and is not a date.
@@ -107,7 +192,7 @@ impl<'a> Extent<'a> {
 
     /// Returns whether `row` should have an item. `is_adjacent` says that the row directly above it should.
     pub fn contains_row(&self, row: Row<'_>, is_adjacent: bool) -> bool {
-        if self.header.is_some_and(|header| row.has_same_cells(header)) {
+        if self.header.is_some_and(|header| row.has_same_cells(header)) || is_total(row) {
             return false;
         }
         let has_identifier = || {
@@ -133,8 +218,6 @@ impl<'a> Extent<'a> {
 
     /// Returns whether `row` has a short remark in place of an item, or fills other columns as the list's rows do.
     fn resembles_record(&self, row: Row<'_>) -> bool {
-        let first_word = row.iter_cells().flat_map(|(_, text)| split_alphanumeric(text)).next().unwrap_or_default();
-        let is_closing = CLOSING_WORDS.contains(&first_word.to_lowercase().as_str());
         let is_number = |text: &str| !text.contains(char::is_alphabetic);
         let has_similar_cell = |(index, text): (u32, &str)| {
             let sample = [self.last_row, self.first_row]
@@ -147,6 +230,6 @@ impl<'a> Extent<'a> {
                 None => self.header.is_some_and(|header| !header.get_cell(index).is_empty()),
             }
         };
-        !is_closing && !is_sentence(row) && row.iter_cells().any(has_similar_cell)
+        !is_labeled_note(row) && !is_sentence(row) && row.iter_cells().any(has_similar_cell)
     }
 }

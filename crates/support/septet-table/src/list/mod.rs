@@ -1,16 +1,16 @@
 //! Finds a list of values by its content, with or without a header.
 
+mod ambiguity;
 mod format;
 mod margins;
-mod shift;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use self::format::ListFormat;
 use self::{
+    ambiguity::{IgnoredColumns, Shift, ShiftCheck},
     format::split_words,
     margins::Extent,
-    shift::{SHIFTED_ROW_CAUSE, ShiftDetector},
 };
 use crate::{
     Exclusion, ReportedRow, RowLocation, Table, TableError,
@@ -22,6 +22,10 @@ pub const ALL_COLUMNS: &str = "all";
 const MAX_LISTED_CANDIDATES: usize = 20;
 /// The number of rows without items among which a header is searched.
 const MAX_TITLE_ROWS: usize = 100;
+const EXCESS_CELLS_CAUSE: &str = "the row has more cells than the header, so its columns may be shifted; put \
+    quotation marks around values that contain the delimiter, and give each row as many cells as the header";
+const POSSIBLE_SHIFT_CAUSE: &str =
+    "if a value of the row contains the delimiter, another column's content has moved into the selected column";
 
 /// The classification of every non-blank row of a file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,6 +38,9 @@ pub struct List<T> {
     /// Titles, headers and notes above and below the list, hidden rows without an item, and one report
     /// for each other column whose cells resemble items.
     pub skipped_rows: Vec<ReportedRow>,
+    /// The reasons why the file can mean something other than `items`: one cell of each ignored column that can limit
+    /// or cancel items, and each row whose cells can have shifted. A person must decide them.
+    pub ambiguities: Vec<ReportedRow>,
 }
 
 /// A column with at least one valid item.
@@ -138,11 +145,10 @@ impl Table {
     /// [`ALL_COLUMNS`].
     pub fn extract_list<T>(&self, format: &ListFormat<T>, column: Option<&str>) -> Result<List<T>, TableError> {
         let mut columns = self.find_candidates(format);
-        let first_rows = columns.iter().map(|(key, candidate)| (key.1, candidate.first_row)).collect();
+        let item_columns: BTreeSet<_> = columns.keys().copied().collect();
         select_candidates(&mut columns, self.iter_rows().next(), column, format.item_name)?;
-        let shift_detector = column
-            .filter(|_| self.sheet_names.is_empty())
-            .and_then(|selection| ShiftDetector::new(&first_rows, &columns, selection));
+        let item_indexes = item_columns.iter().map(|key| key.1).collect();
+        let shift_check = ShiftCheck::new(item_indexes, &columns).filter(|_| column.is_some() && self.is_text());
         let mut extents = BTreeMap::new();
         for (&(sheet_index, column_index), column) in &columns {
             extents.entry(sheet_index).or_insert_with(|| Extent::new(column)).include_column(column_index, column);
@@ -152,10 +158,12 @@ impl Table {
             row.iter_cells()
                 .for_each(|(index, _)| *cell_counts.entry((row.get_sheet_index(), index)).or_default() += 1);
         }
-        let mut list = List { items: Vec::new(), invalid_rows: Vec::new(), skipped_rows: Vec::new() };
+        let mut list =
+            List { items: Vec::new(), invalid_rows: Vec::new(), skipped_rows: Vec::new(), ambiguities: Vec::new() };
         let has_named_column = column.is_some_and(|name| !name.eq_ignore_ascii_case(ALL_COLUMNS));
         let mut unread_columns = BTreeMap::new();
-        let mut follows_list_row = false;
+        let mut ignored_columns = IgnoredColumns::default();
+        let (mut follows_list_row, mut row_count) = (false, 0);
         for row in self.iter_all_rows() {
             let extent = extents.get(&row.get_sheet_index());
             if list.report_excluded_cells(row, extent, format) {
@@ -164,11 +172,15 @@ impl Table {
             let is_adjacent = follows_list_row && !row.follows_blank_row();
             follows_list_row =
                 format.resembles_data(row) || extent.is_some_and(|extent| extent.contains_row(row, is_adjacent));
-            if shift_detector.as_ref().is_some_and(|detector| detector.is_shifted(row, format)) {
-                list.invalid_rows.push(row.create_report(SHIFTED_ROW_CAUSE));
+            row_count += usize::from(follows_list_row);
+            let shift = shift_check.as_ref().and_then(|check| check.find_shift(row, format));
+            if let Some(Shift::ExcessCells) = shift {
+                list.invalid_rows.push(row.create_report(EXCESS_CELLS_CAUSE));
             } else if follows_list_row {
+                list.ambiguities.extend(shift.map(|_| row.create_report(POSSIBLE_SHIFT_CAUSE)));
+                let mut ignored_cells = Vec::new();
                 let header = extent.and_then(|extent| extent.header);
-                let check_other_cell = |column_index, text: &str| {
+                let check_other_cell = |column_index, text| {
                     let key = (row.get_sheet_index(), column_index);
                     let has_heading = header.is_some_and(|header| !header.get_cell(column_index).is_empty());
                     // A user who names a column has decided against those with other headings.
@@ -179,11 +191,22 @@ impl Table {
                     if cause.is_none() && format.resembles_cell(text) {
                         unread_columns.entry(key).or_insert_with(|| (row.create_cell_report(text, ""), 0)).1 += 1;
                     }
+                    // The user has already decided against the other columns of items.
+                    ignored_cells
+                        .extend((cause.is_none() && !item_columns.contains(&key)).then_some((column_index, text)));
                     cause
                 };
-                list.push_row(row, &columns, format, check_other_cell);
+                if list.push_row(row, &columns, format, check_other_cell) {
+                    let is_uncalculated = |cell: &(_, _, Exclusion)| cell.2 == Exclusion::Uncalculated;
+                    let formulas =
+                        row.iter_excluded_cells().filter(is_uncalculated).map(|(index, text, _)| (index, text));
+                    for (index, text) in ignored_cells.into_iter().chain(formulas) {
+                        let heading = header.map_or("", |header| header.get_cell(index));
+                        ignored_columns.add_cell(row, index, text, heading, row_count);
+                    }
+                }
             } else {
-                list.skipped_rows.push(row.create_report("title, header or note"));
+                list.skipped_rows.push(row.create_report("title, header, total or note"));
             }
         }
         for ((_, column_index), (report, cell_count)) in unread_columns {
@@ -191,6 +214,7 @@ impl Table {
             let cause = format!("column {letters} is left out; {cell_count} of its cells resemble {item_name}");
             list.skipped_rows.push(ReportedRow { cause, ..report });
         }
+        list.ambiguities.extend(ignored_columns.into_reports());
         Ok(list)
     }
 
@@ -230,7 +254,7 @@ impl<T> List<T> {
         let Some((_, _, first_exclusion)) = row.iter_excluded_cells().next() else { return false };
         let is_list_column = |index| extent.is_none_or(|extent| extent.column_indexes.contains(&index));
         let cells = row.iter_excluded_cells().filter(|&(index, text, exclusion)| match exclusion {
-            Exclusion::Uncalculated => is_list_column(index),
+            Exclusion::Uncalculated if is_list_column(index) => true,
             _ => {
                 (format.contains_item)(text)
                     || format.parse_cell(text).is_ok()
@@ -246,20 +270,21 @@ impl<T> List<T> {
         is_blank || has_report && !has_list_cell && !format.resembles_data(row)
     }
 
-    fn push_row(
+    /// Adds the items of `row` and reports its invalid cells. Returns whether it has an item.
+    fn push_row<'a>(
         &mut self,
-        row: Row<'_>,
+        row: Row<'a>,
         columns: &Candidates<'_>,
         format: &ListFormat<T>,
-        mut check_other_cell: impl FnMut(u32, &str) -> Option<String>,
-    ) {
+        mut check_other_cell: impl FnMut(u32, &'a str) -> Option<String>,
+    ) -> bool {
         let is_selected =
             |&(column_index, _): &(u32, &str)| columns.contains_key(&(row.get_sheet_index(), column_index));
         let mut cells = row.iter_cells().filter(is_selected).peekable();
         let cause = cells.peek().is_none().then(|| {
-            let mut words = row.iter_cells().flat_map(|(_, text)| split_words(text));
-            let syntax_error =
-                words.find(|word| (format.resembles_item)(word)).and_then(|word| (format.parse_item)(word).err());
+            let mut texts = row.iter_cells().map(|(_, text)| text);
+            let text = texts.find(|text| split_words(text).any(format.resembles_item));
+            let syntax_error = text.and_then(|text| format.parse_cell(text).err());
             syntax_error.unwrap_or_else(|| format!("the row has no value in the column of {}", format.item_name))
         });
         let (previous_item_count, mut invalid_cells) = (self.items.len(), Vec::new());
@@ -271,7 +296,8 @@ impl<T> List<T> {
         }
         let other_cells = row.iter_cells().filter(|cell| !is_selected(cell));
         invalid_cells.extend(other_cells.filter_map(|(index, text)| Some((text, check_other_cell(index, text)?))));
-        if self.items.len() > previous_item_count {
+        let has_item = self.items.len() > previous_item_count;
+        if has_item {
             // The row's valid items stay in the list, so each report shows only the cell that is left out.
             self.invalid_rows
                 .extend(invalid_cells.into_iter().map(|(text, cause)| row.create_cell_report(text, cause)));
@@ -279,5 +305,6 @@ impl<T> List<T> {
             let cause = cause.or(invalid_cells.into_iter().next().map(|(_, syntax_error)| syntax_error));
             self.invalid_rows.extend(cause.map(|cause| row.create_report(cause)));
         }
+        has_item
     }
 }

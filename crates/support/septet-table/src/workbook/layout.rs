@@ -18,10 +18,17 @@ fn is_hidden(element: &BytesStart<'_>, size_name: &str) -> bool {
     has_flag(element, "hidden") || parse_attribute(element, size_name) == Some(0.0)
 }
 
+/// Returns whether the `calcPr` or `sheetCalcPr` element says that the stored results can be out of date.
+fn has_pending_calculation(element: &BytesStart<'_>) -> bool {
+    let is_cleared = |name| get_attribute(element, name).is_some() && !has_flag(element, name);
+    let is_manual = get_attribute(element, "calcMode").is_some_and(|mode| mode == "manual");
+    has_flag(element, "fullCalcOnLoad") || is_cleared("calcCompleted") || is_manual && is_cleared("calcOnSave")
+}
+
 /// The locations of a workbook's sheets in its archive.
 pub(super) struct Package {
     sheet_paths: HashMap<String, String>,
-    /// Whether the writer asks for a calculation on opening. Such writers store 0 as the result of every formula.
+    /// Whether the writer says that it has not calculated the formulas. It stores 0 or earlier values as their results.
     needs_calculation: bool,
     /// The indexes of the shared strings that have a struck part.
     struck_strings: HashSet<usize>,
@@ -55,7 +62,7 @@ impl Package {
                 let path = get_attribute(element, "id").and_then(|id| targets.get(&id)).map(resolve_target);
                 package.sheet_paths.extend(get_attribute(element, "name").zip(path));
             }
-            "calcPr" => package.needs_calculation = has_flag(element, "fullCalcOnLoad"),
+            "calcPr" => package.needs_calculation = has_pending_calculation(element),
             _ => {}
         })?;
         Ok(package)
@@ -67,6 +74,8 @@ impl Package {
         let mut layout = Layout::default();
         let mut row_index = 0u32;
         let mut cell_count = 0;
+        let mut needs_calculation = self.needs_calculation;
+        let mut calculated_cells = Vec::new();
         let mut is_in_sheet_data = false;
         let mut cell = ScannedCell::default();
         let mut rules = RuleScanner::new(&self.differential_formats);
@@ -80,6 +89,7 @@ impl Package {
                 Event::Start(element) => match (element.local_name().as_ref(), is_in_sheet_data) {
                     ("sheetData", _) => is_in_sheet_data = true,
                     ("col", false) if is_hidden(element, "width") => layout.hide_columns(element),
+                    ("sheetCalcPr", false) => needs_calculation |= has_pending_calculation(element),
                     ("mergeCell", false) => layout.merged_ranges.extend(MergedRange::parse(element)),
                     ("row", true) => {
                         row_index =
@@ -103,7 +113,7 @@ impl Package {
                     _ => {}
                 },
                 Event::Text(text) if cell.is_in_value => {
-                    cell.has_result |= !(self.needs_calculation && &**text == "0");
+                    cell.has_result = true;
                     cell.runs.has_struck_text |= cell.is_shared_string
                         && text.trim().parse().is_ok_and(|index| self.struck_strings.contains(&index));
                 }
@@ -113,6 +123,7 @@ impl Package {
                     "v" | "is" => cell.is_in_value = false,
                     "c" => {
                         layout.uncalculated_cells.extend((cell.has_formula && !cell.has_result).then_some(cell_count));
+                        calculated_cells.extend((cell.has_formula && cell.has_result).then_some(cell_count));
                         layout.struck_cells.extend(cell.runs.has_struck_text.then_some(cell_count));
                         cell_count += 1;
                     }
@@ -121,6 +132,9 @@ impl Package {
                 _ => {}
             }
         })?;
+        if needs_calculation {
+            layout.uncalculated_cells.extend(calculated_cells);
+        }
         layout.conditional_ranges = rules.into_ranges()?;
         layout.merged_ranges.sort_by_key(|range| std::cmp::Reverse(range.first));
         Ok(layout)
@@ -163,7 +177,7 @@ pub(super) struct Layout {
     merged_ranges: Vec<MergedRange>,
     /// The latest range that starts in each column, at or above the current row.
     started_ranges: BTreeMap<u32, MergedRange>,
-    /// The indexes, in file order, of the cells with a formula and no result.
+    /// The indexes, in file order, of the cells with a formula and no current result.
     uncalculated_cells: HashSet<usize>,
     /// The indexes of the cells whose text has a struck part.
     struck_cells: HashSet<usize>,
@@ -188,7 +202,7 @@ impl Layout {
         })
     }
 
-    /// Returns whether the cell with `cell_index` in file order has a formula and no result.
+    /// Returns whether the cell with `cell_index` in file order has a formula and no current result.
     pub fn is_uncalculated(&self, cell_index: usize) -> bool {
         self.uncalculated_cells.contains(&cell_index)
     }

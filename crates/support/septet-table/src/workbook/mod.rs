@@ -13,7 +13,7 @@ use calamine::{Reader as _, SheetType, SheetVisible, Xlsx};
 use self::{layout::Package, style::CellStyles, xml::Archive};
 use crate::{Exclusion, Field, Table, TableError, table::check_limit};
 
-/// The text of a cell that is [`Exclusion::Uncalculated`].
+/// The text of a cell that is [`Exclusion::Uncalculated`], unless its outdated result is a text.
 const FORMULA_TEXT: &str = "(formula)";
 const MAX_DECOMPRESSED_BYTES: usize = 512 << 20;
 const MAX_SHEET_COUNT: usize = 1024;
@@ -40,11 +40,14 @@ pub(crate) fn read_workbook(bytes: &[u8]) -> Result<Table, TableError> {
         let mut cells = workbook.worksheet_cells_reader(&sheet.name).map_err(to_error)?;
         for cell_index in 0.. {
             let Some((cell, style_index)) = cells.next_cell_with_style_id().map_err(to_error)? else { break };
-            let (text, number, style_exclusion) = if layout.is_uncalculated(cell_index) {
-                (FORMULA_TEXT.into(), None, Some(Exclusion::Uncalculated))
-            } else {
-                styles.format_cell(cell.get_value(), style_index, cells.styles())
-            };
+            let (mut text, number, mut style_exclusion) =
+                styles.format_cell(cell.get_value(), style_index, cells.styles());
+            if layout.is_uncalculated(cell_index) {
+                style_exclusion = Some(Exclusion::Uncalculated);
+                if number.is_some() || text.trim().is_empty() {
+                    text = FORMULA_TEXT.into();
+                }
+            }
             let position @ (row_index, column_index) = cell.get_position();
             let exclusion = [sheet_exclusion, layout.find_exclusion(cell_index, position), style_exclusion]
                 .into_iter()

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rusqlite::Connection;
-use septet_crypto::{Digest, OrderId, hash_value};
+use septet_crypto::{DecodeError, Digest, OrderId, hash_value, parse_pasted_text};
 use septet_ledger::{
     CaseReference, MAX_CASE_TEXT_BYTES, MAX_DISCLOSURE_TARGETS, MAX_FREEZE_ACCOUNTS, MIN_RECIPIENT_BANKS, Order,
     OrderAction, OrderKind, Recipients, TargetLabel,
@@ -35,6 +35,13 @@ const MAX_APPROVAL_PERIOD_DAYS: u64 = 90;
 const MAX_PREVIEWED_TARGETS: usize = 100;
 const MAX_LEGAL_BASIS_BYTES: usize = 1000;
 const MAX_DOCUMENT_NAME_BYTES: usize = 255;
+
+/// What a maker has confirmed about the target list of a preview.
+#[derive(Clone, Copy)]
+pub(crate) struct ListConfirmations {
+    pub exclude_invalid_rows: bool,
+    pub accept_ambiguities: bool,
+}
 
 /// An order that has been checked but not stored.
 pub(crate) struct PreparedOrder {
@@ -73,14 +80,24 @@ impl PreparedOrder {
         differences.into_iter().find_map(|(name, is_different)| is_different.then_some(name))
     }
 
-    fn check_rows(&self, exclude_invalid_rows: bool) -> Result<()> {
-        let OrderPreview { invalid_rows, target_count, .. } = &self.preview;
+    fn check_rows(&self, confirmations: ListConfirmations) -> Result<()> {
+        let ListConfirmations { exclude_invalid_rows, accept_ambiguities } = confirmations;
+        let OrderPreview { invalid_rows, ambiguities, target_count, .. } = &self.preview;
         if let Some(RowReport { location, cause, .. }) = invalid_rows.first().filter(|_| !exclude_invalid_rows) {
             let count = invalid_rows.len();
             return Err(ErrorCode::InvalidTargets
                 .with_message(format_args!("invalid rows: {count}; the first is {location}: {cause}")));
         }
         require!(*target_count > 0, InvalidTargets, "the list has no valid target");
+        if let Some(RowReport { location, text, cause }) = ambiguities.first().filter(|_| !accept_ambiguities) {
+            let is_freeze = self.get_proposal().order.get_kind() == OrderKind::Freeze;
+            let effect = if is_freeze { ", and the whole balance of each account is to be frozen" } else { "" };
+            return Err(ErrorCode::InvalidTargets.with_message(format_args!(
+                "ambiguities: {}; the first is {location} {text:?}: {cause}; set accept_ambiguities if the targets are \
+                 correct{effect}",
+                ambiguities.len()
+            )));
+        }
         Ok(())
     }
 }
@@ -135,9 +152,10 @@ fn find_repeated_order(connection: &Connection, prepared: &PreparedOrder) -> Res
 }
 
 fn parse_unfreeze(target: &[u8]) -> Result<OrderAction> {
-    let freeze_order_id = String::from_utf8_lossy(target).trim().parse().map_err(|_| {
-        ErrorCode::InvalidInput.with_message("the target of an unfreeze is the 64-digit id of one freeze order")
-    })?;
+    let cause = "the target of an unfreeze is the 64-digit id of one freeze order";
+    let parse_id = |text: &str| text.parse().map_err(|_| DecodeError::new(cause));
+    let freeze_order_id = parse_pasted_text(&String::from_utf8_lossy(target), "", parse_id)
+        .map_err(|error| ErrorCode::InvalidInput.with_message(error))?;
     Ok(OrderAction::Unfreeze { freeze_order_id })
 }
 
@@ -222,6 +240,7 @@ impl Console {
             invalid_rows: convert_reports(targets.invalid_rows),
             duplicate_rows: convert_reports(targets.duplicate_rows),
             skipped_rows: convert_reports(targets.skipped_rows),
+            ambiguities: convert_reports(targets.ambiguities),
         };
         let (order_id, signature) = (proposal.order.compute_id(), self.console_key.sign(&proposal.compute_digest()));
         let intake_hash = compute_intake_hash(&proposal.order);
@@ -337,10 +356,10 @@ impl Console {
         officer: &Officer,
         order_id: OrderId,
         prepared: &PreparedOrder,
-        exclude_invalid_rows: bool,
+        confirmations: ListConfirmations,
     ) -> Result<OrderRecord> {
         officer.check_permission(Permission::EnterOrders)?;
-        prepared.check_rows(exclude_invalid_rows)?;
+        prepared.check_rows(confirmations)?;
         let new_id = prepared.content.order_id;
         let is_new = self.storage.records.read(|connection| find_order(connection, new_id))?.is_none();
         require!(is_new, Conflict, "the order of this preview has ended; enter the order again");
@@ -348,7 +367,7 @@ impl Console {
             let advice = if error.code == ErrorCode::Unavailable { ", so send this form again later" } else { "" };
             error.code.with_message(format_args!("the correction is not stored{advice}: {}", error.message))
         })?;
-        self.store_draft(officer, prepared, exclude_invalid_rows)
+        self.store_draft(officer, prepared, confirmations)
     }
 
     /// Returns whether [`Self::replace_draft`] has withdrawn `order_id` for `prepared`, which it may not have stored.
@@ -365,11 +384,12 @@ impl Console {
         self: &Arc<Self>,
         officer: &Officer,
         prepared: &PreparedOrder,
-        exclude_invalid_rows: bool,
+        confirmations: ListConfirmations,
     ) -> Result<OrderRecord> {
         officer.check_permission(Permission::EnterOrders)?;
-        prepared.check_rows(exclude_invalid_rows)?;
-        let PreparedOrder { preview: OrderPreview { invalid_rows, target_count, .. }, content, .. } = prepared;
+        prepared.check_rows(confirmations)?;
+        let PreparedOrder { preview: OrderPreview { invalid_rows, ambiguities, target_count, .. }, content, .. } =
+            prepared;
         let order_id = content.order_id;
         let find_earlier_order = |connection: &Connection| find_repeated_order(connection, prepared);
         let is_new = self.storage.records.read(find_earlier_order)?.is_none()
@@ -392,7 +412,10 @@ impl Console {
             self.insert_proposal(connection, content, None)?;
             let sql = "UPDATE orders SET is_draft = TRUE, maker = ? WHERE order_id = ?";
             connection.execute(sql, (&officer.username, order_id.to_string()))?;
-            let detail = format!("targets: {target_count}, excluded invalid rows: {}", invalid_rows.len());
+            let mut detail = format!("targets: {target_count}, excluded invalid rows: {}", invalid_rows.len());
+            if let Some(RowReport { location, cause, .. }) = ambiguities.first() {
+                detail += &format!(", accepted ambiguities: {} ({location}: {cause})", ambiguities.len());
+            }
             self.log_officer_action(connection, officer, "enter_order", order_id, detail)?;
             load_order(connection, order_id)
         })

@@ -24,7 +24,7 @@ mod void_approvals;
 use std::collections::HashMap;
 
 pub(super) use decisions::clear_open_reviews;
-pub(crate) use intake::PreparedOrder;
+pub(crate) use intake::{ListConfirmations, PreparedOrder};
 use parking_lot::Mutex;
 pub(super) use records::load_order;
 use septet_crypto::OrderId;

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use septet_crypto::{AccountId, Address};
+use septet_crypto::{AccountId, Address, DecodeError, parse_pasted_text};
 use septet_evidence::{PrivateLedger, resolve_targets};
 use septet_ledger::{Disclosure, DisclosureTarget, OrderAction, OrderKind, Recipients, TargetLabel, view::QueryError};
 use septet_messages::validator::ValidatorError;
@@ -68,14 +68,31 @@ fn contains_reference(text: &str) -> bool {
     })
 }
 
-/// Parses an account id or a wallet's address, in either letter case and with any spaces.
+/// Parses an account id or a wallet's address, in either letter case and as pasted text.
 pub fn parse_account(text: &str) -> Result<AccountId, String> {
-    let text: String = text.split_whitespace().collect();
-    if text.starts_with(['s', 'S']) {
-        return text.parse::<Address>().map(|address| address.account_id).map_err(|error| error.to_string());
+    let parse_text = |text: &str| {
+        if text.get(..6).is_some_and(|prefix| prefix.eq_ignore_ascii_case("septet")) {
+            return text.parse::<Address>().map(|address| address.account_id);
+        }
+        text.parse().map_err(|_| DecodeError::new(describe_invalid_account(text)))
+    };
+    parse_pasted_text(text, "", parse_text).map_err(|error| error.to_string())
+}
+
+/// Returns why `text` is no account id.
+fn describe_invalid_account(text: &str) -> String {
+    let digit_count = text.chars().filter(char::is_ascii_hexdigit).count();
+    let other_character = (1..).zip(text.chars()).find(|(_, character)| !character.is_ascii_hexdigit());
+    match other_character {
+        _ if digit_count < MIN_ACCOUNT_DIGITS => {
+            "expected an account id of 64 hexadecimal digits, or an address that starts with septet1".into()
+        }
+        Some((number, character)) => {
+            format!("character {number} of the account id is {character:?}, expected a digit or a letter from a to f")
+        }
+        None if digit_count != 64 => format!("the account id has {digit_count} digits, expected 64"),
+        None => "no account can have these 64 digits as its id, so one of them is mistyped".into(),
     }
-    text.parse()
-        .map_err(|_| "expected an account id of 64 hexadecimal digits, or an address that starts with septet1".into())
 }
 
 /// Parses a payment reference or an account.
@@ -127,6 +144,7 @@ pub(super) struct TargetList {
     pub invalid_rows: Vec<ReportedRow>,
     pub duplicate_rows: Vec<ReportedRow>,
     pub skipped_rows: Vec<ReportedRow>,
+    pub ambiguities: Vec<ReportedRow>,
 }
 
 impl TargetList {
@@ -137,7 +155,12 @@ impl TargetList {
             OrderKind::Freeze | OrderKind::Identify | OrderKind::Unfreeze => &ACCOUNT_FORMAT,
         };
         let mut list = Table::read(&request.targets)?.extract_list(format, request.column.as_deref())?;
-        let mut targets = Self { invalid_rows: list.invalid_rows, skipped_rows: list.skipped_rows, ..Self::default() };
+        let mut targets = Self {
+            invalid_rows: list.invalid_rows,
+            skipped_rows: list.skipped_rows,
+            ambiguities: list.ambiguities,
+            ..Self::default()
+        };
         list.items.sort_by_key(|&(_, label)| label);
         for (location, label) in list.items {
             if let Some(first_location) = targets.locations.last().filter(|_| targets.labels.last() == Some(&label)) {
@@ -257,6 +280,43 @@ mod tests {
             assert_eq!((targets.labels.len(), targets.invalid_rows.len()), (1, expected_count), "{other_cell}");
             assert_eq!(targets.skipped_rows.len(), 1 + usize::from(expected_count == 0), "{other_cell}");
         }
+    }
+
+    fn read_freeze(text: &str) -> TargetList {
+        let text = text.replace("$ID", &AccountId(7.into()).to_string());
+        TargetList::read(&OrderRequest::new_sample(OrderKind::Freeze, "1", [text])).unwrap()
+    }
+
+    #[test]
+    fn names_the_cause_of_an_invalid_account() {
+        let id = AccountId(7.into()).to_string();
+        for (row, expected) in [
+            ("f9".repeat(32), "one of them is mistyped"),
+            (format!("0O{}", &id[2..]), "character 2 of the account id is 'O'"),
+            (format!("1. Smith: {}", &id[1..]), "has 63 digits, expected 64"),
+            ("1. Name: $ID".into(), "other text beside its accounts"),
+            ("1. Smith: $ID".into(), "other text beside its accounts"),
+            ("500.00 $ID".into(), "other text beside its accounts"),
+            ("$ID ($ID)".into(), "other text beside its accounts"),
+        ] {
+            for text in [row.clone(), format!("$ID\n{row}")] {
+                let invalid_rows = read_freeze(&text).invalid_rows;
+                assert!(invalid_rows.len() == 1 && invalid_rows[0].cause.contains(expected), "{invalid_rows:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn reads_pasted_accounts() {
+        let id = AccountId(7.into()).to_string();
+        let targets = read_freeze(&format!("> <$ID>\n{}\u{ad}\u{200b}{}", &id[..9], &id[9..]));
+        assert_eq!((targets.labels.len(), targets.duplicate_rows.len(), targets.invalid_rows), (1, 1, vec![]));
+    }
+
+    #[test]
+    fn reports_an_amount_column_as_an_ambiguity() {
+        let targets = read_freeze("account,amount\n$ID,500.00");
+        assert_eq!((targets.labels.len(), &*targets.ambiguities[0].text), (1, "500.00"));
     }
 
     #[test]

@@ -31,7 +31,10 @@ use crate::{
     error::require,
     http::{MAX_UPLOAD_BYTES, Path},
     model::has_result,
-    service::{Console, Permission, orders::PreparedOrder},
+    service::{
+        Console, Permission,
+        orders::{ListConfirmations, PreparedOrder},
+    },
 };
 
 /// A larger selection of a result's accounts enters the form as a file.
@@ -192,7 +195,10 @@ async fn store_draft(
 ) -> Result<Redirect> {
     let intake = store.get_intake(&session.officer, &intake_id)?;
     let Some(prepared) = &intake.prepared else { return Ok(redirect_to_form(&intake)) };
-    let exclude_invalid_rows = fields.is_checked("exclude_invalid_rows");
+    let confirmations = ListConfirmations {
+        exclude_invalid_rows: fields.is_checked("exclude_invalid_rows"),
+        accept_ambiguities: fields.is_checked("accept_ambiguities"),
+    };
     let drafts = session.console.list_similar_drafts(prepared)?;
     let order = match fields.parse_field::<OrderId>("earlier_draft").ok() {
         Some(draft_id)
@@ -201,13 +207,13 @@ async fn store_draft(
                     && session.console.is_replaced_draft(draft_id, prepared)?
                     && !session.console.is_repeated_order(prepared)?) =>
         {
-            session.console.replace_draft(&session.officer, draft_id, prepared, exclude_invalid_rows).await?
+            session.console.replace_draft(&session.officer, draft_id, prepared, confirmations).await?
         }
         _ => {
             if !session.console.is_repeated_order(prepared)? {
                 check_further_order(&session, prepared, &fields, !drafts.is_empty())?;
             }
-            session.console.store_draft(&session.officer, prepared, exclude_invalid_rows)?
+            session.console.store_draft(&session.officer, prepared, confirmations)?
         }
     };
     Ok(Redirect::to(&format!("/orders/{}", order.order_id)))

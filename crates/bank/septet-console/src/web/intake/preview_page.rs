@@ -30,8 +30,13 @@ use crate::{
 
 const MAX_LISTED_ROWS: usize = 100;
 
-fn list_reports(preview: &OrderPreview) -> [(&'static str, &[RowReport]); 3] {
-    [("Invalid", &preview.invalid_rows), ("Duplicate", &preview.duplicate_rows), ("Skipped", &preview.skipped_rows)]
+fn list_reports(preview: &OrderPreview) -> [(&'static str, &[RowReport]); 4] {
+    [
+        ("Invalid", &preview.invalid_rows),
+        ("Ambiguous", &preview.ambiguities),
+        ("Duplicate", &preview.duplicate_rows),
+        ("Skipped", &preview.skipped_rows),
+    ]
 }
 
 fn render_download_link(intake: &Intake, listed_count: usize, total_count: usize) -> Markup {
@@ -106,6 +111,7 @@ fn render_confirmation(
     drafts: &[OrderRecord],
     overlap_count: usize,
 ) -> Markup {
+    let is_freeze = intake.get_kind().is_ok_and(|kind| kind == OrderKind::Freeze);
     html! {
         form.card method="post" {
             (session.render_csrf_field())
@@ -113,6 +119,11 @@ fn render_confirmation(
             @if preview.target_count > 0 && !preview.invalid_rows.is_empty() { p { label.inline {
                 input type="checkbox" name="exclude_invalid_rows" required;
                 "Leave out " (format_count(preview.invalid_rows.len(), "invalid row")) ". The audit log records this."
+            } } }
+            @if preview.target_count > 0 && !preview.ambiguities.is_empty() { p { label.inline {
+                input type="checkbox" name="accept_ambiguities" required;
+                @if is_freeze { "Freeze the whole balance of each valid account" } @else { "Use every valid target" }
+                ", despite " (format_count(preview.ambiguities.len(), "ambiguous row")) ". The audit log records this."
             } } }
             @if preview.target_count > 0 && !drafts.is_empty() { (render_draft_choice(drafts)) }
             .actions {
@@ -142,6 +153,10 @@ pub async fn show_preview(
                 ". Correct the list, or confirm below that the order goes ahead with the valid rows only."
             }
         }
+        @if preview.target_count > 0 && !preview.ambiguities.is_empty() { p.notice.warning role="alert" {
+            "The list can be read in more than one way. Compare its ambiguous rows with the court's document."
+            @if kind == OrderKind::Freeze { " A freeze holds an account's whole balance, whatever amount the list names." }
+        } }
         @if preview.unregistered_count > 0 { p.notice.warning {
             "The freeze includes " (format_count(preview.unregistered_count, "account")) " that no bank has registered."
         } }

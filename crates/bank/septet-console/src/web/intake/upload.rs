@@ -79,6 +79,7 @@ pub fn build_request(intake: &Intake) -> Result<OrderRequest> {
             .to_vec(),
         column: Some(fields.get_text("column").trim().to_owned()).filter(|column| !column.is_empty()),
         exclude_invalid_rows: false,
+        accept_ambiguities: false,
         allow_unregistered: fields.is_checked("allow_unregistered"),
         recipient_banks: fields.parse_all("recipient")?,
         court_key: parse_court_key(fields.get_text("court_key"))?,

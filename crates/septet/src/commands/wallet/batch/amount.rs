@@ -21,6 +21,11 @@ pub(super) fn get_symbol(currency: &Currency) -> &str {
     }
 }
 
+pub(super) fn strip_symbol<'a>(text: &'a str, currency: &Currency) -> &'a str {
+    let symbol = get_symbol(currency);
+    text.strip_prefix(symbol).or_else(|| text.strip_suffix(symbol)).unwrap_or(text)
+}
+
 /// Refuses a heading such as `Amount ($)` or `Amount %` that gives its column another unit than `currency`.
 pub(super) fn check_heading(heading: &str, currency: &Currency) -> Result<()> {
     let is_unit = |character: char| {
@@ -53,23 +58,9 @@ fn parse_displayed_number(text: &str, currency: &Currency) -> Option<f64> {
     format!("{}.{fraction}", groups.concat()).parse().ok().filter(|_| is_grouped && is_decimal)
 }
 
-/// Returns whether `text` is a number, even one with a sign, another currency or too many decimals, and is no date.
-pub(super) fn resembles_amount(text: &str, currency: &Currency) -> bool {
-    // `INV 10.42` and `MAY 2027` have the form of an amount with a code, so only common codes count.
-    let is_code = |word: &&str| ["CHF", "EUR", "GBP", "JPY", "USD"].contains(word);
-    let words = Vec::from_iter(text.split(' ').filter(|word| !is_code(word))).join(" ").to_uppercase();
-    let words = words.replace(&currency.code, "");
-    let number = words.trim_matches(|character: char| character.is_whitespace() || "+-−–()$€£¥".contains(character));
-    let is_month = text.split_once('.').is_some_and(|(month, year)| {
-        matches!((month.parse::<u8>(), year.parse::<u16>()), (Ok(1..=12), Ok(2001..=2099)))
-    });
-    !is_month && !matches!(currency.parse_amount(number), Err(AmountError::Malformed { .. }))
-}
-
 /// Returns the minor units of `field`. A number must be displayed as it is stored, and in no other unit.
 pub(super) fn parse_amount(field: Field<'_>, currency: &Currency) -> Result<Amount> {
-    let symbol = get_symbol(currency);
-    let text = field.text.strip_prefix(symbol).or_else(|| field.text.strip_suffix(symbol)).unwrap_or(field.text);
+    let text = strip_symbol(field.text, currency);
     let Some(number) = field.number else {
         return match currency.parse_amount(text) {
             // A CSV export can have a formula's rounding error, as in 50.0499999999997.

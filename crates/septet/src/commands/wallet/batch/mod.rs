@@ -1,9 +1,9 @@
 //! `septet wallet pay --batch`.
 
+mod ambiguity;
 mod amount;
 mod payroll;
 mod row_ids;
-mod shift;
 #[cfg(test)]
 mod tests;
 
@@ -44,13 +44,16 @@ pub(super) async fn pay_file(
     context: &Context,
     path: &Path,
     batch_name: &str,
+    expected_total: Option<&str>,
     receipt_directory: Option<&Path>,
     confirms_new_payments: bool,
 ) -> Result<()> {
     let table = Table::read_file(path)?;
     let mut wallet = context.open_wallet()?;
-    let Payroll { instructions, locations, skipped_rows } =
-        Payroll::read(&table, &wallet.get_genesis().currency, batch_name).map_err(create_input_error)?;
+    let currency = &wallet.get_genesis().currency;
+    let payroll = Payroll::read(&table, currency, batch_name).map_err(create_input_error)?;
+    payroll.check_total(expected_total, currency).map_err(create_input_error)?;
+    let Payroll { instructions, locations, skipped_rows, .. } = payroll;
 
     wallet.set_batch_confirmation(confirms_new_payments);
     wallet.set_receipt_delivery(receipt_directory.is_some());

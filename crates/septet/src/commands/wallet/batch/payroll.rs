@@ -2,15 +2,15 @@
 
 use std::collections::{HashMap, HashSet};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use septet_crypto::AccountId;
 use septet_ledger::Currency;
 use septet_table::{Column, Record, Records, ReportedRow, RowLocation, Table};
 use septet_wallet::{Instruction, Memo, Payee, PaymentId};
 
+use super::ambiguity::list_ambiguities;
 use super::amount::{check_heading, get_symbol, parse_amount};
 use super::row_ids::derive_row_id;
-use super::shift::check_shifted_amounts;
 use crate::commands::wallet::pay::create_instruction;
 
 pub(super) const MAX_ROW_COUNT: usize = 10_000;
@@ -42,6 +42,8 @@ pub(super) struct Payroll {
     pub locations: Vec<RowLocation>,
     /// Titles, notes, totals, hidden rows and other sheets.
     pub skipped_rows: Vec<ReportedRow>,
+    /// The reasons why the file can mean other payments.
+    ambiguities: Vec<String>,
 }
 
 struct PaymentRow {
@@ -54,8 +56,11 @@ struct PaymentRow {
 /// Returns whether `text` is an address or a request, even a mistyped or truncated one.
 pub(super) fn resembles_payee(text: &str) -> bool {
     let is_code = |word: &str| word.len() >= 40 && word.bytes().all(|byte| byte.is_ascii_alphanumeric());
-    let text = text.to_ascii_lowercase();
-    text.starts_with("septet1") || text.starts_with("septet:septet") || is_code(&text)
+    let content = text.trim_start_matches(|character: char| !character.is_alphanumeric()).to_ascii_lowercase();
+    content.starts_with("septet1")
+        || content.contains("septet:septet")
+        || is_code(&content)
+        || text.parse::<Payee>().is_ok()
 }
 
 fn has_total_label(record: &PayrollRecord<'_>) -> bool {
@@ -167,9 +172,6 @@ fn select_records<'a>(table: &'a Table, currency: &Currency) -> Result<Records<'
     ];
     let selection = table.select_columns(&columns)?;
     check_heading(selection.header.fields[1].text, currency)?;
-    if table.is_text() {
-        check_shifted_amounts(&selection, currency)?;
-    }
     // Sorting a sheet can move its header below some of its rows.
     for title in &selection.titles {
         ensure!(!title.iter_texts().any(resembles_payee), "{} has a payee above the header row", title.get_location());
@@ -180,13 +182,15 @@ fn select_records<'a>(table: &'a Table, currency: &Currency) -> Result<Records<'
 impl Payroll {
     /// Reads every row, or lists the invalid ones.
     pub fn read(table: &Table, currency: &Currency, batch_name: &str) -> Result<Self> {
-        let Records { titles, records, mut skipped_rows, .. } =
-            select_records(table, currency).context("nothing was paid")?;
+        let selection = select_records(table, currency).context("nothing was paid")?;
+        let records = &selection.records;
         let row_count = records.iter().filter(|record| record.iter_texts().any(resembles_payee)).count();
         ensure!(
             row_count <= MAX_ROW_COUNT,
             "the file has {row_count} rows with a payee, expected at most {MAX_ROW_COUNT}"
         );
+        let ambiguities = list_ambiguities(&selection, table.is_text(), currency).context("nothing was paid")?;
+        let Records { titles, records, mut skipped_rows, .. } = selection;
         skipped_rows.extend(titles.iter().map(|title| title.create_report("the row is above the header")));
         let mut reader = RowReader {
             currency,
@@ -212,6 +216,33 @@ impl Payroll {
         assign_ids(&mut payments, batch_name);
         skipped_rows.sort_by(|first, second| first.location.cmp(&second.location));
         let (locations, instructions) = payments.into_iter().map(|row| (row.location, row.instruction)).unzip();
-        Ok(Self { instructions, locations, skipped_rows })
+        Ok(Self { instructions, locations, skipped_rows, ambiguities })
+    }
+
+    /// Compares the payments with `expected_total`, which an ambiguous file requires.
+    ///
+    /// A total row cannot replace it, because that row has the same delimiters and columns as the payments. The request
+    /// for the total does not print the wallet's sum, so that the user takes it from another source.
+    pub fn check_total(&self, expected_total: Option<&str>, currency: &Currency) -> Result<()> {
+        let causes = self.ambiguities.iter().take(MAX_REPORTED_ROWS).map(|cause| format!("\n{cause}"));
+        let causes: String = causes.collect();
+        let Some(expected_total) = expected_total else {
+            ensure!(
+                self.ambiguities.is_empty(),
+                "nothing was paid, because the file can be read in more than one way. Correct it, or confirm it with \
+                 --expected-total and the sum in {} that you mean to pay:{causes}",
+                currency.code
+            );
+            return Ok(());
+        };
+        let expected_total = currency.parse_amount(expected_total).context("invalid --expected-total")?;
+        let total: u128 = self.instructions.iter().map(|instruction| instruction.transfer().amount).sum();
+        if total != u128::from(expected_total) {
+            let (total, expected_total) = (currency.format_amount(total), currency.format_amount(expected_total));
+            bail!(
+                "nothing was paid, because the rows add up to {total}, but --expected-total is {expected_total}{causes}"
+            );
+        }
+        Ok(())
     }
 }

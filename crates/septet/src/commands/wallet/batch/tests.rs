@@ -10,13 +10,28 @@ fn create_address(id: u64) -> String {
     Address { account_id: AccountId(id.into()), encryption_key: [9; 32] }.to_string()
 }
 
+fn create_currency() -> Currency {
+    Currency { code: "EUR".to_owned(), decimals: 2 }
+}
+
+/// Reads a file as the command does without `--expected-total`.
 fn read_bytes(bytes: &[u8], batch_name: &str) -> Result<Payroll> {
-    Payroll::read(&Table::read(bytes)?, &Currency { code: "EUR".to_owned(), decimals: 2 }, batch_name)
+    let payroll = Payroll::read(&Table::read(bytes)?, &create_currency(), batch_name)?;
+    payroll.check_total(None, &create_currency()).map(|()| payroll)
+}
+
+fn insert_addresses(text: &str) -> String {
+    text.replace("$A", &create_address(1)).replace("$B", &create_address(2))
+}
+
+fn read_with_total(text: &str, expected_total: Option<&str>, currency: &Currency) -> Result<Payroll> {
+    let payroll = Payroll::read(&Table::read(insert_addresses(text).as_bytes())?, currency, "")?;
+    payroll.check_total(expected_total, currency).map(|()| payroll)
 }
 
 /// Reads `text`, in which `$A` and `$B` stand for addresses.
 fn read_text(text: &str, batch_name: &str) -> Result<Payroll> {
-    read_bytes(text.replace("$A", &create_address(1)).replace("$B", &create_address(2)).as_bytes(), batch_name)
+    read_bytes(insert_addresses(text).as_bytes(), batch_name)
 }
 
 /// Reads a workbook that pays 10.00 in row 2 and 20.00 in row 3, after `edit_sheet` has changed it.
@@ -193,147 +208,63 @@ fn counts_only_payments_toward_the_row_limit() {
 }
 
 #[test]
-fn refuses_a_ragged_file_whose_amount_may_be_shifted() {
-    for text in [
-        "payee,gross,amount,memo\n$A,900.00,700.00\n$B,1,234.50,980.00",
-        "payee,gross,amount,note\n$A,900,700\n$B,1,234,1100",
-        "payee,gross,amount,note\n$B,1,234.50,980 EUR,",
-        "payee,name,gross,amount,note\n$B,Doe, John,100.00,80.00,",
-        "payee,name,gross,amount,note\n$A,Roe,100.00,80.00\n$B,Doe, John,100.00,80.00",
-        "payee;name;gross;amount;note\n$B;Doe; John;100,00;80,00;",
-        "payee;name;gross;amount;note\n$A;Roe;100,00;80,00\n$B;Doe; John;100,00;80,00",
-        "payee,name,gross,amount,memo\n$A,Roe,900,EUR 700\n$B,Doe, John,1234,EUR 980",
-        "payee,name,gross,amount,note\n$B,Doe,John,100 €,80 €,",
-        "payee,name,gross,amount,note\n$B,Doe,John,100.0000,80.5000,",
-        "payee,name,gross,amount,memo,note\n$B,Doe,John,100.00,80.00",
-        "payee,street,gross,amount,memo\n$A,Elm Street 1,100.00,80.00\n$B,Via Roma, 12,100.00,80.00",
-        "payee,name,gross,amount\n$A,Roe,100.00,80.00\n$B,Doe, John,100.00,",
-        "payee,gross,amount,note\n$B,EUR 1,234.50,EUR 980.00,",
-        "payee,name,gross,amount,note\n$B,Doe,John,EUR 100,EUR 80,",
-        // These are not shifted, but have the form of a shifted file.
-        "payee,name,amount,memo\n$A,Roe,70.00\n$B,Doe,80.00,1042",
-        "payee,name,amount,tax\n$B,Doe,80.00,20.00,",
+fn pays_no_shifted_amount_with_or_without_the_intended_total() {
+    for (text, intended_total) in [
+        ("payee,amount,name\n$A,12,50\n$B,30.00,Roe", "42.50"),
+        ("payee,amount,name\n$A,12,50\nTotal,12,50", "12.50"),
+        ("Month,1\npayee,amount,team\n$A,70,HR\n$B,12,50\nApproved", "82.50"),
+        ("payee,amount,hours\n$A,70,38\n$B,1,250", "1320"),
+        ("payee,amount,note,team\n$A,12,50", "12.50"),
+        ("amount,name,payee\n12,50,$A", "12.50"),
+        ("payee,name,amount\n$A,12,50", "12.50"),
+        ("payee,gross,amount,memo\n$A,900.00,700.00\n$B,1,234.50,980.00", "1680"),
+        ("payee,gross,amount,memo\n$B,EUR 1,234.50,EUR 980.00,", "980"),
+        ("payee,gross,amount,memo\n$B,1,234.50,#N/A", "980"),
+        ("payee;memo;amount;name\n$B;Invoices 7;8;100,00", "100"),
+        ("payee,name,gross,amount\n$B,Doe, John,3000", "2000"),
+        ("payee,name,gross,amount,memo\n$B,Doe,John,3000,2000", "2000"),
+        ("payee,name,gross,amount,memo\n$A,Roe,900,700,May\n$B,Doe,1,250.00,950", "1650"),
+        ("payee;name;gross;amount;memo\n$A;Roe;90;60\n$B;Doe; John;300.00;-50.00", "60"),
     ] {
-        assert_refusal(read_text(text, ""), "may have shifted the amount");
+        assert_refusal(read_text(text, ""), "can be read in more than one way");
+        assert_refusal(read_with_total(text, Some(intended_total), &create_currency()), "the rows add up to");
     }
-    for rows in ["$A,900,700\n$B,1,234,980", "$B,1.234,50,980.00,"] {
-        assert_refusal(read_text(&format!("payee,gross,amount,note\n{rows}"), ""), "could be one number");
-    }
-}
-
-#[test]
-fn refuses_a_shifted_row_whose_own_amount_is_invalid() {
-    for amount in ["-50.00", "−50", "50,00-", "(50.00)", "-€50", "EUR -50", "213.3333", "1.234", "$50", "50.00 USD"]
+    for amount in
+        ["1,234.50", "€1,234.50", "EUR 1,234.50", "12,50€", "12,50Euro", "1,250.--", "1,5k", "1\u{a0}234,50 €"]
     {
-        let text = format!("payee;name;gross;amount;note\n$A;Roe;90;60\n$B;Doe; John;300.00;{amount}");
-        assert_refusal(read_text(&text, ""), "may have shifted the amount");
+        assert_refusal(read_text(&format!("payee,amount,memo\n$A,{amount}"), ""), "can be one value or two cells");
     }
+    assert_refusal(read_text("payee,amount,memo\n$A,1.234,50", ""), "is ambiguous");
 }
 
 #[test]
-fn refuses_a_divided_text_that_adds_no_cell() {
-    let mut paid_files = Vec::new();
-    for text in [
-        "payee,name,gross,amount,note\n$A,Roe,900,700\n$B,Doe, John,3000,",
-        "payee,name,gross,amount,note\n$A,Roe,900,700\n$B,Doe, John,3000",
-        "payee,name,gross,amount,note\n$A,Roe,900,700\n$B,Doe,John,3000",
-        "payee,name,gross,amount,note\n$A,Roe,,700\n$B,Doe, J.,3000",
-        "payee,name,gross,amount,note\n$B,Doe, John,3000",
-        "payee,name,gross,amount,note\n$B,Doe, John,3000\n$A,Roe, Jane,900",
-        "payee,name,gross,amount,note\n$A,Roe,900,700\n$B,Doe, John,3000,unknown",
-        "payee, name, gross, amount, note\n$A, Roe, 900, 700\n$B, Doe, John, 3000",
-        "payee,name,gross,amount\n$A,Roe,900,700\n$B,Doe, John,3000",
-        "payee,name,gross,amount,note\n$A,Roe,900,700,bonus\n$B,Doe, John,3000,2000",
-        "payee,name,team,gross,amount\n$A,Roe,Sales,900,700\n$B,Doe, John,Sales,3000",
-        "payee;name;hours;gross;amount\n$A;Roe;40;900;700\n$B;Doe; John;40;3000",
+fn pays_an_ambiguous_file_with_its_total() {
+    for (text, cause) in [
+        ("payee,last name,first name,amount,memo\n$B,Doe, John,80.00,1042", "row 2: a delimiter in a value"),
+        ("payee,amount,hours\n$B,80,40", "row 2: \"80,40\" can be"),
+        ("payee,amount,Status\n$B,80.00,cancelled", "ignores column C (\"Status\"), which has \"cancelled\" in row 2"),
+        (",payee,amount\nx,$B,80.00", "ignores column A, which"),
+        ("All amounts in USD\npayee,amount\n$B,80.00", "row 1 mentions the currency USD"),
+        ("payee,amount,memo\n$B,80.00,CHF", "row 2: the memo is the currency CHF"),
     ] {
-        match read_text(text, "") {
-            Ok(_) => paid_files.push(text),
-            result => assert_refusal(result, "may belong to the cell before it"),
-        }
+        assert_refusal(read_text(text, ""), cause);
+        assert_eq!(list_amounts(&read_with_total(text, Some("80"), &create_currency()).unwrap()), [8_000], "{text:?}");
     }
-    assert!(paid_files.is_empty(), "{paid_files:#?}");
+    let result = read_sheet(|sheet| drop(sheet.write(2, 3, "on hold").unwrap().set_column_hidden(3)));
+    assert_refusal(result, "ignores column D");
 }
 
 #[test]
-fn refuses_a_divided_text_before_an_invalid_amount() {
-    for amount in ["#N/A", "#VALUE!", "50 USD", "CHF 50", "50.00 kr", "50.00 DR", "3.2033", "5E+1", "-", "€ -"] {
-        for rows in ["$A,Roe,90,60\n$B,Doe, John", "$A,Roe,90,60\n$B,Doe,John", "$A,Roe,,60\n$B,Doe, John"] {
-            let text = format!("payee,name,gross,amount,note\n{rows},100.00,{amount}");
-            assert_refusal(read_text(&text, ""), "may have shifted the amount");
-        }
-    }
-}
-
-#[test]
-fn refuses_a_divided_value_before_a_displaced_amount() {
+fn pays_a_clean_file_without_a_total() {
     for text in [
-        "payee,name,gross,amount,note\n$A,Roe,9.00,6.00,May\n$B,Doe,1,250.00,950.00",
-        "payee,gross,tax,amount,note\n$A,9.00,3.00,6.00,May\n$B,1,250.00,300.00,950.00",
-        "payee,name,gross,amount,note\n$A,Roe,9.00,6.00\n$B,Doe,3,250.00,",
-        "payee,name,gross,amount,note\n$A,Roe, Jane,31.00,21.00\n$B,Doe, John,30.00,20.00",
-        "payee,name,staff_id,gross,amount,note\n$A,Roe,E101,9.00,6.00,May\n$B,Doe, John,E102,30.00,20.00",
-        "payee;name;staff_id;gross;amount;note\n$A;Roe;E101;9,00;6,00;May\n$B;Doe; John;E102;30,00;20,00",
-    ] {
-        assert_refusal(read_text(text, ""), "may belong to the cell before it");
-    }
-}
-
-#[test]
-fn reads_padded_cells_and_regular_rows() {
-    for text in [
-        "payee, name, hours, amount\n$A, \"Roe\", 40, 60.00\n$B, \"Doe\", salaried, 250.00",
-        "payee,name,hours,amount\n$A,Roe,       40,  60.00\n$B,Doe, salaried, 250.00",
-        "payee,name,hours,amount\n$A,Roe,40,60.00,\n$B,Doe,salaried,250.00,",
-        "payee\tname\thours\tamount\tmemo\n$A\tRoe\t40\t60.00\tMay\n$B\tDoe\tsalaried\t250.00",
-        "payee,name,gross,amount,memo\n$A,Roe,90.00,60.00\n$B,Doe,300.00,250.00,INV 10.42",
-        "payee,hours,amount,tax\n$B,40,250.00,20.00",
-        "payee,hours,amount,tax\n$A,37.5,1250.00,90.00\n$B,40,250.00,20.00",
-        "payee,hours,amount,memo\n$A,40,1250.00,May\n$B,40,250.00,1042",
-        "payee,hours,amount,memo\n$A,37.5,1250.00\n$B,40,250.00",
-        "payee,hours,amount,memo\n$A,37.5,1250.00\n$B,40,250.00,INV-1042",
-        "payee,hours,amount,memo\n$A,37.5,1250.00,May\n$B,40.00,250.00,1042",
-        "payee,hours,amount,memo\n$A,37.5,1250.00,May\n$B,40,250.00,1042",
-        "payee,name,gross,amount,advance\n$A,Roe,3200,2560,\n$B,Doe,450,250,50",
-        "payee,name,gross,amount,advance\n$A,Roe,2730.06,2184.05,\n$B,Doe,450,250,50",
-    ] {
-        assert_eq!(list_amounts(&read_text(text, "").unwrap()).last(), Some(&25_000), "{text:?}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "3 shifted files were accepted")]
-fn known_issue_refuses_a_shifted_row_that_has_the_form_of_a_valid_row() {
-    let texts = [
-        "payee,name,gross,amount\n$B,Doe, John,3000",
-        "payee,name,gross,amount,note\n$B,Doe,John,3000,2000",
-        "payee,name,gross,amount,note\n$A,Roe,900,700,May\n$B,Doe,1,250.00,950",
-    ];
-    let accepted_count = texts.iter().filter(|text| read_text(text, "").is_ok()).count();
-    assert_eq!(accepted_count, 0, "{accepted_count} shifted files were accepted");
-}
-
-#[test]
-#[should_panic(expected = "the valid file is refused")]
-fn known_issue_reads_first_names_that_all_start_with_a_space() {
-    let result = read_text("payee,last,first,amount,employee\n$B,Doe, John,80.00,1042", "");
-    assert_eq!(list_amounts(&result.expect("the valid file is refused")), [8_000]);
-}
-
-#[test]
-fn reads_texts_that_no_delimiter_has_divided() {
-    for text in [
-        "payee,name,gross,amount,note\n$A,Roe,90,70\n$B,\"Doe, John\",100,80",
-        "payee,name,gross,amount,note\n$A,Roe,90,70\n$B,Doe,N/A,80",
-        "payee,name,gross,amount,note\n$A,Roe,90,70\n$B,Doe,,80",
-        "payee,name,hours,amount,memo\n$A,Roe,40,70\n$B,Doe,salaried,80,January",
-        "payee,name,hours,amount,memo\n$A,Roe,40,70,\n$B,Doe,salaried,80,",
-        "payee,name,employee,amount,memo\n$A,Roe,1042,70\n$B,Doe,T17,80",
-        "payee,name,team,amount,memo\n$A,Roe,42,70\n$A,Poe,Legal,60\n$B,Doe,Sales,80",
-        "payee,last,first,amount,memo\n$A,Roe,Jane,70\n$B,Doe, John,80",
-        "payee,last,first,amount,memo\n$B,Doe,John,80",
-        "payee, last, first, amount, memo\n$B, Doe, John, 80",
-        "payee,last,first,hours,amount\n$A,Roe, Jane,40,70\n$B,Doe, John,salaried,80",
+        "payee,amount,memo\n$A,70\n$B,80.00,1042",
+        "payee,amount,memo,unused\n$B,80,January 2027,",
+        "payee,amount,memo\n$B,\"80,00\",7",
+        "payee;amount;memo\n$B;80;50",
+        "payee,memo,amount\n$B,January 2027,80.00",
+        "payee,name,amount,memo\n$B,\"Doe, John\",80.00,January 2027",
+        "Payroll in EUR\nNo.,Name,Gross,Payee,Amount,Currency\n1,Doe,100.00,$B,80.00,EUR\nTotal,,100.00,,80.00",
+        "payee,amount\n\u{200e}<$B>,80",
     ] {
         assert_eq!(list_amounts(&read_text(text, "").unwrap()).last(), Some(&8_000), "{text:?}");
     }
@@ -342,50 +273,36 @@ fn reads_texts_that_no_delimiter_has_divided() {
         sheet.write_column(0, 3, ["amount", "70", "80"]).unwrap();
     };
     assert_eq!(list_amounts(&read_sheet(write_columns).unwrap()), [7_000, 8_000]);
+    assert_refusal(read_with_total("payee,amount\n$B,80", Some("81"), &create_currency()), "add up to 80.00 EUR");
 }
 
 #[test]
-fn reads_a_rectangular_file_as_it_is() {
-    for text in [
-        "Period,2027-01\npayee,name,amount,tax\n$B,Jane Roe,80.00,20.00\nRows,1",
-        "Payroll of January 31, 2027\npayee,name,amount,memo\n$B,Jane Roe,80.00,1042\nTotal,,80.00",
-        "payee,last,first,amount,employee\n$A,Roe,Jane,70.00,1041\n$B,Doe, John,80.00,1042",
-        "payee;last;first;amount;tax\n$B;Doe;\" John\";80,00;8,00",
-        "payee\tname\tamount\tmemo\n$B\tRoe\t 80\t1041",
-        "payee,hours,amount,tax\n$A,37.5,70.00,10.00\n$B,40,80.00,20.00",
-        "payee,name,gross,amount,tax\n$A,Roe,100.00,70.00,5.00\n$B,\"Doe, John\",n/a,80.00,20.00",
-        "Year,2027\npayee,name,amount,tax\n$B,Jane Roe,80.00,20.00",
-        "payee,hours,amount,memo\n$B,40,80.00,1042",
-        "payee, name, gross, amount, tax\n$B, Doe, 100.00, 80.00, 20.00",
-        "payee,name,gross,amount,tax\n$B,Doe,1000.00,  80.00, 120.00",
-        "payee,first,last,amount,memo\n$B,John, Doe,80.00,January",
-        "payee,name,gross,amount,note\n$B,Doe,100.00,80.00,7",
-        "payee;name;gross;amount;note\n$B;Doe;100.00;80.00;7",
-    ] {
-        assert_eq!(list_amounts(&read_text(text, "").unwrap()).last(), Some(&8_000), "{text:?}");
+fn refuses_another_currency_under_any_heading_despite_a_total() {
+    for (code, expected) in [("USD", "USD"), ("chf", "CHF"), ("£", "£")] {
+        let text = format!("payee,amount,Währung\n$A,1.00,EUR\n$B,2.00,{code}");
+        assert_refusal(
+            read_with_total(&text, Some("3"), &create_currency()),
+            &format!("row 3 has the currency {expected}"),
+        );
     }
 }
 
 #[test]
-fn reads_a_ragged_file_whose_amount_cannot_be_shifted() {
-    for memo in
-        ["", "May 2027", "MAY 2027", "INV-1042", "2027-01", "31.01.2027", "01.2027", "#1042", "-", "Salary May 2027"]
-    {
-        for rows in [format!("$B,Doe,100.00,80.00,{memo},"), format!("$A,IT2,90.00,70.00\n$B,Doe,100.00,80.00,{memo}")]
-        {
-            let payroll = read_text(&format!("payee,name,gross,amount,memo\n{rows}"), "").unwrap();
-            assert_eq!(list_amounts(&payroll).last(), Some(&8_000), "{rows:?}");
-        }
-    }
-    for text in [
-        "payee,amount,memo\n$A,70\n$B,80,1042",
-        "name,payee,amount,tax\nDoe,$B,80.00,20.00,",
-        "name,payee,amount,memo\nDoe,$B,80.00,May 2027,",
-        "payee,name,amount,memo\n$A,IT2,70.00\n$B,Sales,80.00,Jan 2027",
-        "amount,name,team,payee,memo\n80.00,Doe,Sales,$B,1042,",
-        "payee;name;gross;amount;note\n$B;Doe;100.00;80.00;;",
-        "payee;name;gross;amount;note\n$B;Doe;100.00;80.00;Salary May 2027;",
-    ] {
-        assert_eq!(list_amounts(&read_text(text, "").unwrap()).last(), Some(&8_000), "{text:?}");
-    }
+fn refuses_the_stored_result_of_a_workbook_that_awaits_calculation() {
+    // This writer sets `fullCalcOnLoad`.
+    let result = read_sheet(|sheet| drop(sheet.write(2, 1, Formula::new("B2*2").set_result("1600"))));
+    assert_refusal(result, "row 3, column B: the formula has no stored result that is up to date");
+}
+
+#[test]
+fn reads_amounts_with_three_decimals() {
+    let dinars = Currency { code: "KWD".to_owned(), decimals: 3 };
+    let payroll = read_with_total("payee,amount\n$A,450.750\n$B,\"1,250.005 KWD\"", None, &dinars).unwrap();
+    assert_eq!(list_amounts(&payroll), [450_750, 1_250_005]);
+    assert_refusal(read_with_total("payee;amount\n$A;1.250\n$B;7,5", None, &dinars), "can separate thousands");
+}
+
+#[test]
+fn skips_no_mistyped_payee_in_brackets() {
+    assert_refusal(read_text("payee,amount\n$A,1\n<septet:$B?tag=,", ""), "row 3: invalid payment request");
 }

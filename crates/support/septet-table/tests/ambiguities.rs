@@ -1,0 +1,129 @@
+//! Lists that can be read in more than one way.
+
+use septet_table::{List, ListFormat, ReportedRow, Table};
+
+/// Items are `#` and a number.
+const FORMAT: ListFormat<u32> = ListFormat {
+    item_name: "numbers",
+    parse_item: |text| text.strip_prefix('#').and_then(|digits| digits.parse().ok()).ok_or("not a number".into()),
+    resembles_item: |word| word.starts_with('#'),
+    contains_item: |text| text.contains('#'),
+};
+
+fn extract_list(text: &str, column: Option<&str>) -> List<u32> {
+    Table::read(text.as_bytes()).unwrap().extract_list(&FORMAT, column).unwrap()
+}
+
+fn get_items(list: &List<u32>) -> Vec<u32> {
+    list.items.iter().map(|&(_, item)| item).collect()
+}
+
+fn list_row_numbers(rows: &[ReportedRow]) -> Vec<u32> {
+    rows.iter().map(|row| row.location.row_number).collect()
+}
+
+#[test]
+fn takes_no_item_from_a_row_with_an_excess_item() {
+    for text in [
+        "Name;Sender;Recipient\nRoe;#1;#2\nDoe; John;#3;#4",
+        "Name,Sender,Recipient,Note\nRoe,#1,#2,\nDoe, John,#3,#4,",
+        "Name,Sender,Recipient\nRoe,#1,#2,\nDoe,John,#3,#4x",
+        "Name,Sender,Agent,Recipient\nRoe,#1,#5,#2\nDoe, John,#3,#6,#4",
+        "Name,Team,Sender,Recipient\nRoe,,#1,#2\nDoe,John,,#3,#4",
+        "Sender,Recipient\n#1,#2\n#3, #5,#4",
+    ] {
+        let list = extract_list(text, Some("Recipient"));
+        assert_eq!((get_items(&list), list_row_numbers(&list.invalid_rows)), (vec![2], vec![3]), "{text:?}");
+    }
+    assert_eq!(get_items(&extract_list("Name,Sender,Recipient\nDoe, John,#3,#4", Some("Recipient"))), []);
+}
+
+#[test]
+fn reports_a_row_that_can_be_shifted_or_valid() {
+    for (text, column) in [
+        ("Name,Sender,Recipient,Note\nRoe,#1,#2,urgent\nDoe, John,#3,#4", Some("Recipient")),
+        ("Name,Sender,Recipient,Note\nRoe,#1,#2\nDoe, John,#3,#4x", Some("Recipient")),
+        ("Name,Sender,Recipient\nRoe,#1,#2\nDoe,John,#3,", Some("Recipient")),
+        ("Name,Sender,Recipient\nRoe,#1,#2\nDoe,John,#3", Some("Recipient")),
+        ("Name,Sender,Recipient\nRoe,#1,#2\nDoe,,#3", Some("Recipient")),
+        ("Amount,Note,Sender,Recipient\n900.00,,#1,#2\n1,234.50,,#3,cash", Some("Recipient")),
+        ("Title\nRoe,#1,#2\nDoe, John,#3", Some("C")),
+        ("Title\nName,Sender,Recipient\nDoe, John,#3", None),
+    ] {
+        assert!(list_row_numbers(&extract_list(text, column).ambiguities).contains(&3), "{text:?}");
+    }
+}
+
+#[test]
+fn reports_each_ignored_column_that_can_limit_the_list() {
+    for (text, expected_cell, expected_column) in [
+        ("Item,Amount\n#1,\n#2,500.00\n#3,70.00", "500.00", "column B (\"Amount\") is"),
+        ("Betrag;Item\n1;#1", "1", "column A (\"Betrag\") is"),
+        ("Name,Item,Status\nRoe,#1,released", "released", "column C (\"Status\") is"),
+        ("Item,Note\n#1,urgent\n#2,up to EUR 500", "up to EUR 500", "column B (\"Note\") is"),
+        ("#1,500\n#2,70", "500", "column B is"),
+        ("500,#1\n70,#2", "500", "column A is"),
+    ] {
+        let ambiguities = extract_list(text, None).ambiguities;
+        let [report] = &ambiguities[..] else { panic!("{text:?}: {ambiguities:?}") };
+        assert!(report.text == expected_cell && report.cause.starts_with(expected_column), "{report}");
+    }
+}
+
+#[test]
+fn reports_nothing_for_a_clean_list() {
+    for (text, column) in [
+        ("#1\n#2", None),
+        ("1.\t#1\n2.\t#2", None),
+        ("1,#1\n2,#2", None),
+        ("No.,Name,Date of birth,Item,Note,Amount\n7,Roe,1980-02-03,#1,joint,\n8,Doe,1981-04-05,#2,,", None),
+        ("Name,Sender,Recipient\nRoe,#3,#1,\nDoe,#4,#2,", Some("Recipient")),
+        ("Name,Recipient,Sender\nRoe,#1,#3\nDoe,#2,#4", Some("Recipient")),
+        ("Name,Item,Further item\nRoe,#1,#2", Some("all")),
+    ] {
+        let list = extract_list(text, column);
+        assert_eq!((get_items(&list), list.invalid_rows, list.ambiguities), (vec![1, 2], vec![], vec![]), "{text:?}");
+    }
+}
+
+#[test]
+fn tells_a_total_or_a_note_from_a_name_without_an_item() {
+    let extract_with_row = |row| extract_list(&format!("Name,Item\nRoe,#1\nDoe,#2\n{row}"), None);
+    for row in [
+        "Total Energies SE,",
+        "Total,",
+        "Page Group plc,",
+        "\"Page, Anna\",",
+        "Source Holdings Ltd,unknown",
+        "Société Générale de Surveillance Holding SA,",
+    ] {
+        assert_eq!(list_row_numbers(&extract_with_row(row).invalid_rows), [4], "{row:?}");
+    }
+    for row in [
+        "Total,2",
+        "Total: 2 accounts,",
+        "Grand total (EUR),\"1,500.00\"",
+        "Number of accounts,2",
+        "Summe,1500",
+        "Note: see page two,",
+        "Page 1 of 2,",
+        "End of list,",
+    ] {
+        let list = extract_with_row(row);
+        assert_eq!((list.invalid_rows, list_row_numbers(&list.skipped_rows)), (vec![], vec![1, 4]), "{row:?}");
+    }
+}
+
+#[test]
+fn selects_the_delimiter_of_the_header_despite_commas_in_titles() {
+    for text in [
+        "Court, Division 3\nJanuary 4, 2027\nRecipient;Amount\n#1;12,50\n#2;7,00",
+        "Court, Division 3\nJanuary 4, 2027\n\nName\tRecipient\nDoe, John\t#1\nRoe, Jane\t#2\n\nSigned, the clerk",
+        "Court; Division 3\nCase 7; January 4, 2027\nName,Recipient\nDoe,#1\nRoe,#2",
+        "Name,Recipient\nDoe,#1\nRoe,#2\n\nSigned; the clerk",
+        "Case 7; annex A\nName,Recipient,Note\nDoe,#1,a; b\nRoe,#2,a; b\nPoe,,a; b\nTotal,,3",
+        "Name,Recipient,Note\nDoe,#1,\"a\nb; c\"\nRoe,#2,a; b\nPoe,,a; b\nTotal,,3",
+    ] {
+        assert_eq!(get_items(&extract_list(text, Some("Recipient"))), [1, 2], "{text:?}");
+    }
+}
