@@ -3,14 +3,17 @@
 use anyhow::{Context, Result, ensure};
 use septet_config::{BankDirectory, files};
 use septet_crypto::decode;
-use septet_proof::{ProvingKey, VerifyingKey};
+use septet_proof::{ProvingKey, PublicInputs, VerifyingKey};
 
 /// Fails if the verifying key in genesis is degenerate, or a stored proving key does not have the hash in its name.
 ///
 /// Execution applies the same check to a verifying key from the ceremony.
 pub(crate) fn verify_proof_parameters(directory: &BankDirectory) -> Result<()> {
     if let Some(test_network) = &directory.genesis.test_network {
-        decode::<VerifyingKey>(&test_network.circuit.verifying_key).context("the genesis has invalid parameters")?;
+        let key: VerifyingKey =
+            decode(&test_network.circuit.verifying_key).context("the genesis has invalid parameters")?;
+        let (count, expected) = (key.get_input_count(), PublicInputs::COUNT);
+        ensure!(count == expected, "the genesis has a verifying key for {count} public inputs, expected {expected}");
     }
     files::create_private_directory(&directory.get_parameters_directory())?;
     for entry in std::fs::read_dir(directory.get_parameters_directory())? {

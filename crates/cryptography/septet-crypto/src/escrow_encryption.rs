@@ -107,11 +107,10 @@ impl EscrowKeystream {
     /// Decrypts `ciphertext`. A wrong shared point passes the range check of the amount with probability 2^-190.
     pub fn decrypt(&self, ciphertext: &EscrowCiphertext) -> Result<EscrowPlaintext, DecodeError> {
         let [sender, recipient, amount] = from_fn(|index| ciphertext.elements[index].to_scalar() - self.pads[index]);
-        let low_bits = u64::from_le_bytes(amount.to_bytes_le().as_chunks().0[0]);
-        if Scalar::from(low_bits) != amount {
-            return Err(DecodeError::new("shared point does not decrypt the ciphertext: the amount exceeds 64 bits"));
-        }
-        Ok(EscrowPlaintext { sender: sender.into(), recipient: recipient.into(), amount: Amount(low_bits) })
+        let amount = FieldElement::from(amount).to_u64().map(Amount).ok_or_else(|| {
+            DecodeError::new("shared point does not decrypt the ciphertext: the amount exceeds 64 bits")
+        })?;
+        Ok(EscrowPlaintext { sender: sender.into(), recipient: recipient.into(), amount })
     }
 }
 

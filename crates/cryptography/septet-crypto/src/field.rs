@@ -38,6 +38,12 @@ impl FieldElement {
         Scalar::from_bytes_le(&self.0).expect("a FieldElement is below the modulus")
     }
 
+    /// Returns the element as an integer if it is below 2^64.
+    pub fn to_u64(self) -> Option<u64> {
+        let (high, low) = self.to_halves();
+        u64::try_from(low).ok().filter(|_| high == 0)
+    }
+
     fn to_halves(self) -> (u128, u128) {
         let (halves, _) = self.0.as_chunks();
         (u128::from_le_bytes(halves[1]), u128::from_le_bytes(halves[0]))
@@ -121,6 +127,8 @@ define_field_newtypes! {
     NoteRoot,
     /// A root of the tree of gaps between frozen accounts.
     FreezeRoot,
+    /// The value by which the holder of an account's tracing key finds one of its operations.
+    TracingTag,
 }
 
 #[cfg(test)]

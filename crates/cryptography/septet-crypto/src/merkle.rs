@@ -20,6 +20,18 @@ pub struct MerklePath<const DEPTH: usize> {
 }
 
 impl<const DEPTH: usize> MerklePath<DEPTH> {
+    /// Returns a consistent path from `leaf` at `position` whose siblings are all zero. Its root is that of no real tree.
+    pub fn create_dummy(domain: Domain, leaf: FieldElement, position: u64) -> Self {
+        let mut node = leaf;
+        let levels = std::array::from_fn(|height| {
+            let mut children = [FieldElement::ZERO; TREE_ARITY];
+            children[get_ancestor_index(position, height) as usize % TREE_ARITY] = node;
+            node = hash(domain, &children);
+            children
+        });
+        Self { position, levels }
+    }
+
     /// Returns the root, or `None` if the path does not lead from `leaf`.
     pub fn compute_root(&self, domain: Domain, leaf: FieldElement) -> Option<FieldElement> {
         self.levels.iter().enumerate().try_fold(leaf, |node, (height, children)| {

@@ -1,4 +1,4 @@
-//! The time to create one payment proof, witness generation included, beside `bellman` over `blstrs`.
+//! The time to create one proof of each circuit, witness generation included, beside `bellman` over `blstrs`.
 //!
 //! `RAYON_NUM_THREADS` sets the number of threads, and `SEPTET_FORCE_PORTABLE=1` selects the portable backend.
 
@@ -7,9 +7,10 @@ mod common;
 
 use septet_crypto::{FieldElement, poseidon};
 use septet_curve::BackendKind;
-use septet_proof::circuit::{BellmanCircuit, ConstraintSystem, synthesize_assignment};
+use septet_proof::circuit::{BellmanCircuit, Relation, synthesize_assignment};
 use septet_proof::{
-    Proof, ProvingKey, Trapdoor, generate_sample_payment, generate_test_parameters, prove, verify_batch,
+    Proof, ProvingKey, Trapdoor, generate_circuit_test_parameters, generate_sample_account_operation,
+    generate_sample_payment, generate_sample_sweep, prove, verify_batch,
 };
 use std::time::{Duration, Instant};
 
@@ -25,13 +26,13 @@ fn print_times<R>(label: &str, mut operation: impl FnMut() -> R) {
     println!("{label:<36} CPU {:>8.1} ms  wall {:>8.1} ms", cpu_seconds * 1e3, wall_time.as_secs_f64() * 1e3);
 }
 
-fn main() {
-    println!("backend {}, {} threads", BackendKind::detect(), rayon::current_num_threads());
+fn measure_circuit<W: Relation<Inputs: Clone>>(name: &str, (inputs, witness): (W::Inputs, W)) {
     let rng = &mut rand::rng();
-    let key = generate_test_parameters(&Trapdoor::generate(rng));
-    let (inputs, witness) = generate_sample_payment(rng);
-    let (system, key_bytes) = (ConstraintSystem::synthesize(), key.to_bytes());
+    let system = (W::CIRCUIT.synthesize_system)();
+    let key = generate_circuit_test_parameters(&system, &Trapdoor::generate(rng));
+    let key_bytes = key.to_bytes();
     let key_hash = ProvingKey::hash_bytes(&key_bytes);
+    println!("{name}: {} constraints, {} bytes of proving key", system.rows.len(), key_bytes.len());
     let mut proofs = Vec::new();
 
     print_times("load the proving key", || ProvingKey::from_bytes(&key_bytes, &key_hash).unwrap());
@@ -44,6 +45,13 @@ fn main() {
     });
     let items: Vec<_> = proofs.into_iter().map(|proof| (inputs.clone(), proof)).collect();
     assert!(verify_batch(key.verifying_key(), &items, rng));
+}
+
+fn main() {
+    println!("backend {}, {} threads", BackendKind::detect(), rayon::current_num_threads());
+    measure_circuit("first circuit", generate_sample_payment(&mut rand::rng()));
+    measure_circuit("account operation", generate_sample_account_operation(&mut rand::rng()));
+    measure_circuit("sweep", generate_sample_sweep(&mut rand::rng()));
 
     let (domain, nodes) = (poseidon::Domain::NoteNode, [[FieldElement::from(1); 4]; 1_000]);
     print_times("hash 1,000 tree nodes", || poseidon::hash_many(domain, &nodes));

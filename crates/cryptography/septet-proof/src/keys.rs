@@ -21,6 +21,9 @@ const FIRST_CIRCUIT_FORMAT: u8 = 1;
 /// The format of all other keys, in which the circuit's hash follows this byte.
 const NAMED_CIRCUIT_FORMAT: u8 = 2;
 
+/// The largest number of input points: one for the constant 1, and one for each public input.
+const MAX_INPUT_POINTS: usize = 64;
+
 fn encode_header(circuit_hash: &Digest) -> Vec<u8> {
     if *circuit_hash == Circuit::FIRST.hash {
         vec![FIRST_CIRCUIT_FORMAT]
@@ -43,7 +46,7 @@ fn read_header(reader: &mut impl io::Read) -> io::Result<Digest> {
     }
 }
 
-/// The parameters that verify payment proofs. Every point is in its subgroup, and the key is not degenerate.
+/// The parameters that verify the proofs of one circuit. Every point is in its subgroup, and the key is not degenerate.
 #[derive(Clone)]
 pub struct VerifyingKey {
     circuit_hash: Digest,
@@ -72,6 +75,11 @@ impl VerifyingKey {
         read_header(&mut bytes).map_err(DecodeError::new)
     }
 
+    /// Returns the number of public inputs. No proof is valid for an instance with another number.
+    pub fn get_input_count(&self) -> usize {
+        self.points.ic.len() - 1
+    }
+
     /// Returns the key's points.
     pub fn points(&self) -> &groth16::VerifyingKey<Bls12> {
         &self.points
@@ -85,11 +93,16 @@ impl VerifyingKey {
 
     /// Rejects the keys that a skipped or misapplied contribution leaves, under which anyone can forge a proof.
     pub fn new(circuit_hash: Digest, key: groth16::VerifyingKey<Bls12>) -> Result<Self, DecodeError> {
-        let expected_count = PublicInputs::COUNT + 1;
-        if key.ic.len() != expected_count {
+        let point_count = key.ic.len();
+        if circuit_hash == Circuit::FIRST.hash && point_count != PublicInputs::COUNT + 1 {
+            let expected_count = PublicInputs::COUNT + 1;
             return Err(DecodeError::new(format!(
-                "verifying key has {} input points, expected {expected_count}",
-                key.ic.len()
+                "verifying key has {point_count} input points, expected {expected_count}"
+            )));
+        }
+        if !(1..=MAX_INPUT_POINTS).contains(&point_count) {
+            return Err(DecodeError::new(format!(
+                "verifying key has {point_count} input points, expected 1 to {MAX_INPUT_POINTS}"
             )));
         }
         // The ceremony fixes gamma at 1, so only gamma may be a generator.
@@ -123,13 +136,13 @@ impl BorshSerialize for VerifyingKey {
 impl BorshDeserialize for VerifyingKey {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         /// Uncompressed points and one length. The limit bounds the work that a false length can cause.
-        const ENCODED_SIZE: usize = (PublicInputs::COUNT + 4) * 96 + 3 * 192 + 4;
+        const MAX_SIZE: usize = (MAX_INPUT_POINTS + 3) * 96 + 3 * 192 + 4;
         let circuit_hash = read_header(reader)?;
-        Ok(Self::new(circuit_hash, groth16::VerifyingKey::read(io::Read::take(reader, ENCODED_SIZE as u64))?)?)
+        Ok(Self::new(circuit_hash, groth16::VerifyingKey::read(io::Read::take(reader, MAX_SIZE as u64))?)?)
     }
 }
 
-/// The parameters that create payment proofs.
+/// The parameters that create the proofs of one circuit.
 #[derive(Clone)]
 pub struct ProvingKey {
     parameters: groth16::Parameters<Bls12>,

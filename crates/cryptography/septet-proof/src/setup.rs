@@ -1,7 +1,7 @@
 //! Parameter generation by one process, for test networks only: whoever knows the trapdoor can forge proofs.
 
 use crate::ProvingKey;
-use crate::circuit::{Circuit, ConstraintSystem, INPUT_VARIABLE_COUNT};
+use crate::circuit::{Circuit, ConstraintSystem};
 use ff::{BatchInvert, Field, PrimeField};
 use group::CurveAffine;
 use rand_core::CryptoRng;
@@ -45,7 +45,7 @@ pub fn generate_test_parameters(trapdoor: &Trapdoor) -> ProvingKey {
 ///
 /// If the trapdoor is degenerate, which a random one is not.
 pub fn generate_circuit_test_parameters(system: &ConstraintSystem, trapdoor: &Trapdoor) -> ProvingKey {
-    let domain_size = system.get_domain_size();
+    let (domain_size, input_count) = (system.get_domain_size(), system.input_variable_count);
     let Trapdoor { tau, alpha, beta, gamma, delta } = *trapdoor;
     let [inverse_gamma, inverse_delta] = [gamma, delta].map(|scalar| scalar.invert().expect("trapdoor has no zero"));
     let backend = BackendKind::detect();
@@ -62,14 +62,14 @@ pub fn generate_circuit_test_parameters(system: &ConstraintSystem, trapdoor: &Tr
         gamma_g2: g2.multiply(gamma),
         delta_g1: g1.multiply(delta),
         delta_g2: g2.multiply(delta),
-        ic: (0..INPUT_VARIABLE_COUNT).map(|index| g1.multiply(combine_terms(index) * inverse_gamma)).collect(),
+        ic: (0..input_count).map(|index| g1.multiply(combine_terms(index) * inverse_gamma)).collect(),
     };
     let parameters = groth16::Parameters {
         vk,
         h: g1.multiply_all(
             list_powers(evaluate_vanishing(tau, domain_size) * inverse_delta, tau).take(domain_size - 1).collect(),
         ),
-        l: g1.multiply_all((INPUT_VARIABLE_COUNT..a.len()).map(|index| combine_terms(index) * inverse_delta).collect()),
+        l: g1.multiply_all((input_count..a.len()).map(|index| combine_terms(index) * inverse_delta).collect()),
         a: g1.multiply_all(list_nonzero(&a)),
         b_g1: g1.multiply_all(list_nonzero(&b)),
         b_g2: g2.multiply_all(list_nonzero(&b)),

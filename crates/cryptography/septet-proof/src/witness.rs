@@ -2,7 +2,7 @@
 
 use ff::Field;
 use rand_core::CryptoRng;
-use septet_crypto::poseidon::{Domain, hash};
+use septet_crypto::poseidon::Domain;
 use septet_crypto::{
     AccountId, Amount, BankId, EscrowCiphertext, EscrowKeystream, EscrowPlaintext, EscrowPoint, EscrowRandomness,
     FieldElement, GapWitness, Note, NotePath, Nullifier, Scalar, SpendingKey,
@@ -26,13 +26,11 @@ impl SpentNote {
     /// Like [`Self::generate_dummy`], with a pseudorandom `blinding`.
     pub fn create_dummy(owner: AccountId, blinding: FieldElement) -> Self {
         let note = Note { owner, amount: Amount::ZERO, is_registered: false, blinding };
-        let mut node = note.commit().0;
-        let levels = std::array::from_fn(|_| {
-            let children = [node, FieldElement::ZERO, FieldElement::ZERO, FieldElement::ZERO];
-            node = hash(Domain::NoteNode, &children);
-            children
-        });
-        Self { note, path: NotePath { position: 0, levels } }
+        Self { note, path: NotePath::create_dummy(Domain::NoteNode, note.commit().0, 0) }
+    }
+
+    pub(crate) fn derive_nullifier(&self, spending_key: &SpendingKey) -> Nullifier {
+        spending_key.derive_nullifier(&self.note.commit(), self.path.position)
     }
 }
 
@@ -77,10 +75,8 @@ impl Witness {
         let sender = AccountId::derive(&self.spending_key.derive_account_key(), self.home_bank);
         let (recipient, amount) = (self.recipient, self.amount);
         let keystream = EscrowKeystream::derive(&self.escrow_randomness.derive_shared_point(escrow_key).to_affine());
-        let derive_nullifier =
-            |input: &SpentNote| self.spending_key.derive_nullifier(&input.note.commit(), input.path.position);
         PaymentEffects {
-            nullifiers: self.inputs.each_ref().map(derive_nullifier),
+            nullifiers: self.inputs.each_ref().map(|input| input.derive_nullifier(&self.spending_key)),
             outputs: [
                 Note { owner: sender, amount: self.change_amount, is_registered: true, blinding: self.change_blinding },
                 Note {

@@ -2,7 +2,7 @@
 
 use blstrs::{Bls12, G1Affine, G2Affine};
 use group::CurveAffine;
-use septet_crypto::{Digest, decode, encode};
+use septet_crypto::{Digest, Scalar, decode, encode};
 use septet_proof::{
     Proof, ProvingKey, PublicInputs, Trapdoor, VerifyingKey, circuit::Circuit, find_invalid_proofs,
     generate_sample_payment, generate_test_parameters, prove, verify_batch,
@@ -77,6 +77,18 @@ fn rejects_degenerate_parameters() {
         assert!(VerifyingKey::new(Circuit::FIRST.hash, points).is_err(), "change {index}");
     }
     assert!(ProvingKey::from_bytes(&KEY.to_bytes(), &Digest::default()).is_err());
+}
+
+#[test]
+fn limits_the_input_points_of_a_key_for_another_circuit() {
+    for (point_count, is_valid) in [(0, false), (1, true), (64, true), (65, false)] {
+        let mut points = KEY.verifying_key().points().clone();
+        points.ic = (0..point_count).map(|index| (G1Affine::generator() * Scalar::from(index + 2)).into()).collect();
+        let mut bytes = encode(&(2_u8, Circuit::SWEEP.hash));
+        points.write(&mut bytes).unwrap();
+        assert_eq!(VerifyingKey::new(Circuit::SWEEP.hash, points).is_ok(), is_valid, "{point_count} points");
+        assert_eq!(decode::<VerifyingKey>(&bytes).is_ok(), is_valid, "{point_count} encoded points");
+    }
 }
 
 /// The hashes are those of the `bls12_381` crate's vector files, which hold the generators' first 1,000 multiples.

@@ -13,7 +13,7 @@ use group::Group;
 use rand_core::CryptoRng;
 use rayon::prelude::*;
 use septet_crypto::{Digest, Scalar};
-use septet_proof::circuit::{ConstraintSystem, INPUT_VARIABLE_COUNT};
+use septet_proof::circuit::ConstraintSystem;
 use std::sync::Arc;
 use zeroize::Zeroizing;
 
@@ -103,7 +103,7 @@ impl CircuitKey {
         let alpha_b = evaluate_matrix(system, 1, &convert_to_lagrange_basis(&powers.alpha_g1.0));
         let b_g2 = evaluate_matrix(system, 1, &convert_to_lagrange_basis(&powers.tau_g2.0));
         let combined: Vec<_> = (0..c.len()).map(|index| beta_a[index] + alpha_b[index] + c[index]).collect();
-        let (public_terms, private_terms) = combined.split_at(INPUT_VARIABLE_COUNT);
+        let (public_terms, private_terms) = combined.split_at(system.input_variable_count);
         let h: Vec<_> = high_powers.iter().zip(low_powers).map(|(high, low)| high - low).collect();
         let (g1, g2) = (G1Projective::generator(), G2Projective::generator());
         let initial = groth16::Parameters {

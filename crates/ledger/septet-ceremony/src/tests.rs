@@ -1,4 +1,4 @@
-//! Ceremonies for a small circuit that has the payment circuit's number of public inputs.
+//! Ceremonies for a small circuit, and the second phase for the account and sweep circuits.
 
 use crate::{
     circuit_key::{CircuitKey, DeltaPoints},
@@ -22,15 +22,22 @@ use septet_ledger::{
 };
 use septet_proof::{
     ProvingKey,
-    circuit::{BellmanCircuit, ConstraintSystem, INPUT_VARIABLE_COUNT, LinearCombination},
+    circuit::{BellmanCircuit, ConstraintSystem, LinearCombination, Relation},
 };
+
+/// Differs from that of the first circuit, as those of the account and sweep circuits do.
+const INPUT_VARIABLE_COUNT: usize = 20;
 
 /// Constrains `x * (3x - y) = first input` for private `x` and `y`.
 fn create_system() -> ConstraintSystem {
     let (x, y, one) = (INPUT_VARIABLE_COUNT, INPUT_VARIABLE_COUNT + 1, Scalar::ONE);
     let mut rows = vec![[vec![(x, one)], vec![(x, Scalar::from(3)), (y, -one)], vec![(1, one)]]];
     rows.extend((0..INPUT_VARIABLE_COUNT).map(|input| [vec![(input, one)], vec![], vec![]]));
-    ConstraintSystem { variable_count: y + 1, rows: rows.into_iter().map(|row| row.map(LinearCombination)).collect() }
+    ConstraintSystem {
+        input_variable_count: INPUT_VARIABLE_COUNT,
+        variable_count: y + 1,
+        rows: rows.into_iter().map(|row| row.map(LinearCombination)).collect(),
+    }
 }
 
 const CIRCUIT_VERSION: u8 = 3;
@@ -89,6 +96,31 @@ fn matches_the_library_setup_for_the_product_of_all_secrets() {
         (BellmanCircuit { system: &system, variables: &[] }, Group::generator(), Group::generator());
     let expected = groth16::generate_parameters::<Bls12, _>(circuit, g1, g2, alpha, beta, Scalar::ONE, delta, tau);
     assert!(key.to_parameters() == expected.unwrap());
+}
+
+/// Derives the key of the witness's circuit, applies one verified contribution to phase 2, and proves with the result.
+fn prove_with_ceremony_key<W: Relation>((inputs, witness): (W::Inputs, W)) {
+    let system = (W::CIRCUIT.synthesize_system)();
+    let powers = Powers::new(system.get_domain_size()).scale(&[(); 3].map(|()| Scalar::random(&mut rng())));
+    let mut key = CircuitKey::new(&powers, &system);
+    let update = key.delta_points.contribute(&Digest::default(), &mut rng());
+    key.delta_points.verify_update(&Digest::default(), &update, &mut rng()).unwrap();
+    key.delta_points = update.1;
+    let key = ProvingKey::new(&system, key.to_parameters()).unwrap();
+    let proof = septet_proof::prove(&key, &inputs, &witness, &mut rng()).unwrap();
+    assert!(septet_proof::verify_batch(key.verifying_key(), &[(inputs, proof)], &mut rng()));
+}
+
+#[test]
+#[ignore = "takes several core-minutes"]
+fn derives_a_working_key_for_the_account_circuit() {
+    prove_with_ceremony_key(septet_proof::generate_sample_account_operation(&mut rng()));
+}
+
+#[test]
+#[ignore = "takes four times as long as the account circuit"]
+fn derives_a_working_key_for_the_sweep_circuit() {
+    prove_with_ceremony_key(septet_proof::generate_sample_sweep(&mut rng()));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Operations, execution rules and commit certificates. This crate does no I/O.
 
+mod account_operation;
 mod audit_anchor;
 pub mod batch;
 mod beneficiary;
@@ -30,6 +31,9 @@ mod snapshot;
 pub mod view;
 mod withdrawal_claim;
 
+pub use account_operation::{
+    AccountBody, AccountKind, STATE_CIPHERTEXT_SIZE, StateCiphertext, SweepBody, TransitionHeader,
+};
 pub use audit_anchor::AuditAnchor;
 pub use beneficiary::{Beneficiary, BeneficiaryError};
 pub use certificate::{CertificateError, CommitCertificate, LedgerEntry, Sequence};

@@ -64,14 +64,14 @@ pub struct Withdrawal {
 /// An absent withdrawal is encoded as zeros, so that it has the size of a present one.
 const NO_WITHDRAWAL: [u8; 41] = [0; 41];
 
-fn write_withdrawal<W: io::Write>(withdrawal: &Option<Withdrawal>, writer: &mut W) -> io::Result<()> {
+pub(crate) fn write_withdrawal<W: io::Write>(withdrawal: &Option<Withdrawal>, writer: &mut W) -> io::Result<()> {
     match withdrawal {
         Some(withdrawal) => BorshSerialize::serialize(withdrawal, writer),
         None => writer.write_all(&NO_WITHDRAWAL),
     }
 }
 
-fn read_withdrawal<R: io::Read>(reader: &mut R) -> io::Result<Option<Withdrawal>> {
+pub(crate) fn read_withdrawal<R: io::Read>(reader: &mut R) -> io::Result<Option<Withdrawal>> {
     let bytes = <[u8; NO_WITHDRAWAL.len()]>::deserialize_reader(reader)?;
     (bytes != NO_WITHDRAWAL).then(|| borsh::from_slice(&bytes)).transpose()
 }

@@ -7,7 +7,7 @@ use septet_crypto::{Digest, Scalar};
 use septet_devnet::commit_resolution;
 use septet_ledger::{ResolutionAction, Role, view::GetStatus};
 use septet_process::{BankConnection, Participant};
-use septet_proof::circuit::{Circuit, ConstraintSystem, INPUT_VARIABLE_COUNT, LinearCombination};
+use septet_proof::circuit::{Circuit, ConstraintSystem, LinearCombination};
 use serde_json::json;
 use std::{
     cell::RefCell,
@@ -24,12 +24,13 @@ const CEREMONY_TIMEOUT: Duration = Duration::from_secs(300);
 /// Constrains `x * x = x` for each public input and for one private variable.
 fn create_small_system() -> ConstraintSystem {
     let create_row = |variable| [(); 3].map(|()| LinearCombination(vec![(variable, Scalar::from(1))]));
-    let variable_count = INPUT_VARIABLE_COUNT + 1;
-    ConstraintSystem { variable_count, rows: (0..variable_count).map(create_row).collect() }
+    let input_variable_count = septet_proof::PublicInputs::COUNT + 1;
+    let variable_count = input_variable_count + 1;
+    ConstraintSystem { input_variable_count, variable_count, rows: (0..variable_count).map(create_row).collect() }
 }
 
 fn create_small_circuit() -> Circuit {
-    Circuit { hash: create_small_system().compute_hash(), synthesize_system: create_small_system, ..Circuit::FIRST }
+    Circuit { hash: create_small_system().compute_hash(), synthesize_system: create_small_system }
 }
 
 /// Returns the transcript and the progress lines, once the ledger has the transcript's parameters.

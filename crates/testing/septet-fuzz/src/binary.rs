@@ -11,7 +11,7 @@ use septet_api::reads::{ReadRequest, ReadResponse};
 use septet_crypto::{BankId, SealedBytes, SigningKey, decode, encode};
 use septet_escrow::{BadShareEvidence, Dealing};
 use septet_ledger::{
-    CommitCertificate, Operation, Payment,
+    AccountBody, CommitCertificate, Operation, Payment, SweepBody,
     batch::{Batch, BatchBuilder, BatchKind},
     view::{GetStatus, Query, QueryResult},
 };
@@ -37,6 +37,8 @@ pub const DECODERS: &[Decoder] = &[
     Decoder { name: "batch", check_input: check_batch, generate_input: generate_batch },
     Decoder { generate_input: generate_verifying_key, ..describe_type::<VerifyingKey>("verifying_key") },
     describe_type::<Operation>("operation"),
+    describe_type::<AccountBody>("account_body"),
+    describe_type::<SweepBody>("sweep_body"),
     describe_type::<Dealing>("dealing"),
     describe_type::<BadShareEvidence>("bad_share_evidence"),
     describe_type::<Receipt>("receipt"),

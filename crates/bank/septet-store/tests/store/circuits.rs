@@ -73,6 +73,16 @@ fn adds_only_the_circuit_of_the_open_ceremony() {
 }
 
 #[test]
+fn rejects_a_key_with_another_number_of_public_inputs() {
+    let mut bank = TestBank::with_escrow_key();
+    bank.assert_accepted(&create_opening(&bank, 2));
+    let mut points = KEY.points().clone();
+    points.ic.pop();
+    let key = encode(&VerifyingKey::new(OTHER_HASH, points).unwrap());
+    bank.assert_rejected(&create_addition(&bank, 2, key), Rejection::InvalidResolution);
+}
+
+#[test]
 fn retires_a_circuit_at_its_sequence_number_and_for_good() {
     let mut bank = TestBank::with_escrow_key();
     bank.assert_rejected(&create_retirement(&bank, 1), Rejection::LastCircuit);

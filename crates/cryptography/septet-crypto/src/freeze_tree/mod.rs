@@ -17,7 +17,7 @@ pub use view::{FreezeExcerpt, FreezeSummary, FreezeUpdate, ShardSlots};
 
 use crate::merkle::compute_empty_roots;
 use crate::poseidon::{Domain, hash};
-use crate::{AccountId, FieldElement, FreezeRoot, MerklePath};
+use crate::{AccountId, Amount, FieldElement, FreezeRoot, MerklePath};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::LazyLock;
 
@@ -73,5 +73,47 @@ impl GapWitness {
     /// Returns the root under which the gap lies, or `None` if the path is inconsistent.
     pub fn compute_root(&self) -> Option<FreezeRoot> {
         self.path.compute_root(Domain::FreezeNode, hash(Domain::FreezeGap, &self.bounds)).map(FreezeRoot)
+    }
+}
+
+/// The evidence that an account is held, and not frozen. `docs/protocol/accounts.md` specifies holds.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HoldWitness {
+    /// The held account, which is in no gap.
+    pub account: AccountId,
+    /// The balance that a payment must leave in subaccount 0.
+    pub floor: Amount,
+    /// The path of the hold's leaf.
+    pub path: MerklePath<FREEZE_TREE_DEPTH>,
+}
+
+impl HoldWitness {
+    /// Returns the leaf of a hold on `account` with `floor`.
+    pub fn compute_leaf(account: AccountId, floor: Amount) -> FieldElement {
+        hash(Domain::HoldLeaf, &[account.0, floor.into()])
+    }
+
+    /// Returns the root under which the hold lies, or `None` if the path is inconsistent.
+    pub fn compute_root(&self) -> Option<FreezeRoot> {
+        self.path.compute_root(Domain::FreezeNode, Self::compute_leaf(self.account, self.floor)).map(FreezeRoot)
+    }
+}
+
+/// The leaf of the freeze tree that permits an account's private operation.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FreezeWitness {
+    /// The account is neither frozen nor held.
+    Gap(GapWitness),
+    /// The account is held.
+    Hold(HoldWitness),
+}
+
+impl FreezeWitness {
+    /// Returns the root under which the leaf lies, or `None` if the path is inconsistent.
+    pub fn compute_root(&self) -> Option<FreezeRoot> {
+        match self {
+            Self::Gap(gap) => gap.compute_root(),
+            Self::Hold(hold) => hold.compute_root(),
+        }
     }
 }

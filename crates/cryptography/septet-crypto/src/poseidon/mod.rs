@@ -39,6 +39,22 @@ pub enum Domain {
     FreezeNode = 7,
     /// `(S.u, S.v, 0, 0)`, of which all four rate elements are used.
     EscrowKeystream = 8,
+    /// `(account, floor)`: a held account's leaf in the freeze tree.
+    HoldLeaf = 9,
+    /// `(account, tracing_secret, packed fields, blinding)`.
+    StateCommitment = 10,
+    /// `(spending_key, account, subaccount + 64 * counter, PK.u)`.
+    StateNullifier = 11,
+    /// `(spending_key, account, id, PK.u)`.
+    IdNullifier = 12,
+    /// `(T.u, T.v, account, month)`, where `T = a*PK_month`.
+    TracingKey = 13,
+    /// `(tracing_key, subaccount, index, 0)`.
+    TracingTag = 14,
+    /// `(tracing_key, R.u, R.v, 0)`, of which up to four rate elements are used.
+    PositionPads = 15,
+    /// `(tracing_key, U.u, U.v, 0)`, where `U = r*PK_month`.
+    BalancePad = 16,
 }
 
 impl Domain {

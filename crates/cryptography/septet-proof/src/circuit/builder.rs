@@ -1,7 +1,7 @@
 //! Allocation of variables and rank-1 constraints, and the gadgets on field elements.
 
 use super::wire::{Terms, Wire};
-use super::{Assignment, DOMAIN_SIZE, Statement};
+use super::{Assignment, Statement};
 use ff::{Field, PrimeField};
 use septet_crypto::Scalar;
 use septet_crypto::poseidon::{Arithmetic, Domain, WIDTH_3, WIDTH_5};
@@ -13,11 +13,31 @@ pub(super) struct Builder<T> {
 }
 
 impl<T: Terms> Builder<T> {
-    pub fn new() -> Self {
+    pub fn new(capacity: usize) -> Self {
         // Vectors that never grow leave no copy of a secret behind.
-        let [mut variables, a, b, c] = std::array::from_fn(|_| Vec::with_capacity(DOMAIN_SIZE));
+        let [mut variables, a, b, c] = std::array::from_fn(|_| Vec::with_capacity(capacity));
         variables.push(Scalar::ONE);
         Self { assignment: Assignment { variables, a, b, c, sections: Vec::new() }, rows: Vec::new() }
+    }
+
+    /// Builds a circuit of at most `capacity` variables and constraints. `enforce_relation` gets a function that returns
+    /// the variables of the public `inputs` in order.
+    pub fn synthesize(
+        inputs: &[Scalar],
+        capacity: usize,
+        enforce_relation: impl FnOnce(&mut Self, &mut dyn FnMut() -> Wire<T>),
+    ) -> Self {
+        let mut builder = Self::new(capacity);
+        let input_wires: Vec<_> = inputs.iter().map(|&value| builder.allocate_variable(value)).collect();
+        let mut unread_wires = input_wires.iter().cloned();
+        enforce_relation(&mut builder, &mut || unread_wires.next().expect("the circuit has enough public inputs"));
+        assert_eq!(unread_wires.len(), 1, "the relation must read every public input except the binding");
+
+        // One row `input * 0 = 0` per input makes the inputs' polynomials linearly independent, so a proof binds them all.
+        for input in [Wire::one()].iter().chain(&input_wires) {
+            builder.enforce_either_zero(input, &Wire::zero());
+        }
+        builder
     }
 
     /// Attributes the constraints that follow to `statement`.
@@ -35,8 +55,20 @@ impl<T: Terms> Builder<T> {
     /// Allocates a variable that must be 0 or 1.
     pub fn allocate_bit(&mut self, value: Scalar) -> Wire<T> {
         let bit = self.allocate_variable(value);
-        self.enforce_product(&bit, &bit, &bit);
+        self.enforce_bit(&bit);
         bit
+    }
+
+    pub fn enforce_bit(&mut self, wire: &Wire<T>) {
+        self.enforce_product(wire, wire, wire);
+    }
+
+    /// Returns 1 if `wire` is zero, and otherwise 0. The product excludes a false 1, and the inverse a false 0.
+    pub fn compare_with_zero(&mut self, wire: &Wire<T>) -> Wire<T> {
+        let is_zero = self.allocate_bit(u64::from(wire.value.is_zero().unwrap_u8()).into());
+        self.enforce_either_zero(wire, &is_zero);
+        self.divide(&Wire::one(), &(wire + &is_zero));
+        is_zero
     }
 
     /// Adds the constraint `a * b = c`.
@@ -52,7 +84,7 @@ impl<T: Terms> Builder<T> {
     }
 
     pub fn enforce_either_zero(&mut self, left: &Wire<T>, right: &Wire<T>) {
-        self.enforce_product(left, right, &Wire::from_constant(Scalar::ZERO));
+        self.enforce_product(left, right, &Wire::zero());
     }
 
     /// Enforces `wire < 2^BIT_COUNT`.
@@ -93,9 +125,13 @@ impl<T: Terms> Builder<T> {
         select(high_bit, &halves[0], &halves[1])
     }
 
-    pub fn hash_two(&mut self, domain: Domain, [first, second]: [&Wire<T>; 2]) -> Wire<T> {
-        let [_, output, _] =
-            WIDTH_3.permute(self, [Wire::from_constant(domain.to_scalar()), first.clone(), second.clone()]);
+    pub fn hash_two(&mut self, domain: Domain, inputs: [&Wire<T>; 2]) -> Wire<T> {
+        self.hash_two_in_domain(Wire::from_constant(domain.to_scalar()), inputs)
+    }
+
+    /// Like [`Self::hash_two`], for a `domain` that the witness selects.
+    pub fn hash_two_in_domain(&mut self, domain: Wire<T>, [first, second]: [&Wire<T>; 2]) -> Wire<T> {
+        let [_, output, _] = WIDTH_3.permute(self, [domain, first.clone(), second.clone()]);
         output
     }
 
@@ -147,5 +183,10 @@ pub(super) fn split_bits<const BIT_COUNT: usize>(bytes: &[u8]) -> [Scalar; BIT_C
 
 /// Returns the integer whose bits are `bits`, least significant first.
 pub(super) fn pack_bits<T: Terms>(bits: &[Wire<T>]) -> Wire<T> {
-    bits.iter().rfold(Wire::from_constant(Scalar::ZERO), |sum, bit| &(&sum + &sum) + bit)
+    bits.iter().rfold(Wire::zero(), |sum, bit| &(&sum + &sum) + bit)
+}
+
+/// Concatenates fields that are known to fit their widths in bits, least significant first.
+pub(super) fn pack_fields<T: Terms>(fields: &[(&Wire<T>, usize)]) -> Wire<T> {
+    fields.iter().rfold(Wire::zero(), |high, &(field, width)| field.add_scaled(&high, &Scalar::from_u128(1 << width)))
 }

@@ -3,7 +3,7 @@
 use super::builder::Builder;
 use super::wire::{Terms, Wire};
 use ff::Field;
-use septet_crypto::Scalar;
+use septet_crypto::{MonthKey, Scalar};
 use std::sync::LazyLock;
 
 /// The curve is `-u^2 + v^2 = 1 + d*u^2*v^2`. Since `d` is not a square, no denominator below is zero on the curve.
@@ -40,11 +40,35 @@ impl<T: Terms> Builder<T> {
         sum
     }
 
+    /// Multiplies the point whose [`MonthKey::get_multiples`] are `multiples`. The four parts of the scalar share their
+    /// doublings, so this costs 29 constraints per four `bits`.
+    pub fn multiply_expanded_base(&mut self, multiples: &[Point<T>; 4], bits: &[Wire<T>]) -> Point<T> {
+        let parts = bits.as_chunks::<{ MonthKey::PART_BITS }>().0;
+        assert_eq!(bits.len(), multiples.len() * MonthKey::PART_BITS, "the scalar has one part for each multiple");
+        let tables = [0, 2].map(|part| {
+            let (low, high) = (&multiples[part], &multiples[part + 1]);
+            (part, [[Wire::zero(), Wire::one()], low.clone(), high.clone(), self.add_points(low, high)])
+        });
+        let sum_column = |builder: &mut Self, bit: usize| {
+            let [low, high] = tables.each_ref().map(|(part, table)| {
+                builder.select_point(&[parts[*part][bit].clone(), parts[part + 1][bit].clone()], table)
+            });
+            builder.add_points(&low, &high)
+        };
+        let mut sum = sum_column(self, MonthKey::PART_BITS - 1);
+        for bit in (0..MonthKey::PART_BITS - 1).rev() {
+            sum = self.double_point(&sum);
+            let addend = sum_column(self, bit);
+            sum = self.add_points(&sum, &addend);
+        }
+        sum
+    }
+
     /// Returns 0, 1, 2 and 3 times `base`.
     fn build_table(&mut self, base: &Point<T>) -> [Point<T>; 4] {
         let double = self.double_point(base);
         let triple = self.add_points(&double, base);
-        [[Wire::from_constant(Scalar::ZERO), Wire::one()], base.clone(), double, triple]
+        [[Wire::zero(), Wire::one()], base.clone(), double, triple]
     }
 
     fn select_point(&mut self, window: &[Wire<T>; 2], table: &[Point<T>; 4]) -> Point<T> {
@@ -95,14 +119,17 @@ mod tests {
 
         let to_scalars =
             |point: AffinePoint| [point.get_u(), point.get_v()].map(|value| FieldElement::from(value).to_scalar());
-        let mut builder = Builder::<()>::new();
+        let mut builder = Builder::<()>::new(0);
         let bits = split_bits::<252>(&scalar).map(|bit| builder.allocate_bit(bit));
         let variable_base = to_scalars(base).map(|value| builder.allocate_variable(value));
+        let multiples = (MonthKey::new(base.try_into().unwrap()).get_multiples())
+            .map(|point| to_scalars(point.to_affine()).map(|value| builder.allocate_variable(value)));
         let products = [
+            builder.multiply_expanded_base(&multiples, &bits),
             builder.multiply_fixed_base(&to_scalars(base).map(Wire::from_constant), bits.as_chunks().0),
             builder.multiply_variable_base(&variable_base, bits.as_chunks().0),
         ];
-        assert_eq!(products.map(|point| point.map(|wire| wire.value)), [to_scalars(expected); 2]);
+        assert_eq!(products.map(|point| point.map(|wire| wire.value)), [to_scalars(expected); 3]);
     }
 
     #[test]

@@ -1,35 +1,36 @@
-//! The payment circuit as a rank-1 constraint system.
+//! The payment, account and sweep circuits as rank-1 constraint systems.
 //!
 //! One definition serves two purposes. Setup records each constraint's linear combinations. Proving records only their
 //! values, so it builds no matrix. Variable 0 is the constant 1, the public inputs follow, and the rest are private.
 
+mod account;
 mod builder;
 mod curve;
+mod gadgets;
 mod payment;
 mod registry;
+mod relation;
 mod system;
 #[cfg(test)]
 mod tests;
+mod transition;
+#[cfg(test)]
+mod transition_tests;
 #[cfg(test)]
 mod uniqueness_tests;
 mod values;
 mod wire;
 
 pub use registry::{Circuit, UnsupportedCircuit};
+pub use relation::{Relation, synthesize_assignment};
 pub use system::{BellmanCircuit, ConstraintSystem};
 pub use wire::LinearCombination;
 
-use crate::{PublicInputs, Witness};
 use septet_crypto::Scalar;
 use std::collections::BTreeSet;
 use zeroize::ZeroizeOnDrop;
 
-/// Size of the evaluation domain: the power of two above the number of constraints.
-pub const DOMAIN_SIZE: usize = 1 << 15;
-/// Number of variables that the verifier knows, including the constant 1.
-pub const INPUT_VARIABLE_COUNT: usize = PublicInputs::COUNT + 1;
-
-/// One part of the payment relation. The message describes its violation.
+/// One part of a relation. The message describes its violation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 pub enum Statement {
     #[error("an input is not a note of the sender under the anchor")]
@@ -38,7 +39,7 @@ pub enum Statement {
     SenderRegistered,
     #[error("a nullifier does not derive from its input")]
     Nullifier,
-    #[error("both inputs are the same note")]
+    #[error("two inputs are the same note")]
     DistinctInputs,
     #[error("an amount exceeds 64 bits")]
     AmountRange,
@@ -58,9 +59,49 @@ pub enum Statement {
     ChangeCommitment,
     #[error("commitment 1 is not the escrowed note")]
     OutputCommitment,
+    #[error("the source state is not a state of the sender under the anchor")]
+    StateExists,
+    #[error("a field of the source state exceeds its width")]
+    SourceRange,
+    #[error("the new state is in another subaccount than the consumed one")]
+    SameSubaccount,
+    #[error("the state nullifier does not derive from the subaccount and its counter")]
+    StateNullifier,
+    #[error("the month precedes that of the source state")]
+    MonthOrder,
+    #[error("a dummy note has an amount, or a position other than the last")]
+    DummyNote,
+    #[error("the new balance is negative, or a field of the new state exceeds its width")]
+    NewStateRange,
+    #[error("the state commitment is not that of the new state")]
+    StateCommitment,
+    #[error("the tracing tag does not derive from the monthly key, the subaccount and the index")]
+    TracingTag,
+    #[error("the position ciphertext does not encrypt the positions of the notes")]
+    PositionCiphertext,
+    #[error("the balance ciphertext does not encrypt the new balance")]
+    BalanceCiphertext,
+    #[error("the id nullifier does not derive from the sender's key")]
+    IdNullifier,
+    #[error("the hold is that of another account")]
+    HoldOwner,
+    #[error("the gap or hold is not under the freeze root")]
+    FreezeLeafExists,
+    #[error("a held account pays another account or withdraws from a subaccount other than 0")]
+    HeldSubaccount,
+    #[error("the payment leaves less than the floor of the hold")]
+    Floor,
+    #[error("the public account is not the sender")]
+    PublicAccount,
+    #[error("the output of a public operation is not an empty note of the sender")]
+    PublicOutput,
+    #[error("the opening is private, has a public amount, or does not start subaccount 0")]
+    Opening,
+    #[error("the tracing point is not a*G")]
+    TracingPoint,
 }
 
-/// The values of all variables and constraints of one payment. All of it is secret.
+/// The values of all variables and constraints of one proof. All of it is secret.
 #[derive(ZeroizeOnDrop)]
 pub struct Assignment {
     /// The value of each variable.
@@ -84,10 +125,4 @@ impl Assignment {
             .map(|row| self.sections[self.sections.partition_point(|section| section.0 <= row) - 1].1)
             .collect()
     }
-}
-
-/// Evaluates the circuit, or returns a statement that `witness` violates.
-pub fn synthesize_assignment(inputs: &PublicInputs, witness: &Witness) -> Result<Assignment, Statement> {
-    let assignment = payment::synthesize_payment::<()>(inputs.to_scalars(), &witness.into()).assignment;
-    assignment.find_violations().pop_first().map_or(Ok(assignment), Err)
 }

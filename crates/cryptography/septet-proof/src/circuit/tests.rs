@@ -4,7 +4,7 @@ use super::builder::{Builder, split_bits};
 use super::payment::synthesize_payment;
 use super::values::{PathValues, WitnessValues};
 use super::*;
-use crate::{SpentNote, generate_sample_payment};
+use crate::{PublicInputs, SpentNote, generate_sample_payment};
 use ff::{Field, PrimeField};
 use septet_crypto::poseidon::{Domain, ScalarArithmetic, WIDTH_5, hash};
 use septet_crypto::{
@@ -12,7 +12,7 @@ use septet_crypto::{
     PartialNoteTree, TileId,
 };
 
-fn hash_scalars<const N: usize>(domain: Domain, inputs: [Scalar; N]) -> Scalar {
+pub(super) fn hash_scalars<const N: usize>(domain: Domain, inputs: [Scalar; N]) -> Scalar {
     hash(domain, &inputs.map(FieldElement::from)).to_scalar()
 }
 
@@ -123,12 +123,12 @@ impl Forgery {
             &[0, 1, 2].map(|index| self.escrow_plaintext[index] + keystream[index + 1]),
             &[Scalar::ONE],
         ];
-        synthesize_payment(inputs.concat().try_into().unwrap(), &self.values)
+        synthesize_payment(&inputs.concat(), &self.values)
     }
 }
 
 /// Returns a consistent path from `node` to a root that no bank has.
-fn forge_path<const DEPTH: usize>(domain: Domain, mut node: Scalar) -> PathValues<DEPTH> {
+pub(super) fn forge_path<const DEPTH: usize>(domain: Domain, mut node: Scalar) -> PathValues<DEPTH> {
     let mut path = PathValues::default();
     for children in &mut path.levels {
         children[0] = node;
@@ -275,7 +275,7 @@ fn accepts_dummy_input_and_flagged_output_to_self() {
 
 #[test]
 fn rejects_non_binary_digits_in_range_check() {
-    let mut builder = Builder::<LinearCombination>::new();
+    let mut builder = Builder::<LinearCombination>::new(0);
     let wire = builder.allocate_variable(Scalar::ZERO);
     builder.enforce_range::<4>(&wire);
     let is_satisfied = |value: u64, digits: [Scalar; 4]| {
@@ -290,13 +290,12 @@ fn rejects_non_binary_digits_in_range_check() {
     }
 }
 
-fn is_row_satisfied([a, b, c]: &[LinearCombination; 3], variables: &[Scalar]) -> bool {
+pub(super) fn is_row_satisfied([a, b, c]: &[LinearCombination; 3], variables: &[Scalar]) -> bool {
     a.evaluate(variables) * b.evaluate(variables) == c.evaluate(variables)
 }
 
-#[test]
-fn constrains_every_variable_except_the_binding() {
-    let builder = Forgery::from_honest_payment().synthesize::<LinearCombination>();
+/// Returns each variable once for each of two other values with which all constraints still hold.
+pub(super) fn list_free_variables(builder: &Builder<LinearCombination>) -> Vec<usize> {
     let mut variables = builder.assignment.variables.clone();
     let mut rows_by_variable = vec![Vec::new(); variables.len()];
     for row in &builder.rows {
@@ -315,6 +314,12 @@ fn constrains_every_variable_except_the_binding() {
         }
         variables[index] = original;
     }
+    free_variables
+}
+
+#[test]
+fn constrains_every_variable_except_the_binding() {
+    let free_variables = list_free_variables(&Forgery::from_honest_payment().synthesize());
     // Any binding satisfies the circuit. The test `rejects_proof_for_any_other_input` shows that a proof fixes it.
     assert_eq!(free_variables, [PublicInputs::COUNT; 2]);
 }
@@ -323,7 +328,7 @@ fn constrains_every_variable_except_the_binding() {
 fn keeps_the_same_constraints_for_every_witness_and_release() {
     let system = ConstraintSystem::synthesize();
     assert!(system.rows == Forgery::from_honest_payment().synthesize::<LinearCombination>().rows);
-    assert_eq!(system.rows.len().next_power_of_two(), DOMAIN_SIZE);
+    assert_eq!(system.rows.len().next_power_of_two(), 1 << 15);
     // A change here invalidates all existing parameters, and needs a new circuit version.
     assert_eq!(
         (system.rows.len(), system.variable_count, system.compute_hash().to_string().as_str()),

@@ -62,6 +62,15 @@ impl<T: Terms> Wire<T> {
         Self { value: Scalar::ONE, terms: T::from_variable(0), is_constant: true }
     }
 
+    pub fn zero() -> Self {
+        Self::from_constant(Scalar::ZERO)
+    }
+
+    /// Returns `1 - self`.
+    pub fn negate_bit(&self) -> Self {
+        &Self::one() - self
+    }
+
     pub fn from_constant(value: Scalar) -> Self {
         Self { value, terms: T::default().add_scaled(&T::from_variable(0), &value), is_constant: true }
     }

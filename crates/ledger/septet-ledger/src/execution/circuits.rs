@@ -4,7 +4,7 @@ use super::{LedgerState, state::require};
 use crate::{CircuitParameters, Rejection, RuleVersion, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BANK_COUNT, BankId, Digest};
-use septet_proof::{CIRCUIT_VERSION, VerifyingKey, circuit::Circuit};
+use septet_proof::{CIRCUIT_VERSION, PublicInputs, VerifyingKey, circuit::Circuit};
 use serde::Serialize;
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -102,6 +102,8 @@ impl LedgerState {
         require(self.parameters.get_circuit(circuit.circuit_version).is_none(), Rejection::InvalidResolution)?;
         let key: VerifyingKey =
             septet_crypto::decode(&circuit.verifying_key).map_err(|_| Rejection::InvalidResolution)?;
+        // Every rule version so far accepts only operations with the first circuit's public inputs.
+        require(key.get_input_count() == PublicInputs::COUNT, Rejection::InvalidResolution)?;
         if self.get_rule_version() >= RuleVersion::V2 {
             let expected = self.find_open_ceremony().map(|opening| (opening.circuit_version, opening.circuit_hash));
             require(expected == Some((circuit.circuit_version, key.get_circuit_hash())), Rejection::NoSuchCeremony)?;
