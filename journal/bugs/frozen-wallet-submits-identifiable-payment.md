@@ -1,6 +1,6 @@
 # A frozen wallet kept submitting its pending payment
 
-Status: fixed for later submissions and later payments, and open for the attempt that a freeze overtakes and for a withdrawal directly after its merge
+Status: fixed for later submissions, payments and withdrawals, and open for the attempt that a freeze overtakes
 
 A model testing privacy froze an account whose withdrawal was pending. Each `sync` submitted it again. Any other wallet proves again after `stale_freeze_root`, so a payment that is only repeated belongs
 to a newly frozen account, and those are public.
@@ -16,6 +16,11 @@ A model reading that fix noted that the merge then directly precedes the next pa
 `sync` now makes the merge as soon as the account is not frozen. Banks learn within 4.5 s when that sync was, as they can [by deposits](../../docs/wallet.md#what-banks-learn).
 `merges_the_notes_of_an_expired_attempt_in_a_sync` failed without it.
 
+A withdrawal that was the first command after the unfreeze still followed the merge within seconds. It would have to wait for 10,000 others at its bank: 39 minutes if 1% of 3,000 payments/s are withdrawals
+and the banks pay equal shares, and without bound if they are fewer. The wallet now refuses withdrawals with `linkable_withdrawal` for one to four hours after the merge, unless the user gives `--allow-linking`.
+The time is random, so that a program that retries does not mark its end. It applies only if the wallet saw its account frozen, or among the changes of the freeze list, while the attempt was pending, so an attempt
+that expired in an outage delays nothing. Our first version missed a freeze whose unfreeze had restored the same root, because banks then send no changes, so a wallet with an expired attempt now asks for them. A wallet that is more than 8,192 changes behind misses a freeze that has already ended. `refuses_a_withdrawal_that_is_the_first_command_after_an_unfreeze` shows it.
+
 ## What stays open
 
 A freeze can commit between a payment's context and its arrival. No wallet can hide that attempt:
@@ -28,7 +33,3 @@ If the same payment is completed after an unfreeze, banks recognize it. Within t
 would not help a withdrawal, whose amount and paying bank are public, or the payment of a request, 13 bytes of whose tag are fixed. It would help a payment to a bare address
 whose freeze ends within the hour. We did not build that, because it needs two pending payments with the same notes.
 `known_issue_exposed_nullifier_is_not_paid_after_an_unfreeze` shows it.
-
-If a withdrawal is the first command after the unfreeze, it still follows the merge within seconds. The money is in the exposed notes, no merge can commit during the freeze, and a withdrawal is public as such.
-It would have to wait for 10,000 others at its bank: 39 minutes if 1% of 3,000 payments/s are withdrawals and the banks pay equal shares, and without bound if they are fewer. A shop's pending withdrawal has
-the attempt's amount anyway. `known_issue_first_withdrawal_after_an_unfreeze_follows_no_merge` shows it.

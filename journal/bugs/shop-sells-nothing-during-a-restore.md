@@ -28,6 +28,6 @@ for each payment, a day-old backup would still cost over an hour.
 directories, 2.9 GB for a day at 3,000 payments/s (calculated), and read their records concurrently. That changes the wallet protocol, needs a privacy argument for the download, and
 leaves refunds sequential.
 
-**Workaround.** The restore starts where `wallet.bin` ends. That file can be copied while the server runs, and be newer than the rest of the backup.
+**Workaround.** The restore starts where `wallet.bin` ends. `serve --backup-directory` keeps a copy that is about 5 s old, so a restore from it follows only the last round of merges.
 
 **Test.** `known_issue_sells_during_a_restore`, `reports_a_restore_in_progress` and `accepts_a_wallet_file_that_is_newer_than_the_backup`.

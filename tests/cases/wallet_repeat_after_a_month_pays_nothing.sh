@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Without a request or --id, a repeated command pays again if the earlier one committed over a day ago.
+# Without a request or --id, a command that equals an interrupted one of over a day ago may repeat it, or be a new payment.
 # January's command commits and cannot print its result. The same command runs 31 days later, without a sync before it.
 # CONTROL=1 syncs first. The banks and the wallet run under libfaketime.
-# Expected: February's command pays.
+# Expected: it fails with possible_duplicate however often it runs, and pays with --id.
 support_directory=$(cd "$(dirname "$0")/support" && pwd)
 source "$(dirname "$0")/lib.sh"
 source "$support_directory/wallet_lib.sh"
@@ -22,10 +22,13 @@ has_current_balance() { run_wallet landlord sync --json | jq -e .balance.is_curr
 wait_until 30 has_current_balance || abort_setup 'the ledger time did not advance'
 
 if [[ -n ${CONTROL-} ]]; then run_step tenant sync; fi
-run_wallet "${payment[@]}"
-exit_status=$?
+for _ in 1 2; do
+    code=$(run_wallet "${payment[@]}" --json 2>&1 | jq -r .error.code)
+    [[ $code == possible_duplicate ]] || record_failure "the error code after 31 days is $code, expected possible_duplicate"
+done
 balance=$(sync_balance landlord)
-if ((exit_status == 0)) && [[ $balance != 200.00 ]]; then
-    record_failure "pay exited with status 0 after 31 days, and the landlord has $balance, expected 200.00"
-fi
-report_result 'the command paid again after 31 days'
+[[ $balance == 100.00 ]] || record_failure "the landlord has $balance after the repetitions, expected 100.00"
+run_step "${payment[@]}" --id february
+balance=$(sync_balance landlord)
+[[ $balance == 200.00 ]] || record_failure "the landlord has $balance after the named payment, expected 200.00"
+report_result 'only the named command paid again after 31 days'

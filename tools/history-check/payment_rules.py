@@ -147,7 +147,8 @@ def check_histories(history: History) -> None:
     )
     tags: dict[str, str] = {}
     for event in history.list_successes("request"):
-        first = tags.setdefault(event["result"]["tag"], event["memo"])
+        # The first 12 bytes are the secret. The remainder is a random nonce.
+        first = tags.setdefault(event["result"]["tag"][:24], event["memo"])
         history.require(first == event["memo"], "reused_tag", f"{event['wallet']}: {first} and {event['memo']}", event)
 
 

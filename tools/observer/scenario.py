@@ -58,7 +58,7 @@ def alter_request(request: str, **changes: str) -> str:
     address, _, query = request.partition("?")
     fields = dict(parse_qsl(query)) | changes
     bits = "".join(f"{BECH32_ALPHABET.index(character):05b}" for character in address.rpartition("1")[2])
-    content = int(bits[8:520], 2).to_bytes(64) + bytes.fromhex(fields["ledger"] + fields["tag"])
+    content = int(bits[8:520], 2).to_bytes(64) + bytes.fromhex(fields["ledger"] + fields["tag"][:24] + fields["nonce"])
     content += int(fields["expires"]).to_bytes(8, "little") + b"\1" + int(fields["minor_units"]).to_bytes(8, "little")
     domain = b"septet/payment-request/v1"
     checksum = hashlib.sha256(bytes([len(domain)]) + domain + content + b"\0").hexdigest()[:8]
@@ -151,7 +151,6 @@ class Scenario:
     def run_steps(self) -> None:
         first_payment = self.follow_readme()
         self.pay_and_sync(first_payment, self.follow_wallet_guide())
-        self.copy_tag()
         self.pay_request_repeatedly()
         self.pay_batch()
         self.poll_for_payment()
@@ -197,17 +196,6 @@ class Scenario:
         notes = [other_payment.output, payment.output]
         self.trials.positions["sync", "two received payments"].append((self.payee.record_sync(), notes))
         self.trials.positions["sync", "sent payment"].append((self.payer.record_sync(), [payment.change]))
-
-    def copy_tag(self) -> None:
-        notes = [self.payer.make_payment(self.payee.create_request()).output]
-        for _ in range(2):
-            request = alter_request(self.third.create_request(), tag=notes[0].tag.hex())
-            wait_for_next_window()
-            notes.append(self.third.make_payment(request).output)
-            if notes[-1].tag != notes[0].tag:
-                raise RuntimeError(f"the copy has tag {notes[-1].tag.hex()}, expected {notes[0].tag.hex()}")
-        trial = self.payee.record_marked_sync(notes)
-        self.trials.patterns["sync", "payee of a payment whose tag is copied"].append(trial)
 
     def pay_request_repeatedly(self) -> None:
         request, notes = self.payee.create_request(), []

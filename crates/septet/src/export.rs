@@ -67,7 +67,7 @@ pub fn check_export_path(path: &Path) -> Result<()> {
 /// Writes an export that only its owner may read. It may replace an earlier one.
 pub fn write_export(path: &Path, content: &[u8]) -> Result<()> {
     check_export_path(path)?;
-    files::write_private_file(path, content)
+    files::write_reproducible_file(path, content)
 }
 
 #[cfg(test)]

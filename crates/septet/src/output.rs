@@ -5,7 +5,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 use std::{
     fmt::Display,
-    io::{self, Write},
+    io::{self, IsTerminal as _, Write},
     time::{Duration, Instant},
 };
 
@@ -47,6 +47,12 @@ impl Output {
     pub fn print_checked(self, value: &impl Serialize, text: impl Display) -> io::Result<()> {
         let line = if self.is_json { serde_json::to_string(value)? } else { remove_control_characters(text) };
         writeln!(io::stdout(), "{}", line.trim_end_matches('\n'))
+    }
+
+    /// Prints `image`, except under `--json`. In a terminal it sets both colors, so that no theme inverts the image.
+    pub fn print_white_on_black(self, image: &str) -> io::Result<()> {
+        let (start, end) = if io::stdout().is_terminal() { ("\x1b[38;5;231;48;5;16m", "\x1b[0m") } else { ("", "") };
+        image.lines().filter(|_| !self.is_json).try_for_each(|line| writeln!(io::stdout(), "{start}{line}{end}"))
     }
 
     /// Prints `text` on standard error, except under `--json`.

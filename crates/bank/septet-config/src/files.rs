@@ -10,17 +10,30 @@ use std::{
 };
 use zeroize::Zeroizing;
 
+/// Replaces `path` atomically, and returns its directory, which is not synced yet.
+fn write_and_rename(path: &Path, content: &[u8], mode: u32) -> io::Result<File> {
+    let absolute_path = std::path::absolute(path)?;
+    let parent = absolute_path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+    let mut file = tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(parent)?;
+    file.write_all(content)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    File::open(parent)
+}
+
 pub(crate) fn replace_file(path: &Path, content: &[u8], mode: u32) -> Result<()> {
-    let write_and_rename = || -> io::Result<()> {
-        let absolute_path = std::path::absolute(path)?;
-        let parent = absolute_path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-        let mut file = tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(parent)?;
-        file.write_all(content)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(parent)?.sync_all()
-    };
-    write_and_rename().with_context(|| format!("cannot write {}", path.display()))
+    let result = write_and_rename(path, content, mode).and_then(|directory| directory.sync_all());
+    result.with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Like [`write_private_file`], for a file that can be written again. It accepts a file system that answers the sync of
+/// a directory with `EINVAL`, as some network shares do.
+pub fn write_reproducible_file(path: &Path, content: &[u8]) -> Result<()> {
+    let result = write_and_rename(path, content, 0o600).and_then(|directory| match directory.sync_all() {
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+        result => result,
+    });
+    result.with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Replaces `path` atomically and durably with a file that everyone may read.

@@ -35,6 +35,13 @@ pub const MIN_PROGRESS_BYTES: usize = 4 << 10;
 /// The time limit of a response that keeps making progress.
 pub const MAX_TRANSFER_TIME: Duration = Duration::from_mins(30);
 
+/// Returns how long the upload of a request body with `size` bytes may take, at 1 KiB/s.
+///
+/// The socket and a proxy accept the whole body at once, so the client cannot observe how much of it has left.
+pub const fn compute_upload_time(size: usize) -> Duration {
+    Duration::from_secs(((size - size % MIN_PROGRESS_BYTES) >> 10) as u64)
+}
+
 /// How a client reaches banks. Proxy settings in the environment are ignored.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClientOptions {
@@ -44,7 +51,7 @@ pub struct ClientOptions {
     pub allow_direct_connection: bool,
     /// PEM root certificates to trust instead of the system's. A server that presents one of them may have any host name.
     pub root_certificates: Option<Vec<u8>>,
-    /// The time limit of a request, which restarts after each [`MIN_PROGRESS_BYTES`] of the response.
+    /// The time limit of a request, which starts after [`compute_upload_time`], and restarts after each [`MIN_PROGRESS_BYTES`] of the response.
     pub timeout: Duration,
 }
 
@@ -69,6 +76,8 @@ struct ClientState {
     partial_size: AtomicUsize,
     /// The number of [`PartialBody`] values, and so of requests in flight.
     request_count: AtomicUsize,
+    /// The latest time until which the body of a request in flight may still be leaving.
+    upload_end: Mutex<Option<Instant>>,
 }
 
 /// The received part of a response.
@@ -94,7 +103,9 @@ impl Drop for PartialBody<'_> {
     fn drop(&mut self) {
         self.client.partial_size.fetch_sub(self.size, Ordering::Relaxed);
         self.client.connection.received_size.store(0, Ordering::Relaxed);
-        self.client.request_count.fetch_sub(1, Ordering::Relaxed);
+        if self.client.request_count.fetch_sub(1, Ordering::Relaxed) == 1 {
+            *self.client.upload_end.lock() = None;
+        }
     }
 }
 
@@ -130,6 +141,7 @@ impl ApiClient {
             healthy_banks: Mutex::default(),
             partial_size: AtomicUsize::new(0),
             request_count: AtomicUsize::new(0),
+            upload_end: Mutex::default(),
         }))
     }
 
@@ -146,6 +158,11 @@ impl ApiClient {
     /// Returns the number of bytes that have arrived of the responses which are still incomplete.
     pub fn count_partial_bytes(&self) -> usize {
         self.0.partial_size.load(Ordering::Relaxed).max(self.count_stream_bytes())
+    }
+
+    /// Returns whether a request in flight has a body that a slow link may still be sending.
+    pub fn may_be_uploading(&self) -> bool {
+        self.0.upload_end.lock().is_some_and(|time| Instant::now() < time)
     }
 
     /// Returns the bytes of the only request in flight, including those of an incomplete frame, or zero if there are several.
@@ -223,10 +240,16 @@ impl ApiClient {
         if body.is_some() {
             request = request.method(Method::POST).header(CONTENT_TYPE, BINARY_MEDIA_TYPE);
         }
+        let upload_time = compute_upload_time(body.as_ref().map_or(0, Vec::len));
         let request = request.body(Bytes::from(body.unwrap_or_default()).into());
         let request = request.map_err(|error| ClientError::Configuration(error.to_string()))?;
         let mut partial_body = PartialBody::new(&self.0);
         let mut deadline = self.create_deadline();
+        if !upload_time.is_zero() {
+            deadline.time += upload_time;
+            let mut upload_end = self.0.upload_end.lock();
+            *upload_end = upload_end.max(Some(deadline.start + upload_time));
+        }
         let response = self.run_with_timeout(&mut deadline, self.0.connection.send_request(request)).await?;
         let (head, mut frames) = response.into_parts();
         if let Some(banks) = HealthyBanks::from_headers(&head.headers) {

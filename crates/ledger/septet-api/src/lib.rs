@@ -14,7 +14,7 @@ mod response;
 mod submission;
 pub mod transport;
 
-pub use client::{ApiClient, ClientOptions, MAX_TRANSFER_TIME, MIN_PROGRESS_BYTES};
+pub use client::{ApiClient, ClientOptions, MAX_TRANSFER_TIME, MIN_PROGRESS_BYTES, compute_upload_time};
 pub use committees::fetch_committees;
 pub use error::{ApiError, ClientError, ErrorCode};
 pub use openapi::generate_openapi_document;

@@ -132,7 +132,7 @@ async fn restores_wallet_from_seed() {
 
     assert_eq!(user.run_command(&["pay", &request]).await["was_already_paid"], true);
     let new_request = user.create_requests(1).await.remove(0);
-    assert!(requests.iter().all(|request| request.tag != new_request.tag));
+    assert!(requests.iter().all(|request| request.get_lookup_tag() != new_request.get_lookup_tag()));
     other.run_command(&["pay", &requests[100].to_string(), "--amount", "1"]).await;
     network.wait_for_all_banks().await;
     let payment = user.run_command(&["pay", &other.create_request("81", "").await]).await;

@@ -74,7 +74,8 @@ async fn reads_no_output_with_a_copied_tag() {
 
     for expected in ["11.00", "12.00"] {
         let nullifier = draw_nullifier(&[]);
-        let (tag, nullifier_bytes) = (derive_payment_tag(request.tag, &nullifier), nullifier.0.as_bytes());
+        let (tag, nullifier_bytes) =
+            (derive_payment_tag(request.get_lookup_tag().0, &nullifier), nullifier.0.as_bytes());
         network.commit_copies(tag, nullifier_bytes, 4).await;
         let edit_body = |body: &mut PaymentBody, output: &_| {
             body.nullifiers[0] = nullifier;

@@ -12,7 +12,7 @@ use septet_api::{ApiError, ErrorCode, decode_response, encode_response};
 use septet_crypto::BankId;
 use septet_ledger::NetworkFile;
 use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, sync::oneshot};
 
 #[derive(Clone)]
 struct Connection {
@@ -61,6 +61,8 @@ pub enum Behavior {
     Forward,
     /// Forwards to the first bank, and repeats the request until it succeeds.
     ForwardToFirstBank,
+    /// Forwards once the sender has sent or is dropped.
+    ForwardAfter(oneshot::Receiver<()>),
     /// Answers without forwarding.
     Reject(ErrorCode),
     /// Answers without forwarding.
@@ -136,7 +138,7 @@ impl Gateways {
     }
 
     async fn handle_request(&self, bank_url: &str, method: Method, exchange: Exchange) -> (StatusCode, Body) {
-        let behavior = {
+        let mut behavior = {
             let mut policy = self.policy.lock();
             let behavior = policy(&exchange);
             // A test that the policy has woken finds a dropped request once it has set its next policy.
@@ -145,6 +147,9 @@ impl Gateways {
             }
             behavior
         };
+        if let Behavior::ForwardAfter(receiver) = &mut behavior {
+            receiver.await.ok();
+        }
         let forward = async |bank_url: &str| {
             let request = self.client.request(method.clone(), format!("{bank_url}{}", exchange.path));
             let response = request.headers(exchange.headers.clone()).body(exchange.body.clone()).send().await.ok()?;

@@ -1,12 +1,13 @@
 //! Banks that claim to have abandoned the wallet's checkpoint. `tests/cases` has restarts that really lose blocks.
 
-use crate::common::commit_order;
+use crate::common::{commit_order, wait_until};
 use crate::gateway::Behavior;
 use crate::network::Network;
 use crate::user::{User, select_after};
 use septet_api::endpoint::PAYMENTS;
 use septet_api::reads::ReadResponse;
 use septet_console::model::OrderRequest;
+use septet_crypto::OrderId;
 use septet_ledger::{Height, OrderKind, Payment};
 use serde_json::json;
 
@@ -63,11 +64,9 @@ async fn recovers_only_when_three_banks_have_abandoned_its_checkpoint() {
     assert_eq!(payer.run_command(&arguments).await["balance"]["available"], "7.00");
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the discarded payment commits")]
-async fn known_issue_payment_that_a_frozen_recovery_discards_cannot_commit() {
-    let network = Network::start().await;
-    let payer = User::create(&network, 1_000).await;
+/// Returns a frozen user whose recovery has discarded a withdrawal of 2.00, that withdrawal, and the freeze.
+async fn discard_payment_while_frozen(network: &Network) -> (User, Payment, OrderId) {
+    let payer = User::create(network, 1_000).await;
     let arguments = ["withdraw", "--amount", "2", "--beneficiary", "DE02120300000000202051", "--id", "first"];
     assert!(payer.interrupt_command(&arguments, select_after(0, PAYMENTS.path)).await);
     let submission = payer.gateways.take_exchanges().into_iter().rfind(|exchange| exchange.is_submission()).unwrap();
@@ -77,11 +76,37 @@ async fn known_issue_payment_that_a_frozen_recovery_discards_cannot_commit() {
     claim_lost_blocks(&payer, 7, &submission.body);
     assert_eq!(payer.get_error_code(&arguments).await, "lost_blocks");
     payer.gateways.set_policy(|_| Behavior::Forward);
-    assert_eq!(payer.run_command(&["sync"]).await["expired_payments"][0]["minor_units"], 200);
+    let report = payer.run_command(&["sync"]).await;
+    assert_eq!((&report["expired_payments"], &report["balance"]["pending"]), (&json!([]), &json!("2.00")));
+    assert_eq!(payer.get_error_code(&arguments).await, "pending");
+    (payer, Payment::from_bytes(&submission.body).unwrap(), order_id)
+}
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_the_commit_of_a_payment_that_a_frozen_recovery_has_discarded() {
+    let network = Network::start().await;
+    let (payer, payment, order_id) = discard_payment_while_frozen(&network).await;
     commit_order(&network.devnet, &OrderRequest::new_sample(OrderKind::Unfreeze, "U-1", [order_id])).await;
     network.wait_for_all_banks().await;
     let banks = septet_wallet::Banks::new(network.devnet.network.clone().into(), Default::default()).unwrap();
-    let result = banks.submit_payment(&Payment::from_bytes(&submission.body).unwrap()).await.unwrap();
-    assert!(result.is_err(), "the discarded payment commits");
+    // The unfreeze has restored the root of the proof.
+    banks.submit_payment(&payment).await.unwrap().unwrap();
+    network.wait_for_anchor().await;
+    let report = payer.run_command(&["sync"]).await;
+    assert_eq!((&report["expired_payments"], &report["new_entries"][0]["amount"]), (&json!([]), &json!("-2.00")));
+    assert_eq!((&report["balance"]["available"], &report["balance"]["pending"]), (&json!("8.00"), &json!("0.00")));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_the_expiry_of_a_payment_that_a_frozen_recovery_has_discarded() {
+    const ANCHOR_LIFETIME_MS: u64 = 40_000;
+    let network = Network::start_with_anchor_lifetime(ANCHOR_LIFETIME_MS).await;
+    let (payer, payment, _) = discard_payment_while_frozen(&network).await;
+    let expiry_ms = network.get_checkpoint().await.time_ms + ANCHOR_LIFETIME_MS;
+    assert!(payment.body.anchor_time_ms + ANCHOR_LIFETIME_MS <= expiry_ms);
+    wait_until("the payment expires", async || network.get_checkpoint().await.time_ms >= expiry_ms).await;
+    network.wait_for_all_banks().await;
+    let report = payer.run_command(&["sync"]).await;
+    assert_eq!(report["expired_payments"][0]["minor_units"], 200);
+    assert_eq!((&report["balance"]["available"], &report["balance"]["pending"]), (&json!("10.00"), &json!("0.00")));
 }

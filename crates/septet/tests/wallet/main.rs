@@ -23,4 +23,5 @@ mod slow_connection;
 mod terminal;
 mod timing;
 mod traffic;
+mod unfreezes;
 mod user;

@@ -7,7 +7,7 @@ use crate::user::{User, get_text};
 use septet_api::{ApiClient, ErrorCode};
 use septet_crypto::{AccountId, Address};
 use septet_ledger::Payment;
-use septet_wallet::{Instruction, Memo, PaymentGroup, PaymentId, PaymentRequest};
+use septet_wallet::{Instruction, Memo, PaymentGroup, PaymentId, PaymentRequest, RequestTag};
 use serde_json::Value;
 use std::{collections::BTreeSet, fs, path::PathBuf, time::Duration};
 
@@ -69,7 +69,11 @@ pub async fn deliver_payment(client: ApiClient, payment: Payment) {
     .await;
 }
 
-fn get_tag(request: &str) -> Value {
+pub fn get_lookup_tag(request: &str) -> RequestTag {
+    request.parse::<PaymentRequest>().unwrap().get_lookup_tag()
+}
+
+pub fn get_tag(request: &str) -> Value {
     request.parse::<PaymentRequest>().unwrap().tag.to_string().into()
 }
 
@@ -90,17 +94,19 @@ async fn finds_what_a_newer_copy_did_in_a_plain_sync() {
     network.wait_for_anchor().await;
 
     user.restore_backup(&second_backup);
-    assert_ne!(get_tag(&user.create_request("5", "second").await), get_tag(&paid_request));
+    assert_ne!(get_lookup_tag(&user.create_request("5", "second").await), get_lookup_tag(&paid_request));
     let report = user.run_command(&["sync"]).await;
     assert_eq!(report["balance"]["available"], "120.00");
     assert_eq!(report["new_entries"][0]["tag"], get_tag(&paid_request));
 
-    // Without a sync the copy repeats the tag, and must not attribute the payment to its own request.
+    // Without a sync the copy repeats the lookup tag, and must not attribute the payment to its own request.
     user.restore_backup(&second_backup);
-    assert_eq!(get_tag(&user.create_requests(1).await[0].to_string()), get_tag(&paid_request));
+    let own_request = user.create_requests(1).await[0].to_string();
+    assert_eq!(get_lookup_tag(&own_request), get_lookup_tag(&paid_request));
+    assert_ne!(get_tag(&own_request), get_tag(&paid_request));
     let report = user.run_command(&["sync"]).await;
     assert_eq!(report["balance"]["available"], "120.00");
-    assert_ne!(report["new_entries"][0]["tag"], get_tag(&paid_request));
+    assert_eq!(report["new_entries"][0]["tag"], get_tag(&paid_request));
 
     user.run_command(&["withdraw", "--amount", "70", "--beneficiary", "DE02120300000000202051"]).await;
     network.wait_for_anchor().await;

@@ -107,3 +107,27 @@ async fn reports_a_paid_id_while_a_freeze_holds_another_payment() {
     network.freeze_accounts([user.get_address().account_id]).await;
     assert_eq!(user.run_command(&create_arguments("first")).await["was_already_paid"], true);
 }
+
+/// A withdrawal that lacks funds syncs, and spends what it finds.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_once_each_payment_that_a_withdrawal_has_found() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 1_000), User::create(&network, 0));
+    let mut references = Vec::new();
+    let address = payee.get_address().to_string();
+    for payee_text in [&address, &address, &payee.create_request("1", "").await] {
+        let arguments = ["pay", payee_text, "--amount", "1", "--receipts", "."];
+        references.push(payer.run_command(&arguments).await["reference"].take());
+    }
+    network.wait_for_anchor().await;
+    payee.run_command(&["withdraw", "--amount", "3", "--beneficiary", "DE02120300000000202051"]).await;
+    for reference in [&references[0], &references[2]] {
+        let receipt = payer.get_path(&format!("{}.receipt", reference.as_str().unwrap()));
+        for expected in [false, true] {
+            let result = payee.run_command(&["receive", receipt.to_str().unwrap()]).await;
+            assert_eq!(result["was_already_received"], expected, "{reference}");
+        }
+    }
+    let entries = payee.run_command(&["sync"]).await["new_entries"].take();
+    assert_eq!(Vec::from_iter(entries.as_array().unwrap().iter().map(|entry| &entry["reference"])), [&references[1]]);
+}

@@ -18,7 +18,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use tokio::net::TcpListener;
 
-const WITHDRAW: [&str; 5] = ["withdraw", "--amount", "1", "--beneficiary", "DE02120300000000202051"];
+pub const WITHDRAW: [&str; 5] = ["withdraw", "--amount", "1", "--beneficiary", "DE02120300000000202051"];
 
 /// The requests of one connection.
 #[derive(Debug, Default)]
@@ -356,18 +356,28 @@ async fn expire_attempt_during_freeze() -> (Network, User, PaymentBody) {
 async fn merges_the_notes_of_an_expired_attempt_before_paying_with_them() {
     let (network, user, attempt) = expire_attempt_during_freeze().await;
     assert_eq!(user.open_wallet().sync(SyncOptions::default()).await.unwrap().expired_payments.len(), 1);
-    let nullifiers = user.open_wallet().pay(&create_withdrawal()).await.unwrap().body.nullifiers;
+    let payment = Instruction::for_address(&user.get_address(), Amount(1), Default::default(), PaymentId::generate());
+    let nullifiers = user.open_wallet().pay(&payment).await.unwrap().body.nullifiers;
     assert!(!nullifiers.iter().any(|nullifier| attempt.nullifiers.contains(nullifier)), "a nullifier is exposed");
     network.wait_for_anchor().await;
-    assert_eq!(user.sync_balance().await, "9.99");
+    assert_eq!(user.sync_balance().await, "10.00");
 }
 
 /// Withdrawals are public and few, so the delay of a session does not hide one that follows an attributable merge.
 async fn check_withdrawal_after_unfreeze(first_command: &[&str]) {
     let (_network, user, attempt) = expire_attempt_during_freeze().await;
     user.run_command(first_command).await;
-    user.gateways.take_exchanges();
-    assert_eq!(user.run_command(&WITHDRAW).await["balance"]["available"], "9.00");
+    let merge_count = user.gateways.take_exchanges().into_iter().filter(Exchange::is_submission).count();
+    assert_eq!(merge_count > 0, first_command == ["sync"]);
+    for _ in 0..2 {
+        assert_eq!(user.get_error_code(&WITHDRAW).await, "linkable_withdrawal");
+    }
+    for exchange in user.gateways.take_exchanges().into_iter().filter(Exchange::is_submission) {
+        let body = Payment::from_bytes(&exchange.body).unwrap().body;
+        assert!(body == attempt || body.withdrawal.is_none(), "a refused command submits a new withdrawal");
+    }
+    let withdrawal = user.run_command(&[&WITHDRAW[..], &["--allow-linking"]].concat()).await;
+    assert_eq!(withdrawal["balance"]["available"], "9.00");
     let submissions = user.gateways.take_exchanges().into_iter().filter(Exchange::is_submission);
     let mut nullifiers = submissions.flat_map(|exchange| Payment::from_bytes(&exchange.body).unwrap().body.nullifiers);
     let is_exposed = |nullifier| attempt.nullifiers.contains(&nullifier);
@@ -389,8 +399,7 @@ async fn reports_an_expired_attempt_in_the_sync_that_merges_its_notes() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the withdrawal's command submits an exposed nullifier")]
-async fn known_issue_first_withdrawal_after_an_unfreeze_follows_no_merge() {
+async fn refuses_a_withdrawal_that_is_the_first_command_after_an_unfreeze() {
     check_withdrawal_after_unfreeze(&["balance"]).await;
 }
 

@@ -7,12 +7,12 @@ use axum::response::{IntoResponse as _, Response};
 use axum::{Router, serve::Listener};
 use futures::{FutureExt as _, StreamExt as _, future::BoxFuture, stream};
 use septet_api::encode_response;
-use septet_api::reads::{ReadRequest, ReadResponse, RowTable, TableAnswer};
+use septet_api::reads::{DirectoryBuilder, ReadRequest, ReadResponse, RowTable, Table, TableAnswer};
 use septet_api::transport::{ByteStream, CircuitId, Dialer};
 use septet_crypto::{AccountId, BANK_COUNT, FieldElement, FreezeExcerpt, FreezeSummary, encode};
 use septet_devnet::PortReservation;
 use septet_ledger::{NetworkFile, view::GetFreezeExcerpt};
-use septet_wallet::{Banks, ConnectionSettings};
+use septet_wallet::{Banks, ConnectionSettings, RequestTag, reads::LookupKey};
 use std::future::{pending, ready};
 use std::sync::{Arc, LazyLock};
 use std::{convert::Infallible, io, time::Duration};
@@ -31,16 +31,23 @@ static NETWORK: LazyLock<NetworkFile> = LazyLock::new(|| {
     std::thread::spawn(create_files).join().unwrap().network
 });
 
+/// The limited direction, with its bytes per second.
+#[derive(Clone, Copy)]
+enum RateLimit {
+    Download(usize),
+    Upload(usize),
+}
+
 struct MemoryDialer {
     streams: mpsc::Sender<DuplexStream>,
-    /// The download rate that all connections share.
-    link: Option<(usize, Arc<Semaphore>)>,
+    /// The rate that all connections share.
+    link: Option<(RateLimit, Arc<Semaphore>)>,
     /// Connections before this time are refused.
     listen_time: Instant,
 }
 
-/// Forwards the responses of `client` in packets, each of which occupies `link` for its transfer time.
-fn limit_download_rate(client: DuplexStream, bytes_per_second: usize, link: Arc<Semaphore>) -> DuplexStream {
+/// Forwards what arrives at `client` in packets, each of which occupies `link` for its transfer time.
+fn limit_receive_rate(client: DuplexStream, bytes_per_second: usize, link: Arc<Semaphore>) -> DuplexStream {
     let (limited_client, far_end) = duplex(1 << 16);
     let ((mut responses, mut upload), (mut requests, mut download)) = (split(client), split(far_end));
     let forward_responses = async move {
@@ -61,9 +68,11 @@ impl Dialer for MemoryDialer {
         if Instant::now() < self.listen_time {
             return ready(Err(io::ErrorKind::ConnectionRefused.into())).boxed();
         }
-        let (mut client, server) = duplex(1 << 16);
-        if let Some((bytes_per_second, link)) = self.link.clone() {
-            client = limit_download_rate(client, bytes_per_second, link);
+        let (mut client, mut server) = duplex(1 << 17);
+        match self.link.clone() {
+            Some((RateLimit::Download(rate), link)) => client = limit_receive_rate(client, rate, link),
+            Some((RateLimit::Upload(rate), link)) => server = limit_receive_rate(server, rate, link),
+            None => {}
         }
         self.streams.send(server).map(|_| Ok(Box::new(client) as _)).boxed()
     }
@@ -89,16 +98,16 @@ impl Listener for MemoryListener {
 
 /// Starts banks whose response to a read is `respond(bank index, request)`.
 fn start_mock_banks<F: Future<Output = Response> + Send + 'static>(
-    link_bytes_per_second: Option<usize>,
+    rate_limit: Option<RateLimit>,
     respond: impl Fn(usize, ReadRequest) -> F + Send + Sync + 'static,
 ) -> Banks {
-    start_mock_banks_after(Duration::ZERO, link_bytes_per_second, respond)
+    start_mock_banks_after(Duration::ZERO, rate_limit, respond)
 }
 
 /// Like [`start_mock_banks`], with banks that refuse connections for `downtime`.
 fn start_mock_banks_after<F: Future<Output = Response> + Send + 'static>(
     downtime: Duration,
-    link_bytes_per_second: Option<usize>,
+    rate_limit: Option<RateLimit>,
     respond: impl Fn(usize, ReadRequest) -> F + Send + Sync + 'static,
 ) -> Banks {
     let mut network = NETWORK.clone();
@@ -109,7 +118,7 @@ fn start_mock_banks_after<F: Future<Output = Response> + Send + 'static>(
     };
     let (sender, receiver) = mpsc::channel(8);
     tokio::spawn(axum::serve(MemoryListener(receiver), Router::new().fallback(answer_read)).into_future());
-    let link = link_bytes_per_second.map(|rate| (rate, Arc::new(Semaphore::new(1))));
+    let link = rate_limit.map(|rate| (rate, Arc::new(Semaphore::new(1))));
     let dialer = MemoryDialer { streams: sender, link, listen_time: Instant::now() + downtime };
     Banks::with_dialer(network.into(), ConnectionSettings::default(), Arc::new(dialer)).unwrap()
 }
@@ -182,7 +191,8 @@ async fn completes_a_read_whose_frames_outlast_the_timeout() {
     for bytes_per_second in [16_000, 8_000, 4_000, 2_000] {
         let table = RowTable::from_rows([encode(&excerpt)]);
         let respond = move |_, request| ready(compute_response(&table, &request).into_response());
-        let result = start_mock_banks(Some(bytes_per_second), respond).fetch_freeze_excerpt(QUERY).await;
+        let result =
+            start_mock_banks(Some(RateLimit::Download(bytes_per_second)), respond).fetch_freeze_excerpt(QUERY).await;
         assert!(result.is_ok(), "the read fails at {bytes_per_second} bytes/s: {:?}", result.err());
     }
 }
@@ -191,7 +201,7 @@ async fn completes_a_read_whose_frames_outlast_the_timeout() {
 #[tokio::test(start_paused = true)]
 async fn awaits_a_slow_response_while_further_banks_fail() {
     let table = RowTable::from_rows([encode(&create_excerpt())]);
-    let banks = start_mock_banks(Some(8_000), move |index, request| {
+    let banks = start_mock_banks(Some(RateLimit::Download(8_000)), move |index, request| {
         let response = compute_response(&table, &request);
         ready(if index < 3 { response.into_response() } else { StatusCode::BAD_GATEWAY.into_response() })
     });
@@ -304,6 +314,44 @@ async fn completes_a_read_while_all_banks_restart() {
             assert_eq!(message.is_none(), is_received, "{context}");
             assert!(message.is_none_or(|message| message.contains("are unreachable")), "{context}");
             assert!(start.elapsed() < Duration::from_secs(7), "{context}");
+        }
+    }
+}
+
+/// Answers the lookups of `request` from empty directories.
+fn answer_lookups(request: &ReadRequest) -> Response {
+    let (mut tables, mut shares) = (Vec::new(), &request.tables[0].shares);
+    for read in &request.tables {
+        let Table::Directory(layout) = &read.table else { panic!("expected a directory, found {:?}", read.table) };
+        let mut builder = DirectoryBuilder::new(layout.clone());
+        builder.insert_payments(Vec::new(), layout.positions.end);
+        shares = if read.shares.is_empty() { shares } else { &read.shares };
+        let table = builder.build_table();
+        let rows = table.compute_results(shares);
+        tables.push(TableAnswer { root: table.get_root(), rows, common_nodes: Vec::new(), paths: Vec::new() });
+    }
+    encode_response(&ReadResponse { context: None, tables }).into_response()
+}
+
+/// One of a lookup's three requests has over 60 kB. Two silent banks delay it only by the time of its copies.
+#[tokio::test(start_paused = true)]
+async fn completes_a_lookup_on_a_slow_upload() {
+    const NOTE_COUNT: u64 = 1 << 20;
+    let starts = (0..128).map(|byte| (LookupKey::Request(RequestTag::from_secret(&[byte; 12])), 0)).collect();
+    for (bytes_per_second, silent_count, max_seconds) in [(4_000, 0, 250), (4_000, 2, 250), (1_000_000, 2, 5)] {
+        for _ in 0..5 {
+            let (size_sender, sizes) = std::sync::mpsc::channel();
+            let banks = start_mock_banks(Some(RateLimit::Upload(bytes_per_second)), move |index, request| {
+                size_sender.send(request.to_bytes().len()).ok();
+                async move { if index < silent_count { pending().await } else { answer_lookups(&request) } }
+            });
+            let start = Instant::now();
+            let result = banks.look_up_keys(&starts, NOTE_COUNT, usize::MAX).await;
+            let context = format!("{bytes_per_second} bytes/s, {silent_count} silent banks, {:?}", start.elapsed());
+            assert_eq!(result.expect(&context), (Vec::new(), NOTE_COUNT));
+            assert!(start.elapsed().as_secs() < max_seconds, "{context}");
+            let max_size = sizes.try_iter().max();
+            assert!(max_size > Some(60_000), "the largest request has {max_size:?} bytes");
         }
     }
 }

@@ -23,14 +23,25 @@ pub fn create_output(request: &PaymentRequest, amount: u64, claimed_amount: u64)
         [request.address.encryption_key, X25519_BASEPOINT_BYTES].map(|point| x25519([7; 32], point));
     let key_material = [shared_secret, ephemeral_key, request.address.encryption_key, *note.commit().0.as_bytes()];
     let key = Hasher::new("septet/note-key/v1").update(key_material.as_flattened()).finalize();
-    let mut plaintext = [&[1][..], &claimed_amount.to_le_bytes(), note.blinding.as_bytes()].concat();
+    let fingerprint = Hasher::new("septet/request-fingerprint/v1")
+        .update(&request.tag.0)
+        .update(&request.expiry_seconds.to_le_bytes())
+        .finalize();
+    let (secret, nonce) = request.tag.0.split_at(12);
+    let request_fields = [&[1][..], &fingerprint.0[..8], &[1], nonce].concat();
+    let mut plaintext =
+        [&[1][..], &claimed_amount.to_le_bytes(), note.blinding.as_bytes(), &[0], &request_fields].concat();
     plaintext.resize(128, 0);
     let sealed = ChaCha20Poly1305::new(&key.0.into()).encrypt(&Nonce::default(), plaintext.as_slice()).unwrap();
     let ciphertext = NoteCiphertext([&ephemeral_key[..], &sealed].concat().try_into().unwrap());
-    OutputNote { commitment: note.commit(), tag: request.tag, ciphertext }
+    OutputNote {
+        commitment: note.commit(),
+        tag: NoteTag([secret, &[0, 0, 0, 2]].concat().try_into().unwrap()),
+        ciphertext,
+    }
 }
 
-/// Returns the tag with which the payment of `nullifier` pays the request with `tag`. Any other tag stays unchanged.
+/// Returns the tag with which the payment of `nullifier` pays the request with the lookup `tag`. Any other tag stays unchanged.
 pub fn derive_payment_tag(tag: NoteTag, nullifier: &Nullifier) -> NoteTag {
     if !tag.0.ends_with(&[0, 0, 0, 2]) {
         return tag;

@@ -43,7 +43,9 @@ const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
 /// What each header of a request counts beyond its value, for its entry in the header map.
 const HEADER_OVERHEAD_BYTES: usize = 128;
 /// Time for responses in progress, such as a download, to finish on a connection that has no new requests.
-const IDLE_DRAIN_TIMEOUT: Duration = Duration::from_secs(600);
+const IDLE_DRAIN_TIMEOUT: Duration = Duration::from_mins(30);
+/// A request has one more second for each KiB of its body, up to this size, so that a slow upload can finish.
+const MAX_UPLOAD_ALLOWANCE_BYTES: u64 = 128 << 10;
 
 pub(crate) struct Service {
     pub router: Router,
@@ -154,7 +156,8 @@ impl Service {
         let mut reservation = handle.start_request(estimate_request_size(&request));
         let output = (request.version() == Version::HTTP_2).then(|| activity.output.clone());
         request.extensions_mut().insert(handle.clone());
-        let response = timeout(self.limits.request_timeout, self.router.clone().oneshot(request));
+        let upload_time = Duration::from_secs(request.body().size_hint().lower().min(MAX_UPLOAD_ALLOWANCE_BYTES) >> 10);
+        let response = timeout(self.limits.request_timeout + upload_time, self.router.clone().oneshot(request));
         async move {
             let response = response.await.unwrap_or_else(|_| Ok(StatusCode::REQUEST_TIMEOUT.into_response()))?;
             if let Some(output) = output.filter(|_| response.body().is_end_stream()) {
@@ -185,10 +188,9 @@ fn create_connection_builder(limits: &HttpLimits, handler_queue: HandlerQueue) -
         .timer(TokioTimer::new())
         .header_read_timeout(limits.idle_timeout)
         .max_buf_size(MAX_HEADER_BYTES as usize);
+    // There is no keep-alive ping, because it would time out behind the buffered data of a slow transfer.
     builder
         .http2()
-        .timer(TokioTimer::new())
-        .keep_alive_interval(limits.idle_timeout)
         .max_header_list_size(MAX_HEADER_BYTES)
         .max_concurrent_streams(limits.max_streams_per_connection)
         // A client that times out cancels all its streams at once; that must not close the connection.

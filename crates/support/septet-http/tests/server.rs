@@ -10,7 +10,7 @@ use reqwest::{Certificate, Client, Version};
 use septet_http::{ConnectionHandle, HttpLimits, HttpServer, TlsIdentity};
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
-    net::{TcpSocket, TcpStream},
+    net::{TcpListener, TcpSocket, TcpStream},
     task::JoinSet,
 };
 
@@ -210,4 +210,49 @@ async fn bounds_the_memory_of_many_connections_that_send_at_once() {
     let growth = read_peak_memory_bytes() - start_size;
     assert!(growth < 4 * BUDGET, "memory grew by {growth} bytes with a budget of {BUDGET}");
     assert_echo(Client::builder().http2_prior_knowledge(), &format!("http://{address}"), Version::HTTP_2).await;
+}
+
+/// Forwards one connection. Like Tor, it accepts the server's output at once, and delivers the first megabyte at 40 kB/s.
+async fn run_slow_proxy(listener: TcpListener, server_address: SocketAddr) {
+    let (mut requests, mut download) = listener.accept().await.unwrap().0.into_split();
+    let (mut responses, mut upload) = TcpStream::connect(server_address).await.unwrap().into_split();
+    let (mut buffer_input, mut buffer_output) = tokio::io::duplex(16 << 20);
+    tokio::spawn(async move { tokio::io::copy(&mut requests, &mut upload).await });
+    tokio::spawn(async move { tokio::io::copy(&mut responses, &mut buffer_input).await });
+    let (mut packet, mut delivered_size) = ([0; 4_000], 0);
+    while let size @ 1.. = buffer_output.read(&mut packet).await.unwrap() {
+        download.write_all(&packet[..size]).await.unwrap();
+        delivered_size += size;
+        if delivered_size < 1_000_000 {
+            tokio::time::sleep(Duration::from_secs(size as u64) / 40_000).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn completes_a_download_that_is_buffered_beyond_the_idle_timeout() {
+    const BODY_SIZE: usize = 12_000_000;
+    let limits = HttpLimits { idle_timeout: Duration::from_secs(2), ..HttpLimits::default() };
+    let server = HttpServer::bind(([127, 0, 0, 1], 0).into(), None, limits).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(run_slow_proxy(listener, server.get_address()));
+    tokio::spawn(server.serve(Router::new().route("/", get(async || vec![0; BODY_SIZE]))));
+    let client = Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
+    assert_eq!(client.get(url).send().await.unwrap().bytes().await.unwrap().len(), BODY_SIZE);
+}
+
+#[tokio::test]
+async fn accepts_an_upload_that_outlasts_the_request_timeout() {
+    const BODY_SIZE: usize = 96 << 10;
+    let request_timeout = Duration::from_millis(200);
+    let address = start_echo_server(None, HttpLimits { request_timeout, ..HttpLimits::default() });
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    let head = format!("POST / HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: {BODY_SIZE}\r\n\r\n");
+    stream.write_all(head.as_bytes()).await.unwrap();
+    for _ in 0..4 {
+        tokio::time::sleep(request_timeout).await;
+        stream.write_all(&[b'a'; BODY_SIZE / 4]).await.unwrap();
+    }
+    assert!(read_until_closed(stream).await.starts_with("HTTP/1.1 200"));
 }

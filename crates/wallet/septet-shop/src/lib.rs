@@ -8,6 +8,7 @@
 //!   every payment in the wallet's history, so the monitor needs no state that survives a crash.
 
 mod api;
+mod backup;
 mod clock;
 mod database;
 mod error;
@@ -22,7 +23,7 @@ mod token;
 
 use std::{convert::Infallible, net::SocketAddr, path::Path, sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use rayon::ThreadPoolBuilder;
 use septet_http::{HttpLimits, HttpServer};
 use septet_ledger::Beneficiary;
@@ -34,7 +35,7 @@ use tokio::{
 };
 
 pub use self::token::TOKEN_FILE_NAME;
-use self::{database::Database, spender::Spender, state::Shop, token::Token};
+use self::{backup::Backup, database::Database, spender::Spender, state::Shop, token::Token};
 
 const DATABASE_FILE_NAME: &str = "shop.sqlite";
 const DATABASE_KEY_PURPOSE: &str = "shop-database";
@@ -49,6 +50,7 @@ pub struct ShopServer {
     server: HttpServer,
     token: Token,
     wallet: Wallet,
+    backup: Option<Backup>,
 }
 
 impl ShopServer {
@@ -75,7 +77,15 @@ impl ShopServer {
             server,
             token: Token::open(directory)?,
             wallet,
+            backup: None,
         })
+    }
+
+    /// Copies the shop in `directory` to `backup_directory`, and makes [`Self::run`] keep that copy current.
+    pub fn start_backup(&mut self, directory: &Path, backup_directory: &Path) -> Result<()> {
+        let backup = Backup::create(directory, backup_directory, self.wallet.derive_file_key(DATABASE_KEY_PURPOSE));
+        self.backup = Some(backup.with_context(|| format!("cannot keep a backup in {}", backup_directory.display()))?);
+        Ok(())
     }
 
     /// Returns the bound address.
@@ -85,7 +95,7 @@ impl ShopServer {
 
     /// Serves until `stop_signal` completes, a file cannot be written or the ledger has lost blocks. Ending the process instead is as safe.
     pub async fn run(self, stop_signal: impl Future<Output = ()>) -> Result<()> {
-        let Self { shop, server, token, wallet } = self;
+        let Self { shop, server, token, wallet, backup } = self;
         let (stop_sender, stop_receiver) = watch::channel(());
         let router = api::create_router(shop.clone(), token);
         let monitored_shop = shop.clone();
@@ -94,6 +104,8 @@ impl ShopServer {
             spender = Spender::create(shop.clone(), wallet, monitor_sender) => spender?,
             error = shop.database.wait_for_failure() => return Err(error),
         };
+        let (backup_stop_sender, backup_stop_receiver) = std::sync::mpsc::channel();
+        let backup_task = tokio::task::spawn_blocking(move || backup.map(|backup| backup.run(&backup_stop_receiver)));
         let mut tasks = JoinSet::new();
         // In the global pool, the monitor's work would wait for a whole round of the spender's proofs.
         let monitor_threads = ThreadPoolBuilder::new().num_threads(MONITOR_THREAD_COUNT).build()?;
@@ -112,7 +124,8 @@ impl ShopServer {
         };
         drop(stop_sender);
         tasks.join_all().await;
-        result
+        drop(backup_stop_sender);
+        result.and(backup_task.await?.unwrap_or(Ok(())))
     }
 }
 

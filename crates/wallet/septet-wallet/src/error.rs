@@ -41,6 +41,11 @@ pub enum WalletError {
          --confirm-new"
     )]
     PossibleDuplicate { index: usize, reference: PaymentReference },
+    #[error(
+        "an equal command paid {reference} over a day ago, and was interrupted before it printed that result. \
+         Nothing was paid now. `septet wallet history` shows that payment; to make another one, name it with --id"
+    )]
+    UnacknowledgedPayment { reference: PaymentReference },
     /// `index` is that of the instruction within its batch.
     #[error("the payment request has expired; ask the payee for a new one")]
     ExpiredRequest { index: usize },
@@ -50,6 +55,11 @@ pub enum WalletError {
          a payment request, or pay with --receipts and send the payee the receipt"
     )]
     RequestRequired { index: usize },
+    #[error(
+        "a freeze interrupted an earlier payment, so banks could attribute a withdrawal to this account for another \
+         {remaining_minutes} minutes; withdraw later, or give `septet wallet withdraw` the option --allow-linking"
+    )]
+    LinkableWithdrawal { remaining_minutes: u64 },
     #[error("the banks are unavailable: {0}")]
     Unavailable(String),
     #[error("a payment is pending and may still commit; repeat the command, which does not pay twice ({0})")]
@@ -94,8 +104,10 @@ impl WalletError {
                 | Self::Frozen
                 | Self::InsufficientFunds { .. }
                 | Self::PossibleDuplicate { .. }
+                | Self::UnacknowledgedPayment { .. }
                 | Self::ExpiredRequest { .. }
                 | Self::RequestRequired { .. }
+                | Self::LinkableWithdrawal { .. }
         )
     }
 
@@ -112,9 +124,10 @@ impl WalletError {
             Self::Frozen => "account_frozen",
             Self::InsufficientFunds { .. } => "insufficient_funds",
             Self::IdConflict { .. } => "id_conflict",
-            Self::PossibleDuplicate { .. } => "possible_duplicate",
+            Self::PossibleDuplicate { .. } | Self::UnacknowledgedPayment { .. } => "possible_duplicate",
             Self::ExpiredRequest { .. } => "expired_request",
             Self::RequestRequired { .. } => "request_required",
+            Self::LinkableWithdrawal { .. } => "linkable_withdrawal",
             Self::Unavailable(_) => "unavailable",
             Self::Pending(_) | Self::FrozenWhilePending => "pending",
             Self::Rejected(_) => "rejected",

@@ -9,7 +9,7 @@ use septet_ledger::view::PublicParameters;
 use std::{collections::BTreeMap, io};
 use zeroize::Zeroizing;
 
-pub(crate) const OUTDATED_VERSIONS: [u8; 2] = [2, 3];
+pub(crate) const OUTDATED_VERSIONS: [u8; 3] = [2, 3, 4];
 
 /// The identity, and the fields of `State` up to `notes`.
 type LeadingFields = (Identity, Height, u64, Option<u64>, bool, BTreeMap<u64, Note>);
@@ -19,11 +19,19 @@ type Plaintext = Zeroizing<Vec<u8>>;
 
 /// Converts `plaintext` from format `version` to the current one.
 pub(crate) fn upgrade_content(version: u8, plaintext: Plaintext) -> io::Result<Plaintext> {
-    match version {
-        2 => clear_committee_epoch(upgrade_version_2(&plaintext)?),
-        3 => clear_committee_epoch(upgrade_version_3(&plaintext)?),
-        _ => Ok(plaintext),
-    }
+    let version_4 = match version {
+        2 => clear_committee_epoch(upgrade_version_2(&plaintext)?)?,
+        3 => clear_committee_epoch(upgrade_version_3(&plaintext)?)?,
+        4 => plaintext,
+        _ => return Ok(plaintext),
+    };
+    Ok(upgrade_version_4(&version_4))
+}
+
+/// Appends the defaults of the fields that version 5 added to `State`.
+fn upgrade_version_4(plaintext: &[u8]) -> Plaintext {
+    let State { discarded_expiry_ms, withdrawal_delay, first_seen_entries, .. } = State::default();
+    Zeroizing::new([plaintext, &encode(&(discarded_expiry_ms, withdrawal_delay, first_seen_entries))].concat())
 }
 
 /// Version 0.1.0 read a checkpoint's committee epoch as the upper two bytes of its height, and 0.2.0 kept that value.

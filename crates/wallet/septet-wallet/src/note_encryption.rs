@@ -1,6 +1,7 @@
 //! The two ciphertexts of a payment. Each key is bound to one commitment and used once, so the nonce is zero.
 
 use crate::keys::{Keys, Salt};
+use crate::request_tag::RequestNonce;
 use crate::{Memo, PaymentRequest, RequestFingerprint, Transfer};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
@@ -13,8 +14,9 @@ const FORMAT_VERSION: u8 = 1;
 const AUTHENTICATOR_SIZE: usize = 16;
 const PUBLIC_KEY_SIZE: usize = 32;
 
-/// The content of output 1. Payments to a bare address, and those of versions up to 0.2.0, have no fingerprint.
-pub(crate) type NoteContent = (Note, Memo, Option<RequestFingerprint>);
+/// The content of output 1. The last two values are those of the paid request. Earlier payments on the ledger lack
+/// the nonce or both, which the padding decodes as `None`.
+pub(crate) type NoteContent = (Note, Memo, Option<RequestFingerprint>, Option<RequestNonce>);
 
 /// Fills `ciphertext` with the encryption of the versioned, zero-padded `content`.
 fn seal_content(key: &[u8; 32], content: &impl BorshSerialize, ciphertext: &mut [u8]) {
@@ -71,7 +73,7 @@ pub(crate) fn encrypt_note(
     encryption_key: Option<[u8; 32]>,
     note: &Note,
     memo: &Memo,
-    fingerprint: Option<RequestFingerprint>,
+    request: Option<&PaymentRequest>,
 ) -> NoteCiphertext {
     let generate_secret = || StaticSecret::from(rand::random::<[u8; 32]>());
     let encryption_key = encryption_key.map_or_else(|| PublicKey::from(&generate_secret()), PublicKey::from);
@@ -82,7 +84,9 @@ pub(crate) fn encrypt_note(
 
     let mut ciphertext = [0; NOTE_CIPHERTEXT_SIZE];
     ciphertext[..PUBLIC_KEY_SIZE].copy_from_slice(ephemeral_key.as_bytes());
-    seal_content(&key, &(note.amount, note.blinding, memo, fingerprint), &mut ciphertext[PUBLIC_KEY_SIZE..]);
+    let fingerprint = request.map(PaymentRequest::compute_fingerprint);
+    let nonce = request.map(|request| RequestNonce::from_tag(&request.tag));
+    seal_content(&key, &(note.amount, note.blinding, memo, fingerprint, nonce), &mut ciphertext[PUBLIC_KEY_SIZE..]);
     NoteCiphertext(ciphertext)
 }
 
@@ -92,8 +96,8 @@ pub(crate) fn decrypt_request_payment(
     output: &OutputNote,
     request: &PaymentRequest,
 ) -> Option<(Note, Memo)> {
-    let (note, memo, fingerprint) = decrypt_note(keys, output)?;
-    request.matches_payment(note.amount, &memo, fingerprint).then_some((note, memo))
+    let (note, memo, fingerprint, _) = decrypt_note(keys, output)?;
+    (fingerprint == Some(request.compute_fingerprint())).then_some((note, memo))
 }
 
 /// Returns the content of `output` if it pays the wallet, and the decrypted note is the committed one.
@@ -101,9 +105,9 @@ pub(crate) fn decrypt_note(keys: &Keys, output: &OutputNote) -> Option<NoteConte
     let (ephemeral_key, ciphertext) = output.ciphertext.0.split_first_chunk::<PUBLIC_KEY_SIZE>()?;
     let shared_secret = keys.decryption_key.diffie_hellman(&PublicKey::from(*ephemeral_key));
     let key = derive_note_key(&shared_secret, [ephemeral_key, &keys.address.encryption_key], &output.commitment);
-    let (amount, blinding, memo, fingerprint): (Amount, FieldElement, _, _) = open_content(&key, ciphertext)?;
+    let (amount, blinding, memo, fingerprint, nonce): (Amount, FieldElement, _, _, _) = open_content(&key, ciphertext)?;
     let note = Note { owner: keys.address.account_id, amount, is_registered: false, blinding };
-    (note.commit() == output.commitment).then_some((note, memo, fingerprint))
+    (note.commit() == output.commitment).then_some((note, memo, fingerprint, nonce))
 }
 
 /// Returns the note if `output` is the wallet's registration or one of its deposits, whose amount is in the clear.
@@ -132,7 +136,7 @@ mod tests {
         let note = Note { owner: keys.address.account_id, amount: Amount(5), is_registered: false, blinding: 6.into() };
         let encrypt =
             |note: &Note| create_output(note, encrypt_note(Some(keys.address.encryption_key), note, &memo, None));
-        assert_eq!(decrypt_note(&keys, &encrypt(&note)), Some((note, memo.clone(), None)));
+        assert_eq!(decrypt_note(&keys, &encrypt(&note)), Some((note, memo.clone(), None, None)));
         assert_eq!(decrypt_note(&other_keys, &encrypt(&note)), None);
         assert_eq!(decrypt_note(&keys, &encrypt(&Note { owner: other_keys.address.account_id, ..note })), None);
     }

@@ -1,6 +1,7 @@
 //! Payment requests and their URIs.
 
-use crate::Memo;
+use crate::request_tag::RequestNonce;
+use crate::{Memo, RequestTag};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Address, Amount, DecodeError, LedgerId, hash_value};
 use septet_ledger::NoteTag;
@@ -19,7 +20,7 @@ pub struct PaymentRequest {
     pub address: Address,
     /// The first bytes of the id of the payee's ledger.
     pub ledger_prefix: [u8; 4],
-    /// The [`RequestTag`](crate::RequestTag), from which the tag of output 1 derives.
+    /// Identifies the request in the payee's history: the secret of its [`RequestTag`], and a random nonce.
     pub tag: NoteTag,
     /// The ledger time, in Unix seconds, from which wallets refuse to pay.
     pub expiry_seconds: u64,
@@ -29,7 +30,7 @@ pub struct PaymentRequest {
     pub memo: Memo,
 }
 
-/// What a payment tells its payee of the request that it pays. Two copies of a wallet can issue the same tag.
+/// What a payment tells its payee of the request that it pays. Two stored requests without a nonce can have one tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RequestFingerprint([u8; 8]);
 
@@ -44,6 +45,7 @@ struct Parameters {
     memo: Option<Memo>,
     expires: u64,
     tag: NoteTag,
+    nonce: Option<RequestNonce>,
     #[serde(with = "hex")]
     ledger: [u8; 4],
     #[serde(with = "hex")]
@@ -51,6 +53,11 @@ struct Parameters {
 }
 
 impl PaymentRequest {
+    /// Returns the tag from which that of output 1 derives. Two copies of a wallet can issue the same.
+    pub fn get_lookup_tag(&self) -> RequestTag {
+        RequestTag::remove_nonce(self.tag)
+    }
+
     /// Returns the fingerprint, which omits the amount and the memo, because they are the payer's choice.
     pub fn compute_fingerprint(&self) -> RequestFingerprint {
         let hash = hash_value("septet/request-fingerprint/v1", &(self.tag, self.expiry_seconds));
@@ -59,7 +66,7 @@ impl PaymentRequest {
 
     /// Returns whether a payment with this request's tag is for it, and not for another copy's request with that tag.
     ///
-    /// Versions up to 0.2.0 send no `fingerprint`, but always the request's amount and memo.
+    /// The ledger keeps payments of versions up to 0.2.0, which have no `fingerprint`, but the request's amount and memo.
     pub fn matches_payment(&self, amount: Amount, memo: &Memo, fingerprint: Option<RequestFingerprint>) -> bool {
         match fingerprint {
             Some(fingerprint) => fingerprint == self.compute_fingerprint(),
@@ -74,11 +81,13 @@ impl PaymentRequest {
 
 impl fmt::Display for PaymentRequest {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let RequestTag(lookup_tag) = self.get_lookup_tag();
         let parameters = Parameters {
             minor_units: self.amount,
             memo: Some(self.memo.clone()).filter(|memo| !memo.as_str().is_empty()),
             expires: self.expiry_seconds,
-            tag: self.tag,
+            tag: lookup_tag,
+            nonce: (lookup_tag != self.tag).then(|| RequestNonce::from_tag(&self.tag)),
             ledger: self.ledger_prefix,
             checksum: self.compute_checksum(),
         };
@@ -112,7 +121,7 @@ impl PaymentRequest {
         let request = Self {
             address: address.parse()?,
             ledger_prefix: parameters.ledger,
-            tag: parameters.tag,
+            tag: parameters.nonce.map_or(parameters.tag, |nonce| nonce.insert_into(parameters.tag)),
             expiry_seconds: parameters.expires,
             amount: parameters.minor_units,
             memo: parameters.memo.unwrap_or_default(),
@@ -169,6 +178,7 @@ mod tests {
                 prop_assert_eq!(message.matches("U+2026").count(), 1, "{}", message);
             }
             prop_assert!(uri.replace("&tag=04", "&tag=05").parse::<Payee>().is_err());
+            prop_assert!(uri.replace("&nonce=04", "&nonce=05").parse::<Payee>().is_err());
             prop_assert!(uri[..uri.len() - 1].parse::<Payee>().is_err());
         }
     }

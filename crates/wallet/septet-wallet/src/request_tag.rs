@@ -2,23 +2,45 @@
 //!
 //! It authenticates the payment's nullifier, so the payee recognizes a copy in another payment without reading it.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::hash_value;
 use septet_ledger::NoteTag;
 use septet_ledger::view::{NullifierPrefix, PaymentKey, TagPrefix};
+use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 const SECRET_BYTES: usize = 12;
-/// Follows the secret. The tags of version 1 have 16 secret bytes, and their payees look only for the unchanged tag.
+/// Follows the secret.
 const VERSION_SUFFIX: [u8; 4] = [0, 0, 0, 2];
 /// These bytes select the row of a directory, so every payment of a request has the same.
 const SLOT_BYTES: Range<usize> = NoteTag::AUTHENTICATOR_BYTES..5;
 
-/// The tag in a payment request, which only the payee and the payers know.
+/// Tells apart the requests with one secret, which two copies of a wallet can both issue. It is random.
+///
+/// A request without a nonce has the last four bytes of its tag as this value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(transparent)]
+pub(crate) struct RequestNonce(#[serde(with = "hex")] pub [u8; 4]);
+
+impl RequestNonce {
+    /// Returns the nonce in the [`tag`](crate::PaymentRequest::tag) of a request.
+    pub fn from_tag(tag: &NoteTag) -> Self {
+        Self(*tag.0.last_chunk().expect("a tag is longer than a nonce"))
+    }
+
+    /// Returns the tag of the request that has this nonce and the secret of `tag`.
+    pub fn insert_into(self, mut tag: NoteTag) -> NoteTag {
+        tag.0[SECRET_BYTES..].copy_from_slice(&self.0);
+        tag
+    }
+}
+
+/// The tag under which a payee looks up the payments of a request. Only the payee and the payers know it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RequestTag(pub NoteTag);
 
 impl RequestTag {
-    /// Returns the tag of the current version with `secret`, which must be pseudorandom.
+    /// Returns the tag with `secret`, which must be pseudorandom.
     pub fn from_secret(secret: &[u8; SECRET_BYTES]) -> Self {
         let mut tag = [0; 16];
         tag[..SECRET_BYTES].copy_from_slice(secret);
@@ -26,44 +48,40 @@ impl RequestTag {
         Self(NoteTag(tag))
     }
 
+    /// Returns the tag that has the secret of `tag`, and no nonce.
+    pub(crate) fn remove_nonce(tag: NoteTag) -> Self {
+        Self(RequestNonce(VERSION_SUFFIX).insert_into(tag))
+    }
+
     /// Returns the tag of output 1 in a payment of the request with `nullifier_prefix`.
     pub fn derive_payment_tag(&self, nullifier_prefix: NullifierPrefix) -> NoteTag {
         let mut tag = self.derive_public_tag();
-        if self.has_current_version() {
-            let authenticator = hash_value("septet/tag-authenticator/v1", &(self.0, nullifier_prefix)).0;
-            tag.0[..NoteTag::AUTHENTICATOR_BYTES].copy_from_slice(&authenticator[..NoteTag::AUTHENTICATOR_BYTES]);
-        }
+        let authenticator = hash_value("septet/tag-authenticator/v1", &(self.0, nullifier_prefix)).0;
+        tag.0[..NoteTag::AUTHENTICATOR_BYTES].copy_from_slice(&authenticator[..NoteTag::AUTHENTICATOR_BYTES]);
         tag
     }
 
     /// Returns a tag that differs from those of the request's payments only in the authenticator. Banks may learn it.
     pub fn derive_public_tag(&self) -> NoteTag {
-        if !self.has_current_version() {
-            return self.0;
-        }
         let mut tag = NoteTag(hash_value("septet/request-id/v1", &self.0).0.as_chunks().0[0]);
         tag.0[SLOT_BYTES].copy_from_slice(&self.0.0[SLOT_BYTES]);
         tag.remove_authenticator()
     }
 
     /// Returns whether the payment with `key` is from someone who knows this tag.
+    ///
+    /// A restore also meets payments that version 0.1.0 made or requested, whose tags start with the secret itself.
     pub(crate) fn is_authentic(&self, key: &PaymentKey) -> bool {
         let tags = [self.derive_payment_tag(key.nullifier_prefix), self.0];
         tags.each_ref().map(TagPrefix::from).contains(&key.tag_prefix)
     }
 
-    /// Returns the tag with which the request was issued, if `output_tag` is that of one of its payments.
-    ///
-    /// A seed gives the same secret in both versions, so only the output shows which version a request had.
+    /// Returns the tag with which a request without a nonce was issued, if `output_tag` is that of one of its payments.
     pub(crate) fn match_output(&self, output_tag: &NoteTag) -> Option<NoteTag> {
         if output_tag.0[..SECRET_BYTES] == self.0.0[..SECRET_BYTES] {
             return Some(*output_tag);
         }
         (output_tag.remove_authenticator() == self.derive_public_tag()).then_some(self.0)
-    }
-
-    fn has_current_version(&self) -> bool {
-        self.0.0.ends_with(&VERSION_SUFFIX)
     }
 }
 
@@ -93,9 +111,9 @@ mod tests {
     }
 
     #[test]
-    fn pays_and_accepts_the_unchanged_tags_of_version_1() {
+    fn finds_the_payments_of_version_0_1_0() {
         let (request_tag, old_tag) = (RequestTag::from_secret(&[7; 12]), NoteTag([7; 16]));
-        assert_eq!(RequestTag(old_tag).derive_payment_tag(PREFIX), old_tag);
+        assert_eq!(RequestTag::remove_nonce(old_tag), request_tag);
         for tag in [old_tag, request_tag.0] {
             assert!(request_tag.is_authentic(&create_key(PREFIX, tag)));
             assert_eq!(request_tag.match_output(&tag), Some(tag));

@@ -205,6 +205,22 @@ pub(crate) struct State {
     /// The notes under the anchor of the latest lookups. No watch has advanced beyond them.
     pub searched_prefix: TreePrefix,
     pub recovery: Recovery,
+    /// The ledger time until which the payments that a recovery has discarded can still commit. A frozen account
+    /// cannot invalidate them by spending their inputs.
+    pub discarded_expiry_ms: Option<u64>,
+    pub withdrawal_delay: WithdrawalDelay,
+    /// The unreported incoming entries of which no other copy of the wallet has left a trace.
+    pub first_seen_entries: BTreeSet<Sequence>,
+}
+
+/// Banks can attribute an attempt that a freeze has interrupted, and so the merge of its notes. Withdrawals are public
+/// and few, so one that closely followed the merge would be attributed too.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct WithdrawalDelay {
+    /// Whether the account was frozen during an attempt whose notes are not spent yet.
+    pub has_frozen_attempt: bool,
+    /// The ledger time from which the wallet starts withdrawals again.
+    pub end_time_ms: u64,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

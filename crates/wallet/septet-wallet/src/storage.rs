@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use zeroize::Zeroizing;
 
-const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
 const WALLET_FILE_NAME: &str = "wallet.bin";
 const ENCRYPTION_DOMAIN: &str = "septet/wallet-file/v1";
 /// The length of the version, the salt and the nonce, which is random in every save.

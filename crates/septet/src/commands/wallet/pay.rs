@@ -87,12 +87,10 @@ impl Pay {
             create_instruction(&payee, amount, self.memo.unwrap_or_default(), id).map_err(create_input_error)?;
         if self.id.is_some() {
             instruction = instruction.with_id(id);
-        } else if matches!(payee, Payee::Address(_)) {
-            wallet.update_unacknowledged_payments(&instruction).await?;
-            wallet.reuse_unacknowledged_id(&mut instruction);
         }
+        let is_unnamed = self.id.is_none() && matches!(payee, Payee::Address(_));
         wallet.set_receipt_delivery(self.receipts.is_some());
-        pay_instruction(context, wallet, &instruction, self.receipts.as_deref()).await
+        pay_instruction(context, wallet, instruction, is_unnamed, self.receipts.as_deref()).await
     }
 }
 
@@ -110,6 +108,9 @@ pub struct Withdraw {
     /// Your name for this withdrawal. Each name is paid once
     #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
     id: Option<String>,
+    /// Withdraw although banks could attribute the withdrawal to this account, as they can soon after a freeze
+    #[arg(long)]
+    allow_linking: bool,
 }
 
 impl Withdraw {
@@ -118,12 +119,9 @@ impl Withdraw {
         let mut wallet = context.open_wallet()?;
         let amount = wallet.get_genesis().currency.parse_amount(&self.amount)?;
         let (bank, id) = (self.bank.unwrap_or(wallet.get_home_bank()), choose_payment_id(self.id.as_deref()));
-        let mut instruction = Instruction::for_withdrawal(bank, amount, beneficiary, id);
-        if self.id.is_none() {
-            wallet.update_unacknowledged_payments(&instruction).await?;
-            wallet.reuse_unacknowledged_id(&mut instruction);
-        }
-        pay_instruction(context, wallet, &instruction, None).await
+        let instruction = Instruction::for_withdrawal(bank, amount, beneficiary, id);
+        wallet.set_withdrawal_linking(self.allow_linking);
+        pay_instruction(context, wallet, instruction, self.id.is_none(), None).await
     }
 }
 
@@ -144,13 +142,15 @@ impl CreateReturnClaim {
 async fn pay_instruction(
     context: &Context,
     mut wallet: Wallet,
-    instruction: &Instruction,
+    mut instruction: Instruction,
+    is_unnamed: bool,
     receipt_directory: Option<&Path>,
 ) -> Result<()> {
     let progress = context.show_progress(&mut wallet, "Paying");
-    let payment = wallet.pay(instruction).await?;
+    let payment =
+        if is_unnamed { wallet.pay_unnamed(&mut instruction).await? } else { wallet.pay(&instruction).await? };
     drop(progress);
-    let instructions = wallet.resolve_ids(std::slice::from_ref(instruction));
+    let instructions = wallet.resolve_ids(&[instruction]);
     let id = &instructions[0].transfer().id;
     let was_already_paid = payment.was_already_paid;
     let receipts = receipt::write_receipts(context, &mut wallet, receipt_directory, &instructions).await;

@@ -44,7 +44,7 @@ impl BalanceReport {
             currency: currency.code.clone(),
             synced_time: account.get_synced_time_ms().map(format_time),
             is_current: account.is_current(),
-            pending_count: account.list_pending().count(),
+            pending_count: account.list_pending().chain(account.list_discarded_transfers()).count(),
             note_count: account.get_note_count(),
             is_registered: account.is_registered(),
             is_frozen: account.is_frozen(),

@@ -43,7 +43,7 @@ impl Request {
         let mut wallet = context.open_wallet()?;
         let amount = self.amount.map(|text| wallet.get_genesis().currency.parse_amount(&text)).transpose()?;
         let progress = context.show_progress(&mut wallet, "Creating the request");
-        // An old copy of the wallet learns here which tags are in use. Offline, the fingerprint tells requests apart.
+        // An old copy of the wallet learns here which tags are in use. Offline, the nonce tells requests apart.
         match wallet.sync_unacknowledged(SyncOptions { max_scan_count: Some(0) }).await {
             Ok(_) | Err(WalletError::Unavailable(_)) => {}
             Err(error) => return Err(error.into()),
@@ -56,18 +56,19 @@ impl Request {
         let memo = self.memo.unwrap_or_default();
         let request = wallet.create_request_from_index(min_index, amount, memo, self.expires_in).await?;
         drop(progress);
-        let mut text = request.to_string();
         let encode_request = || QrCode::with_error_correction_level(request.to_string(), EcLevel::L);
         if let Some(path) = &self.qr_file {
             write_export(path, encode_request()?.render::<svg::Color>().build().as_bytes())?;
         }
         if self.qr {
-            // Terminals usually draw light characters on a dark background.
+            // The characters are the light modules.
             let image = encode_request()?.render().dark_color(Dense1x2::Light).light_color(Dense1x2::Dark).build();
-            text = format!("{image}\n{text}");
+            context.output.print_white_on_black(&image)?;
         }
         let expiry_time = septet_evidence::format_time(request.expiry_seconds * 1000);
-        context.output.print(&json!({ "request": request, "tag": request.tag, "expiry_time": expiry_time }), text)?;
+        context
+            .output
+            .print(&json!({ "request": request, "tag": request.tag, "expiry_time": expiry_time }), &request)?;
         if !self.wait {
             return Ok(());
         }

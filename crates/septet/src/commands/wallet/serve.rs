@@ -7,7 +7,7 @@ use septet_ledger::Beneficiary;
 use septet_process::{install_logging, wait_for_stop_signal};
 use septet_shop::{ShopServer, TOKEN_FILE_NAME};
 use serde_json::json;
-use std::{net::SocketAddr, str::FromStr as _};
+use std::{net::SocketAddr, path::PathBuf, str::FromStr as _};
 
 #[derive(clap::Args)]
 pub struct Serve {
@@ -17,6 +17,9 @@ pub struct Serve {
     /// Allow withdrawals through the API, and send them to this IBAN, or BIC/ACCOUNT in a country without IBANs
     #[arg(long, value_name = "ACCOUNT")]
     beneficiary: Option<String>,
+    /// Keep a current copy of the wallet and the sales in this directory, which should be on another disk
+    #[arg(long, value_name = "DIRECTORY")]
+    backup_directory: Option<PathBuf>,
 }
 
 impl Serve {
@@ -27,7 +30,10 @@ impl Serve {
         // Each long poll holds a file descriptor, and the wallet needs some for its own files.
         let limit = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).ok();
-        let server = ShopServer::open(context.open_wallet()?, &context.directory, self.listen, beneficiary)?;
+        let mut server = ShopServer::open(context.open_wallet()?, &context.directory, self.listen, beneficiary)?;
+        if let Some(backup_directory) = &self.backup_directory {
+            server.start_backup(&context.directory, backup_directory)?;
+        }
         let stop_signal = wait_for_stop_signal()?;
         let url = format!("http://{}", server.get_address());
         let token_path = context.directory.join(TOKEN_FILE_NAME);

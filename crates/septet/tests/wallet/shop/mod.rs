@@ -1,5 +1,6 @@
 //! `septet wallet serve`.
 
+mod backup;
 mod load;
 mod model;
 mod old_copies;

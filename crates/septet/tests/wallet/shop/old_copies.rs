@@ -4,11 +4,11 @@ use super::Shop;
 use crate::common::{retry_until_ok, wait_until};
 use crate::gateway::Behavior;
 use crate::network::Network;
+use crate::old_copies::{get_lookup_tag, get_tag};
 use crate::sessions::is_window;
 use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text, select_after};
 use rustix::process::{Pid, Signal, kill_process};
 use septet_api::reads::Table;
-use septet_crypto::Amount;
 use septet_wallet::{Instruction, PaymentId, PaymentRequest};
 use serde_json::{Value, json};
 use std::fs;
@@ -142,10 +142,6 @@ async fn sells_and_reports_transfers_while_frozen() {
     let shop = Shop::start(&merchant).await;
     let earlier_request = shop.issue_request("earlier", 1_000).await;
     shop.kill_process().await;
-    // Two requests of the same ledger second have equal expiries, which is the known issue below.
-    let issue_time_ms = 1000 * (earlier_request.parse::<PaymentRequest>().unwrap().expiry_seconds - 86_400);
-    wait_until("the next second starts", async || network.get_checkpoint().await.time_ms > issue_time_ms).await;
-    network.wait_for_all_banks().await;
     merchant.restore_backup(&backup);
     let shop = Shop::start(&merchant).await;
     let later_request = shop.issue_request("later", 500).await;
@@ -158,18 +154,25 @@ async fn sells_and_reports_transfers_while_frozen() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the other copy's payment counts for the sale")]
-async fn known_issue_frozen_shop_separates_requests_with_equal_expiries() {
+async fn frozen_shop_separates_requests_with_equal_terms() {
     let network = Network::start().await;
     let (merchant, customer) = tokio::join!(User::create(&network, 0), User::create(&network, 10_000));
     network.freeze_accounts([merchant.get_address().account_id]).await;
+    let backup = merchant.create_backup();
     let shop = Shop::start(&merchant).await;
-    let sale: PaymentRequest = shop.issue_request("later", 500).await.parse().unwrap();
-    // Another copy issues this request for a sale of the same second.
-    let other_request = PaymentRequest { amount: Some(Amount(1_000)), memo: Default::default(), ..sale };
+    let earlier_sale: PaymentRequest = shop.issue_request("sale", 500).await.parse().unwrap();
+    shop.kill_process().await;
+    merchant.restore_backup(&backup);
+    let shop = Shop::start(&merchant).await;
+    let sale: PaymentRequest = shop.issue_request("sale", 500).await.parse().unwrap();
+    assert_eq!(sale.get_lookup_tag(), earlier_sale.get_lookup_tag());
+    // The two copies could have issued their requests in the same second.
+    let other_request = PaymentRequest { expiry_seconds: sale.expiry_seconds, ..earlier_sale };
     customer.run_command(&["pay", &other_request.to_string()]).await;
     let payment = shop.wait_for_status("payments").await["payments"][0].take();
-    assert_ne!(payment["request_id"], "later", "the other copy's payment counts for the sale");
+    assert_eq!((&payment["minor_units"], &payment["request_id"]), (&500.into(), &Value::Null));
+    customer.run_command(&["pay", &sale.to_string()]).await;
+    assert_eq!(shop.wait_for_status("requests/sale").await["received_minor_units"], 500);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -179,22 +182,27 @@ async fn frozen_shop_skips_the_tags_of_its_wallet() {
     let invoice = merchant.create_request("1", "Invoice").await;
     network.freeze_accounts([merchant.get_address().account_id]).await;
     let sale = Shop::start(&merchant).await.issue_request("sale", 100).await;
-    let [invoice_tag, sale_tag] = [invoice, sale].map(|uri| uri.parse::<PaymentRequest>().unwrap().tag);
-    assert_ne!(invoice_tag, sale_tag);
+    assert_ne!(get_lookup_tag(&invoice), get_lookup_tag(&sale));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the sale has the tag of the invoice")]
-async fn known_issue_frozen_shop_skips_the_tags_from_before_a_restore() {
+async fn tells_a_sale_from_an_invoice_from_before_a_restore() {
     let network = Network::start().await;
-    let merchant = User::create(&network, 0).await;
+    let (merchant, customer) = tokio::join!(User::create(&network, 0), User::create(&network, 10_000));
     let invoice = merchant.create_request("1", "Invoice").await;
     merchant.delete_wallet().await;
     merchant.run_command(&RESTORE_WITHOUT_SCAN).await;
     network.freeze_accounts([merchant.get_address().account_id]).await;
-    let sale = Shop::start(&merchant).await.issue_request("sale", 100).await;
-    let [invoice_tag, sale_tag] = [invoice, sale].map(|uri| uri.parse::<PaymentRequest>().unwrap().tag);
-    assert_ne!(invoice_tag, sale_tag, "the sale has the tag of the invoice");
+    let shop = Shop::start(&merchant).await;
+    let sale = shop.issue_request("sale", 100).await;
+    shop.kill_process().await;
+    assert_eq!(get_lookup_tag(&invoice), get_lookup_tag(&sale));
+    assert_ne!(get_tag(&invoice), get_tag(&sale), "the sale has the tag of the invoice");
+    for request in [&invoice, &sale] {
+        customer.run_command(&["pay", request]).await;
+        network.wait_for_anchor().await;
+        assert_eq!(merchant.run_command(&["sync"]).await["new_entries"][0]["tag"], get_tag(request));
+    }
 }
 
 /// The stored prefix matches the ledger, as it does if a restart has lost only the notes that its row does not cover.
@@ -240,11 +248,11 @@ async fn frozen_wallet_skips_the_tags_of_its_shop() {
     shop.kill_process().await;
 
     // One of the 64 indexes remains, whether or not the wallet file knows of the shop's reservations.
-    let invoice: PaymentRequest = merchant.create_request("1", "Invoice").await.parse().unwrap();
-    assert!(uris.iter().all(|uri| uri.parse::<PaymentRequest>().unwrap().tag != invoice.tag));
+    let invoice_tag = get_lookup_tag(&merchant.create_request("1", "Invoice").await);
+    assert!(uris.iter().all(|uri| get_lookup_tag(uri) != invoice_tag));
     assert_eq!(merchant.get_error_code(&["request"]).await, "account_frozen");
     merchant.write_file("septet-wallet/wallet.bin", old_wallet);
-    assert_eq!(merchant.create_request("1", "Invoice").await.parse::<PaymentRequest>().unwrap().tag, invoice.tag);
+    assert_eq!(get_lookup_tag(&merchant.create_request("1", "Invoice").await), invoice_tag);
 
     customer.run_command(&["pay", &uris[62]]).await;
     assert_eq!(Shop::start(&merchant).await.wait_for_status("requests/62").await["status"], "paid");
@@ -521,8 +529,7 @@ async fn accepts_a_wallet_file_that_is_newer_than_the_backup() {
     merchant.write_file("septet-wallet/wallet.bin", wallet_file);
     let shop = Shop::start(&merchant).await;
     let new_request = shop.issue_request("new", 500).await;
-    let [lost_tag, new_tag] = [&lost_request, &new_request].map(|uri| uri.parse::<PaymentRequest>().unwrap().tag);
-    assert_ne!(lost_tag, new_tag);
+    assert_ne!(get_lookup_tag(&lost_request), get_lookup_tag(&new_request));
     let payment = customer.run_command(&["pay", &lost_request]).await;
     let page = shop.get_object(&format!("payments?after={cursor}&wait_seconds=120")).await;
     assert_eq!(page["payments"][0]["reference"], payment["reference"]);

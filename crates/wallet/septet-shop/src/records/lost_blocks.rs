@@ -29,11 +29,13 @@ pub fn find_newest_sale(connection: &Connection, end_time_ms: u64) -> Result<Opt
 }
 
 /// Deletes the payments up to `end_time_ms` that the restored wallet's `references` lack, and fails the `lost_transfers`.
+/// If those `may_commit` again, they become pending instead.
 pub fn discard_lost_entries(
     connection: &Connection,
     references: &HashSet<String>,
     end_time_ms: u64,
     lost_transfers: &[PaymentReference],
+    may_commit: bool,
 ) -> Result<()> {
     let mut statement = connection.prepare("SELECT reference, request_id FROM payments WHERE time_ms <= ?")?;
     let payments: Vec<(String, Option<String>)> =
@@ -47,11 +49,8 @@ pub fn discard_lost_entries(
         "UPDATE transfers SET reference = NULL, claim = NULL, error_code = ?, error_message = ? WHERE reference = ?";
     for reference in lost_transfers {
         let message = format!("a restart of the ledger has lost the payment {reference}");
-        connection.prepare_cached(sql)?.execute((
-            WalletError::LostBlocks.get_code(),
-            message,
-            reference.to_string(),
-        ))?;
+        let (code, message) = (!may_commit).then_some((WalletError::LostBlocks.get_code(), message)).unzip();
+        connection.prepare_cached(sql)?.execute((code, message, reference.to_string()))?;
     }
     Ok(())
 }

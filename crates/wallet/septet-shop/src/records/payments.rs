@@ -26,7 +26,7 @@ pub fn insert_payments(connection: &Connection, entries: &[FingerprintedEntry]) 
         let sql = "SELECT id, uri, minor_units, received_minor_units, is_recorded FROM requests WHERE tag = ?";
         let row: Option<(String, String, u64, u64, bool)> =
             connection.prepare_cached(sql)?.query_one([tag.0], |row| row.try_into()).optional()?;
-        // Another copy of the wallet may have issued a request with the same tag, unless the ledger recorded it first.
+        // A stored request without a nonce can share its tag with another copy's, unless the ledger recorded it first.
         let row = row.filter(|(_, uri, _, _, is_recorded)| {
             let matches_payment = |request: PaymentRequest| request.matches_payment(*amount, memo, *fingerprint);
             *is_recorded && fingerprint.is_none() || uri.parse().is_ok_and(matches_payment)

@@ -76,17 +76,6 @@ fn attributes_no_payment_of_another_request_with_the_same_tag() {
     assert_eq!(insert_payments(connection, &payments).unwrap(), [None, None, Some("sale".into()), Some("sale".into())]);
 }
 
-#[test]
-#[should_panic(expected = "the payment completes the other copy's request")]
-fn known_issue_tells_equal_requests_apart_without_a_fingerprint() {
-    let connection = &create_connection();
-    connection.execute("UPDATE requests SET is_recorded = 0", []).unwrap();
-    let other_request = PaymentRequest { expiry_seconds: 9, ..create_request(100) };
-    let payment = create_payment(1, other_request.tag.0[0], other_request.amount.unwrap().0);
-    let request_ids = insert_payments(connection, &[payment]).unwrap();
-    assert_eq!(request_ids, [None], "the payment completes the other copy's request");
-}
-
 #[tokio::test]
 async fn converts_schema_version_1() {
     let directory = tempfile::tempdir().unwrap();

@@ -1,7 +1,7 @@
 //! Refunds and withdrawals. Each is stored before the wallet attempts it.
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
-use septet_wallet::PaymentId;
+use septet_wallet::{PaymentId, PaymentRequest};
 
 use super::refunds::CommittedRefunds;
 use crate::{
@@ -90,10 +90,12 @@ fn check_payee(connection: &Connection, refund: &Transfer) -> Result<()> {
 pub fn find_repeated_transfer(connection: &Connection, transfer: &Transfer) -> Result<Option<Transfer>> {
     let (id, kind) = (&transfer.id, transfer.get_kind());
     let earlier = find_transfer(connection, kind, id)?.filter(|earlier| earlier.status != TransferStatus::Failed);
+    // One request can have two spellings, with and without the parameter `nonce`.
+    let parse_payee = |transfer: &Transfer| transfer.payee.parse::<PaymentRequest>().or(Err(transfer.payee.clone()));
     // The server, not the caller, chooses the payee of a withdrawal.
     let has_same_terms = |earlier: &Transfer| {
         (earlier.minor_units, &earlier.request_id) == (transfer.minor_units, &transfer.request_id)
-            && (kind == TransferKind::Withdrawal || earlier.payee == transfer.payee)
+            && (kind == TransferKind::Withdrawal || parse_payee(earlier) == parse_payee(transfer))
     };
     if !earlier.as_ref().is_none_or(has_same_terms) {
         return Err(ErrorCode::IdConflict.with_message(format_args!("{} {id:?} has other terms", kind.get_name())));

@@ -93,9 +93,10 @@ impl Spender {
         if let Some(time_ms) = wallet.get_recovery_time_ms() {
             let references = wallet.list_history().map(|entry| entry.reference.to_string()).collect();
             let lost_transfers = wallet.list_lost_payments().to_vec();
+            let may_commit = wallet.list_discarded_transfers().next().is_some();
             shop.database
                 .run_operation(move |connection| {
-                    discard_lost_entries(connection, &references, time_ms, &lost_transfers)
+                    discard_lost_entries(connection, &references, time_ms, &lost_transfers, may_commit)
                 })
                 .await?;
         }

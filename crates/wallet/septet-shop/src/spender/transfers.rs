@@ -31,6 +31,7 @@ fn extract_refusal<T>(result: Result<T>) -> Result<Option<Failure>> {
             error @ (WalletError::InvalidInput(_)
             | WalletError::IdConflict { .. }
             | WalletError::ExpiredRequest { .. }
+            | WalletError::LinkableWithdrawal { .. }
             | WalletError::InsufficientFunds { .. }),
         ) => Ok(Some((&error).into())),
         Err(error) => Err(error),

@@ -4,7 +4,7 @@ use super::Account;
 use crate::keys::Salt;
 use crate::note_encryption::{ChangeRecord, encrypt_note};
 use crate::state::PendingPayment;
-use crate::{Destination, Instruction, Memo, PaymentGroup, PaymentRequest, RequestTag, Result, Transfer, WalletError};
+use crate::{Destination, Instruction, Memo, PaymentGroup, PaymentRequest, Result, Transfer, WalletError};
 use septet_crypto::{Amount, EscrowPoint, FreezeRoot, GapWitness};
 use septet_ledger::{Anchor, NoteTag, OutputNote, Payment, PaymentBody, Withdrawal, WithdrawalClaim};
 use septet_proof::{Proof, ProveError, ProvingKey, PublicInputs, SpentNote, Witness};
@@ -75,12 +75,16 @@ impl Account {
         };
         let memo = if let Destination::Account { memo, .. } = &transfer.destination { memo } else { &Memo::default() };
         let derive_tag =
-            |request: &PaymentRequest| RequestTag(request.tag).derive_payment_tag((&effects.nullifiers[0]).into());
-        let fingerprint = instruction.request.as_ref().map(PaymentRequest::compute_fingerprint);
+            |request: &PaymentRequest| request.get_lookup_tag().derive_payment_tag((&effects.nullifiers[0]).into());
         let output = OutputNote {
             commitment,
             tag: instruction.request.as_ref().map_or_else(|| NoteTag(rand::random()), derive_tag),
-            ciphertext: encrypt_note(instruction.encryption_key, &effects.outputs[1], memo, fingerprint),
+            ciphertext: encrypt_note(
+                instruction.encryption_key,
+                &effects.outputs[1],
+                memo,
+                instruction.request.as_ref(),
+            ),
         };
         let body = PaymentBody {
             ledger_id: self.identity.ledger_id,

@@ -5,7 +5,10 @@ use crate::keys::Salt;
 use crate::note_encryption::{ChangeRecord, NoteContent, decrypt_note, read_public_note};
 use crate::reads::LookupKey;
 use crate::request::get_ledger_prefix;
-use crate::state::{PAGE_SIZE, PendingPayment, Requests, SCANNED_PREFIX_LENGTH, SentPayment, State, Watch};
+use crate::request_tag::RequestNonce;
+use crate::state::{
+    PAGE_SIZE, PendingPayment, RecoveryPhase, Requests, SCANNED_PREFIX_LENGTH, SentPayment, State, Watch,
+};
 use crate::{
     Destination, Event, HistoryEntry, Instruction, MAX_REQUEST_LIFETIME, Memo, PaymentGroup, PaymentId, PaymentRequest,
     RequestTag, Transfer,
@@ -13,13 +16,15 @@ use crate::{
 use rayon::prelude::*;
 use septet_crypto::{Amount, EscrowKeystream, EscrowPoint, Note, derive_account_tag};
 use septet_ledger::view::{BucketEntry, NullifierPrefix};
-use septet_ledger::{NoteTag, PaymentReference};
-use std::{collections::BTreeMap, time::Duration};
+use septet_ledger::{NoteTag, PaymentReference, Sequence};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 /// A wallet issues at most this many requests beyond those that the ledger records, and a restore looks this far.
 pub(crate) const REQUEST_GAP_LIMIT: u32 = 64;
 /// How long after a request's expiry a payer that started in time may still be retrying.
 const REQUEST_GRACE_PERIOD: Duration = Duration::from_hours(48);
+/// One to four hours. The length of a [`WithdrawalDelay`](crate::state::WithdrawalDelay) is random, so that its end marks no withdrawal.
+const WITHDRAWAL_DELAY_MS: Range<u64> = 3_600_000..4 * 3_600_000;
 
 pub(crate) fn compute_watch_deadline(issue_time_ms: u64, lifetime: Duration) -> u64 {
     issue_time_ms + (lifetime + REQUEST_GRACE_PERIOD).as_millis() as u64
@@ -96,7 +101,7 @@ impl Account {
         PaymentRequest {
             address: self.keys.address,
             ledger_prefix: get_ledger_prefix(&self.identity.ledger_id),
-            tag: self.derive_request_tag(index).0,
+            tag: RequestNonce(rand::random()).insert_into(self.derive_request_tag(index).0),
             expiry_seconds: time_ms / 1000 + lifetime.as_secs(),
             amount,
             memo,
@@ -133,6 +138,7 @@ impl Account {
         let recorded_count = self.state.requests.recorded_count;
         if !std::mem::replace(&mut self.state.is_restoring, true) {
             self.restore_count += 1;
+            self.state.first_seen_entries.clear();
             for index in recorded_count..self.state.requests.issued_count {
                 self.extend_request_watch(index, 0, u64::MAX);
             }
@@ -210,6 +216,12 @@ impl Account {
                 self.watch_unknown_requests();
             }
             self.add_due_receipt(record.transfer.id);
+            let is_exposed = |position| self.state.exposed_positions.contains(&position);
+            if self.state.withdrawal_delay.has_frozen_attempt
+                && (is_exposed(input_position) || record.second_input.is_some_and(is_exposed))
+            {
+                self.state.withdrawal_delay.end_time_ms = entry.time_ms + rand::random_range(WITHDRAWAL_DELAY_MS);
+            }
             self.spend_note(input_position);
             self.apply_change(entry, record, change, escrow_key);
         }
@@ -256,9 +268,10 @@ impl Account {
 
     /// `request` is the index and the tag that the output matches. Its payer may still hold another copy's request.
     fn credit_content(&mut self, entry: &BucketEntry, content: NoteContent, request: Option<(u32, NoteTag)>) {
-        let (note, memo, fingerprint) = content;
-        let request = request.filter(|(index, _)| {
-            let issued = self.state.issued_requests.get(index);
+        let (note, memo, fingerprint, nonce) = content;
+        let request = request.map(|(index, tag)| (index, nonce.map_or(tag, |nonce| nonce.insert_into(tag))));
+        let request = request.filter(|(index, tag)| {
+            let issued = self.state.issued_requests.get(index).filter(|issued| issued.tag == *tag);
             issued.is_none_or(|issued| issued.matches_payment(note.amount, &memo, fingerprint))
         });
         self.state.received_fingerprints.extend(fingerprint.map(|fingerprint| (entry.reference.sequence, fingerprint)));
@@ -270,6 +283,13 @@ impl Account {
         let history_entry = HistoryEntry { reference: entry.reference, time_ms: entry.time_ms, event };
         if self.state.history.insert((entry.reference.sequence, true), history_entry).is_none() {
             self.insert_note(entry.position, note);
+            // The end of a recovery compares the two histories.
+            if self.state.recovery.phase == RecoveryPhase::Idle {
+                self.state.unreported_entries.insert((entry.reference.sequence, true));
+            }
+            if !self.state.is_restoring {
+                self.state.first_seen_entries.insert(entry.reference.sequence);
+            }
         }
     }
 
@@ -353,6 +373,10 @@ impl Account {
     ) {
         if transfer.is_outgoing() {
             self.add_due_receipt(transfer.id);
+            if self.state.recovery.phase == RecoveryPhase::Idle {
+                // It has spent all flagged notes, one of which each discarded payment needs.
+                self.state.discarded_expiry_ms = None;
+            }
             self.state.sent.insert(transfer.id, SentPayment { sequence: reference.sequence, salt, change_position });
             self.state
                 .history
@@ -385,6 +409,10 @@ impl Account {
             state.exposed_positions.extend(pending.list_inputs());
             state.expired_payments.extend(Some(pending.instruction.transfer).filter(Transfer::is_outgoing));
         }
+        state.withdrawal_delay.has_frozen_attempt &= !state.pending.is_empty() || !state.exposed_positions.is_empty();
+        if state.discarded_expiry_ms.is_some_and(|expiry_ms| Some(expiry_ms) <= state.synced_time_ms) {
+            state.discarded_expiry_ms = None;
+        }
         // The alias of an attempt that has ended would otherwise name a later payment of its request.
         state.id_aliases.retain(|alias, is_recorded| {
             let ids = alias.to_request_range();
@@ -392,6 +420,12 @@ impl Account {
                 || state.pending.iter().any(|pending| ids.contains(&pending.instruction.transfer.id))
                 || state.sent.range(ids).next().is_some()
         });
+    }
+
+    /// Records that the user has seen the history entry with `key`.
+    pub(crate) fn mark_entry_reported(&mut self, key: (Sequence, bool)) {
+        self.state.unreported_entries.remove(&key);
+        self.state.first_seen_entries.remove(&key.0);
     }
 
     /// Returns whether the unspent `inputs` must be merged before they pay anyone. Banks can attribute an attempt that

@@ -60,6 +60,8 @@ impl Account {
             unreported_entries: previous.unreported_entries,
             exposed_positions: previous.exposed_positions,
             recovery: previous.recovery,
+            discarded_expiry_ms: previous.discarded_expiry_ms,
+            withdrawal_delay: previous.withdrawal_delay,
             ..State::default()
         };
         self.watch_unknown_requests();
@@ -78,11 +80,28 @@ impl Account {
         let is_unpaid = |transfer: &Transfer| self.find_payment(&transfer.id).is_none();
         self.list_lost_entries().any(|entry| matches!(&entry.event, Event::Sent(transfer) if is_unpaid(transfer)))
             || self.state.expired_payments.iter().any(is_unpaid)
+            || self.list_discarded_transfers().next().is_some()
             || issued_count > recorded_count + REQUEST_GAP_LIMIT
     }
 
+    /// Returns the lost and the discarded payments that anyone can still submit, because the account was frozen during
+    /// its recovery. They count as pending until their anchors expire, or until another payment spends their inputs.
+    pub fn list_discarded_transfers(&self) -> impl Iterator<Item = &Transfer> {
+        let lost_transfers = self.state.recovery.lost_entries.iter().filter_map(|entry| match &entry.event {
+            Event::Sent(transfer) => Some(transfer),
+            _ => None,
+        });
+        lost_transfers
+            .chain(&self.state.expired_payments)
+            .filter(|transfer| self.state.discarded_expiry_ms.is_some() && self.find_transfer(&transfer.id).is_none())
+    }
+
     /// Compares the restored history with the previous one, so that the next sync reports only the differences.
-    pub(crate) fn finish_recovery(&mut self) {
+    ///
+    /// `is_fenced` says that no payment from before the recovery can commit.
+    pub(crate) fn finish_recovery(&mut self, is_fenced: bool) {
+        let expiry_ms = self.get_ledger_time_ms() + self.get_genesis().anchor_lifetime_ms;
+        self.state.discarded_expiry_ms = (!is_fenced).then_some(expiry_ms);
         for entry in Vec::from_iter(self.list_lost_entries().cloned()) {
             if let Event::Sent(transfer) = &entry.event {
                 self.state.recovery.lost_references.push(entry.reference);

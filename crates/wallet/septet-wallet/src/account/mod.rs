@@ -117,7 +117,9 @@ impl Account {
         let total: u128 = self.state.notes.values().map(|note| note.amount).sum();
         let transfers = self.state.pending.iter().map(|pending| &pending.instruction.transfer);
         let outgoing: u128 = transfers.filter(|transfer| transfer.is_outgoing()).map(|transfer| transfer.amount).sum();
-        Balance { available: total - outgoing, pending: self.list_pending().map(|transfer| transfer.amount).sum() }
+        let discarded: u128 = self.list_discarded_transfers().map(|transfer| transfer.amount).sum();
+        let pending: u128 = self.list_pending().map(|transfer| transfer.amount).sum();
+        Balance { available: (total - outgoing).saturating_sub(discarded), pending: pending + discarded }
     }
 
     /// Returns the ledger time of the last sync, in Unix milliseconds. The balance may lack what has arrived since.

@@ -5,7 +5,7 @@ use crate::keys::Salt;
 use crate::state::Watch;
 use crate::storage::Storage;
 use crate::{
-    ConnectionSettings, Event, Instruction, Memo, PaymentGroup, PaymentId, PaymentRequest, RequestTag, Wallet,
+    ConnectionSettings, Event, Instruction, Memo, PaymentGroup, PaymentId, PaymentRequest, Wallet,
     fuzzing::WalletContent,
 };
 use septet_crypto::{Amount, BankId, Note};
@@ -95,6 +95,8 @@ async fn attributes_no_payment_without_a_fingerprint_that_has_other_terms() {
     for (amount, memo, expected) in [(1, "", true), (2, "", false), (1, "Order 1", false)] {
         let (mut account, _directory) = create_account();
         let request = issue_request(&mut account, 0);
+        // Only a stored request of an earlier version has no nonce, and can have such a payment.
+        let request = PaymentRequest { tag: request.get_lookup_tag().0, ..request };
         account.state.issued_requests.insert(0, request.clone());
         let note = Note {
             owner: request.address.account_id,
@@ -102,10 +104,10 @@ async fn attributes_no_payment_without_a_fingerprint_that_has_other_terms() {
             is_registered: false,
             blinding: 7.into(),
         };
-        let tag = RequestTag(request.tag).derive_payment_tag(NullifierPrefix([1; 5]));
+        let tag = request.get_lookup_tag().derive_payment_tag(NullifierPrefix([1; 5]));
         let output = OutputNote { commitment: note.commit(), tag, ciphertext: NoteCiphertext([0; _]) };
         let entry = BucketEntry { position: 0, reference: "P1-00000000".parse().unwrap(), time_ms: 0, output };
-        account.credit_payment(&entry, (note, memo.parse().unwrap(), None));
+        account.credit_payment(&entry, (note, memo.parse().unwrap(), None, None));
         let event = &account.list_history().next().unwrap().event;
         assert_eq!(matches!(event, Event::Received { tag, .. } if *tag == request.tag), expected, "{amount} {memo}");
     }
@@ -128,9 +130,10 @@ async fn recognizes_a_restored_payment_of_version_0_1_0() {
 
 #[tokio::test]
 async fn asks_for_the_ledger_time_a_day_after_an_unacknowledged_payment() {
-    for (age_ms, expected) in [(DAY_MS / 2, None), (31 * DAY_MS, Some("unavailable"))] {
+    // The banks are unreachable, so the repetition of a recent payment lacks only its certificate.
+    for (age_ms, expected) in [(DAY_MS / 2, "pending"), (31 * DAY_MS, "unavailable")] {
         let (mut account, directory) = create_account();
-        let instruction = Instruction::for_withdrawal(
+        let mut instruction = Instruction::for_withdrawal(
             BankId::ALL[0],
             Amount(1),
             "DE02120300000000202051".parse().unwrap(),
@@ -146,9 +149,8 @@ async fn asks_for_the_ledger_time_a_day_after_an_unacknowledged_payment() {
         let (storage, _) = Storage::open::<WalletContent>(directory.path(), PASSPHRASE).unwrap();
         storage.save(&(&account.identity, &account.state)).unwrap();
         drop(storage);
-        let result =
-            Wallet::open(directory.path(), PASSPHRASE).unwrap().update_unacknowledged_payments(&instruction).await;
-        assert_eq!(result.err().map(|error| error.get_code()), expected);
+        let result = Wallet::open(directory.path(), PASSPHRASE).unwrap().pay_unnamed(&mut instruction).await;
+        assert_eq!(result.unwrap_err().get_code(), expected);
     }
 }
 

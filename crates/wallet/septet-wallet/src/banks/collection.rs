@@ -5,7 +5,8 @@ use super::failures::{ConnectionFailures, Failures};
 use super::schedule::{RequestKind, Schedule};
 use crate::{Result, WalletError};
 use futures::{StreamExt, stream::FuturesUnordered};
-use septet_api::{ApiClient, ClientError, MAX_TRANSFER_TIME, MIN_PROGRESS_BYTES};
+use septet_api::reads::MAX_REQUEST_BYTES;
+use septet_api::{ApiClient, ClientError, MAX_TRANSFER_TIME, MIN_PROGRESS_BYTES, compute_upload_time};
 use septet_crypto::{BANK_COUNT, BankId};
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
@@ -28,7 +29,7 @@ pub(super) fn create_timeout_error(wait_start: Instant, cause: &str) -> WalletEr
 impl Banks {
     /// Sends `request` to the banks, and passes their answers to `decide` until it has a result.
     ///
-    /// The timeout restarts while a response is arriving, so its size does not limit the speed of the connection.
+    /// The timeout restarts while a request is leaving or a response is arriving, so their sizes do not limit the speed of the connection.
     /// `wait_start` is the start of the caller's first attempt, from which a timeout error counts.
     pub(super) async fn collect_answers<T, R, F>(
         &self,
@@ -49,7 +50,10 @@ impl Banks {
         loop {
             let now = Instant::now();
             if now >= deadline {
-                if !self.detect_progress(&mut partial_sizes) || now >= start + MAX_TRANSFER_TIME {
+                // Each repeated attempt counts as an upload, so the time since the first limits them.
+                let is_uploading = now < start + compute_upload_time(MAX_REQUEST_BYTES)
+                    && BankId::ALL.into_iter().any(|bank| self.may_be_uploading(bank));
+                if !(self.detect_progress(&mut partial_sizes) || is_uploading) || now >= start + MAX_TRANSFER_TIME {
                     return Err(create_timeout_error(wait_start, &failures.describe_delay()));
                 }
                 deadline = now + self.get_timeout();
@@ -57,7 +61,7 @@ impl Banks {
             if report_time.take_if(|time| *time <= now).is_some() {
                 self.report_delay(&failures);
             }
-            schedule.limit_transfers(now, |bank| self.is_sending(bank));
+            schedule.limit_transfers(now, |bank| self.is_sending(bank) || self.may_be_uploading(bank));
             for attempt in schedule.start_attempts(now) {
                 failures.record_attempt(attempt);
                 calls.push(self.call_bank(attempt, &request));
@@ -94,6 +98,10 @@ impl Banks {
     /// Returns whether a response of `bank` is arriving.
     pub(super) fn is_sending(&self, bank: BankId) -> bool {
         self.count_partial_bytes(bank) >= MIN_SENDING_BYTES
+    }
+
+    fn may_be_uploading(&self, bank: BankId) -> bool {
+        self.workers[bank.to_index()].lock().iter().any(ApiClient::may_be_uploading)
     }
 
     /// Updates the `partial_sizes` of each bank's incomplete responses, and returns whether one has grown enough.

@@ -97,11 +97,11 @@ impl Schedule {
         attempts
     }
 
-    /// Limits the active banks to three at `now` while one of them sends its response, as `is_sending` tells.
+    /// Limits the active banks to three at `now` while a request or a response of one is in transfer, as `is_transferring` tells.
     ///
-    /// One of three is honest. If it is slow too, so is the wallet's own link, which more responses would only divide.
-    pub fn limit_transfers(&mut self, now: Instant, is_sending: impl Fn(BankId) -> bool) {
-        if now < self.due_time || !self.active_banks.iter().any(|&bank| is_sending(bank)) {
+    /// One of three is honest. If it is slow too, so is the wallet's own link, which more transfers would only divide.
+    pub fn limit_transfers(&mut self, now: Instant, is_transferring: impl Fn(BankId) -> bool) {
+        if now < self.due_time || !self.active_banks.iter().any(|&bank| is_transferring(bank)) {
             return;
         }
         match AGREEMENT_COUNT.saturating_sub(self.active_banks.len()) {

@@ -23,6 +23,8 @@ pub struct StatusQuery {
     pub parameters: Option<PublicParameters>,
     /// The version and the root of the freeze list that the wallet has.
     pub freeze_list: Option<(u64, FreezeRoot)>,
+    /// Whether to fetch the changes even if they have led back to the same root. Banks see it.
+    pub requires_changes: bool,
 }
 
 /// The newest state that three banks have.
@@ -30,7 +32,7 @@ pub struct StatusQuery {
 pub struct StatusUpdate {
     /// The newest of their certified checkpoints.
     pub status: LedgerStatus,
-    /// The changes of the freeze list, if its root has changed.
+    /// The changes of the freeze list, if its root has changed or the query requires them.
     pub freeze_update: Option<FreezeUpdate>,
 }
 
@@ -38,6 +40,7 @@ impl Banks {
     /// Returns the newest state. The request shows the wallet's versions, so the session must carry no payment.
     pub async fn fetch_status_update(&self, query: &StatusQuery) -> Result<StatusUpdate> {
         let (since_version, known_root) = query.freeze_list.unzip();
+        let known_root = known_root.filter(|_| !query.requires_changes);
         let table = Table::FreezeUpdate { since_version: since_version.unwrap_or_default(), known_root };
         let selections = [Selection::for_single_row(table, Duration::ZERO)];
         let known_hash = query.parameters.as_ref().map(PublicParameters::compute_hash);

@@ -8,7 +8,7 @@ use crate::freeze::FreezeView;
 use crate::reads::{Context, ContextQuery, StatusQuery, StatusUpdate};
 use crate::{Result, WalletError};
 use septet_api::reads::PathRow;
-use septet_crypto::{EscrowPoint, PartialNoteTree};
+use septet_crypto::{EscrowPoint, FreezeChange, PartialNoteTree};
 use septet_ledger::view::LedgerStatus;
 use septet_ledger::{Anchor, CertifiedCheckpoint, Checkpoint};
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -19,6 +19,9 @@ const STATUS_LIFETIME: Duration = Duration::from_secs(1);
 const ANCHOR_TIMEOUT: Duration = Duration::from_secs(4);
 /// A round starts again after a missed delay and each kind of other read. Further starts wait for the ledger, and have a timeout.
 const MAX_IMMEDIATE_STARTS: usize = 7;
+/// After this many updates of the freeze list, a round proves against the last, even if the root has changed again.
+/// Freezes are seconds apart, so the changes are then unfreezes, which keep earlier roots valid and have no rate limit.
+const MAX_FREEZE_LIST_UPDATES: usize = 2;
 
 /// What all banks answered after a checkpoint was far from the local clock.
 #[derive(Clone, Copy)]
@@ -83,7 +86,7 @@ impl Wallet {
     ///
     /// If the wallet needs any other read, which would mark the payment, it starts again afterwards.
     pub(super) async fn start_round(&mut self) -> Result<LedgerStatus> {
-        let (mut start_count, mut wait_start) = (0, None);
+        let (mut start_count, mut wait_start, mut update_count) = (0, None, 0);
         loop {
             start_count += 1;
             if start_count > MAX_IMMEDIATE_STARTS {
@@ -108,8 +111,10 @@ impl Wallet {
                 self.update_status(checkpoint.note_count).await?;
                 continue;
             }
-            if !self.has_status(&checkpoint) {
+            let has_recent_root = update_count >= MAX_FREEZE_LIST_UPDATES && self.has_parameters(&checkpoint);
+            if !self.has_status(&checkpoint) && !has_recent_root {
                 self.update_status(0).await?;
+                update_count += 1;
                 continue;
             }
             if self.proving_key.is_some() {
@@ -121,6 +126,7 @@ impl Wallet {
             }
             // A payment in a session that spans the download would be recognizable as a new wallet's.
             self.load_proving_key().await?;
+            update_count = 0;
         }
     }
 
@@ -134,8 +140,12 @@ impl Wallet {
 
     /// Returns whether the wallet has the parameters and the freeze list of `checkpoint`.
     pub(super) fn has_status(&self, checkpoint: &Checkpoint) -> bool {
-        self.state.parameters.as_ref().is_some_and(|known| known.compute_hash() == checkpoint.parameters_hash)
+        self.has_parameters(checkpoint)
             && self.state.freeze_view.as_ref().is_some_and(|view| view.root == checkpoint.freeze_root)
+    }
+
+    fn has_parameters(&self, checkpoint: &Checkpoint) -> bool {
+        self.state.parameters.as_ref().is_some_and(|known| known.compute_hash() == checkpoint.parameters_hash)
     }
 
     pub(super) fn get_escrow_key(&self) -> Option<EscrowPoint> {
@@ -150,12 +160,15 @@ impl Wallet {
     }
 
     fn create_status_query(&self) -> StatusQuery {
+        let (time_ms, lifetime_ms) = (get_clock_time_ms(), self.get_genesis().anchor_lifetime_ms);
         StatusQuery {
             min_height: self.state.height,
             known_checkpoint: self.state.newest_checkpoint,
             min_note_count: 0,
             parameters: self.state.parameters.clone(),
             freeze_list: self.state.freeze_view.as_ref().map(|view| (view.version, view.root)),
+            // They show whether a freeze that has ended since interrupted the attempt.
+            requires_changes: self.state.pending.iter().any(|pending| pending.is_expired(time_ms, lifetime_ms)),
         }
     }
 
@@ -180,8 +193,12 @@ impl Wallet {
         self.record_checkpoint(&checkpoint);
         if let Some(update) = freeze_update {
             let (account_id, previous) = (&self.keys.address.account_id, self.state.freeze_view.as_ref());
+            let was_frozen = update.changes.iter().flatten().any(|change| *change == FreezeChange::Freeze(*account_id));
             self.account.state.freeze_view =
                 Some(FreezeView::apply_update(&self.banks, account_id, previous, update).await?);
+            if (was_frozen || self.is_frozen()) && self.state.pending.iter().any(|pending| !pending.is_committed) {
+                self.account.state.withdrawal_delay.has_frozen_attempt = true;
+            }
         }
         self.account.state.parameters = Some(status.parameters);
         Ok(checkpoint)

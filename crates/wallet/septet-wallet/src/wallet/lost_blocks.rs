@@ -54,7 +54,7 @@ impl Wallet {
     /// Restores the wallet in place after [`WalletError::LostBlocks`], or continues an interrupted call. The next sync
     /// reports the lost entries, and the discarded pending payments as expired.
     ///
-    /// None of those outgoing payments can commit afterwards, so their ids and requests can be paid again.
+    /// No outgoing payment is reported while it can commit, so its id and its request can then be paid again.
     pub async fn recover_from_lost_blocks(&mut self, options: SyncOptions) -> Result<()> {
         match self.state.recovery.phase {
             RecoveryPhase::Idle => return Ok(()),
@@ -72,7 +72,8 @@ impl Wallet {
                 break;
             }
         }
-        self.account.finish_recovery();
+        let is_fenced = !self.requires_fence() || !self.is_registered() || !self.is_frozen();
+        self.account.finish_recovery(is_fenced);
         self.save_state()
     }
 

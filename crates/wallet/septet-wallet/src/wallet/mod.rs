@@ -75,6 +75,7 @@ pub struct Wallet {
     /// The circuits that `prover` has.
     circuit_hashes: Vec<Digest>,
     delivers_receipts: bool,
+    allows_linking: bool,
     /// False for a monitor, which spends nothing.
     needs_paths: bool,
     progress_handler: ProgressHandler,
@@ -167,6 +168,11 @@ impl Wallet {
         self.delivers_receipts = delivers_receipts;
     }
 
+    /// Allows the withdrawals that would fail with [`WalletError::LinkableWithdrawal`](crate::WalletError::LinkableWithdrawal).
+    pub fn set_withdrawal_linking(&mut self, allows_linking: bool) {
+        self.allows_linking = allows_linking;
+    }
+
     /// Replaces [`septet_proof::prove`] with another implementation.
     pub fn set_prover(&mut self, prover: Prover) {
         self.prover = prover;
@@ -193,6 +199,7 @@ impl Wallet {
             prover,
             circuit_hashes: Circuit::SUPPORTED.iter().map(|circuit| circuit.hash).collect(),
             delivers_receipts: false,
+            allows_linking: false,
             needs_paths: true,
             progress_handler: Box::new(drop),
             restore_handler: Box::new(drop),

@@ -17,7 +17,8 @@ use std::collections::BTreeSet;
 use std::mem::replace;
 use std::time::{Duration, Instant};
 
-/// The ledger time after its commit for which an equal instruction counts as a repetition of an unacknowledged payment.
+/// For this ledger time after its commit, an equal instruction counts as a repetition of an unacknowledged payment.
+/// A later one may as well be a new payment, such as the next month's rent, and is refused.
 const REPETITION_PERIOD: Duration = Duration::from_hours(24);
 
 /// The number of other people's outputs that may precede a payment to a bare address after its check.
@@ -127,43 +128,39 @@ impl Wallet {
         self.account.is_batch_confirmed = Some(is_confirmed);
     }
 
-    /// Syncs if an unacknowledged payment is old by the local clock, so that [`Self::reuse_unacknowledged_id`] can judge
-    /// its age by the present ledger time. It also syncs if `instruction` repeats one of unknown age, which has no attempt
-    /// in this copy of the wallet: another copy may have paid it.
-    pub async fn update_unacknowledged_payments(&mut self, instruction: &Instruction) -> Result<()> {
-        let get_time_ms = |transfer: &Transfer| {
-            let pending = self.state.pending.iter().find(|pending| pending.instruction.transfer.id == transfer.id);
-            let commit_time_ms = self.find_payment(&transfer.id).map(|entry| entry.time_ms);
-            commit_time_ms.or(pending.map(|pending| pending.payment.body.anchor_time_ms))
-        };
-        let oldest_time_ms = self.state.unacknowledged.iter().filter_map(get_time_ms).min();
-        let is_old = |time_ms| time_ms + REPETITION_PERIOD.as_millis() as u64 <= get_clock_time_ms();
-        let previous = self.find_unacknowledged_transfer(&instruction.transfer);
-        if oldest_time_ms.is_some_and(is_old) || previous.is_some_and(|previous| get_time_ms(previous).is_none()) {
+    /// Like [`Self::pay`], for an `instruction` with a random id, which the caller cannot repeat after an interruption.
+    ///
+    /// Until [`Self::acknowledge_payment`], an equal instruction gets the same id, and so pays nothing more. From a day
+    /// after the commit it fails with [`WalletError::UnacknowledgedPayment`] instead.
+    pub async fn pay_unnamed(&mut self, instruction: &mut Instruction) -> Result<SettledPayment> {
+        let Transfer { amount, destination, .. } = &instruction.transfer;
+        let has_same_terms = |other: &&Transfer| other.amount == *amount && other.destination == *destination;
+        if let Some(previous_id) = self.state.unacknowledged.iter().find(has_same_terms).map(|previous| previous.id) {
+            self.check_repetition(previous_id).await?;
+            instruction.transfer.id = previous_id;
+            return self.pay(instruction).await;
+        }
+        self.account.state.unacknowledged.push(instruction.transfer.clone());
+        let result = self.pay(instruction).await;
+        if result.as_ref().is_err_and(WalletError::is_refusal) {
+            self.acknowledge_payment(&instruction.transfer.id)?;
+        }
+        result
+    }
+
+    /// Fails if the payment `id` committed at least [`REPETITION_PERIOD`] ago, by the ledger's time.
+    async fn check_repetition(&mut self, id: PaymentId) -> Result<()> {
+        let is_old = |time_ms: u64, now_ms: u64| time_ms + REPETITION_PERIOD.as_millis() as u64 <= now_ms;
+        let pending = self.state.pending.iter().find(|pending| pending.instruction.transfer.id == id);
+        let commit_time_ms = self.find_payment(&id).map(|entry| entry.time_ms);
+        let time_ms = commit_time_ms.or(pending.map(|pending| pending.payment.body.anchor_time_ms));
+        // Without an attempt in this copy of the wallet, another copy may have paid it at any time.
+        if time_ms.is_none_or(|time_ms| is_old(time_ms, get_clock_time_ms())) {
             self.sync_unacknowledged(SyncOptions::default()).await?;
         }
-        Ok(())
-    }
-
-    fn find_unacknowledged_transfer(&self, transfer: &Transfer) -> Option<&Transfer> {
-        let terms = (transfer.amount, &transfer.destination);
-        self.state.unacknowledged.iter().find(|other| (other.amount, &other.destination) == terms)
-    }
-
-    /// Gives `instruction` the id of an equal one that was never [acknowledged](Self::acknowledge_payment), so that
-    /// repeating an interrupted command does not pay twice. A caller with ids of its own needs neither function.
-    pub fn reuse_unacknowledged_id(&mut self, instruction: &mut Instruction) {
-        let is_recent = |transfer: &Transfer| {
-            // A local clock that is ahead must not make the wallet forget a payment.
-            let is_recent =
-                |commit_time_ms| self.get_ledger_time_ms() < commit_time_ms + REPETITION_PERIOD.as_millis() as u64;
-            self.find_payment(&transfer.id).is_none_or(|entry| is_recent(entry.time_ms))
-        };
-        self.account.state.unacknowledged =
-            self.state.unacknowledged.iter().filter(|transfer| is_recent(transfer)).cloned().collect();
-        match self.find_unacknowledged_transfer(&instruction.transfer) {
-            Some(previous) => instruction.transfer.id = previous.id,
-            None => self.account.state.unacknowledged.push(instruction.transfer.clone()),
+        match self.find_payment(&id).filter(|entry| is_old(entry.time_ms, self.get_ledger_time_ms())) {
+            Some(entry) => Err(WalletError::UnacknowledgedPayment { reference: entry.reference }),
+            None => Ok(()),
         }
     }
 
@@ -197,7 +194,8 @@ impl Wallet {
         }
         let Err(error) = result.and(alias_result) else { return Ok(instructions) };
         let ids = self.list_resolved_ids(&instructions);
-        let is_pending = self.has_pending_id(&ids);
+        let is_pending =
+            self.has_pending_id(&ids) || self.list_discarded_transfers().any(|transfer| ids.contains(&transfer.id));
         Err(match error {
             WalletError::Frozen if is_pending => WalletError::FrozenWhilePending,
             WalletError::Storage(cause) if ids.iter().any(|id| self.find_transfer(id).is_some()) => {
@@ -338,12 +336,26 @@ impl Wallet {
         if self.is_frozen() {
             return Err(WalletError::Frozen);
         }
+        let next_instruction = &instructions[indexes[0]];
+        if steps.iter().any(|step| matches!(step.action, Action::Pay) && !self.requires_merge(step.inputs)) {
+            self.check_withdrawal_delay(next_instruction, checkpoint.time_ms)?;
+        }
         let to_instruction = |Step { inputs, action }| match action {
-            Action::Pay if !self.requires_merge(inputs) => (instructions[indexes[0]].clone(), inputs),
+            Action::Pay if !self.requires_merge(inputs) => (next_instruction.clone(), inputs),
             Action::Split => (Instruction::for_self(Destination::Split, Amount::ZERO), inputs),
             Action::Pay | Action::Merge => (Instruction::for_self(Destination::Merge, Amount::ZERO), inputs),
         };
         Ok((steps.into_iter().map(to_instruction).collect(), remaining_count))
+    }
+
+    /// Fails if `instruction` is a withdrawal that banks could attribute to the account at ledger time `time_ms`.
+    fn check_withdrawal_delay(&self, instruction: &Instruction, time_ms: u64) -> Result<()> {
+        let remaining_minutes = self.state.withdrawal_delay.end_time_ms.saturating_sub(time_ms).div_ceil(60_000);
+        let is_withdrawal = matches!(instruction.transfer.destination, Destination::Withdrawal { .. });
+        if is_withdrawal && remaining_minutes > 0 && !self.allows_linking {
+            return Err(WalletError::LinkableWithdrawal { remaining_minutes });
+        }
+        Ok(())
     }
 
     /// Returns the next round, and the unpaid indexes in the order of payment. Returns `None` if there are none.

@@ -6,8 +6,8 @@ use super::{SyncOptions, Wallet};
 use crate::keys::Keys;
 use crate::note_encryption::{decrypt_note, decrypt_request_payment};
 use crate::{
-    Destination, Event, HistoryEntry, Instruction, MAX_REQUEST_LIFETIME, Memo, PaymentRequest, Receipt, RequestTag,
-    Result, Transfer, WalletError,
+    Destination, Event, HistoryEntry, Instruction, MAX_REQUEST_LIFETIME, Memo, PaymentRequest, Receipt, Result,
+    Transfer, WalletError,
 };
 use septet_crypto::Amount;
 use septet_ledger::PaymentReference;
@@ -127,10 +127,10 @@ impl Wallet {
             };
             let banks = session.await;
             let (reference, time_ms, (note, memo)) = tokio::select! {
-                (payment, content) = banks.wait_for_tag(RequestTag(tag), open_output) => {
+                (payment, content) = banks.wait_for_tag(request.get_lookup_tag(), open_output) => {
                     (payment.certificate.entry.to_reference(), payment.certificate.entry.time_ms, content)
                 }
-                (entry, content) = banks.poll_directories(RequestTag(tag), start, open_output) => {
+                (entry, content) = banks.poll_directories(request.get_lookup_tag(), start, open_output) => {
                     (entry.reference, entry.time_ms, content)
                 }
             };
@@ -172,12 +172,16 @@ impl Wallet {
         })
     }
 
-    /// Returns whether a sync has found the payment of `receipt` by a request's tag and has yet to report it, and no
-    /// copy of the wallet has merged its note. Its import then counts as its report.
+    /// Returns whether a command has found the payment of `receipt` without reporting it, and nothing shows that another
+    /// copy of the wallet has received it. Its import then counts as its report.
     pub fn is_unreported_receipt(&self, receipt: &Receipt) -> bool {
-        self.state.unreported_entries.contains(&(receipt.certificate.entry.to_reference().sequence, true))
-            && self.state.notes.contains_key(&receipt.position)
-            && self.find_request(&receipt.body.outputs[1].tag).is_some()
+        let sequence = receipt.certificate.entry.to_reference().sequence;
+        let is_unspent_request_payment = || {
+            self.state.notes.contains_key(&receipt.position)
+                && self.find_request(&receipt.body.outputs[1].tag).is_some()
+        };
+        self.state.unreported_entries.contains(&(sequence, true))
+            && (self.state.first_seen_entries.contains(&sequence) || is_unspent_request_payment())
     }
 
     /// Credits the payment of `receipt`, once. A restore finds it without a scan only after [`Self::merge_note`].
@@ -204,11 +208,9 @@ impl Wallet {
         // The receipt opens the note even if the payer's ciphertext does not.
         match decrypt_note(&self.keys, &entry.output) {
             Some(_) => self.account.apply_scanned_entries(&[*entry]),
-            None => self.account.credit_payment(entry, (note, Memo::default(), None)),
+            None => self.account.credit_payment(entry, (note, Memo::default(), None, None)),
         }
-        if self.is_unreported_receipt(receipt) {
-            self.account.state.unreported_entries.remove(&(reference.sequence, true));
-        }
+        self.account.mark_entry_reported((reference.sequence, true));
         self.save_state()?;
         Ok(self.state.history[&(reference.sequence, true)].clone())
     }

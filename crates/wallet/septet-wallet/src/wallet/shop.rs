@@ -131,7 +131,7 @@ impl Wallet {
     }
 
     /// Reserves the indexes from `min_index` that a restore finds without a record, which a frozen account cannot make.
-    /// It skips this copy's own requests. Another copy may have issued the others, so compare their payments' fingerprints.
+    /// It skips this copy's own requests. Another copy may have issued the others, with other nonces.
     pub fn reserve_unrecorded_requests(&mut self, min_index: u32, lifetime: Duration) -> Result<Vec<ReservedRequest>> {
         self.reserve_indexes(min_index.max(self.count_recorded_requests())..self.count_restorable_requests(), lifetime)
     }
@@ -280,6 +280,8 @@ impl RequestMonitor {
         state.notes.clear();
         state.history.clear();
         state.received_fingerprints.clear();
+        state.unreported_entries.clear();
+        state.first_seen_entries.clear();
         Ok((entries, time_ms))
     }
 }

@@ -6,7 +6,7 @@ use super::lookup::{Lookup, Scope};
 use crate::banks::is_outdated;
 use crate::reads::{KeyMatch, Notes, PublicRows, list_windows, round_start, select_cover_start};
 use crate::state::{PAGE_SIZE, SCANNED_PREFIX_LENGTH, Watch};
-use crate::{Banks, HistoryEntry, Result, Transfer, WalletError};
+use crate::{Banks, Event, HistoryEntry, Result, Transfer, WalletError};
 use futures::{TryStreamExt as _, stream::FuturesUnordered};
 use septet_api::reads::{MAX_PUBLIC_ROWS, PathRow, WINDOW_SIZE};
 use septet_crypto::EscrowPoint;
@@ -80,21 +80,30 @@ impl Wallet {
             self.save_state()?;
         }
         result?;
-        let mut expired_payments = std::mem::take(&mut self.account.state.expired_payments);
-        // A repeated command may have paid the same id since.
-        expired_payments.retain(|transfer| self.find_transfer(&transfer.id) != Some(transfer));
+        // A repeated command, or whoever kept the submission, may have paid the same id since.
+        let is_unpaid = |transfer: &Transfer| self.find_transfer(&transfer.id) != Some(transfer);
+        let (mut expired_payments, mut lost_entries) =
+            (self.state.expired_payments.clone(), self.state.recovery.lost_entries.clone());
+        expired_payments.retain(is_unpaid);
+        lost_entries.retain(|entry| !matches!(&entry.event, Event::Sent(transfer) if !is_unpaid(transfer)));
         self.account.state.expired_payments.clone_from(&expired_payments);
-        let lost_entries = self.state.recovery.lost_entries.clone();
+        self.account.state.recovery.lost_entries.clone_from(&lost_entries);
+        if self.state.discarded_expiry_ms.is_some() {
+            expired_payments.clear();
+            lost_entries.retain(|entry| !matches!(entry.event, Event::Sent(_)));
+        }
         Ok(SyncReport { expired_payments, lost_entries, ..self.create_report(&known_entries) })
     }
 
     /// Records that the user has seen `report`, the latest result of [`Self::sync_unacknowledged`].
     pub fn acknowledge_report(&mut self, report: &SyncReport) -> Result<()> {
-        let state = &mut self.account.state;
-        if state.unreported_entries.is_empty() && report.expired_payments.is_empty() && report.lost_entries.is_empty() {
+        if report.new_entries.is_empty() && report.expired_payments.is_empty() && report.lost_entries.is_empty() {
             return Ok(());
         }
-        state.unreported_entries.clear();
+        for entry in &report.new_entries {
+            self.account.mark_entry_reported((entry.reference.sequence, !matches!(entry.event, Event::Sent(_))));
+        }
+        let state = &mut self.account.state;
         state.recovery.lost_entries.retain(|entry| !report.lost_entries.contains(entry));
         state.expired_payments.retain(|transfer| !report.expired_payments.contains(transfer));
         self.save_state()
@@ -104,7 +113,8 @@ impl Wallet {
     pub async fn sync_deposits(&mut self) -> Result<SyncReport> {
         let known_entries = self.state.history.keys().copied().collect();
         self.update_notes(SyncOptions { max_scan_count: Some(0) }).await?;
-        Ok(self.create_report(&known_entries))
+        let report = self.create_report(&known_entries);
+        self.acknowledge_report(&report).map(|()| report)
     }
 
     /// Makes the next sync look up every tag in the whole ledger, as a restore does.

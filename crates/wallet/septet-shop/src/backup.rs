@@ -1,0 +1,114 @@
+//! Keeps a copy of the shop's directory current while the server runs.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    sync::mpsc::{Receiver, RecvTimeoutError},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context as _, Result, ensure};
+use rusqlite::Connection;
+use septet_config::files;
+use zeroize::Zeroizing;
+
+use crate::{DATABASE_FILE_NAME, TOKEN_FILE_NAME, database::open_connection};
+
+const WALLET_FILE_NAME: &str = "wallet.bin";
+/// The wallet file is read before the network file, so that the copy has every committee that the wallet has used.
+const FILE_NAMES: [&str; 4] = [WALLET_FILE_NAME, "network.json", "connection.json", TOKEN_FILE_NAME];
+const MIN_INTERVAL: Duration = Duration::from_secs(5);
+/// The interval is at least this multiple of the duration of the last update, which grows with the database.
+const INTERVAL_FACTOR: u32 = 10;
+
+pub struct Backup {
+    source_directory: PathBuf,
+    directory: PathBuf,
+    key: Zeroizing<[u8; 32]>,
+    /// A reader of the shop's database, which does not block the writer.
+    connection: Connection,
+    /// SQLite's `data_version` of `connection` before the last copy.
+    copied_version: Option<i64>,
+}
+
+/// Returns the numbers of requests and of transfers, neither of which a shop deletes.
+fn count_records(connection: &Connection) -> Result<(u64, u64)> {
+    let sql = "SELECT (SELECT count(*) FROM requests), (SELECT count(*) FROM transfers)";
+    Ok(connection.query_one(sql, [], |row| row.try_into())?)
+}
+
+impl Backup {
+    /// Writes the first copy of the open shop in `source_directory`, whose database has `key`.
+    pub fn create(source_directory: &Path, directory: &Path, key: Zeroizing<[u8; 32]>) -> Result<Self> {
+        files::create_private_directory(directory)?;
+        ensure!(directory.canonicalize()? != source_directory.canonicalize()?, "it is the wallet's own directory");
+        let connection = septet_database::open_encrypted(&source_directory.join(DATABASE_FILE_NAME), &key)?;
+        let (source_directory, directory) = (source_directory.to_owned(), directory.to_owned());
+        let mut backup = Self { source_directory, directory, key, connection, copied_version: None };
+        backup.check_previous_content()?;
+        backup.update_files()?;
+        Ok(backup)
+    }
+
+    /// Fails if an update would destroy another wallet, or records that the shop lacks.
+    fn check_previous_content(&self) -> Result<()> {
+        let path = self.directory.join(DATABASE_FILE_NAME);
+        if !path.try_exists()? {
+            ensure!(!self.directory.join(WALLET_FILE_NAME).try_exists()?, "it holds a wallet that is no shop's backup");
+            return Ok(());
+        }
+        let previous_connection = open_connection(&path, &self.key)?;
+        let (previous, current) = (count_records(&previous_connection)?, count_records(&self.connection)?);
+        ensure!(
+            previous.0 <= current.0 && previous.1 <= current.1,
+            "it has {} requests and {} transfers, and the shop only {} and {}; restore the shop from it, or select \
+             another directory",
+            previous.0,
+            previous.1,
+            current.0,
+            current.1
+        );
+        septet_database::close_database(previous_connection)
+    }
+
+    /// Replaces each file that has changed, atomically. A shop accepts files of different ages.
+    fn update_files(&mut self) -> Result<()> {
+        let version = self.connection.pragma_query_value(None, "data_version", |row| row.get(0))?;
+        let database_path = self.directory.join(DATABASE_FILE_NAME);
+        if self.copied_version != Some(version) || !database_path.try_exists()? {
+            let staging_directory = self.directory.join(".staging");
+            // An interrupted update leaves it. If it stays, the copy fails.
+            fs::remove_dir_all(&staging_directory).ok();
+            fs::create_dir(&staging_directory)?;
+            let staging_path = staging_directory.join(DATABASE_FILE_NAME);
+            septet_database::copy_database(&self.connection, &staging_path, &self.key)?;
+            fs::rename(staging_path, database_path)?;
+            fs::remove_dir_all(staging_directory)?;
+            File::open(&self.directory)?.sync_all()?;
+            self.copied_version = Some(version);
+        }
+        let contents = FILE_NAMES.map(|name| files::read_file(&self.source_directory.join(name)).map(Zeroizing::new));
+        for (name, content) in FILE_NAMES.into_iter().zip(contents).rev() {
+            let (path, content) = (self.directory.join(name), content?);
+            if fs::read(&path).map(Zeroizing::new).ok().as_ref() != Some(&content) {
+                files::write_private_file(&path, &content)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Updates the copy periodically, and once more when the sender of `stop_receiver` is dropped.
+    ///
+    /// A failure is logged and retried, so that the loss of the backup's disk stops no sale.
+    pub fn run(mut self, stop_receiver: &Receiver<()>) -> Result<()> {
+        let mut interval = MIN_INTERVAL;
+        while stop_receiver.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
+            let start = Instant::now();
+            if let Err(error) = self.update_files() {
+                tracing::error!(directory = %self.directory.display(), "cannot update the backup: {error:#}");
+            }
+            interval = MIN_INTERVAL.max(start.elapsed() * INTERVAL_FACTOR);
+        }
+        self.update_files().with_context(|| format!("cannot update the backup in {}", self.directory.display()))
+    }
+}
