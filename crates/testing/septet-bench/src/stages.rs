@@ -89,7 +89,7 @@ impl StageTotals {
             "sum" => totals.seconds = value,
             "count" => totals.count = value,
             _ => {
-                let bound_s: f64 = remainder.split_once("le=\"")?.1.split_once('"')?.0.parse().ok()?;
+                let bound_s: f64 = remainder.split_once(",le=\"")?.1.split_once('"')?.0.parse().ok()?;
                 let bound_us = bound_s.is_finite().then(|| (bound_s * 1e6).round() as u64)?;
                 totals.cumulative_counts.insert(bound_us, value);
             }
@@ -135,7 +135,7 @@ mod tests {
         let mut totals = StageTotals::default();
         for (port, (sum, count)) in (1..).zip(sums_and_counts) {
             let labels = r#"{member="1",role="worker",stage="seal"}"#;
-            let bucket = r#"septet_worker_stage_seconds_bucket{stage="seal",le="#;
+            let bucket = r#"septet_worker_stage_seconds_bucket{member="1",role="worker",stage="seal",le="#;
             let text = format!(
                 "septet_worker_stage_seconds_sum{labels} {sum}\nseptet_worker_stage_seconds_count{labels} {count}\n\
                  {bucket}\"0.02\"}} 0\n{bucket}\"0.12\"}} {count}\n{bucket}\"+Inf\"}} {count}\nseptet_ready 1"
