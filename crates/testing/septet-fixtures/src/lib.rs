@@ -3,7 +3,9 @@
 mod consortium;
 mod operations;
 mod replacement;
+mod test_ledger;
 
 pub use consortium::*;
 pub use operations::*;
 pub use replacement::*;
+pub use test_ledger::*;

@@ -12,7 +12,6 @@ mod keys;
 mod members;
 mod migration;
 mod model;
-mod orders;
 mod payments;
 mod preparer;
 mod queries;

@@ -1,15 +1,15 @@
 //! The revocation of orders, and the registry of court keys.
 
-use crate::{consortium::*, rule_versions::create_first_version_bank, test_bank::*};
+use crate::memory_bank::MemoryBank;
 use septet_crypto::{BankId, Digest};
 use septet_escrow::{ResultPublicKey, ResultSecretKey};
+use septet_fixtures::*;
 use septet_ledger::{
-    BankAction, Disclosure, Operation, OrderAction, Recipients, Rejection, ResolutionAction, SignedAction,
-    execution::Outcome, view::GetCourtKeys,
+    BankAction, Disclosure, Operation, OrderAction, Recipients, Rejection, ResolutionAction, RuleVersion, SignedAction,
+    execution::Outcome,
 };
-use septet_store::MemoryDisk;
 
-fn create_revocation(bank: &TestBank, signer: BankId, order: &Operation) -> Operation {
+fn create_revocation(bank: &MemoryBank, signer: BankId, order: &Operation) -> Operation {
     let action = BankAction::RevokeOrder(bank.compute_order_id(order));
     let key = derive_signing_key("approval", signer);
     Operation::Bank(SignedAction::sign(&bank.genesis.get_ledger_id(), signer, action, &key))
@@ -19,7 +19,7 @@ fn derive_court_key(seed: u8) -> ResultPublicKey {
     ResultSecretKey::from_seed(&[seed; 32]).get_public_key()
 }
 
-fn create_reveal(bank: &TestBank, case_number: u64, court: &str, court_key: ResultPublicKey) -> Operation {
+fn create_reveal(bank: &MemoryBank, case_number: u64, court: &str, court_key: ResultPublicKey) -> Operation {
     let recipients = Recipients { banks: [].into(), court_key: Some(court_key) };
     let disclosure = Disclosure { target_count: 1, chunk_digests: vec![Digest::default()], recipients };
     let mut order = bank.create_order(case_number, OrderAction::Reveal(disclosure));
@@ -27,13 +27,13 @@ fn create_reveal(bank: &TestBank, case_number: u64, court: &str, court_key: Resu
     Operation::Order(add_approvals(order))
 }
 
-fn create_registration(bank: &TestBank, court: &str, court_key: ResultPublicKey) -> Operation {
+fn create_registration(bank: &MemoryBank, court: &str, court_key: ResultPublicKey) -> Operation {
     bank.create_resolution(ResolutionAction::RegisterCourtKey { court: court.into(), court_key })
 }
 
 #[test]
 fn commits_either_an_order_or_its_revocation() {
-    let mut bank = TestBank::with_escrow_key();
+    let mut bank = MemoryBank::with_escrow_key(RuleVersion::LATEST);
     let [revoked, same_block, committed, queued] = [1, 2, 3, 4].map(|number| bank.create_freeze(number, [number]));
     bank.assert_accepted(&create_revocation(&bank, BANK_1, &revoked));
     let mut bank = bank.restart_copy();
@@ -52,16 +52,12 @@ fn commits_either_an_order_or_its_revocation() {
     bank.assert_rejected(&create_revocation(&bank, BANK_1, &queued), Rejection::CommittedOrder);
     let outcomes = bank.commit_block(10_000, vec![create_revocation(&bank, BANK_1, &queued)]).outcomes;
     assert_eq!(outcomes, [Outcome::Rejected(Rejection::CommittedOrder)]);
-
-    let mut replica = TestBank::open(MemoryDisk::default(), &bank.genesis).unwrap();
-    replica.store.import_chunk(bank.run_query(replica.store.get_transfer_query())).unwrap();
-    assert_eq!(replica.store.get_checkpoint(), bank.store.get_checkpoint());
-    replica.assert_rejected(&revoked, Rejection::RevokedOrder);
+    bank.restart_copy().assert_rejected(&revoked, Rejection::RevokedOrder);
 }
 
 #[test]
 fn accepts_only_the_registered_key_of_the_court() {
-    let mut bank = TestBank::with_escrow_key();
+    let mut bank = MemoryBank::with_escrow_key(RuleVersion::LATEST);
     let [court_key, other_key] = [101, 102].map(derive_court_key);
     let reveal = create_reveal(&bank, 1, "Court A", court_key);
     bank.assert_rejected(&reveal, Rejection::UnknownCourtKey);
@@ -83,12 +79,12 @@ fn accepts_only_the_registered_key_of_the_court() {
         bank.assert_rejected(&create_registration(&bank, "Court A", court_key), Rejection::KeyInUse);
         bank.assert_rejected(&create_reveal(&bank, 2, "Court A", court_key), Rejection::UnknownCourtKey);
     }
-    assert!(bank.run_query(GetCourtKeys).get_courts().is_empty());
+    assert!(bank.get_state().extension.court_keys.get_courts().is_empty());
 }
 
 #[test]
 fn has_neither_rule_in_version_1() {
-    let mut bank = create_first_version_bank();
+    let mut bank = MemoryBank::with_escrow_key(RuleVersion::V1);
     let reveal = create_reveal(&bank, 1, "Court A", derive_court_key(101));
     bank.assert_rejected(&create_registration(&bank, "Court A", derive_court_key(101)), Rejection::InactiveRule);
     bank.assert_rejected(&create_revocation(&bank, BANK_1, &reveal), Rejection::InactiveRule);

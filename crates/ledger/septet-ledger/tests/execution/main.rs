@@ -1,0 +1,8 @@
+//! The execution rules, on an executor without a store.
+
+mod freezes;
+mod keys;
+mod memory_bank;
+mod orders;
+mod payments;
+mod rule_versions;
