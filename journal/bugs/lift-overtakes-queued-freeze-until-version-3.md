@@ -8,4 +8,4 @@ a queued freeze as safe, but only rule version 3 makes a lift wait for it.
 Under earlier versions the console now waits for the freeze's commit, which delays the lift by the freeze's time in the queue.
 The operator guide's example activates version 3.
 
-Test: `submits_a_lift_after_a_queued_freeze_under_rule_version_2` (tests/console/order_decisions.rs).
+Test: `submits_a_lift_after_a_queued_freeze` (tests/console/order_decisions.rs).

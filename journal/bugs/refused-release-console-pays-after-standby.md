@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Test.** `refuses_only_the_deposits_of_release_0_2_0_from_rule_version_3`. Its earlier form asserted the refusal of the note.
+**Test.** The handshake [now refuses](../current-programs-only.md) programs of that release: `refuses_an_earlier_link_version_and_logs_the_cause_once` (septet-link).

@@ -11,4 +11,4 @@ its reference only in the same script, as 0.2.0 does.
 
 A console of 0.2.0 that resumed after the activation still [credited it again](release-console-transfers-under-rule-version-3.md).
 
-**Test.** `derives_the_deposit_ids_of_release_0_2_0`. The tester's script showed the failure; the added reference was not run without the fix.
+**Test.** The handshake [now refuses](../current-programs-only.md) programs of that release: `refuses_an_earlier_link_version_and_logs_the_cause_once` (septet-link).

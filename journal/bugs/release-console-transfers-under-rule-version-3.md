@@ -14,4 +14,4 @@ Keeping the ids of 0.2.0 would instead have let a restored console credit a lost
 
 **Cost.** One more local call and query for each deposit and payout.
 
-**Test.** `refuses_only_the_deposits_of_release_0_2_0_from_rule_version_3`.
+**Test.** The handshake [now refuses](../current-programs-only.md) programs of that release: `refuses_an_earlier_link_version_and_logs_the_cause_once` (septet-link).

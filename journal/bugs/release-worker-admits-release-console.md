@@ -16,4 +16,4 @@ The validator therefore also refuses an old console's lookup of a withdrawal, so
 **Cost.** The validator sees only an id, so under version 3 an old worker submits none of its bank's operations, although it stays ready and serves payments. An old console takes no new claim, and does not
 start if the ledger has a payout that it lacks. It still [completes what it had stored](release-console-completes-noted-payout.md), so the log line says to upgrade it first.
 
-**Test.** `refuses_the_operations_of_a_worker_and_a_console_of_release_0_2_0_from_rule_version_3`.
+**Test.** The handshake [now refuses](../current-programs-only.md) programs of that release: `refuses_an_earlier_link_version_and_logs_the_cause_once` (septet-link).

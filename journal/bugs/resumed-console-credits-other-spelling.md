@@ -22,5 +22,4 @@ id, a resumed console of 0.2.0 derived another id for the same spelling and cred
 submitted only while the console reaches five validators.
 
 **Tests.** `tests/cases/resumed_console_credits_other_spelling.sh`, `credits_no_other_spelling_of_a_simultaneous_deposit`,
-`derives_the_deposit_ids_of_release_0_2_0` and
 `credits_simultaneous_references_with_the_same_digits` (tests/console/deposits.rs), `accepts_each_deposit_id_prefix_once` (septet-store).

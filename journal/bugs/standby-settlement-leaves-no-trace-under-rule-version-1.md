@@ -12,4 +12,4 @@ number, and consoles of 0.2.0 ignore one that is no withdrawal. A console that f
 
 **Cost.** One ledger entry for such a settlement, and one query for each payout.
 
-**Tests.** `repeats_nothing_that_standby_console_did_under_rule_version_1` and `repeats_no_instruction_to_pay_after_a_standby_settled_under_rule_version_1`.
+**Tests.** `repeats_nothing_that_standby_console_did` and `repeats_no_instruction_to_pay_after_a_standby_settled`.
