@@ -55,3 +55,15 @@ those that two officers have looked up in the bank's accounts. No program can ch
 
 Version 0.3.0 listed every payout record of a former operator as paid. Opening all of them would give a checker the bank's whole
 history to settle. Now a payout is opened as uncertain when its customer presents the claim, and is not listed before.
+
+## Deposits of earlier releases
+
+The console used to guess three spellings of each reference for ids of 0.1.0, refuse equal amounts without a way to overrule that, and
+order pending deposits before every submission. These rules replace that:
+
+- At its start, the console discards each pending deposit that repeats a committed or an older pending one.
+- A deposit that only the ledger has, with an id of 0.1.0, counts like one of a former operator: the same account and amount need a
+  maker's confirmation. The confirmation is stored with the request, and the approval checks it again.
+
+The lookup of each release's exact id stays. A conversion is impossible, because those references are lost, and a pure cut-off would
+credit such a reference again with another amount.

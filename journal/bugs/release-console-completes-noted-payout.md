@@ -11,6 +11,9 @@ A checker settles it as not sent at a standby, and is told to pay. `complete-pay
 **No fix is possible in this version.** The old console decides from its database alone, and succeeds even while its validator and workers are stopped, so there is no request to refuse.
 The standby cannot tell a paused console from a lost one. If it refused to settle, no payout of a lost console of 0.2.0 could ever be paid.
 
-**Workaround.** Stop a console of 0.2.0 before a standby starts, and upgrade it before it starts again.
+Since 0.4.0, banks refuse that release at the handshake. It serves no request until it has read the ledger at its start, so only a process
+that has run, or been paused, ever since the upgrade is affected.
+
+**Workaround.** End every process of 0.2.0 at the upgrade, also those in paused machines.
 
 **Test.** `known_issue_settles_no_payout_that_a_paused_console_of_release_0_2_0_can_complete`. It runs no program of 0.2.0, and evaluates that release's condition on the first console's database.

@@ -63,7 +63,7 @@ enum Action {
         /// The bank's unique reference; repeating a deposit with the same reference credits the account once
         #[arg(long)]
         reference: String,
-        /// Credit it although a former operator credited this amount to the account, with an unknown reference
+        /// Credit it although the account got this amount before, with a reference that the console cannot know
         #[arg(long)]
         confirm_new_deposit: bool,
     },

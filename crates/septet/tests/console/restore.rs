@@ -177,6 +177,7 @@ async fn check_lost_release_deposit(consoles: &Consoles, account_id: AccountId) 
     septet_console::open_records(directory).unwrap().execute(sql, [deposit_id.to_string()]).unwrap();
     for (reference, amount, expected) in [
         ("DESK-9B", 5, Err(ErrorCode::Conflict)),
+        ("Desk 9b", 4, Err(ErrorCode::Conflict)),
         ("CASH-3", 4, Ok(false)),
         ("Desk 9b", 5, Ok(true)),
         ("DESK-9B", 5, Ok(true)),

@@ -5,9 +5,9 @@
 //! If that is another reference, its deposit gets a second id, whose constant includes the number of committed deposits
 //! with those letters and digits. Of two deposits that were not compared with each other, the ledger thus refuses one.
 
-use std::ops::Range;
+use std::{collections::HashSet, ops::Range};
 
-use rusqlite::{Connection, OptionalExtension as _, Row};
+use rusqlite::{Connection, Row};
 use septet_crypto::Digest;
 use septet_ledger::Deposit;
 
@@ -19,7 +19,7 @@ use crate::{
         derive_identity_key, derive_reference_key, fold_scripts, format_digit_groups, is_same_reference,
         list_characters,
     },
-    model::{DepositRecord, Transfer, UNKNOWN_TEXT},
+    model::{DepositRecord, Transfer, TransferKind, UNKNOWN_TEXT},
     storage::{RowExt as _, query_rows},
     time::format_time,
 };
@@ -34,7 +34,7 @@ const CHARACTER_HASH_BYTES: Range<usize> = DEPOSIT_ID_PREFIX.len()..Deposit::UNI
 const MAX_GUESSED_SEPARATORS: usize = 12;
 /// Ends the refusal that `confirm_new_deposit` overrules.
 pub(crate) const CONFIRMATION_ADVICE: &str =
-    "if the books of that time show another reference, confirm that this is a new deposit";
+    "if the books of that time show another reference, a maker confirms that this is a new deposit";
 
 /// A deposit whose reference has the letters and digits of a requested one.
 pub(super) struct EarlierDeposit {
@@ -135,11 +135,10 @@ impl Console {
         Ok(deposit_id)
     }
 
-    /// Lists for each hashing key the id of `reference`, that of release 0.2.0, and three that release 0.1.0 may have.
+    /// Lists for each hashing key the ids that this release, 0.2.0 and 0.1.0 derive from `reference`.
     pub(super) fn list_deposit_ids(&self, reference: &str) -> Vec<Digest> {
-        let release_ids = [reference.to_owned(), reference.to_uppercase(), reference.to_lowercase()]
-            .map(|spelling| self.storage.key.list_hashes("septet/console/deposit-id/v1", &spelling));
-        [self.hash_reference(&fold_scripts(reference)), self.hash_reference(reference), release_ids.concat()].concat()
+        let first_release_ids = self.storage.key.list_hashes("septet/console/deposit-id/v1", reference);
+        [self.hash_reference(&fold_scripts(reference)), self.hash_reference(reference), first_release_ids].concat()
     }
 
     fn list_similar_deposits(&self, connection: &Connection, reference: &str) -> Result<Vec<EarlierDeposit>> {
@@ -190,28 +189,28 @@ impl Console {
         Ok(deposits.iter().any(|deposit| deposit.record.sequence.is_some() && deposit.excludes_stored(transfer)))
     }
 
-    /// Fails while an older stored deposit with the reference of `transfer` is not committed.
+    /// Discards each pending deposit that repeats an older pending one. Call it before any is submitted.
     ///
-    /// Earlier releases stored such deposits under ids that the ledger cannot relate. An attempt can commit after its
-    /// timeout or a restart, so the order derives from the stored rows alone.
-    pub(super) fn check_older_deposits(
-        &self,
-        connection: &Connection,
-        transfer: &Transfer,
-        created_ms: u64,
-    ) -> Result<()> {
-        let is_older = |DepositRecord { created_ms: other_ms, reference, .. }: &DepositRecord| {
-            (*other_ms, reference) < (created_ms, &transfer.reference)
-        };
-        let mut deposits = self.list_similar_deposits(connection, &transfer.reference)?.into_iter();
-        let Some(older) = deposits.find(|deposit| is_older(&deposit.record) && deposit.excludes_stored(transfer))
-        else {
-            return Ok(());
-        };
-        Err(ErrorCode::Unavailable.with_message(format_args!(
-            "it waits for the stored deposit {:?}, which has the same reference, and is discarded if that one commits",
-            older.record.reference
-        )))
+    /// Releases before 0.3.0 stored such deposits, under ids that the ledger cannot relate.
+    pub(super) fn discard_repeated_pending_deposits(&self, connection: &Connection) -> Result<()> {
+        let sql = "SELECT * FROM operations CROSS JOIN deposits USING (operation_id) WHERE pending_action NOTNULL
+                   ORDER BY created_ms, reference";
+        let read_row = |row: &Row<'_>| Ok((read_deposit(row)?, row.parse_column::<Digest>("operation_id")?));
+        let mut kept_ids = HashSet::new();
+        for (DepositRecord { reference, account_id, amount, .. }, id) in query_rows(connection, sql, (), read_row)? {
+            let transfer = Transfer { kind: TransferKind::Deposit, reference, payee: account_id.to_string(), amount };
+            let is_repeated = self.list_similar_deposits(connection, &transfer.reference)?.iter().any(|other| {
+                (other.record.sequence.is_some() || kept_ids.contains(&other.operation_id))
+                    && other.excludes_stored(&transfer)
+            });
+            if is_repeated {
+                self.discard_deposit(connection, &transfer)?;
+                connection.execute("DELETE FROM operations WHERE operation_id = ?", [id.to_string()])?;
+            } else {
+                kept_ids.insert(id);
+            }
+        }
+        Ok(())
     }
 
     /// Fails unless `transfer` repeats `earlier`. Another spelling is refused, because it may mean another deposit.
@@ -235,31 +234,19 @@ impl Console {
         Ok(())
     }
 
-    /// Fails if `transfer` could be another spelling of a lost deposit of release 0.1.0, which its id does not reveal.
-    pub(super) fn check_lost_spellings(&self, connection: &Connection, transfer: &Transfer) -> Result<()> {
-        let sql = "SELECT min(created_ms) FROM recovered_deposits
-                   WHERE account_id = ? AND amount = ? AND reference_key IS NULL AND instr(deposit_id, ?) != 1";
-        let values =
-            (&transfer.payee, transfer.amount.to_string(), hex::encode(&DEPOSIT_ID_PREFIX[..NUMBER_BYTES.start]));
+    /// Fails if `transfer` has the account and the amount of a deposit whose reference the console cannot compare.
+    ///
+    /// Only the ledger has such a deposit, and its id is of release 0.1.0 or derives from a key that this console lacks.
+    pub(super) fn check_unknown_references(&self, connection: &Connection, transfer: &Transfer) -> Result<()> {
+        let sql = "SELECT max(created_ms) FROM recovered_deposits CROSS JOIN operations USING (operation_id)
+                   WHERE account_id = ? AND amount = ? AND +reference_key IS NULL
+                       AND (sequence < ? OR instr(deposit_id, ?) != 1)";
+        let prefix = hex::encode(&DEPOSIT_ID_PREFIX[..NUMBER_BYTES.start]);
+        let values = (&transfer.payee, transfer.amount.to_string(), self.get_hashing_key_sequence(), prefix);
         let Some(created_ms) = connection.query_one(sql, values, |row| row.get(0))? else { return Ok(()) };
         Err(ErrorCode::Conflict.with_message(format_args!(
-            "nothing was credited, because {:?} may be the lost reference of this account's deposit of {} at {}; enter \
-             that deposit with its original spelling first, which credits nothing, or split this one into two amounts",
-            transfer.reference,
-            self.genesis.currency.format_amount(transfer.amount),
-            format_time(created_ms)
-        )))
-    }
-
-    /// Fails if `transfer` could repeat a deposit whose id derives from a key that this console lacks.
-    pub(super) fn check_unknown_references(&self, connection: &Connection, transfer: &Transfer) -> Result<()> {
-        let sql = "SELECT created_ms FROM recovered_deposits CROSS JOIN operations USING (operation_id)
-                   WHERE account_id = ? AND amount = ? AND sequence < ? ORDER BY created_ms DESC LIMIT 1";
-        let values = (&transfer.payee, transfer.amount.to_string(), self.get_hashing_key_sequence());
-        let Some(created_ms) = connection.query_one(sql, values, |row| row.get(0)).optional()? else { return Ok(()) };
-        Err(ErrorCode::Conflict.with_message(format_args!(
-            "nothing was credited, because this account got {} at {} under a former operator or a lost result key, \
-             and the console cannot compare that deposit's reference; {CONFIRMATION_ADVICE}",
+            "nothing was credited, because this account got {} at {} under a former operator, a lost result key or \
+             release 0.1.0, and the console cannot compare that deposit's reference; {CONFIRMATION_ADVICE}",
             self.genesis.currency.format_amount(transfer.amount),
             format_time(created_ms)
         )))

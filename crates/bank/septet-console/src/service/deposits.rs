@@ -105,6 +105,9 @@ impl Console {
             "INSERT INTO recovered_deposits VALUES (?, ?, ?, ?, ?, NULL)",
             (operation_id.to_string(), deposit_id.to_string(), account_id.to_string(), amount.to_string(), created_ms),
         )?;
+        // No maker has compared a request with this deposit.
+        let sql = "UPDATE transfer_requests SET is_confirmed_new = FALSE WHERE payee = ? AND amount = ?";
+        connection.execute(sql, (account_id.to_string(), amount.to_string()))?;
         self.charge_recovered_transfer(connection, *amount, created_ms)?;
         self.get_audit_writer().log_console_action(connection, "recover_deposit", account_id, amount_text)
     }
@@ -117,6 +120,14 @@ impl Console {
         })?;
         let folded_id = reference.map(|reference| self.derive_deposit_id(&reference));
         Ok(contains_deposit_id(folded_id.as_slice(), deposit.deposit_id))
+    }
+
+    /// Removes a stored deposit whose reference another one has. The caller removes its operation.
+    pub(super) fn discard_deposit(&self, connection: &Connection, transfer: &Transfer) -> Result<()> {
+        let Transfer { reference, payee, amount, .. } = transfer;
+        connection.execute("DELETE FROM deposits WHERE reference = ?", [reference])?;
+        let detail = format!("{}, reference {reference:?}", self.genesis.currency.format_amount(*amount));
+        self.get_audit_writer().log_console_action(connection, "discard_deposit", payee, detail)
     }
 
     /// Compares a stored deposit with the current ledger, on which a lost or a second database may have used its reference.
@@ -138,24 +149,20 @@ impl Console {
         let [account_id, operation_id] = [deposit.account_id.to_string(), operation_id.to_string()];
         let mut new_operation_id = None;
         let is_kept = self.storage.records.write(|connection| {
-            let sql =
-                "SELECT reference, created_ms, sequence NOTNULL FROM deposits JOIN operations USING (operation_id)
+            let sql = "SELECT reference, sequence NOTNULL FROM deposits JOIN operations USING (operation_id)
                        WHERE operation_id = ?";
             let row = connection.query_one(sql, [&operation_id], |row| row.try_into()).optional()?;
-            let Some((reference, created_ms, false)) = row else { return Ok(row.is_some()) };
+            let Some((reference, false)) = row else { return Ok(row.is_some()) };
             let transfer =
                 Transfer { kind: TransferKind::Deposit, reference, payee: account_id.clone(), amount: deposit.amount };
             let reference = &transfer.reference;
             let is_used = self.has_committed_deposit(connection, &transfer)?;
             if !is_used && !is_id_refused {
-                return self.check_older_deposits(connection, &transfer, created_ms).map(|()| true);
+                return Ok(true);
             }
             let deposit_id = self.derive_second_deposit_id(connection, reference)?;
             if is_used || deposit_id == deposit.deposit_id {
-                connection.execute("DELETE FROM deposits WHERE reference = ?", [reference])?;
-                let detail =
-                    format!("{}, reference {reference:?}", self.genesis.currency.format_amount(deposit.amount));
-                self.get_audit_writer().log_console_action(connection, "discard_deposit", &account_id, detail)?;
+                self.discard_deposit(connection, &transfer)?;
             } else {
                 let id = self.insert_operation(connection, BankAction::Deposit(Deposit { deposit_id, ..*deposit }))?;
                 let sql = "UPDATE deposits SET operation_id = ? WHERE reference = ?";
@@ -190,19 +197,14 @@ impl Console {
             InvalidInput,
             "the reference {reference:?} has no letter or digit"
         );
-        if !options.confirm_new_deposit {
-            self.storage.records.read(|connection| match self.find_deposit(connection, &transfer)? {
-                Some(_) => Ok(()),
-                None => self.check_unknown_references(connection, &transfer),
-            })?;
-        }
-        self.anchor_request(self.execute_deposit(Authorization::Maker(officer), &transfer).await).await
+        self.anchor_request(self.execute_deposit(Authorization::Maker(officer), &transfer, options).await).await
     }
 
     pub(super) async fn execute_deposit(
         self: &Arc<Self>,
         authorization: Authorization<'_>,
         transfer: &Transfer,
+        options: DepositOptions,
     ) -> Result<DepositRecord> {
         let account_id: AccountId = transfer.payee.parse().map_err(anyhow::Error::from)?;
         let find_earlier_deposit = || self.storage.records.read(|connection| self.find_deposit(connection, transfer));
@@ -226,8 +228,14 @@ impl Console {
                 connection.execute(sql, (&transfer.reference, earlier.operation_id.to_string()))?;
                 return Ok(Ok((earlier.operation_id, true)));
             }
-            self.check_lost_spellings(connection, transfer)?;
+            let sql = "SELECT 1 FROM transfer_requests WHERE request_number = ? AND is_confirmed_new";
+            if !options.confirm_new_deposit && !connection.prepare(sql)?.exists([authorization.get_request_number()])? {
+                self.check_unknown_references(connection, transfer)?;
+            }
             if let Err(error) = self.authorize_transfer(connection, authorization, transfer)? {
+                let sql = "UPDATE transfer_requests SET is_confirmed_new = TRUE
+                           WHERE kind = 'deposit' AND reference = ? AND ?";
+                connection.execute(sql, (&transfer.reference, options.confirm_new_deposit))?;
                 return Ok(Err(error));
             }
             Ok(Ok((self.insert_deposit(connection, authorization, transfer, account_id)?, false)))

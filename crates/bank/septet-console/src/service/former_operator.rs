@@ -6,7 +6,7 @@ use septet_ledger::NewKeys;
 use super::Console;
 
 /// Stands for the officers of a former operator.
-pub(super) const FORMER_OPERATOR: &str = "(former operator)";
+pub(crate) const FORMER_OPERATOR: &str = "(former operator)";
 
 impl Console {
     /// Lists the first sequence number after each replacement of keys of `bank` that `is_selected`, newest first.

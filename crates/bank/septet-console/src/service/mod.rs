@@ -43,6 +43,7 @@ use std::{
 
 use commonware_runtime::{Spawner as _, Supervisor as _};
 pub(crate) use deposit_references::CONFIRMATION_ADVICE;
+pub(crate) use former_operator::FORMER_OPERATOR;
 use parking_lot::Mutex;
 pub(crate) use permissions::{Officer, Permission};
 pub(crate) use returns::UNPAID_CONFIRMATION_ADVICE;

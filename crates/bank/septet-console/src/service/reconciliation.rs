@@ -77,6 +77,7 @@ impl Console {
         self.open_interrupted_payouts().await?;
         self.mark_uncertain_payouts()?;
         self.storage.records.write(|connection| {
+            self.discard_repeated_pending_deposits(connection)?;
             self.apply_imported_identities(connection)?;
             self.apply_lost_revocations(connection)?;
             // From here on, an anchor names each revocation of credentials, which a restore relies on.
@@ -138,6 +139,7 @@ impl Console {
                 };
                 if committed_actions.iter().any(is_under_lost_key) {
                     self.revoke_all_credentials(connection)?;
+                    self.reject_waiting_requests(connection)?;
                 }
                 Ok(connection.execute("UPDATE console_state SET next_sequence = ?", [next_sequence.0])?)
             })?;

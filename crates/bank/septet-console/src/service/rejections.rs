@@ -84,6 +84,16 @@ impl Console {
         self.get_audit_writer().log_console_action(connection, "recover_rejection", request_number, detail)
     }
 
+    /// Rejects every waiting request, because an anchor under a lost result key can have the rejection of any of them.
+    pub(super) fn reject_waiting_requests(&self, connection: &Connection) -> Result<()> {
+        for number in query_rows(connection, "SELECT request_number FROM transfer_requests", (), |row| row.get(0))? {
+            decide_request(connection, number, RequestOutcome::Rejected, DecisionSource::Officer(UNKNOWN_TEXT))?;
+            let detail = "an anchor after the backup needs a lost result key";
+            self.get_audit_writer().log_console_action(connection, "recover_rejection", number, detail)?;
+        }
+        Ok(())
+    }
+
     /// Returns the newest rejection of a request with the kind of `transfer`, and the letters and digits of its reference.
     pub(super) fn find_rejection(
         &self,

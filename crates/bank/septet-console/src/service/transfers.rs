@@ -238,7 +238,9 @@ impl Console {
         select_transition(decision.as_ref(), RequestOutcome::Approved)?;
         let (authorization, transfer) = (Authorization::Checker(officer, &request), &request.transfer);
         match transfer.kind {
-            TransferKind::Deposit => self.execute_deposit(authorization, transfer).await.map(drop)?,
+            TransferKind::Deposit => {
+                self.execute_deposit(authorization, transfer, Default::default()).await.map(drop)?
+            }
             TransferKind::Return => self.execute_return(officer, &request).await?,
             TransferKind::Payout => {
                 let transfer = self.execute_payout(authorization, transfer).await?.into();

@@ -16,7 +16,7 @@ use crate::{
     ConsoleError, Result,
     http::{Path, Query},
     model::{OpenPayout, PageQuery, PayoutCompletion, PayoutFinding, PayoutState, UNKNOWN_TEXT},
-    service::Permission,
+    service::{FORMER_OPERATOR, Permission},
     time::format_time,
 };
 
@@ -74,8 +74,12 @@ fn render_finding_form(session: &Session, payout: &OpenPayout, earlier_count: u6
     ];
     html! {
         p.notice.warning {
-            "The console cannot tell whether this payout was made before it last started. A checker looks it up in the "
-            "bank's own accounts."
+            @if payout.maker.as_deref() == Some(FORMER_OPERATOR) {
+                "The bank's former operator recorded this payout. A checker looks it up in that operator's accounts."
+            } @else {
+                "The console cannot tell whether this payout was made before it last started. A checker looks it up "
+                "in the bank's own accounts."
+            }
             @if payout.beneficiary.is_none() { " To pay it, a maker must first enter the customer's claim." }
         }
         @if session.officer.has_permission(Permission::ApproveTransfers) { form.card method="post" {

@@ -151,12 +151,12 @@ fn accepts_each_deposit_id_prefix_once() {
     assert_eq!(results, [[None; 4], [None, repeated, None, repeated]]);
 }
 
+/// Rule version 1 does not index deposit ids. A console compares each deposit with those of that version itself.
 #[test]
-#[should_panic(expected = "the ledger accepts a deposit_id of rule version 1 again")]
-fn known_issue_refuses_a_deposit_id_of_version_1() {
+fn indexes_a_deposit_id_of_version_1_at_its_next_use() {
     let mut bank = create_bank(RuleVersion::V1);
     bank.assert_accepted(&bank.create_registration(0));
-    let [first, second] = [1, 2].map(Amount).map(|amount| {
+    let [first, second, third] = [1, 2, 3].map(Amount).map(|amount| {
         let deposit = Deposit { deposit_id: Digest::default(), account_id: derive_account(0), amount };
         bank.sign_action(BankAction::Deposit(deposit))
     });
@@ -164,12 +164,9 @@ fn known_issue_refuses_a_deposit_id_of_version_1() {
     for rule_version in [2, 3] {
         bank.assert_accepted(&create_activation(&bank, rule_version, 0));
     }
-    let rejection = to_rejection(bank.submit_operation(&second));
-    assert_eq!(
-        rejection,
-        Some(Rejection::RepeatedDepositId),
-        "the ledger accepts a deposit_id of rule version 1 again"
-    );
+    assert!(matches!(bank.submit_operation(&first), Outcome::Duplicate { .. }));
+    bank.assert_accepted(&second);
+    bank.assert_rejected(&third, Rejection::RepeatedDepositId);
 }
 
 /// Bank 2 proposes the public keys of a pending proposal of bank 7, in each kind of resolution.

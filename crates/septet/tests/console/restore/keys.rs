@@ -107,19 +107,26 @@ async fn revives_no_draft_that_was_discarded_under_a_lost_result_key() {
     let mut consoles = Consoles::start().await;
     let order_id = consoles.get_maker(1).propose_order(&create_freeze(1)).await.unwrap().order_id;
     create_backup(&consoles, "backup");
+    let withdraw_order =
+        async |consoles: &Consoles| consoles.get_maker(1).withdraw_order(order_id, "Vacated").await.unwrap();
+    lose_later_result_key(&mut consoles, withdraw_order).await;
+    let status = consoles.get_maker(1).get_order(order_id).await.unwrap().order.status;
+    assert_eq!(status, OrderStatus::Withdrawn);
+}
+
+/// Runs `action` under a new result key, loses that key and the console, and restores "backup" under a third key.
+async fn lose_later_result_key(consoles: &mut Consoles, action: impl AsyncFnOnce(&Consoles)) {
     let secrets_path = consoles.devnet.banks[0].path.join("secrets/console");
     let secret_paths = fs::read_dir(&secrets_path).unwrap().map(|entry| entry.unwrap().path());
     let secrets = Vec::from_iter(secret_paths.map(|path| (fs::read(&path).unwrap(), path)));
-    replace_result_key(&mut consoles).await;
-    consoles.get_maker(1).withdraw_order(order_id, "Vacated").await.unwrap();
-    erase_console(&mut consoles);
+    replace_result_key(consoles).await;
+    action(consoles).await;
+    erase_console(consoles);
     fs::remove_dir_all(&secrets_path).unwrap();
     files::create_private_directory(&secrets_path).unwrap();
     secrets.iter().for_each(|(bytes, path)| files::write_private_file(path, bytes).unwrap());
-    install_backup(&mut consoles, "backup");
-    replace_result_key(&mut consoles).await;
-    let status = consoles.get_maker(1).get_order(order_id).await.unwrap().order.status;
-    assert_eq!(status, OrderStatus::Withdrawn);
+    install_backup(consoles, "backup");
+    replace_result_key(consoles).await;
 }
 
 /// Gives bank 1 to a new operator, who has the same directory and addresses.
@@ -164,6 +171,45 @@ async fn takes_over_deposits_and_payouts_of_former_operator() {
         let result = maker.deposit_with_options(&request, DepositOptions { confirm_new_deposit }).await;
         assert_eq!(get_error_code(result), Some(expected));
     }
+    let [request] = checker.list_transfer_requests(&PageQuery::default()).await.unwrap().items.try_into().unwrap();
+    checker.approve_transfer(request.request_number).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the successor accepts a reference of the former operator")]
+async fn known_issue_refuses_a_reference_of_the_former_operator_with_another_amount() {
+    let mut consoles = Consoles::start_with_options(|options| options.proving_key = Some(&PROVING_KEY)).await;
+    let account_id = serve_later_customer(&consoles, 1).await;
+    replace_operator(&mut consoles).await;
+    let maker = ConsoleClient::for_test_officer(&consoles.devnet.banks[0].path, OfficerRole::Maker).unwrap();
+    let request = DepositRequest { reference: "CASH-1".into(), account_id, amount: Amount(50) };
+    let code = get_error_code(maker.make_deposit(&request).await);
+    assert_ne!(
+        code,
+        Some(ErrorCode::CheckerApprovalRequired),
+        "the successor accepts a reference of the former operator"
+    );
+    assert_eq!(code, Some(ErrorCode::Conflict));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revives_no_request_that_was_decided_under_a_lost_result_key() {
+    let mut consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    let rejected_number = request_deposit(&consoles, "WIRE-1", account_id).await;
+    let approved_number = request_deposit(&consoles, "WIRE-2", account_id).await;
+    create_backup(&consoles, "backup");
+    let decide_requests = async |consoles: &Consoles| {
+        consoles.get_checker(1).reject_transfer(rejected_number).await.unwrap();
+        consoles.get_checker(1).approve_transfer(approved_number).await.unwrap();
+    };
+    lose_later_result_key(&mut consoles, decide_requests).await;
+
+    let checker = consoles.get_checker(1);
+    assert_eq!(get_error_code(checker.approve_transfer(rejected_number).await), Some(ErrorCode::Conflict));
+    // The backup's secrets have the hashing key, so the console recognizes the deposit's id.
+    assert!(checker.approve_transfer(approved_number).await.unwrap().earlier_approval.is_some());
+    assert_eq!(crate::deposits::get_deposited_amount(&consoles, account_id).await, MAKER_DAILY_LIMIT + 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

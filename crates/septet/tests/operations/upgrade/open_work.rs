@@ -97,6 +97,16 @@ fn check_transfer_requests(data: &ReleaseData) {
         format!("customer deposit --account {account} --amount 90000 --reference INV-2027/0001 {maker}");
     assert_eq!(data.run(&repeat_deposit)["is_repeat"], true);
     assert_eq!(data.sync_balance("company"), "57000.00");
+
+    // That release accepted any text as a beneficiary. Such a withdrawal is not paid out, and can be returned.
+    let waiting_number = data.read_text("waiting-payout.txt");
+    data.assert_fails(&format!("customer approve {waiting_number} {checker}"), "invalid_input");
+    data.assert_fails(&format!("customer pay-out {} {maker}", get_claim("rejected")), "invalid_input");
+    let reference = get_text(&data.read_json("rejected-withdrawal.json"), "reference").to_owned();
+    let claim = data.run(&format!("wallet return-claim {reference} --wallet company"));
+    let request = data.run(&format!("customer return {} {maker}", get_text(&claim, "return_claim")));
+    data.run(&format!("customer approve {} {checker}", request["request_number"]));
+    assert_eq!(data.sync_balance("company"), "72000.00");
 }
 
 async fn check_payroll_and_requests(data: &ReleaseData) {

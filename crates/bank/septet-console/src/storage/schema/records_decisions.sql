@@ -2,6 +2,8 @@
 
 -- For a return: the number of the withdrawal's payout notes that its maker has ruled out.
 ALTER TABLE transfer_requests ADD COLUMN payout_note_count INTEGER NOT NULL DEFAULT 0;
+-- For a deposit: its maker has confirmed that it repeats no deposit whose reference is unknown.
+ALTER TABLE transfer_requests ADD COLUMN is_confirmed_new INTEGER NOT NULL DEFAULT FALSE;
 
 -- A request moves here when it is approved or rejected. Earlier releases did not store decided_ms.
 ALTER TABLE rejected_requests RENAME TO decided_requests;
