@@ -32,3 +32,19 @@ The first gain is not from FTS5. The count joined every account with its operati
 Keys are not transliterated, because they must never change and two references must not merge by sound. A reference keeps
 punctuation between digits, since `1/23` and `12/3` can both exist. Another spelling of a used reference is refused instead
 of being taken as a repeat: a bank with case-sensitive references then sees an error, and not a deposit that was never made.
+
+## Ids, addresses and references in search text
+
+A later review in a browser found that four searches still read identifiers in their own ways. The queue needed an exact id, so a final stop or `0x` found
+nothing. No search accepted the start of an address, although the target list prints it. A mistyped address was an error only in the queue.
+
+`SearchPattern` now extracts the identifiers of any text once, and every search asks it. The printed start of an address has 252 of the id's 256 bits, so a
+search of the keyed target index tries the 16 ids that it can mean.
+
+| When a search refuses its text | Assessment |
+|---|---|
+| Whenever it resembles a mistyped identifier | A long deposit reference or identity number resembles one, and could no longer be found. |
+| Whenever nothing matches and it could be the start of an id | A case number such as `20270031` could, so a program that checks for a case would get an error. The pages show a notice instead, and only the search of active freezes fails. |
+| Only if nothing matches, and it is unmistakably a mistyped identifier | Chosen. |
+
+The audit log's search covers the time as the page prints it. That text depends on the time zone, so it is computed for each row and not stored.

@@ -29,6 +29,7 @@ PERMITTED_REQUESTS = {
         *(f"GET {path}" for path in ["/customers/unidentified", "/payouts/open", "/transfer-requests/1/reject"]),
         "POST /payouts/open/P1-00000000",
         "POST /transfer-requests/1/reject",
+        "GET /orders/selection",
         *(f"POST {path}" for path in ["/orders/selection", "/orders/approve", f"{ORDER}/reject", f"{ORDER}/withdraw"]),
     ],
     "maker": ["GET /orders/new", "POST /orders/new", f"POST {ORDER}/follow-up", "POST /customers/new"],

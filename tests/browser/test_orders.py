@@ -84,6 +84,13 @@ def check_result_pages(page: Page, network: Network, references: list[str]) -> N
         click_button(page, "Search")
         expect(page.locator("tbody tr")).to_have_count(1)
         expect_text(page, reference)
+    result_url, wallet = page.url.split("?")[0], network.run_wallet_command(2, "show")
+    for text in [f"0x{wallet['account_id']}.", f"{wallet['address'][:59]}…"]:
+        page.goto(f"{result_url}?search={text}")
+        expect(page.locator("tbody tr")).to_have_count(2)
+    page.goto(f"{result_url}?search={wallet['address'][:-1]}")
+    expect_text(page, "Invalid address")
+    page.goto(result_url)
     click_link(page, "Totals by account")
     check_page(page, "result-totals", "1,730.50")
     click_link(page, "Flows")

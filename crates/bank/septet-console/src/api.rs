@@ -270,7 +270,7 @@ async fn get_result_rows(
     Query(query): Query<PageQuery>,
 ) -> Result<Json<Page<ResultRow>>> {
     let result = caller.console.view_result(&caller.officer, order_id, "view_result", &query)?;
-    Ok(Json(result.search_rows(&query, &caller.console.genesis.currency)))
+    result.search_rows(&query, &caller.console.genesis.currency).map(Json)
 }
 
 async fn get_result_totals(
@@ -279,7 +279,7 @@ async fn get_result_totals(
     Query(query): Query<PageQuery>,
 ) -> Result<Json<Page<CounterpartyTotal>>> {
     let result = caller.console.view_result(&caller.officer, order_id, "view_totals", &query)?;
-    Ok(Json(result.search_totals(&query, &caller.console.genesis.currency)))
+    result.search_totals(&query, &caller.console.genesis.currency).map(Json)
 }
 
 async fn export_order_file(caller: Caller, Path((order_id, file)): Path<(OrderId, OrderFile)>) -> Result<ExportedFile> {

@@ -42,7 +42,7 @@ async fn recognizes_customer_in_every_spelling() {
         ("weiss", 1, 2, &[0]),
         ("Lukasz OBrien", 0, 1, &[2]),
         (&account_text[..12], 0, 1, &[2]),
-        ("?", 0, 0, &[]),
+        ("Nobody", 0, 0, &[]),
     ] {
         let page = maker.find_customers(&PageQuery { search: search.into(), offset, limit: 2 }).await.unwrap();
         let find_index =
@@ -50,6 +50,8 @@ async fn recognizes_customer_in_every_spelling() {
         let indexes: Vec<_> = page.items.iter().map(find_index).collect();
         assert_eq!((page.total_count, &indexes[..]), (expected_count, expected_indexes), "{search}");
     }
+    let query = PageQuery { search: "?".into(), ..PageQuery::default() };
+    assert_eq!(get_error_code(maker.find_customers(&query).await), Some(ErrorCode::InvalidInput));
 
     let freeze = OrderRequest::new_sample(OrderKind::Freeze, "F-1", [account_ids[0]]);
     let order_id = consoles.propose_order(&freeze, &[1, 2, 3, 4, 5]).await;

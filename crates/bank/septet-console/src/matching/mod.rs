@@ -1,5 +1,6 @@
 //! The rules by which typed text matches stored text, on every page and in every command.
 
+mod identifiers;
 mod keys;
 mod pattern;
 mod words;

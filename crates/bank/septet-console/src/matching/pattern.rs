@@ -2,13 +2,17 @@
 
 use jiff::civil::Date;
 use septet_crypto::{AccountId, Amount};
-use septet_ledger::{AmountError, Currency};
+use septet_ledger::{AmountError, Currency, PaymentReference, TargetLabel};
 
-use super::words::{MAX_TERM_LENGTH, Spelling, list_spellings, spell_identity};
-use crate::{model::IdentityRecord, service::orders::parse_account};
+use super::{
+    identifiers::{Identifier, MIN_ID_PREFIX_LENGTH, MIN_UNMISTAKABLE_ID_LENGTH, read_identifier},
+    words::{MAX_TERM_LENGTH, Spelling, list_spellings, spell_identity},
+};
+use crate::{
+    ErrorCode, Result,
+    model::{IdentityRecord, Page},
+};
 
-/// Shorter text, such as a year or the name Ada, would match unrelated accounts.
-const MIN_ACCOUNT_PREFIX_LENGTH: usize = 6;
 const DATE_FORMATS: [&str; 6] = ["%Y %m %d", "%d %m %Y", "%d %B %Y", "%d %b %Y", "%B %d %Y", "%b %d %Y"];
 const MONTH_FIRST_FORMAT: &str = "%m %d %Y";
 /// The number of words in `4th of March 1985`.
@@ -16,11 +20,13 @@ const MAX_DATE_WORDS: usize = 4;
 /// Each amount among the words needs its own pattern, so the work is quadratic in their number.
 const MAX_WORDS_WITH_AMOUNT: usize = 32;
 const CURRENCY_SIGNS: [char; 12] = ['€', '$', '£', '¥', '₹', '₩', '₺', '₪', '₽', '₴', '₦', '฿'];
+/// These separate words like a space, except between the digits of an amount or a time.
+const WORD_SEPARATORS: [char; 8] = [',', ';', ':', '，', '；', '：', '、', '،'];
 
 /// The readings of one search word, any of which may match.
 type Prefixes = Vec<String>;
 
-/// Parsed search text.
+/// Parsed search text. Every search of the console interprets its text with this type.
 ///
 /// A record matches if each search word starts one of its words, or if the whole search text does. Letter case,
 /// diacritics, script and punctuation make no difference, and a search word may continue into the record's next word.
@@ -30,8 +36,45 @@ pub(crate) struct SearchPattern {
     amounts: Vec<Amount>,
     /// Each amount that one or two of several words can mean, with the pattern of the other words.
     partial_amounts: Vec<(Amount, SearchPattern)>,
-    /// The words as they were typed, in lower case.
+    /// The words as they were typed, in lower case. An id or an address is replaced by the digits of the id.
     literal_words: Vec<String>,
+    identifiers: Vec<Identifier>,
+    /// Why an empty result would not show that the record is absent.
+    defect: Option<String>,
+}
+
+fn split_words(search: &str) -> Vec<&str> {
+    let mut words = Vec::new();
+    let mut start = 0;
+    for (index, character) in search.char_indices() {
+        let end = index + character.len_utf8();
+        let is_in_number = search[..index].ends_with(char::is_numeric) && search[end..].starts_with(char::is_numeric);
+        if character.is_whitespace() || (WORD_SEPARATORS.contains(&character) && !is_in_number) {
+            words.push(&search[start..index]);
+            start = end;
+        }
+    }
+    words.push(&search[start..]);
+    words.retain(|word| !word.is_empty());
+    words
+}
+
+/// Returns the identifiers in `search`, and any cause for which it cannot be interpreted.
+fn list_identifiers(search: &str) -> (Vec<Identifier>, Option<String>) {
+    let whole_reading = read_identifier(search);
+    if let Some(Ok(identifier)) = whole_reading {
+        return (vec![identifier], None);
+    }
+    let words = search.split(|character: char| character.is_whitespace() || WORD_SEPARATORS.contains(&character));
+    let readings: Vec<_> = words.filter_map(read_identifier).collect();
+    let identifiers: Vec<_> = readings.iter().flatten().cloned().collect();
+    let defect = match identifiers.iter().filter(|identifier| identifier.is_whole()).count() {
+        0 if !search.contains(char::is_alphanumeric) => Some("the search text has no letter or digit".into()),
+        0 => whole_reading.into_iter().chain(readings).find_map(Result::err),
+        1 => readings.into_iter().find_map(Result::err),
+        _ => Some("the search text has several ids or references; search for one at a time".into()),
+    };
+    (identifiers, defect)
 }
 
 /// Returns each date that `text` can mean, as `19850304`. `04/03/1985` has two readings, and `04.03.1985` has one.
@@ -89,12 +132,12 @@ fn list_amounts(text: &str, currency: &Currency) -> Vec<Amount> {
 }
 
 fn is_account_prefix(prefix: &str) -> bool {
-    prefix.len() >= MIN_ACCOUNT_PREFIX_LENGTH && prefix.bytes().all(|byte| byte.is_ascii_hexdigit())
+    prefix.len() >= MIN_ID_PREFIX_LENGTH && prefix.bytes().all(|byte| byte.is_ascii_hexdigit())
 }
 
 fn starts_account(account_id: &AccountId, prefix: &str) -> bool {
     let digits = account_id.0.as_bytes().iter().flat_map(|byte| [byte >> 4, byte & 15]).map(u32::from);
-    prefix.len() >= MIN_ACCOUNT_PREFIX_LENGTH
+    prefix.len() >= MIN_ID_PREFIX_LENGTH
         && prefix.chars().map(|character| character.to_digit(16)).eq(digits.map(Some).take(prefix.len()))
 }
 
@@ -103,44 +146,92 @@ fn starts_word(spellings: &[Spelling], prefix: &str) -> bool {
 }
 
 impl SearchPattern {
-    /// Parses `search`. A wallet address stands for its account id.
+    /// Parses `search`. A whole account id or address selects that account, whatever label stands beside it.
     pub fn new(search: &str, currency: &Currency) -> Self {
-        let words: Vec<_> = search.split_whitespace().collect();
+        let pattern = Self::from_text(search);
+        if let [identifier @ Identifier::Id(digits)] = &pattern.identifiers[..]
+            && identifier.is_whole()
+            && pattern.literal_words.len() > 1
+            && pattern.defect.is_none()
+        {
+            return Self::from_text(digits);
+        }
+        let words = split_words(search);
         let mut partial_amounts = Vec::new();
         for word_count in (1..=2).filter(|&word_count| (word_count + 1..=MAX_WORDS_WITH_AMOUNT).contains(&words.len()))
         {
             for (index, window) in words.windows(word_count).enumerate() {
                 let rest = [&words[..index], &words[index + word_count..]].concat().join(" ");
-                let amounts = list_amounts(window.join(" ").trim_end_matches([',', ';']), currency);
+                let amounts = list_amounts(&window.join(" "), currency);
                 partial_amounts.extend(amounts.into_iter().map(|amount| (amount, Self::from_text(&rest))));
             }
         }
-        Self { amounts: list_amounts(search.trim(), currency), partial_amounts, ..Self::from_text(search) }
+        Self { amounts: list_amounts(search.trim(), currency), partial_amounts, ..pattern }
     }
 
-    /// Like [`Self::new`], for records without amounts.
+    /// Like [`Self::new`], for records without amounts, of which every word must match.
     pub fn from_text(search: &str) -> Self {
-        let replace_address =
-            |text: &str| parse_account(text).map_or_else(|_| text.to_lowercase(), |account_id| account_id.to_string());
-        let literal_words: Vec<_> = replace_address(search).split_whitespace().map(replace_address).collect();
+        let normalize_word = |word: &str| match read_identifier(word) {
+            Some(Ok(Identifier::Id(digits))) => digits,
+            _ => word.to_lowercase(),
+        };
+        let literal_words = match read_identifier(search) {
+            // An id can be written in groups, but short words of hexadecimal letters can be a name.
+            Some(Ok(Identifier::Id(digits))) if digits.len() >= MIN_UNMISTAKABLE_ID_LENGTH => vec![digits],
+            _ => split_words(search).into_iter().map(normalize_word).collect(),
+        };
+        let mut whole_text = [list_prefixes(&literal_words.join(" ")), list_prefixes(&search.to_lowercase())].concat();
+        whole_text.sort_unstable();
+        whole_text.dedup();
+        let (identifiers, defect) = list_identifiers(search);
         Self {
             words: list_word_prefixes(&literal_words),
-            whole_text: list_prefixes(&literal_words.join(" ")),
+            whole_text,
             amounts: Vec::new(),
             partial_amounts: Vec::new(),
             literal_words,
+            identifiers,
+            defect: defect.filter(|_| !search.trim().is_empty()),
         }
+    }
+
+    /// Returns `page`, unless it is empty and the text could not be interpreted, such as a mistyped address.
+    pub fn check_page<T>(&self, page: Page<T>) -> Result<Page<T>> {
+        match &self.defect {
+            Some(defect) if page.total_count == 0 => Err(ErrorCode::InvalidInput.with_message(defect)),
+            _ => Ok(page),
+        }
+    }
+
+    /// Returns the accounts and payments that the whole identifiers in the text can name.
+    pub fn list_targets(&self) -> Vec<TargetLabel> {
+        self.identifiers.iter().flat_map(Identifier::list_targets).collect()
+    }
+
+    /// Returns whether the text may have the whole or the start of an account id or an order id.
+    pub fn has_id(&self) -> bool {
+        self.identifiers.iter().any(|identifier| matches!(identifier, Identifier::Id(_)))
+    }
+
+    /// Returns whether the text may have only the start of an identifier, which an index of targets cannot find.
+    pub fn has_partial_identifier(&self) -> bool {
+        !self.identifiers.is_empty() && !self.identifiers.iter().any(Identifier::is_exact)
+    }
+
+    /// Returns whether the whole text is a date.
+    pub fn is_date(&self) -> bool {
+        !list_dates(&self.literal_words.join(" ")).is_empty()
     }
 
     /// Returns whether `text` contains each word as it was typed, in any letter case.
     pub fn is_contained_in(&self, text: &str) -> bool {
         let text = text.to_lowercase();
-        self.literal_words.iter().all(|word| text.contains(word))
+        !self.literal_words.is_empty() && self.literal_words.iter().all(|word| text.contains(word))
     }
 
     /// Returns whether nothing was typed, in which case a list shows every item.
     pub fn is_empty(&self) -> bool {
-        self.literal_words.is_empty()
+        self.literal_words.is_empty() && self.defect.is_none()
     }
 
     /// Returns the amounts, in minor units, that the whole text can mean.
@@ -158,9 +249,28 @@ impl SearchPattern {
         matches_any(&self.whole_text) || (self.words.len() > 1 && self.words.iter().all(matches_any))
     }
 
-    /// Returns whether the text is the start of `account_id`.
+    /// Returns whether the text has the start of `account_id`.
     pub fn matches_account(&self, account_id: &AccountId) -> bool {
-        self.whole_text.iter().any(|prefix| starts_account(account_id, prefix))
+        self.iter_id_prefixes().any(|prefix| starts_account(account_id, prefix))
+    }
+
+    /// Returns whether the text has the start of the hexadecimal `id`.
+    pub fn matches_id(&self, id: &str) -> bool {
+        self.iter_id_prefixes().any(|prefix| id.starts_with(prefix))
+    }
+
+    fn iter_id_prefixes(&self) -> impl Iterator<Item = &str> {
+        self.identifiers.iter().filter_map(|identifier| match identifier {
+            Identifier::Id(digits) => Some(digits.as_str()),
+            Identifier::Reference(_) => None,
+        })
+    }
+
+    /// Returns whether the text has the start of `reference`.
+    pub fn matches_reference(&self, reference: &PaymentReference) -> bool {
+        self.identifiers.iter().any(
+            |identifier| matches!(identifier, Identifier::Reference(prefix) if reference.to_string().starts_with(prefix)),
+        )
     }
 
     /// Returns whether the text matches the words of `text`.
@@ -231,14 +341,35 @@ mod tests {
             connection.execute("INSERT INTO search (rowid, terms, account_id) VALUES (?, ?, ?)", values).unwrap();
         }
         for (searches, expected) in [
-            (&["Muller", "weiss ANN", "müllerweiss", "t22000129", "T22-000129", "anna 4.3.1985"][..], &[0][..]),
+            (
+                &[
+                    "Muller",
+                    "weiss ANN",
+                    "müllerweiss",
+                    "t22000129",
+                    "T22-000129",
+                    "anna 4.3.1985",
+                    "Weiß,Anna",
+                    "Anna;4.3.1985",
+                ][..],
+                &[0][..],
+            ),
             (&["1985-03-04", "1985 03 04", "04.03.1985", "4 March 1985", "Mar 4, 1985", "1985-03"], &[0]),
             (&["Müller", "Mu\u{308}ller", "Mueller", "t22"], &[0, 2]),
             (&["Lukasz", "OBrien", "o'brien", "O Brien", "brien", "hrb5", &create_account(1).to_string()[..8]], &[1]),
             (&["1985", "04/03/1985", "04-03-1985"], &[0, 1]),
             (&["Anna 4 March 1985", "4. March 1985", "04.03.1985, Anna", "4th of March, 1985 Weiss"], &[0]),
             (&["Jose 31. 12. 1990", "12.31.1990", "(Dec 31st, 1990) Jose"], &[2]),
-            (&["José", "T22 000130", "12/31/1990", &create_account(2).to_string()], &[2]),
+            (
+                &[
+                    "José",
+                    &format!("Account: 0x{}.", create_account(2)),
+                    "T22 000130",
+                    "12/31/1990",
+                    &create_account(2).to_string(),
+                ],
+                &[2],
+            ),
             (&["ирина", "Irina", "小明", "王小明", "Yamada", "ヤマダ", "Sharma", "शर्मा"], &[3]),
             (&["shop", "anna brien", "ada", "03", "\"", "*", "anna OR jose", "terms : NEAR("], &[]),
         ] {

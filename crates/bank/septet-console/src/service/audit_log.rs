@@ -19,6 +19,9 @@ const ENTRIES_PER_READ: usize = 10_000;
 /// An export does not wait longer for the ledger.
 const ANCHOR_QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_SEARCH_BYTES: usize = 1000;
+/// A search covers the time as the page prints it, which depends on the time zone and so cannot be stored.
+const SEARCHABLE_ENTRIES: &str = "(SELECT number, time_ms, officer, action, subject, detail, hash, signature,
+                                          search_text || ' ' || format_time(time_ms) AS search_text FROM audit_log)";
 
 /// The current minute and the views logged in it. A page that refreshes itself is logged once per minute.
 #[derive(Default)]
@@ -179,11 +182,22 @@ impl Console {
         self.log_view(officer, action, subject, &format!("rows {} to {}{search}", range.start + 1, range.end))
     }
 
-    pub fn list_audit_entries(&self, officer: &Officer, query: &PageQuery) -> Result<Page<AuditEntry>> {
+    /// Lists the entries up to `last_number`, by default all, newest first. Also returns that number.
+    pub fn list_audit_entries(
+        &self,
+        officer: &Officer,
+        query: &PageQuery,
+        last_number: Option<u64>,
+    ) -> Result<(Page<AuditEntry>, u64)> {
         officer.check_permission(Permission::ViewAuditLog)?;
         self.log_page_view(officer, "view_audit_log", "", query)?;
         self.storage.records.read(|connection| {
-            Search::new("audit_log").add_words(&query.search)?.read_page(connection, "number DESC", query, read_entry)
+            let entry_count = self.get_audit_writer().read_head(connection)?.entry_count;
+            let last_number = last_number.unwrap_or(entry_count);
+            let mut search = Search::new(SEARCHABLE_ENTRIES);
+            search.add_filter("number <= CAST(? AS INTEGER)", Some(last_number).filter(|&number| number < entry_count));
+            let page = search.add_words(&query.search)?.read_page(connection, "number DESC", query, read_entry)?;
+            Ok((page, last_number))
         })
     }
 

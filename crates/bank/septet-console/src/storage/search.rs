@@ -8,6 +8,7 @@ use super::query_rows;
 use crate::{
     Result,
     error::require,
+    matching::SearchPattern,
     model::{Page, PageQuery},
 };
 
@@ -40,7 +41,7 @@ impl Search {
         self
     }
 
-    /// Requires the column `search_text` to match `text` as a [`crate::matching::SearchPattern`], or to contain its words.
+    /// Requires the column `search_text` to match `text` as a [`SearchPattern`], or to contain its words.
     pub fn add_words(&mut self, text: &str) -> Result<&mut Self> {
         require!(
             text.split_whitespace().count() <= MAX_SEARCH_WORDS,
@@ -85,6 +86,7 @@ impl Search {
         read_row: impl FnMut(&Row<'_>) -> rusqlite::Result<T>,
     ) -> Result<Page<T>> {
         let total_count = self.count_rows(connection)?;
-        Ok(Page { items: self.read_range(connection, ordering, query.to_range(total_count), read_row)?, total_count })
+        let items = self.read_range(connection, ordering, query.to_range(total_count), read_row)?;
+        SearchPattern::from_text(&query.search).check_page(Page { items, total_count })
     }
 }

@@ -43,7 +43,7 @@ impl IndexedTable {
             "SELECT * FROM {view} WHERE {number_column} IN (SELECT value FROM json_each(?))
              ORDER BY {number_column} DESC"
         );
-        Ok(Page {
+        pattern.check_page(Page {
             items: query_rows(connection, &sql, [serde_json::json!(numbers).to_string()], read_row)?,
             total_count,
         })

@@ -6,7 +6,7 @@ use maud::{Markup, html};
 use super::{
     Routes,
     components::{capitalize, group_digits, render_paged_table, render_search},
-    form::Submission,
+    form::{Fields, Submission},
     layout::render_page,
     session::Session,
 };
@@ -35,15 +35,20 @@ fn render_entry(entry: &AuditEntry) -> Markup {
     }
 }
 
-async fn show_log(session: Session, Query(query): Query<PageQuery>) -> Result<Markup> {
-    let page = session.console.list_audit_entries(&session.officer, &query)?;
+async fn show_log(mut session: Session, Query(query): Query<PageQuery>) -> Result<Markup> {
+    let mut parameters = Fields::from_query(&session.uri);
+    let (page, last_number) =
+        session.console.list_audit_entries(&session.officer, &query, parameters.parse_field("last_entry").ok())?;
+    // Each view adds an entry, which would shift the other pages unless their links name the end of this list.
+    parameters.set_text("last_entry", last_number);
+    session.uri = format!("/audit-log?{}", parameters.to_query()).parse().map_err(anyhow::Error::from)?;
     let actions = html! {
         a.button href="/audit-log/export" { "Export" }
         form method="post" action="/audit-log/verify" { (session.render_csrf_field()) button.primary { "Verify log" } }
     };
     let headings = [">No.", "Time", "Officer", "Action", "Subject", "Detail"];
     let content = html! {
-        (render_search(&query, "Officer, action, order id or account", html! {}))
+        (render_search(&query, "Date, officer, action, order id or account", html! {}))
         (render_paged_table(&session, (&query, &page), "The log is empty.", &headings, render_entry))
     };
     Ok(render_page(&session, "Audit log", actions, content))

@@ -8,6 +8,7 @@ use septet_ledger::Currency;
 use super::{form::Fields, session::Session};
 use crate::{
     ConsoleError,
+    matching::SearchPattern,
     model::{Page, PageQuery},
 };
 
@@ -83,7 +84,12 @@ pub(super) fn render_paged_table<T>(
 ) -> Markup {
     if page.items.is_empty() {
         let is_filtered = !query.search.is_empty() || query.offset > 0;
-        return html! { p.empty { @if is_filtered { "Nothing matches the search." } @else { (empty_text) } } };
+        return html! { p.empty {
+            @if is_filtered { "Nothing matches the search." } @else { (empty_text) }
+            @if SearchPattern::from_text(&query.search).is_date() {
+                " A date matches only the time of an audit entry or a date of birth."
+            }
+        } };
     }
     html! {
         (render_table(headings, html! { @for item in &page.items { tr { (render_cells(item)) } } }))

@@ -4,14 +4,15 @@ use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::{BankId, OrderId};
 use septet_ledger::TargetLabel;
 
-use super::{load_order, records::read_order, targets::parse_target};
+use super::{load_order, records::read_order};
 use crate::{
     Result,
+    matching::SearchPattern,
     model::{
         BankParticipation, Decision, OrderDetail, OrderFilter, OrderRecord, OrderStatus, OrderView, Page, PageQuery,
     },
     service::{Console, Officer, Permission},
-    storage::Search,
+    storage::{RowExt as _, Search, query_rows},
     time::get_time_ms,
 };
 
@@ -70,6 +71,23 @@ impl Console {
         self.storage.records.read(|connection| search.count_rows(connection))
     }
 
+    /// Returns the numbers under which this console stores `order_ids`. They are shorter than ids, for a URL.
+    pub fn list_order_numbers(&self, officer: &Officer, order_ids: &[OrderId]) -> Result<Vec<u64>> {
+        officer.check_permission(Permission::ViewOrders)?;
+        let sql = "SELECT order_number FROM json_each(?) JOIN orders ON order_id = value ORDER BY key";
+        let list = serde_json::json!(order_ids).to_string();
+        self.storage.records.read(|connection| query_rows(connection, sql, [list], |row| row.get(0)))
+    }
+
+    /// Reverses [`Self::list_order_numbers`].
+    pub fn list_order_ids(&self, officer: &Officer, numbers: &[u64]) -> Result<Vec<OrderId>> {
+        officer.check_permission(Permission::ViewOrders)?;
+        let sql =
+            "SELECT order_id FROM json_each(?) JOIN orders ON order_number = value GROUP BY value ORDER BY min(key)";
+        let list = serde_json::json!(numbers).to_string();
+        self.storage.records.read(|connection| query_rows(connection, sql, [list], |row| row.parse_column("order_id")))
+    }
+
     pub fn get_order(&self, officer: &Officer, order_id: OrderId) -> Result<OrderDetail> {
         officer.check_permission(Permission::ViewOrders)?;
         let live_progress = self.results.get_progress(order_id);
@@ -117,15 +135,20 @@ impl Console {
         Ok(BankParticipation { bank, name, decision, reason, decided_ms, shares: None, blame_sequence, blamed_name })
     }
 
-    /// Lists the targets of an order that contain the search text.
+    /// Lists the targets of an order that match the search text.
     pub fn list_targets(&self, officer: &Officer, order_id: OrderId, query: &PageQuery) -> Result<Page<TargetLabel>> {
         officer.check_permission(Permission::ViewOrders)?;
         let targets = self.load_targets(order_id)?;
         self.log_page_view(officer, "view_targets", order_id, query)?;
-        let text = parse_target(&query.search)
-            .map_or_else(|| query.search.trim().to_owned(), |label| label.to_string())
-            .to_lowercase();
-        let is_match = |label: &&TargetLabel| text.is_empty() || label.to_string().to_lowercase().contains(&text);
-        Ok(tokio::task::block_in_place(|| query.select_page(targets.iter().filter(is_match))))
+        let pattern = SearchPattern::from_text(&query.search);
+        let is_match = |label: &&TargetLabel| {
+            pattern.is_empty()
+                || match label {
+                    TargetLabel::Account(account_id) => pattern.matches_account(account_id),
+                    TargetLabel::Payment(reference) => pattern.matches_reference(reference),
+                }
+                || pattern.is_contained_in(&label.to_string())
+        };
+        pattern.check_page(tokio::task::block_in_place(|| query.select_page(targets.iter().filter(is_match))))
     }
 }

@@ -3,13 +3,16 @@
 use septet_crypto::OrderId;
 use septet_ledger::{OrderKind, TargetLabel, view::AccountStatus};
 
-use super::{commit::INTERACTIVE_QUERY_TIMEOUT, load_order};
+use super::{commit::INTERACTIVE_QUERY_TIMEOUT, load_order, records::read_order};
 use crate::{
     ErrorCode, Result,
     model::{OrderRecord, OrderReview, OrderStatus},
     service::{Console, Officer, Permission, to_ledger_error},
+    storage::query_rows,
     time::get_time_ms,
 };
+
+const MAX_LISTED_LIFTS: usize = 20;
 
 async fn limit_query_time<T>(query: impl Future<Output = Result<T>>) -> Result<T> {
     let result = tokio::time::timeout(INTERACTIVE_QUERY_TIMEOUT, query).await;
@@ -70,6 +73,31 @@ impl Console {
             }
         }
         Ok(())
+    }
+
+    /// Lists the lifts of `freeze_id` that can still take effect.
+    pub fn list_pending_lifts(&self, officer: &Officer, freeze_id: OrderId) -> Result<Vec<OrderRecord>> {
+        officer.check_permission(Permission::ViewOrders)?;
+        let sql =
+            "SELECT * FROM order_states WHERE lifts = ? AND status IN ('draft', 'pending', 'rejected', 'approved')
+                   ORDER BY order_number LIMIT ?";
+        self.storage
+            .records
+            .read(|connection| query_rows(connection, sql, (freeze_id.to_string(), MAX_LISTED_LIFTS), read_order))
+    }
+
+    /// Returns each account of `freeze_id` with the freezes that cover it now. It fails unless the ledger is current.
+    pub async fn list_covering_freezes(
+        &self,
+        officer: &Officer,
+        freeze_id: OrderId,
+    ) -> Result<Vec<(TargetLabel, Vec<OrderId>)>> {
+        officer.check_permission(Permission::ViewOrders)?;
+        self.wait_for_synchronization().await?;
+        let labels = self.load_targets(freeze_id)?;
+        let statuses = self.query_target_accounts(&labels).await?;
+        self.log_view(officer, "view_targets", freeze_id, "")?;
+        Ok(labels.into_iter().zip(statuses.into_iter().map(|status| status.freeze_order_ids)).collect())
     }
 
     /// Returns the ledger's state of each account among `labels`. It fails quickly, because an officer waits.

@@ -95,11 +95,6 @@ fn describe_invalid_account(text: &str) -> String {
     }
 }
 
-/// Parses a payment reference or an account.
-pub(super) fn parse_target(text: &str) -> Option<TargetLabel> {
-    [REFERENCE_FORMAT, ACCOUNT_FORMAT].iter().find_map(|format| (format.parse_item)(text).ok())
-}
-
 fn select_accounts(labels: &[TargetLabel]) -> impl Iterator<Item = AccountId> {
     labels.iter().filter_map(|label| match label {
         TargetLabel::Account(account_id) => Some(*account_id),

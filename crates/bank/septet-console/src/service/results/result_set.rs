@@ -12,6 +12,7 @@ use septet_ledger::Currency;
 use tokio::task::block_in_place;
 
 use crate::{
+    Result,
     matching::SearchPattern,
     model::{CounterpartyTotal, Page, PageQuery, ResultRow},
 };
@@ -30,28 +31,18 @@ pub(crate) struct ResultSet {
     accounts: OnceLock<BTreeSet<AccountId>>,
 }
 
-/// Returns `search` as the start of a printed payment reference, whatever its dash, spaces and surrounding punctuation.
-fn normalize_reference(search: &str) -> String {
-    let is_separator = |character: char| !character.is_alphanumeric();
-    let text = search.trim().trim_start_matches(is_separator).to_uppercase();
-    match text.split_once(is_separator) {
-        Some((sequence, checksum)) => format!("{sequence}-{}", checksum.replace(is_separator, "")),
-        None => text,
-    }
-}
-
 /// Returns whether `search` is an amount with separators or a currency, whose digits are not the start of an account.
 fn is_formatted_amount(pattern: &SearchPattern, search: &str) -> bool {
     !pattern.get_amounts().is_empty() && !search.trim().bytes().all(|byte| byte.is_ascii_digit())
 }
 
-fn matches_row(pattern: &SearchPattern, reference_prefix: &str, is_amount: bool, row: &ResultRow) -> bool {
+fn matches_row(pattern: &SearchPattern, is_amount: bool, row: &ResultRow) -> bool {
     match row {
         ResultRow::Payment { reference, sender, recipient, amount, withdrawal_amount, .. } => {
             pattern.get_amounts().contains(amount)
                 || (*withdrawal_amount > Amount::ZERO && pattern.get_amounts().contains(withdrawal_amount))
                 || (!is_amount && [sender, recipient].into_iter().any(|account_id| pattern.matches_account(account_id)))
-                || (reference_prefix.starts_with('P') && reference.to_string().starts_with(reference_prefix))
+                || pattern.matches_reference(reference)
         }
         ResultRow::Identity { account, record: Some(record), .. } => pattern.matches_identity(account, record),
         ResultRow::Identity { account, record: None, .. } => pattern.matches_account(account),
@@ -89,17 +80,15 @@ impl ResultSet {
     }
 
     /// Finds rows by the start of a reference or an account, by an exact amount, or by words of an identity record.
-    pub fn search_rows(&self, query: &PageQuery, currency: &Currency) -> Page<ResultRow> {
+    pub fn search_rows(&self, query: &PageQuery, currency: &Currency) -> Result<Page<ResultRow>> {
         let pattern = SearchPattern::new(&query.search, currency);
         if pattern.is_empty() {
-            return query.select_page(&self.rows);
+            return Ok(query.select_page(&self.rows));
         }
-        let (reference_prefix, is_amount) =
-            (normalize_reference(&query.search), is_formatted_amount(&pattern, &query.search));
-        let rows: Vec<_> = block_in_place(|| {
-            self.rows.par_iter().filter(|row| matches_row(&pattern, &reference_prefix, is_amount, row)).collect()
-        });
-        query.select_page(rows)
+        let is_amount = is_formatted_amount(&pattern, &query.search);
+        let rows: Vec<_> =
+            block_in_place(|| self.rows.par_iter().filter(|row| matches_row(&pattern, is_amount, row)).collect());
+        pattern.check_page(query.select_page(rows))
     }
 
     /// Returns each account's totals, largest turnover first.
@@ -137,7 +126,7 @@ impl ResultSet {
     }
 
     /// Finds totals by the start of an account, or by an exact sum other than zero.
-    pub fn search_totals(&self, query: &PageQuery, currency: &Currency) -> Page<CounterpartyTotal> {
+    pub fn search_totals(&self, query: &PageQuery, currency: &Currency) -> Result<Page<CounterpartyTotal>> {
         let pattern = SearchPattern::new(&query.search, currency);
         let is_amount = is_formatted_amount(&pattern, &query.search);
         let is_match = |total: &&CounterpartyTotal| {
@@ -146,7 +135,7 @@ impl ResultSet {
                 || (!is_amount && pattern.matches_account(&total.account_id))
                 || pattern.get_amounts().iter().any(|&amount| amount > Amount::ZERO && amounts.contains(&amount.into()))
         };
-        query.select_page(self.get_totals().iter().filter(is_match))
+        pattern.check_page(query.select_page(self.get_totals().iter().filter(is_match)))
     }
 
     /// Returns the flows between the `count` largest senders, the `count` largest recipients, and all others.
@@ -232,7 +221,7 @@ mod tests {
         let currency = Currency { code: "EUR".into(), decimals: 2 };
         for (search, expected_count) in [("Muller", 1), ("Renée", 1), ("1985-03-04", 2), ("1985-04-03", 0)] {
             let query = PageQuery { search: search.into(), ..PageQuery::default() };
-            assert_eq!(result.search_rows(&query, &currency).total_count, expected_count, "{search}");
+            assert_eq!(result.search_rows(&query, &currency).unwrap().total_count, expected_count, "{search}");
         }
     }
 
@@ -252,7 +241,7 @@ mod tests {
             ("x", 0),
         ] {
             let query = PageQuery { search: search.into(), ..PageQuery::default() };
-            assert_eq!(create_result().search_rows(&query, &currency).total_count, expected_count, "{search}");
+            assert_eq!(create_result().search_rows(&query, &currency).unwrap().total_count, expected_count, "{search}");
         }
     }
 }

@@ -2,6 +2,10 @@
 
 const REFRESH_INTERVAL_MS = 2000;
 const REFRESH_TIMEOUT_MS = 10000;
+// A slow region can take seconds to render for a large order. The delay before its next refresh grows with that time.
+const SLOW_REFRESH_TIMEOUT_MS = 120000;
+const SLOW_REFRESH_DELAY_FACTOR = 9;
+const MAX_SLOW_DELAY_MS = 30000;
 // No event tells that the officer has stopped a request, so its form works again after this time.
 const RESUBMISSION_DELAY_MS = 10000;
 
@@ -34,10 +38,12 @@ function replaceRegion(region, update) {
 /**
  * Fetches the page again and replaces the live regions that have changed.
  * @param {Element[]} regions
+ * @param {boolean} isSlow
  */
-async function refreshRegions(regions) {
-  const headers = { "X-Background-Refresh": "quick" };
-  const response = await fetch(location.href, { headers, signal: AbortSignal.timeout(REFRESH_TIMEOUT_MS) });
+async function refreshRegions(regions, isSlow) {
+  const headers = { "X-Background-Refresh": isSlow ? "slow" : "quick" };
+  const signal = AbortSignal.timeout(isSlow ? SLOW_REFRESH_TIMEOUT_MS : REFRESH_TIMEOUT_MS);
+  const response = await fetch(location.href, { headers, signal });
   if (response.redirected) {
     // The session has ended. Sending a form keeps its text through the sign-in, but leaving the page would lose it.
     if ([...document.querySelectorAll("input")].some((input) => input.type === "text" && isEdited(input))) {
@@ -58,13 +64,22 @@ async function refreshRegions(regions) {
   }
 }
 
-async function runRefreshLoop() {
-  const regions = [...document.querySelectorAll("[data-live]")];
+/** The selectors of the regions whose last refresh has failed. */
+const outdatedSelectors = new Set();
+
+/** @param {boolean} isSlow */
+async function runRefreshLoop(isSlow) {
+  const selector = isSlow ? "[data-live=slow]" : "[data-live='']";
+  const regions = [...document.querySelectorAll(selector)];
+  let delayMs = 0;
   while (regions.length > 0) {
-    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS + delayMs));
     if (!document.hidden) {
-      const [outcome] = await Promise.allSettled([refreshRegions(regions)]);
-      document.getElementById("connection-warning")?.toggleAttribute("hidden", outcome.status === "fulfilled");
+      const startMs = performance.now();
+      const [outcome] = await Promise.allSettled([refreshRegions(regions, isSlow)]);
+      delayMs = isSlow ? Math.min(SLOW_REFRESH_DELAY_FACTOR * (performance.now() - startMs), MAX_SLOW_DELAY_MS) : 0;
+      outdatedSelectors[outcome.status === "fulfilled" ? "delete" : "add"](selector);
+      document.getElementById("connection-warning")?.toggleAttribute("hidden", outdatedSelectors.size === 0);
     }
   }
 }
@@ -206,4 +221,5 @@ backButton?.addEventListener("click", () => history.back());
 // The server does not know the URL under which officers reach it.
 document.getElementById("invitation")?.prepend(location.origin);
 
-runRefreshLoop();
+runRefreshLoop(false);
+runRefreshLoop(true);

@@ -17,7 +17,7 @@ use crate::{
         components::{format_count, render_error},
         form::{Fields, respond_with_form},
         layout::render_page,
-        orders::summary::{get_target_noun, render_case_link},
+        orders::summary::{get_target_noun, render_case_link, render_pending_lifts},
         session::Session,
     },
 };
@@ -147,7 +147,12 @@ pub fn render_form(session: &Session, store: &IntakeStore, intake: &Intake) -> R
             section.card { h2 { "Case" } (render_case_inputs(intake)) }
             @if kind == OrderKind::Unfreeze {
                 input type="hidden" name="targets" value=(fields.get_text("targets"));
-                section.card { h2 { "Freeze to lift" } p { (render_lifted_freeze(session, fields)?) } }
+                @let freeze = session.console.get_order(&session.officer, fields.parse_field("targets")?)?.order;
+                section.card {
+                    h2 { "Freeze to lift" }
+                    p { (render_lifted_freeze(session, fields)?) }
+                    (render_pending_lifts(session, &freeze)?)
+                }
             } @else {
                 section.card { h2 { "Targets" } (render_target_inputs(intake, kind)) }
             }

@@ -8,85 +8,137 @@ use super::{
     decision::render_approval_form,
     detail::render_document_link,
     review::render_warnings,
-    summary::{describe_scope, render_case_link, render_excluded_rows, render_recipients},
+    summary::{
+        describe_scope, get_awaited_role, render_case_link, render_excluded_rows, render_recipients, render_status,
+    },
 };
 use crate::{
     ErrorCode, Result,
     error::require,
-    model::{MAX_BULK_APPROVALS, OfficerRole},
+    model::{Decision, OfficerRole, OrderRecord},
     service::Permission,
     web::{
         components::{abbreviate_id, capitalize, format_count, render_table},
-        form::Submission,
+        form::{Fields, Submission},
         layout::render_page,
+        session::Session,
     },
 };
 
-pub async fn confirm_selection(Submission(session, fields): Submission) -> Result<Markup> {
+/// The numbers of this many orders fit into a URL of 8 kB, which proxies accept.
+const MAX_SELECTED_ORDERS: usize = 1000;
+
+/// Redirects to the page of `order_ids`, to which the browser's history can return without sending a form again.
+fn redirect_to_selection(session: &Session, order_ids: &[OrderId]) -> Result<Redirect> {
+    let numbers = session.console.list_order_numbers(&session.officer, order_ids)?;
+    let list = Vec::from_iter(numbers.iter().map(u64::to_string)).join("-");
+    Ok(Redirect::to(&format!("/orders/selection?orders={list}")))
+}
+
+fn check_selection_size(order_count: usize) -> Result<()> {
+    require!(
+        (1..=MAX_SELECTED_ORDERS).contains(&order_count),
+        InvalidInput,
+        "select 1 to {MAX_SELECTED_ORDERS} orders in the queue first"
+    );
+    Ok(())
+}
+
+pub async fn select_orders(Submission(session, fields): Submission) -> Result<Redirect> {
     session.officer.check_permission(Permission::DecideOrders)?;
     let order_ids: Vec<OrderId> = fields.parse_all("order_id")?;
-    require!(
-        (1..=MAX_BULK_APPROVALS).contains(&order_ids.len()),
-        InvalidInput,
-        "select 1 to {MAX_BULK_APPROVALS} orders in the queue first"
-    );
+    check_selection_size(order_ids.len())?;
+    redirect_to_selection(&session, &order_ids)
+}
+
+fn format_outcome(session: &Session, decided_count: usize, order_count: usize) -> String {
+    let verb = if session.officer.role == OfficerRole::Maker { "Reviewed" } else { "Approved" };
+    format!("{verb} {decided_count} of {}", format_count(order_count, "order"))
+}
+
+/// Shows the selected orders in their current state, and offers to approve those that wait for the officer's role.
+pub async fn show_selection(session: Session) -> Result<Markup> {
+    session.officer.check_permission(Permission::DecideOrders)?;
+    let parameters = Fields::from_query(&session.uri);
+    let numbers: Vec<u64> = parameters.get_text("orders").split('-').filter_map(|number| number.parse().ok()).collect();
+    let order_ids = session.console.list_order_ids(&session.officer, &numbers)?;
+    check_selection_size(order_ids.len())?;
     let mut orders = Vec::new();
     for &order_id in &order_ids {
-        let review = session.console.review_order(&session.officer, order_id).await?;
-        // Each further order would wait for the same timeout.
-        if let Some(error) = &review.ledger_error {
-            return Err(ErrorCode::Unavailable.with_message(error));
+        let order = session.console.get_order(&session.officer, order_id)?.order;
+        let mut warnings = html! {};
+        if get_awaited_role(&order) == Some(session.officer.role) {
+            let review = session.console.review_order(&session.officer, order_id).await?;
+            // Each further order would wait for the same timeout.
+            if let Some(error) = &review.ledger_error {
+                return Err(ErrorCode::Unavailable.with_message(error));
+            }
+            warnings = render_warnings(&order, &review);
         }
-        orders.push((session.console.get_order(&session.officer, order_id)?.order, review));
+        orders.push((order, warnings));
     }
+    let role = session.officer.role;
+    let waiting_orders = orders.iter().filter(|(order, _)| get_awaited_role(order) == Some(role));
+    let waiting_ids = Vec::from_iter(waiting_orders.map(|(order, _)| order.order_id));
+    let is_decided = |order: &OrderRecord| {
+        order.own_decision == Some(Decision::Approved) || (role == OfficerRole::Maker && order.maker.is_some())
+    };
+    let decided_count = orders.iter().filter(|(order, _)| is_decided(order)).count();
     let content = html! {
-        (render_table(&["Case", "Order", "Legal basis", "Document"], html! {
-            @for (order, review) in orders {
+        @if decided_count == orders.len() {
+            p.notice.success role="status" { "The decision is recorded for every selected order." }
+        }
+        (render_table(&["Case", "Order", "Legal basis", "Document", "Status"], html! {
+            @for (order, warnings) in orders {
                 tr {
                     td { (render_case_link(&order)) }
                     td {
                         (describe_scope(order.kind, order.target_count))
                         small { "From " (session.console.get_bank_name(order.proposer)) }
                         (render_excluded_rows(&order))
-                        (render_warnings(&order, &review))
+                        (warnings)
                         @if let Some(recipients) = &order.recipients {
                             small { "Result for " (render_recipients(&session.console, recipients, None)) }
                         }
                     }
                     td { (order.legal_basis) }
                     td { (render_document_link(&order)) }
+                    td { (render_status(&session, &order)) }
                 }
             }
         }))
-        section.card { (render_approval_form(&session, &order_ids)) }
+        @if !waiting_ids.is_empty() { section.card { (render_approval_form(&session, &waiting_ids)) } }
     };
-    let title = format!("Confirm {}", format_count(order_ids.len(), "order"));
-    Ok(render_page(&session, &title, html! { a.button href="/orders" { "Cancel" } }, content))
+    let (title, link_text) = match waiting_ids.len() {
+        0 => (format_outcome(&session, decided_count, order_ids.len()), "Back to the queue"),
+        count => (format!("Confirm {}", format_count(count, "order")), "Cancel"),
+    };
+    Ok(render_page(&session, &title, html! { a.button href="/orders" { (link_text) } }, content))
 }
 
 pub async fn approve_orders(Submission(session, fields): Submission) -> Result<Response> {
-    let outcomes =
-        session.console.approve_orders(&session.officer, &fields.parse_all::<_, Vec<_>>("order_id")?).await?;
+    let order_ids: Vec<OrderId> = fields.parse_all("order_id")?;
+    let outcomes = session.console.approve_orders(&session.officer, &order_ids).await?;
     if let [outcome] = &outcomes[..] {
         let redirect = Redirect::to(&format!("/orders/{}", outcome.order_id));
         return outcome.error.clone().map_or(Ok(redirect.into_response()), Err);
     }
     let failures: Vec<_> =
         outcomes.iter().filter_map(|outcome| Some((outcome.order_id, outcome.error.as_ref()?))).collect();
-    let verb = if session.officer.role == OfficerRole::Maker { "Reviewed" } else { "Approved" };
-    let title = format!("{verb} {} of {}", outcomes.len() - failures.len(), format_count(outcomes.len(), "order"));
-    let content = html! {
-        @if failures.is_empty() {
-            p.notice.success role="status" { "Your decision is recorded for every selected order." }
-        } @else {
-            (render_table(&["Order", "Why it was left out"], html! {
-                @for (order_id, error) in failures { tr {
-                    td { a href={ "/orders/" (order_id) } { code { (abbreviate_id(order_id)) } } }
-                    td { (capitalize(error)) }
-                } }
-            }))
-        }
-    };
+    if failures.is_empty() {
+        return Ok(redirect_to_selection(&session, &order_ids)?.into_response());
+    }
+    let title = format_outcome(&session, outcomes.len() - failures.len(), outcomes.len());
+    // The causes are not stored, so the links leave this page open.
+    let content = render_table(
+        &["Order", "Why it was left out"],
+        html! {
+            @for (order_id, error) in failures { tr {
+                td { a href={ "/orders/" (order_id) } target="_blank" { code { (abbreviate_id(order_id)) } } }
+                td { (capitalize(error)) }
+            } }
+        },
+    );
     let actions = html! { a.button href="/orders" { "Back to the queue" } };
     Ok(render_page(&session, &title, actions, content).into_response())
 }

@@ -8,8 +8,8 @@ use super::{
     decision::render_decision_card,
     review::{render_overlaps, render_warnings},
     summary::{
-        describe_scope, get_awaited_role, get_target_noun, render_case_link, render_excluded_rows, render_recipients,
-        render_stale_warning, render_status,
+        describe_scope, get_awaited_role, get_target_noun, render_case_link, render_excluded_rows,
+        render_pending_lifts, render_recipients, render_stale_warning, render_status,
     },
 };
 use crate::{
@@ -201,10 +201,15 @@ pub fn render_particulars(session: &Session, order: &OrderRecord) -> Markup {
             dt { "Document" } dd { (render_document_link(order)) }
             @if let Some(freeze_id) = order.lifts {
                 dt { "Freeze to lift" }
-                dd { @match &lifted_freeze {
-                    Some(freeze) => (render_case_link(&freeze.order)),
-                    None => code { (freeze_id) },
-                } }
+                dd {
+                    @if let Some(OrderDetail { order: freeze, .. }) = &lifted_freeze {
+                        (render_case_link(freeze))
+                        @if let Some((sequence, time_ms)) = freeze.sequence.zip(freeze.committed_ms) {
+                            small { "In force from " (format_time_with_seconds(time_ms)) ", ledger entry " (sequence) }
+                        }
+                    }
+                    code { (freeze_id) }
+                }
             } @else {
                 dt { "Targets" }
                 dd {
@@ -236,7 +241,7 @@ pub fn render_particulars(session: &Session, order: &OrderRecord) -> Markup {
 pub async fn show_order(session: Session, Path(order_id): Path<OrderId>) -> Result<Markup> {
     let detail = session.console.get_order(&session.officer, order_id)?;
     let order = &detail.order;
-    // The review reads every target, so it is outside the regions that refresh themselves.
+    // The review reads every target, so the page refreshes it separately.
     let review = if session.is_quick_refresh {
         None
     } else {
@@ -245,14 +250,20 @@ pub async fn show_order(session: Session, Path(order_id): Path<OrderId>) -> Resu
     let stale_warning = render_stale_warning(&session).await?;
     let content = html! {
         p.lead { (order.case_number) " · " (order.court) }
-        div #status data-live aria-live="polite" { (stale_warning) (render_status_card(&session, &detail)) }
-        @if let Some(review) = &review { (render_warnings(order, review)) }
+        div #status data-live aria-live="polite" {
+            (stale_warning) (render_status_card(&session, &detail)) (render_pending_lifts(&session, order)?)
+        }
+        div #warnings data-live="slow" aria-live="polite" {
+            @if let Some(review) = &review { (render_warnings(order, review)) }
+        }
         .columns {
             section #particulars data-live { h2 { "Order" } (render_particulars(&session, order)) }
             section #banks data-live { h2 { "Banks" } (render_banks(&session, &detail)) }
         }
-        @if let Some(review) = review.filter(|review| review.overlaps.total_count > 0) {
-            section #overlaps { h2 { "Overlap with other orders" } (render_overlaps(&session, &review.overlaps)) }
+        div #overlaps data-live="slow" {
+            @if let Some(review) = review.filter(|review| review.overlaps.total_count > 0) {
+                section { h2 { "Overlap with other orders" } (render_overlaps(&session, &review.overlaps)) }
+            }
         }
         div #decision data-live { (render_decision_card(&session, order)) }
     };

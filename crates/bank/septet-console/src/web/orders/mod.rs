@@ -18,7 +18,7 @@ pub(super) fn create_routes() -> Routes {
     Routes::new()
         .route("/orders", get(queue::show_queue))
         .route("/freezes", get(queue::show_freezes))
-        .route("/orders/selection", post(approval::confirm_selection))
+        .route("/orders/selection", get(approval::show_selection).post(approval::select_orders))
         .route("/orders/approve", post(approval::approve_orders))
         .route("/orders/{order_id}", get(detail::show_order))
         .route("/orders/{order_id}/targets", get(targets::show_targets))

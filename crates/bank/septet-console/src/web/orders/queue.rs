@@ -1,14 +1,19 @@
 //! The queue of orders and the list of active freezes.
 
+use std::collections::HashMap;
+
 use axum::response::Response;
 use maud::{Markup, html};
 use septet_crypto::QUORUM;
 use septet_ledger::OrderKind;
 
-use super::summary::{describe_scope, get_awaited_role, render_case_link, render_stale_warning, render_status};
+use super::summary::{
+    describe_scope, get_awaited_role, render_case_link, render_pending_lifts, render_stale_warning, render_status,
+};
 use crate::{
     ErrorCode, Result,
     http::Query,
+    matching::SearchPattern,
     model::{ORDER_KINDS, OfficerRole, OrderFilter, OrderRecord, OrderStatus, OrderView, Page, PageQuery},
     service::Permission,
     time::{DAY_MS, format_time, format_time_with_seconds, get_time_ms},
@@ -110,11 +115,12 @@ fn render_queue(session: &Session, query: &PageQuery, page: &Page<OrderRecord>, 
 
 /// Other pages abbreviate account ids, and an empty list would suggest that no order covers such an account.
 fn render_partial_account_warning(query: &PageQuery, page: &Page<OrderRecord>) -> Markup {
-    let text = query.search.trim();
-    let is_partial_id = (6..64).contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_hexdigit());
     html! {
-        @if is_partial_id && page.total_count == 0 {
-            p.notice.warning { "To find the orders on an account, enter all 64 characters of its id, or its address." }
+        @if page.total_count == 0 && SearchPattern::from_text(&query.search).has_partial_identifier() {
+            p.notice.warning {
+                "To find the orders on an account, enter all 64 characters of its id, or its address. For a payment, "
+                "enter its whole reference."
+            }
         }
     }
 }
@@ -162,10 +168,13 @@ pub async fn show_freezes(session: Session, Query(query): Query<PageQuery>) -> R
     let filter = OrderFilter { view: OrderView::ActiveFreezes, ..OrderFilter::default() };
     let page = search_orders(&session, &filter, &query).await?;
     let stale_warning = render_stale_warning(&session).await?;
+    let freezes = page.iter().flat_map(|page| &page.items);
+    let pending_lifts: HashMap<_, _> =
+        freezes.map(|freeze| Ok((freeze.order_id, render_pending_lifts(&session, freeze)?))).collect::<Result<_>>()?;
     let can_lift = session.officer.has_permission(Permission::EnterOrders);
     let render_cells = |order: &OrderRecord| {
         html! {
-            td { (render_case_link(order)) }
+            td { (render_case_link(order)) (pending_lifts[&order.order_id]) }
             td { a href={ "/orders/" (order.order_id) "/targets" } { (format_count(order.target_count, "account")) } }
             td.nowrap { @if let Some(time_ms) = order.committed_ms { (format_time_with_seconds(time_ms)) } }
             td.number { @if let Some(sequence) = order.sequence { (sequence) } }
@@ -180,11 +189,11 @@ pub async fn show_freezes(session: Session, Query(query): Query<PageQuery>) -> R
         p.lead { "An account stays frozen until every order that covers it is lifted. Search for it to see them all." }
         (render_search(&query, "Whole account id or address, case or court", html! {}))
         @match &page {
-            Ok(page) => {
+            Ok(page) => div #freezes data-live="slow" {
                 (stale_warning)
                 (render_partial_account_warning(&query, page))
                 (render_paged_table(&session, (&query, page), "No freeze is in force.", headings, render_cells))
-            }
+            },
             Err(error) => (render_error(Some(error))),
         }
     };

@@ -30,8 +30,7 @@ pub fn render_warnings(order: &OrderRecord, review: &OrderReview) -> Markup {
             p.notice.success { "The withdrawal is final: ledger entry " (sequence) " revokes the order." }
         } @else if review.needs_revocation {
             p.notice.warning {
-                "The ledger had not recorded the withdrawal when this page was loaded. Until it does, five approvals "
-                "can still commit the order."
+                "The ledger has not recorded the withdrawal yet. Until it does, five approvals can still commit the order."
             }
         }
         @if order.kind == OrderKind::Freeze && review.unregistered_count > 0 { p.notice.warning {

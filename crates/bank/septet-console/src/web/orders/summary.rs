@@ -69,6 +69,20 @@ pub fn render_case_link(order: &OrderRecord) -> Markup {
     html! { a href={ "/orders/" (order.order_id) } { (order.case_number) } small { (order.court) } }
 }
 
+/// Names the lifts of `freeze` that are under way, wherever an officer can start another.
+pub fn render_pending_lifts(session: &Session, freeze: &OrderRecord) -> Result<Markup> {
+    Ok(html! {
+        @if freeze.kind == OrderKind::Freeze && freeze.lifted_by.is_none() {
+            @for lift in session.console.list_pending_lifts(&session.officer, freeze.order_id)? {
+                p.notice.warning {
+                    (session.console.get_bank_name(lift.proposer)) " has already entered a lift of this freeze: "
+                    a href={ "/orders/" (lift.order_id) } { (lift.case_number) } " " (render_status(session, &lift))
+                }
+            }
+        }
+    })
+}
+
 /// Returns the role whose approval the order needs next at this bank.
 pub fn get_awaited_role(order: &OrderRecord) -> Option<OfficerRole> {
     let is_approvable =

@@ -105,7 +105,7 @@ fn render_selectable_table(
 async fn show_rows(session: Session, Path(order_id): Path<OrderId>, Query(query): Query<PageQuery>) -> Result<Markup> {
     let result = session.console.view_result(&session.officer, order_id, "view_result", &query)?;
     let detail = session.console.get_order(&session.officer, order_id)?;
-    let page = result.search_rows(&query, &session.console.genesis.currency);
+    let page = result.search_rows(&query, &session.console.genesis.currency)?;
     let label = match detail.order.kind {
         OrderKind::Reveal => "Payment reference, account or exact amount",
         OrderKind::Identify => "Name, identity number, address or account",
@@ -128,7 +128,7 @@ async fn show_totals(
 ) -> Result<Markup> {
     let result = session.console.view_result(&session.officer, order_id, "view_totals", &query)?;
     let detail = session.console.get_order(&session.officer, order_id)?;
-    let page = result.search_totals(&query, &session.console.genesis.currency);
+    let page = result.search_totals(&query, &session.console.genesis.currency)?;
     let empty_text = "The result has no payments.";
     let body = html! {
         (render_search(&query, "Account, its first six characters, or an exact total", html! {}))

@@ -1,5 +1,7 @@
 //! The printable report on a committed order.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use maud::{Markup, html};
 use septet_crypto::OrderId;
 use septet_ledger::OrderKind;
@@ -17,12 +19,12 @@ use crate::{
     service::Permission,
     time::{format_time, get_time_ms},
     web::{
-        components::{abbreviate_id, group_digits, render_table},
+        components::{abbreviate_id, format_count, group_digits, render_table},
         health::GENESIS_PATH,
         layout::render_page,
         orders::{
             detail::{render_banks, render_blames, render_particulars},
-            summary::describe_scope,
+            summary::{describe_scope, render_case_link},
             targets::render_target,
         },
         session::Session,
@@ -69,6 +71,40 @@ fn render_result(session: &Session, order: &OrderRecord, query: &PageQuery) -> R
     })
 }
 
+/// Lists the accounts of the lifted freeze `freeze_id`, by whether another freeze covers them now.
+async fn render_lifted_accounts(session: &Session, freeze_id: OrderId) -> Result<Markup> {
+    let accounts = session.console.list_covering_freezes(&session.officer, freeze_id).await?;
+    let (free, frozen): (Vec<_>, Vec<_>) = accounts.iter().partition(|(_, freeze_ids)| freeze_ids.is_empty());
+    let [printed_free, printed_frozen] =
+        [&free, &frozen].map(|accounts| &accounts[..accounts.len().min(MAX_PRINTED_ROWS)]);
+    let freeze_ids = BTreeSet::from_iter(printed_frozen.iter().flat_map(|(_, freeze_ids)| freeze_ids));
+    // The ledger can have a freeze that this console has not recorded yet.
+    let find_freeze =
+        |order_id: &OrderId| Some((*order_id, session.console.get_order(&session.officer, *order_id).ok()?.order));
+    let freezes = BTreeMap::from_iter(freeze_ids.into_iter().filter_map(find_freeze));
+    Ok(html! {
+        h2 { "Effect of the lift" }
+        p {
+            "The freeze covered " (format_count(accounts.len(), "account")) ". At the time of this report, other freezes "
+            "cover " (group_digits(frozen.len())) " of them."
+        }
+        @if !frozen.is_empty() {
+            (render_excerpt("Accounts that are still frozen", &["Account", "Frozen by"], printed_frozen, frozen.len(), |(label, freeze_ids)| html! {
+                td { (render_target(label)) }
+                td { @for freeze_id in freeze_ids { div {
+                    @if let Some(freeze) = freezes.get(freeze_id) { (render_case_link(freeze)) }
+                    small { "Order " (abbreviate_id(freeze_id)) }
+                } } }
+            }))
+        }
+        @if !free.is_empty() {
+            (render_excerpt("Accounts that can pay again", &["Account"], printed_free, free.len(), |(label, _)| html! {
+                td { (render_target(label)) }
+            }))
+        }
+    })
+}
+
 pub async fn show_report(session: Session, Path(order_id): Path<OrderId>) -> Result<Markup> {
     let (console, detail) = (&session.console, session.console.get_order(&session.officer, order_id)?);
     let (order, query) = (&detail.order, PageQuery { limit: MAX_PRINTED_ROWS, ..PageQuery::default() });
@@ -79,8 +115,14 @@ pub async fn show_report(session: Session, Path(order_id): Path<OrderId>) -> Res
     );
     let has_result = console.is_recipient(order) && session.officer.has_permission(Permission::ViewResults);
     let (file, command) = if has_result { ("evidence bundle", "audit") } else { ("order's certificate", "order") };
+    let lifted_accounts = match order.lifts.or(order.lifted_by.map(|_| order_id)) {
+        Some(freeze_id) => Some(render_lifted_accounts(&session, freeze_id).await?),
+        None => None,
+    };
+    // A later order changes what the report on a freeze or a lift says, but not a result.
+    let refresh = matches!(order.kind, OrderKind::Freeze | OrderKind::Unfreeze).then_some("slow");
     let content = html! {
-        article.report {
+        article #report .report data-live=[refresh] {
             // A browser repeats the header of a table on each printed page.
             .running-header aria-hidden="true" {
                 p { "Case " (order.case_number) " · " (order.court) " · Order " (abbreviate_id(order_id)) }
@@ -105,7 +147,9 @@ pub async fn show_report(session: Session, Path(order_id): Path<OrderId>) -> Res
                 }
                 @if has_result {
                     (render_result(&session, order, &query)?)
-                } @else if order.lifts.is_none() {
+                } @else if let Some(lifted_accounts) = lifted_accounts {
+                    (lifted_accounts)
+                } @else {
                     @let targets = console.list_targets(&session.officer, order_id, &query)?;
                     (render_excerpt("Targets", &["Target"], &targets.items, targets.total_count, |label| html! {
                         td { (render_target(label)) }
