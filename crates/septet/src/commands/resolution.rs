@@ -485,40 +485,51 @@ fn submit_resolution(options: &FileOptions, other_files: &[PathBuf], output: Out
         let parameters = retry_validator_query(output, async || fetch_parameters(directory, &connection).await).await?;
         Ok((parameters.approval_keys, BankDirectory::open(&directory.path)?))
     })?;
-    BankConnection::run(&directory, Role::Console, async |connection| {
-        let digest = content.compute_approval_digest();
-        let is_valid = |(bank, signature): &(BankId, Signature)| keys[bank.to_index()].verify(&digest, signature);
-        let mut approvals: BankSignatures = candidates.iter().copied().filter(is_valid).collect();
-        let mut failure_context = "the resolution is not committed".to_owned();
-        if !approvals.has_quorum() {
-            // The resolution may have been committed before an approval key changed, so the ledger still decides.
-            candidates.retain(|(bank, _)| !approvals.0.contains_key(bank));
-            let numbers = Vec::from_iter(BTreeSet::from_iter(candidates.iter().map(|(bank, _)| bank.get())));
-            if !numbers.is_empty() {
-                failure_context += &format!(", and the approvals of banks {numbers:?} are invalid");
-            }
-            approvals.0.extend(candidates);
+    let digest = content.compute_approval_digest();
+    let is_valid = |(bank, signature): &(BankId, Signature)| keys[bank.to_index()].verify(&digest, signature);
+    let mut approvals: BankSignatures = candidates.iter().copied().filter(is_valid).collect();
+    let mut failure_context = "the resolution is not committed".to_owned();
+    if !approvals.has_quorum() {
+        // The resolution may have been committed before an approval key changed, so the ledger still decides.
+        candidates.retain(|(bank, _)| !approvals.0.contains_key(bank));
+        let numbers = Vec::from_iter(BTreeSet::from_iter(candidates.iter().map(|(bank, _)| bank.get())));
+        if !numbers.is_empty() {
+            failure_context += &format!(", and the approvals of banks {numbers:?} are invalid");
         }
-        // After a change of the committee, the processes start again and install their own keys.
-        let changes_committee = content.get_replacement().is_some();
-        let operation = Operation::Resolution(Approved { content: content.clone(), approvals });
-        let sequence = tokio::select! {
-            result = connection.workers.submit_operation(operation, COMMIT_TIMEOUT) => {
-                if matches!(result, Err(SubmitError::Timeout(_))) {
-                    failure_context = "the resolution may still commit; repeat this command to learn its result".into();
+        approvals.0.extend(candidates);
+    }
+    let operation = Operation::Resolution(Approved { content: content.clone(), approvals });
+    // Another resolution can replace this bank's keys meanwhile. Submitting this one again is harmless.
+    let sequence = run_with_current_keys(&directory, async |context, directory| {
+        let submit = async {
+            let connection = BankConnection::connect(context, directory, Role::Console)?;
+            let result = connection.workers.submit_operation(operation.clone(), COMMIT_TIMEOUT).await;
+            let failure_context = match result {
+                Err(SubmitError::Timeout(_)) => {
+                    "the resolution may still commit; repeat this command to learn its result"
                 }
-                result.context(failure_context)?.entry.sequence
-            }
-            result = wait_for_change(&directory, &content), if changes_committee => result?,
+                _ => &failure_context,
+            };
+            Ok(result.context(failure_context.to_owned())?.entry.sequence)
         };
-        let install_key = async || install_approval_key(&directory, &connection).await;
-        let is_key_installed = replaces_own_key && retry_validator_query(output, install_key).await?;
-        let note = if is_key_installed { " The new approval key is installed; run `septet key backup`." } else { "" };
-        output.print(
-            &json!({ "sequence": sequence, "is_approval_key_installed": is_key_installed }),
-            format_args!("Committed at sequence number {sequence}.{note}"),
-        )
-    })
+        // After a change of the committee, the processes start again and install their own keys.
+        tokio::select! {
+            biased;
+            result = wait_for_change(directory, &content), if content.get_replacement().is_some() => result,
+            result = submit => result,
+        }
+    })?;
+    let is_key_installed = replaces_own_key && {
+        let directory = BankDirectory::open(&directory.path)?;
+        BankConnection::run(&directory, Role::Console, async |connection| {
+            retry_validator_query(output, async || install_approval_key(&directory, &connection).await).await
+        })?
+    };
+    let note = if is_key_installed { " The new approval key is installed; run `septet key backup`." } else { "" };
+    output.print(
+        &json!({ "sequence": sequence, "is_approval_key_installed": is_key_installed }),
+        format_args!("Committed at sequence number {sequence}.{note}"),
+    )
 }
 
 fn print_rules(directory: &BankDirectory, output: Output) -> Result<()> {
