@@ -1,6 +1,7 @@
 """Registration, deposits and payouts."""
 
 import hashlib
+import re
 from contextlib import closing
 
 import pytest
@@ -25,6 +26,11 @@ WALLET = 5
 INTERRUPT_PAYOUTS = "CREATE TRIGGER failure BEFORE INSERT ON payouts BEGIN SELECT RAISE(ABORT, 'failure'); END"
 
 
+def read_request_number(page: Page) -> int:
+    """Return the number of the request that `page` has stored. Numbers jump when a console restarts."""
+    return int(re.findall(r"stored as request (\d+)", page.get_by_role("main").inner_text())[0])
+
+
 def execute_script(network: Network, script: str, bank: int = BANK) -> None:
     [database_path] = network.get_bank_directory(bank).rglob("records.sqlite")
     seed = (network.get_bank_directory(bank) / "secrets/console/result.key").read_bytes()[-32:]
@@ -40,13 +46,14 @@ def check_two_person_transfers(consoles: Consoles, network: Network, account_id:
     page = consoles.open_page(BANK, "maker", f"/customers/{account_id}")
     fill_form(page, {"Amount in EUR": "48000", "Reference": "Transfer 882"})
     click_button(page, "Deposit")
-    check_page(page, "deposit-requested", "stored as request 1")
+    check_page(page, "deposit-requested", "stored as request")
+    request_number = read_request_number(page)
     assert network.run_wallet_command(WALLET, "sync")["balance"]["available"] == "1050.00"
     checker = consoles.open_page(BANK, "checker", "/transfer-requests")
     check_page(checker, "transfer-requests", "Café Customer 5")
     page.goto(f"/customers/{account_id}")
     expect(page.get_by_role("row", name="Transfer 882")).to_contain_text("Waits for a checker")
-    click_button(checker, "Approve request 1")
+    click_button(checker, f"Approve request {request_number}")
     check_page(checker, "deposit-approved", "48,000.00")
     click_link(checker, "Back to the requests")
     check_page(checker, "transfer-requests-empty", "Nothing waits")
@@ -59,9 +66,9 @@ def check_two_person_transfers(consoles: Consoles, network: Network, account_id:
     fill_form(page, {"Claim": withdrawal["withdrawal_claim"]})
     click_button(page, "Check claim")
     click_button(page, "Record payout")
-    expect_text(page, "stored as request 2")
+    expect_text(page, f"stored as request {request_number + 1}")
     checker.reload()
-    click_button(checker, "Approve request 2")
+    click_button(checker, f"Approve request {request_number + 1}")
     expect_text(checker, "Pay the beneficiary now")
     # The browser sends the form again, as it does after a lost response.
     checker.reload()
