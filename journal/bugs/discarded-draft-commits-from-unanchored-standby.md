@@ -12,4 +12,6 @@ published, and a running console starts its revocation. That alone would not suf
 
 **Cost.** After a restore, the first approval of an older draft needs one of the bank's workers, and fails after 10 s without one. Newer drafts and other banks' orders need none.
 
-**Test.** `approves_no_restored_draft_before_an_anchor_covers_the_restore` and `revokes_a_discarded_draft_that_a_copy_has_as_published` (tests/console/order_decisions.rs).
+**Replaced.** [Every discarded draft is now revoked](discarded-draft-commits-from-machine-snapshot.md), so a restored draft needs no anchor.
+
+**Test.** `withdraws_a_discarded_draft_that_a_copy_has_as_published` (tests/console/order_decisions.rs).

@@ -14,4 +14,4 @@ is older than a restore or a gap. That also covers a restored draft whose only r
 **Cost.** Six more long polls, and up to six more writes for a decision. In an outage, a draft is discarded, but the request fails with `unavailable` after 30 s.
 [Rejections](rejection-directly-after-a-pause.md) and [interrupted revocations](draft-revocation-is-not-resumed.md) needed further fixes.
 
-**Tests.** `revokes_only_a_draft_that_a_standby_may_have_published` and `keeps_learning_the_approvals_of_a_standby_from_relays`.
+**Tests.** `revives_no_discarded_draft_after_a_restore`, which asserts that [every discarded draft is revoked](discarded-draft-commits-from-machine-snapshot.md), and `keeps_learning_the_approvals_of_a_standby_from_relays`.
