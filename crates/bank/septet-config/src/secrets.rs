@@ -58,6 +58,11 @@ impl SecretStore {
         self.get_role_directory(role).join(file_name)
     }
 
+    /// Returns the file with the workers' Oblivious HTTP keys.
+    pub fn get_gateway_keys_path(&self) -> PathBuf {
+        self.get_role_directory(Role::Worker).join("gateway.keys")
+    }
+
     /// Lists the files in `directory`, without those that an interrupted write has left.
     pub fn list_key_files(directory: &Path) -> Result<Vec<PathBuf>> {
         Ok(files::list_files(directory)?.into_iter().filter(|path| !files::is_temporary_file(path)).collect())

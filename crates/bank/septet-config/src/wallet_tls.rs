@@ -22,6 +22,12 @@ fn generate_key(rng: &mut impl CryptoRng) -> Result<KeyPair> {
     Ok(KeyPair::try_from(encoding.as_slice())?)
 }
 
+/// Returns a self-signed certificate for `hosts` and its private key, both as PEM.
+pub fn generate_certificate(hosts: Vec<String>, rng: &mut impl CryptoRng) -> Result<(String, Zeroizing<String>)> {
+    let key = Zeroizing::new(generate_key(rng)?);
+    Ok((CertificateParams::new(hosts)?.self_signed(&*key)?.pem(), Zeroizing::new(key.serialize_pem())))
+}
+
 /// Like [`create_bank`], and the workers serve wallets with TLS under a new self-signed certificate.
 pub fn create_bank_with_tls(
     path: &Path,
@@ -30,8 +36,7 @@ pub fn create_bank_with_tls(
     rng: &mut impl CryptoRng,
 ) -> Result<DescriptorFile> {
     let hosts: BTreeSet<_> = layout.addresses.workers.iter().map(|address| address.get_host().to_string()).collect();
-    let key = Zeroizing::new(generate_key(rng)?);
-    let certificate = CertificateParams::new(Vec::from_iter(hosts))?.self_signed(&*key)?.pem();
+    let (certificate, private_key) = generate_certificate(Vec::from_iter(hosts), rng)?;
     for worker in &mut layout.config.workers {
         worker.tls = Some(TlsConfig { certificate: CERTIFICATE_PATH.into(), private_key: PRIVATE_KEY_PATH.into() });
     }
@@ -42,6 +47,6 @@ pub fn create_bank_with_tls(
 
     let descriptor = create_bank(path, name, layout, rng)?;
     files::write_public_file(&path.join(CERTIFICATE_PATH), certificate.as_bytes())?;
-    files::write_private_file(&path.join(PRIVATE_KEY_PATH), Zeroizing::new(key.serialize_pem()).as_bytes())?;
+    files::write_private_file(&path.join(PRIVATE_KEY_PATH), private_key.as_bytes())?;
     Ok(descriptor)
 }

@@ -1,5 +1,6 @@
 //! The directories of seven banks whose keys are all on one machine.
 
+use crate::services::create_services;
 use anyhow::{Result, anyhow};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -8,7 +9,10 @@ use septet_config::{
     join_consortium,
 };
 use septet_crypto::{Amount, BANK_COUNT, BankId};
-use septet_ledger::{CircuitParameters, Currency, Genesis, GenesisContent, NetworkFile, TestNetwork};
+use septet_ledger::{
+    CircuitParameters, Currency, DirectoryProof, Genesis, GenesisContent, NetworkFile, ServiceDirectory, TestNetwork,
+};
+use septet_oblivious::get_time_ms;
 use septet_proof::ProvingKey;
 use std::{
     net::SocketAddr,
@@ -28,6 +32,8 @@ pub struct DevnetOptions<'a> {
     pub seed: Option<u64>,
     /// Whether the workers serve wallets with TLS, as those of a production network do.
     pub has_wallet_tls: bool,
+    /// The first loopback port of the relays. `None` gives a network without a service directory.
+    pub service_base_port: Option<u16>,
     /// Changes the default genesis.
     pub edit_genesis: Box<dyn FnOnce(&mut GenesisContent) + 'a>,
     /// Maps (calling bank, another bank, that bank's address) to the address to dial, such as a proxy's.
@@ -42,6 +48,7 @@ impl<'a> DevnetOptions<'a> {
             proving_key: Some(proving_key),
             seed: None,
             has_wallet_tls: false,
+            service_base_port: None,
             edit_genesis: Box::new(|_| {}),
             map_address: Box::new(|_, _, address| address),
         }
@@ -59,7 +66,7 @@ pub struct Devnet {
     pub network: NetworkFile,
 }
 
-fn get_bank_path(path: &Path, bank: BankId) -> PathBuf {
+pub(crate) fn get_bank_path(path: &Path, bank: BankId) -> PathBuf {
     path.join(format!("bank-{bank}"))
 }
 
@@ -92,7 +99,15 @@ fn format_console_url(BankDirectory { config, .. }: &BankDirectory) -> String {
 impl Devnet {
     /// Generates the banks' keys, the genesis and the banks' initial disks in `path`.
     pub fn create(path: &Path, options: DevnetOptions) -> Result<Self> {
-        let DevnetOptions { layouts, proving_key, seed, has_wallet_tls, edit_genesis, mut map_address } = options;
+        let DevnetOptions {
+            layouts,
+            proving_key,
+            seed,
+            has_wallet_tls,
+            service_base_port,
+            edit_genesis,
+            mut map_address,
+        } = options;
         let mut rng = seed.map_or_else(|| ChaCha20Rng::from_rng(&mut rand::rng()), ChaCha20Rng::seed_from_u64);
         let create_member = |mut layout: BankLayout| {
             layout.config.console.maker_daily_limit.get_or_insert(ISSUANCE_LIMIT);
@@ -110,6 +125,10 @@ impl Devnet {
         let parameters = proving_key.map(CircuitParameters::encode_proving_key);
         content.test_network =
             parameters.as_ref().map(|(circuit, _)| TestNetwork { circuit: circuit.clone(), base_state: None });
+        // The machines of a benchmark must derive the same keys, whatever their clocks show.
+        let time_ms = if seed.is_some() { 0 } else { get_time_ms() };
+        let directory = service_base_port.map(|port| create_services(path, port, 0, time_ms, &mut rng)).transpose()?;
+        content.directory_hash = directory.as_ref().map(ServiceDirectory::compute_hash);
         edit_genesis(&mut content);
         let genesis = Genesis::try_from(content)?;
 
@@ -129,6 +148,7 @@ impl Devnet {
         // Written last: its presence marks a complete devnet.
         let network = NetworkFile {
             committee_changes: Vec::new(),
+            directory: directory.map(DirectoryProof::Genesis),
             tls_certificates: members.each_ref().map(|member| member.tls_certificate.clone()),
             wallet_urls: members.map(|member| member.wallet_urls),
             genesis,

@@ -1,5 +1,6 @@
 //! Loopback ports for seven banks.
 
+use crate::services::SERVICE_PORT_COUNT;
 use anyhow::{Context, Result, ensure};
 use septet_config::{BankHosts, BankLayout};
 use septet_crypto::{BANK_COUNT, BankId};
@@ -20,6 +21,11 @@ pub fn create_loopback_layouts(base_port: u16, worker_count: usize) -> Result<Ve
         BankLayout::new(bank, &hosts, port.try_into().unwrap_or(u16::MAX))
     };
     BankId::ALL.into_iter().map(create_layout).collect()
+}
+
+/// Returns the first port after those that [`create_loopback_layouts`] assigns, from which the services take theirs.
+pub fn get_service_base_port(base_port: u16, worker_count: usize) -> u16 {
+    (usize::from(base_port) + BANK_COUNT * BankLayout::count_ports(worker_count)).try_into().unwrap_or(u16::MAX)
 }
 
 /// A block of free ports. No other reservation takes the block while this one exists, even while its banks are down.
@@ -48,7 +54,7 @@ impl PortReservation {
 
     /// Assigns the block's ports to seven banks with `worker_count` workers each.
     pub fn create_layouts(&self, worker_count: usize) -> Result<Vec<BankLayout>> {
-        let port_count = BANK_COUNT * BankLayout::count_ports(worker_count);
+        let port_count = BANK_COUNT * BankLayout::count_ports(worker_count) + SERVICE_PORT_COUNT;
         ensure!(port_count < BLOCK_SIZE.into(), "worker_count {worker_count} needs more ports than one block has");
         create_loopback_layouts(self.base_port, worker_count)
     }

@@ -2,16 +2,14 @@
 //!
 //! A process with an expired certificate still starts, because other banks need it and do not use that certificate.
 
-use crate::ProcessId;
 use anyhow::Result;
 use jiff::Timestamp;
-use septet_config::{BankDirectory, set_readiness_check};
+use septet_config::{TlsConfig, set_readiness_check};
 use septet_http::TlsIdentity;
 use std::ops::RangeInclusive;
 
-/// Exports the expiry time of the certificate of `process`, and makes the process not ready while it is invalid.
-pub(crate) fn watch_certificate(directory: &BankDirectory, process: ProcessId) -> Result<()> {
-    let Some(tls) = directory.config.get_tls_config(process.role, process.worker_index) else { return Ok(()) };
+/// Exports the expiry time of the certificate of `tls`, and makes the process not ready while it is invalid.
+pub(crate) fn watch_certificate(tls: &TlsConfig) -> Result<()> {
     let validity = TlsIdentity::load(&tls.certificate, &tls.private_key)?.get_validity();
     metrics::gauge!("septet_tls_certificate_expiry_time_seconds").set(*validity.end() as f64);
     let path = tls.certificate.clone();

@@ -14,7 +14,7 @@ use std::{
     ffi::OsString,
     fmt, fs,
     os::unix::process::CommandExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
     time::{Duration, Instant},
 };
@@ -79,6 +79,18 @@ impl Program {
     }
 }
 
+/// Starts `command` with `--exit-with-stdin`, so that it stops with this process. It appends its log to `log_path`.
+pub fn spawn_child(mut command: Command, log_path: Option<&Path>) -> Result<Child> {
+    // A separate process group keeps the terminal's Ctrl-C from reaching the child before this process decides.
+    command.arg("--exit-with-stdin").stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0);
+    command.env_remove("NOTIFY_SOCKET");
+    if let Some(path) = log_path {
+        fs::create_dir_all(path.with_file_name(""))?;
+        command.stderr(fs::File::options().create(true).append(true).open(path)?);
+    }
+    command.spawn().with_context(|| format!("cannot run {}", command.get_program().display()))
+}
+
 /// Child processes of one or more banks. They are killed on drop, and exit by themselves if this process dies.
 pub struct Cluster {
     banks: Vec<BankDirectory>,
@@ -136,15 +148,7 @@ impl Cluster {
         let mut command = Command::new(&program.executable);
         command.args(&program.arguments).arg("--directory").arg(&self.get_directory(process.bank).path);
         command.args(["--role", &process.role.to_string(), "--worker-index", &process.worker_index.to_string()]);
-        // A separate process group keeps the terminal's Ctrl-C from reaching the child before this process decides.
-        command.arg("--exit-with-stdin").stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0);
-        command.env_remove("NOTIFY_SOCKET");
-        if self.uses_log_files {
-            let path = self.get_log_path(process);
-            fs::create_dir_all(path.with_file_name(""))?;
-            command.stderr(fs::File::options().create(true).append(true).open(path)?);
-        }
-        let child = command.spawn().with_context(|| format!("cannot run {}", program.executable.display()))?;
+        let child = spawn_child(command, self.uses_log_files.then(|| self.get_log_path(process)).as_deref())?;
         self.children.insert(process, child);
         Ok(())
     }

@@ -21,7 +21,7 @@ impl ConfigurationError {
 }
 
 /// Adds [`ConfigurationError`] to `error`, unless its cause is an I/O failure that may be transient.
-fn classify_error(error: anyhow::Error) -> anyhow::Error {
+pub fn classify_configuration_error(error: anyhow::Error) -> anyhow::Error {
     let permanent_kinds =
         [ErrorKind::NotFound, ErrorKind::PermissionDenied, ErrorKind::IsADirectory, ErrorKind::NotADirectory];
     match error.root_cause().downcast_ref::<io::Error>() {
@@ -32,12 +32,12 @@ fn classify_error(error: anyhow::Error) -> anyhow::Error {
 
 /// Like [`BankDirectory::open`], but invalid settings are a [`ConfigurationError`].
 pub fn load_configuration(path: &Path) -> Result<BankDirectory> {
-    BankDirectory::open(path).map_err(classify_error)
+    BankDirectory::open(path).map_err(classify_configuration_error)
 }
 
 /// Fails with a [`ConfigurationError`] unless `directory` has valid keys, parameters and TLS files for `process`.
 pub fn check_configuration(directory: &BankDirectory, process: ProcessId) -> Result<()> {
-    check_process_files(directory, process).map_err(classify_error)
+    check_process_files(directory, process).map_err(classify_configuration_error)
 }
 
 fn check_process_files(directory: &BankDirectory, process: ProcessId) -> Result<()> {
@@ -69,7 +69,8 @@ mod tests {
 
     #[test]
     fn classifies_a_missing_file_but_not_a_full_disk_as_configuration_error() {
-        let classify_kind = |kind| classify_error(anyhow::Error::from(io::Error::from(kind)).context("cannot read"));
+        let classify_kind =
+            |kind| classify_configuration_error(anyhow::Error::from(io::Error::from(kind)).context("cannot read"));
         assert!(classify_kind(ErrorKind::NotFound).is::<ConfigurationError>());
         assert!(!classify_kind(ErrorKind::StorageFull).is::<ConfigurationError>());
     }

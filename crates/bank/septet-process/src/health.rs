@@ -7,6 +7,7 @@ use septet_config::BankDirectory;
 use serde::Serialize;
 use std::{
     fmt,
+    net::SocketAddr,
     time::{Duration, Instant},
 };
 
@@ -23,6 +24,13 @@ pub enum ProcessState {
     NotReady,
     /// It does not answer.
     Down,
+}
+
+impl ProcessState {
+    /// Returns the state, followed by `problems` if there are any.
+    pub fn describe(self, problems: &[String]) -> String {
+        if problems.is_empty() { self.to_string() } else { format!("{self}: {}", problems.join("; ")) }
+    }
 }
 
 impl fmt::Display for ProcessState {
@@ -47,11 +55,7 @@ pub struct ProcessStatus {
 impl ProcessStatus {
     /// Returns the state, followed by the problems if there are any.
     pub fn describe_state(&self) -> String {
-        if self.problems.is_empty() {
-            self.state.to_string()
-        } else {
-            format!("{}: {}", self.state, self.problems.join("; "))
-        }
+        self.state.describe(&self.problems)
     }
 }
 
@@ -59,9 +63,11 @@ fn create_client() -> Result<reqwest::Client> {
     Ok(reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(PROBE_TIMEOUT).build()?)
 }
 
-async fn probe_process(client: &reqwest::Client, directory: &BankDirectory, process: ProcessId) -> ProcessStatus {
-    let address = directory.config.get_metrics_address(process.role, process.worker_index);
-    let expected_identity = process.format_identity(directory);
+async fn fetch_state(
+    client: &reqwest::Client,
+    address: SocketAddr,
+    expected_identity: &str,
+) -> (ProcessState, Vec<String>) {
     let response = client.get(format!("http://{address}/ready")).send().await.ok();
     let (state, problems) = match response.filter(|response| {
         response.headers().get(ProcessId::IDENTITY_HEADER).is_some_and(|identity| *identity == *expected_identity)
@@ -70,7 +76,18 @@ async fn probe_process(client: &reqwest::Client, directory: &BankDirectory, proc
         Some(response) => (ProcessState::NotReady, response.text().await.unwrap_or_default()),
         None => (ProcessState::Down, String::new()),
     };
-    ProcessStatus { process, state, problems: problems.lines().map(String::from).collect() }
+    (state, problems.lines().map(String::from).collect())
+}
+
+/// Returns the state of the process with `expected_identity` whose metrics are at `address`, and why it is not ready.
+pub async fn probe_endpoint(address: SocketAddr, expected_identity: &str) -> Result<(ProcessState, Vec<String>)> {
+    Ok(fetch_state(&create_client()?, address, expected_identity).await)
+}
+
+async fn probe_process(client: &reqwest::Client, directory: &BankDirectory, process: ProcessId) -> ProcessStatus {
+    let address = directory.config.get_metrics_address(process.role, process.worker_index);
+    let (state, problems) = fetch_state(client, address, &process.format_identity(directory)).await;
+    ProcessStatus { process, state, problems }
 }
 
 /// Returns the state of every process of `banks`.

@@ -29,7 +29,7 @@ pub struct ProcessOptions {
     pub exit_with_stdin: bool,
 }
 
-fn stop_when_stdin_closes() {
+pub(crate) fn stop_when_stdin_closes() {
     thread::spawn(|| {
         let result = io::copy(&mut io::stdin(), &mut io::sink());
         tracing::info!(?result, "standard input closed");
@@ -38,9 +38,13 @@ fn stop_when_stdin_closes() {
 }
 
 /// Allows one descriptor per wallet connection.
-fn raise_descriptor_limit() -> io::Result<()> {
+pub(crate) fn raise_descriptor_limit() -> io::Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum })?)
+}
+
+pub(crate) fn notify_systemd() -> Result<()> {
+    sd_notify::notify(&[sd_notify::NotifyState::Ready]).context("cannot notify systemd through NOTIFY_SOCKET")
 }
 
 /// Checks the configuration of a process of `role`, locks its data directory, and starts its logging, thread pool and
@@ -70,14 +74,23 @@ pub fn prepare_process(options: &ProcessOptions, role: Role) -> Result<BankDirec
         }
     });
     pool.thread_name(|index| format!("compute-{index}")).build_global()?;
-    telemetry::serve_metrics(&directory, process)?;
-    crate::certificate::watch_certificate(&directory, process)?;
+    telemetry::serve_metrics(telemetry::MetricsEndpoint {
+        address: directory.config.get_metrics_address(role, process.worker_index),
+        member: process.bank.to_string(),
+        role: role.to_string(),
+        identity: process.format_identity(&directory),
+        data_directory: directory.get_data_directory(role, process.worker_index),
+    })?;
+    directory
+        .config
+        .get_tls_config(role, process.worker_index)
+        .map_or(Ok(()), crate::certificate::watch_certificate)?;
     let (ledger_id, is_test_network) = (directory.genesis.get_ledger_id(), directory.genesis.test_network.is_some());
     let committee_epoch = directory.get_committee().get_epoch().0;
     metrics::gauge!("septet_committee_epoch").set(committee_epoch);
     tracing::info!(%process, %ledger_id, committee_epoch, is_test_network, version = env!("CARGO_PKG_VERSION"), "starting");
     // This precedes `/ready`, which needs a quorum: `systemctl start` must not wait for other banks.
-    sd_notify::notify(&[sd_notify::NotifyState::Ready]).context("cannot notify systemd through NOTIFY_SOCKET")?;
+    notify_systemd()?;
     wait_for_membership(&directory, process)?;
     Ok(directory)
 }

@@ -4,10 +4,11 @@ use crate::{ProcessId, journald::LogWriter};
 use anyhow::{Context, Result};
 use axum::{Router, http::StatusCode, routing::get};
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
-use septet_config::{BankDirectory, list_readiness_problems};
+use septet_config::list_readiness_problems;
 use septet_http::{HttpLimits, HttpServer};
 use septet_link::get_available_bytes;
 use std::{
+    net::SocketAddr,
     path::PathBuf,
     time::{Duration, UNIX_EPOCH},
 };
@@ -51,14 +52,26 @@ fn render_metrics(recorder: &PrometheusHandle) -> String {
     recorder.render()
 }
 
+/// Where one process serves its metrics, and how it names itself there.
+pub(crate) struct MetricsEndpoint {
+    pub address: SocketAddr,
+    pub member: String,
+    pub role: String,
+    /// The value of [`ProcessId::IDENTITY_HEADER`].
+    pub identity: String,
+    /// The directory whose free space is a metric.
+    pub data_directory: PathBuf,
+}
+
 /// Serves the endpoints on a thread of their own, so that they answer while the role is overloaded.
-pub(crate) fn serve_metrics(directory: &BankDirectory, process: ProcessId) -> Result<()> {
+pub(crate) fn serve_metrics(endpoint: MetricsEndpoint) -> Result<()> {
+    let MetricsEndpoint { address, member, role, identity, data_directory } = endpoint;
     let recorder = PrometheusBuilder::new()
         .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &DURATION_BUCKETS)?
-        .add_global_label("member", process.bank.to_string())
-        .add_global_label("role", process.role.to_string())
+        .add_global_label("member", member)
+        .add_global_label("role", role)
         .install_recorder()?;
-    let headers = [(ProcessId::IDENTITY_HEADER, process.format_identity(directory))];
+    let headers = [(ProcessId::IDENTITY_HEADER, identity)];
     let report_readiness = async move || {
         let problems = list_readiness_problems();
         (
@@ -67,18 +80,13 @@ pub(crate) fn serve_metrics(directory: &BankDirectory, process: ProcessId) -> Re
             problems.join("\n"),
         )
     };
-    let upkeep = update_metrics(
-        recorder.clone(),
-        directory.get_data_directory(process.role, process.worker_index),
-        list_readiness_problems(),
-    );
+    let upkeep = update_metrics(recorder.clone(), data_directory, list_readiness_problems());
     let router = Router::new()
         .route("/metrics", get(async move || render_metrics(&recorder)))
         .route("/health", get(StatusCode::OK))
         .route("/ready", get(report_readiness));
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let address = directory.config.get_metrics_address(process.role, process.worker_index);
     let server = runtime.block_on(async { HttpServer::bind(address, None, HttpLimits::default()) })?;
     runtime.spawn(upkeep);
     std::thread::Builder::new().name("metrics".into()).spawn(move || runtime.block_on(server.serve(router)))?;

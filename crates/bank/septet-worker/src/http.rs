@@ -86,6 +86,7 @@ pub fn create_router<E: Environment>(worker: Arc<Worker<E>>, directory: &BankDir
         create_query_route::<E, view::FindPayment>(UNCACHEABLE),
         create_query_route::<E, view::GetWalletOperation>(UNCACHEABLE),
         create_query_route::<E, view::GetCommitteeChanges>(UNCACHEABLE),
+        create_query_route::<E, view::GetDirectory>(UNCACHEABLE),
         create_query_route::<E, view::GetTile>(IMMUTABLE),
         create_query_route::<E, view::GetBucket>(IMMUTABLE),
         create_query_route::<E, view::GetFreezeUpdate>(UNCACHEABLE),

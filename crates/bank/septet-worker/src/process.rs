@@ -10,6 +10,7 @@ use septet_crypto::BankId;
 use septet_http::{HttpLimits, HttpServer, TlsIdentity};
 use septet_ledger::Role;
 use septet_link::{TokioContext, run_process};
+use septet_oblivious::{Gateway, KeyFile, get_time_ms};
 
 use super::{Worker, WorkerConfig, create_router};
 
@@ -78,7 +79,11 @@ pub fn run_with_services<Fut: Future<Output = Result<Infallible>>>(
         let address = settings.wallet_listen;
         let server = http_runtime.spawn(async move { HttpServer::bind(address, tls, HTTP_LIMITS) }).await??;
         let (router, services) = create_services(context, worker.clone());
+        let (gateway, key_file) = (Gateway::new(get_time_ms), KeyFile(directory.secrets.get_gateway_keys_path()));
+        let router = gateway.create_router(router.clone()).merge(router);
+        let get_certified_time_ms = || worker.ledger.get_last_view().map_or(0, |view| view.get_checkpoint().time_ms);
         tokio::select! {
+            never = key_file.maintain_gateway(&gateway, get_certified_time_ms) => match never {},
             Err(error) = services => Err(error),
             Err(error) = http_runtime.spawn(server.serve(router)) => Err(error.into()),
             never = worker.fetch_proving_keys() => match never {},

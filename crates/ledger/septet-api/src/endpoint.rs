@@ -92,6 +92,8 @@ define_endpoints! {
         "`FreezeUpdate`: the freeze list's shard roots and its changes after `since_version`.";
     FREEZE_SHARDS = "get_freeze_excerpt", "/v1/freeze-list/shards/{first_shard}/{shard_count}",
         BINARY_MEDIA_TYPE, MAX_EXCERPT_BYTES, "`FreezeExcerpt`: the accounts of consecutive shards of the freeze list.";
+    DIRECTORY = "get_directory", "/v1/directory", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
+        "`Option<CommittedOperation>`: the newest resolution that has set the relays, the hosts and the gateway keys.";
     PROVING_KEY = "get_proving_key", "/v1/proving-keys/{hash}", BINARY_MEDIA_TYPE, MAX_PROVING_KEY_BYTES,
         "The proving key file with this hash.";
     CHECKPOINT = "get_checkpoint", "/v1/checkpoint", JSON_MEDIA_TYPE, MAX_RESPONSE_BYTES,

@@ -5,8 +5,8 @@ use septet_crypto::TileId;
 use septet_ledger::{
     CommitteeEpoch, Sequence,
     view::{
-        FindPayment, GetBucket, GetCommitteeChanges, GetFreezeExcerpt, GetFreezeUpdate, GetStatus, GetTile,
-        GetWalletOperation, TypedQuery,
+        FindPayment, GetBucket, GetCommitteeChanges, GetDirectory, GetFreezeExcerpt, GetFreezeUpdate, GetStatus,
+        GetTile, GetWalletOperation, TypedQuery,
     },
 };
 
@@ -29,6 +29,19 @@ pub trait WalletQuery: TypedQuery<Output: BorshSerialize + BorshDeserialize + Se
 
 /// `shape` is both the pattern that binds the parameters and the expression that builds the query from them.
 macro_rules! impl_wallet_query {
+    ($query:ident, $endpoint:ident) => {
+        impl WalletQuery for $query {
+            const ENDPOINT: Endpoint = endpoint::$endpoint;
+
+            fn to_path(&self) -> String {
+                Self::ENDPOINT.path.to_owned()
+            }
+
+            fn from_path(_: &str) -> Result<Self, ApiError> {
+                Ok(Self)
+            }
+        }
+    };
     ($query:ident, $endpoint:ident, [$($parameter:ident),+], $($shape:tt)+) => {
         impl WalletQuery for $query {
             const ENDPOINT: Endpoint = endpoint::$endpoint;
@@ -59,17 +72,8 @@ impl_wallet_query!(
     Self { prefix_bits, prefix, positions: std::ops::Range { start, end } }
 );
 
-impl WalletQuery for GetStatus {
-    const ENDPOINT: Endpoint = endpoint::STATUS;
-
-    fn to_path(&self) -> String {
-        Self::ENDPOINT.path.to_owned()
-    }
-
-    fn from_path(_: &str) -> Result<Self, ApiError> {
-        Ok(Self)
-    }
-}
+impl_wallet_query!(GetStatus, STATUS);
+impl_wallet_query!(GetDirectory, DIRECTORY);
 
 #[cfg(test)]
 mod tests {
@@ -85,6 +89,7 @@ mod tests {
     #[test]
     fn converts_between_paths_and_public_queries() {
         assert_round_trip::<GetStatus>("/v1/status");
+        assert_round_trip::<GetDirectory>("/v1/directory");
         assert_round_trip::<FindPayment>(&format!("/v1/nullifiers/{}", "01".repeat(32)));
         assert_round_trip::<GetWalletOperation>("/v1/operations/9");
         assert_round_trip::<GetCommitteeChanges>("/v1/committees/0");

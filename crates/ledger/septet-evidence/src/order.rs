@@ -72,6 +72,7 @@ impl ApprovedKeys {
                 | ResolutionAction::AddCircuit { .. }
                 | ResolutionAction::OpenCeremony { .. }
                 | ResolutionAction::RetireCircuit { .. }
+                | ResolutionAction::SetDirectory(_)
                 | ResolutionAction::ActivateRules { .. }
                 | ResolutionAction::RegisterCourtKey { .. }
                 | ResolutionAction::RemoveCourtKey { .. } => {}

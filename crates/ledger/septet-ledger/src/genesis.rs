@@ -100,6 +100,10 @@ pub struct GenesisContent {
     pub founding_banks: [BankDescriptor; BANK_COUNT],
     /// Present only on a test network.
     pub test_network: Option<TestNetwork>,
+    /// The hash of version 0 of the [service directory](crate::ServiceDirectory), from `format_version` 4.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub directory_hash: Option<Digest>,
 }
 
 impl GenesisContent {
@@ -120,6 +124,7 @@ impl GenesisContent {
             issuance_limits: [issuance_limit; BANK_COUNT],
             founding_banks: banks,
             test_network: None,
+            directory_hash: None,
         }
     }
 
@@ -132,6 +137,8 @@ impl GenesisContent {
             }
         };
         check(self.format_version.is_supported(), "format_version", &self.format_version.0, "1 to 4")?;
+        let is_directory_allowed = self.directory_hash.is_none() || self.format_version >= RuleVersion::V4;
+        check(is_directory_allowed, "directory_hash", &self.directory_hash, "none before format_version 4")?;
         let bank_names = self.founding_banks.iter().map(|descriptor| ("bank name", &descriptor.name));
         for (field, name) in bank_names.chain([("network_name", &self.network_name)]) {
             check(BankDescriptor::is_valid_name(name), field, name, "1 to 100 bytes of printable text")?;
@@ -200,7 +207,10 @@ impl TryFrom<GenesisContent> for Genesis {
     fn try_from(content: GenesisContent) -> Result<Self, GenesisError> {
         content.validate_settings()?;
         content.validate_banks()?;
-        let ledger_id = LedgerId(hash_value("septet/genesis/v1", &content));
+        let ledger_id = LedgerId(match content.directory_hash {
+            Some(directory_hash) => hash_value("septet/genesis/v1", &(&content, directory_hash)),
+            None => hash_value("septet/genesis/v1", &content),
+        });
         Ok(Self {
             ledger_id,
             first_committee: Committee::new(ledger_id, &content.founding_banks),

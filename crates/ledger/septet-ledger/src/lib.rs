@@ -27,6 +27,7 @@ mod rejection;
 mod resolution;
 mod revocation;
 mod rule_version;
+mod service_directory;
 mod snapshot;
 pub mod view;
 mod withdrawal_claim;
@@ -61,6 +62,10 @@ pub use rejection::Rejection;
 pub use resolution::{Resolution, ResolutionAction};
 pub use revocation::compute_revocation_id;
 pub use rule_version::{OutdatedRulesError, RuleActivation, RuleSchedule, RuleVersion};
+pub use service_directory::{
+    BankEntry, DirectoryEntry, DirectoryError, DirectoryProof, GatewayId, HOSTS_PER_MAILBOX, HostEntry, KEY_PERIOD_MS,
+    KeySchedule, KeyTree, RelayEntry, ScheduledKey, ServiceDirectory, VerifiedDirectory,
+};
 pub use snapshot::{CertifiedSnapshot, SnapshotId};
 pub use withdrawal_claim::{ReturnClaim, WithdrawalClaim};
 

@@ -14,6 +14,9 @@ pub struct NetworkFile {
     pub tls_certificates: [Option<String>; BANK_COUNT],
     /// The ledger's genesis, whose `format_version` also versions this file.
     pub genesis: Genesis,
+    /// The unverified service directory, from which a wallet learns its first relays.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub directory: Option<crate::DirectoryProof>,
     /// The unverified changes of the committee that the addresses already reflect.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[serde(serialize_with = "serialize_changes", deserialize_with = "deserialize_changes")]

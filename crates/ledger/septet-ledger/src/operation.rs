@@ -159,6 +159,7 @@ impl Operation {
                 | ResolutionAction::ReplaceMember(_)
                 | ResolutionAction::OpenCeremony { .. }
                 | ResolutionAction::RetireCircuit { .. } => RuleVersion::V2,
+                ResolutionAction::SetDirectory(_) => RuleVersion::V4,
             },
         }
     }

@@ -98,6 +98,8 @@ pub enum Rejection {
     NonCanonicalKey,
     #[error("a new key was generated for another bank, or by version 0.2.0 or earlier; generate and propose a new one")]
     ForeignKey,
+    #[error("the directory's version is not the one that follows the ledger's; propose the directory again")]
+    WrongDirectoryVersion,
 }
 
 impl Rejection {

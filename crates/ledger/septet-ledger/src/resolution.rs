@@ -1,6 +1,6 @@
 //! Changes to the consortium's settings, which take five banks.
 
-use crate::{Approvable, CircuitParameters, Height, MemberReplacement, RuleVersion};
+use crate::{Approvable, CircuitParameters, Height, MemberReplacement, RuleVersion, ServiceDirectory};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Amount, BankId, Digest, LedgerId, PublicKey, Signature, hash_value};
 use septet_escrow::{EncryptionKey, ResultPublicKey};
@@ -32,6 +32,8 @@ pub enum ResolutionAction {
     OpenCeremony { circuit_version: u8, circuit_hash: Digest },
     /// Rejects every later payment with `circuit_version`. Notes belong to no circuit, so all stay spendable.
     RetireCircuit { circuit_version: u8 },
+    /// Replaces the relays, the mailbox hosts and the commitments to all gateway keys.
+    SetDirectory(ServiceDirectory),
 }
 
 /// A proposed change. It applies at most once.

@@ -1,4 +1,4 @@
-//! `septet devnet`: seven banks on this machine, in the background.
+//! `septet devnet`: seven banks and two relays on this machine, in the background.
 
 use super::{bank::status::print_statuses, genesis::GenesisSummary};
 use crate::output::Output;
@@ -7,7 +7,10 @@ use clap::{Args, Subcommand};
 use rustix::process::{Pid, Signal, kill_process};
 use septet_console::{Credentials, model::OfficerRole};
 use septet_crypto::{Amount, BankId};
-use septet_devnet::{Cluster, Devnet, DevnetOptions, Program, create_loopback_layouts};
+use septet_devnet::{
+    Cluster, Devnet, DevnetOptions, Program, ServiceCluster, ServiceStatus, create_loopback_layouts,
+    get_service_base_port, wait_for_services,
+};
 use septet_ledger::Role;
 use septet_process::{probe_banks, wait_for_stop_signal, wait_until_ready};
 use septet_proof::{Trapdoor, generate_test_parameters};
@@ -54,7 +57,7 @@ enum Action {
 
 #[derive(Args)]
 struct UpOptions {
-    /// First of the consecutive loopback ports, 70 with one worker per bank [default: 7700]
+    /// First of the consecutive loopback ports, 74 with one worker per bank [default: 7700]
     #[arg(long)]
     base_port: Option<u16>,
     /// Workers per bank [default: 1]
@@ -68,10 +71,15 @@ impl DevnetCommand {
         let is_up = matches!(self.action, Action::Up(_));
         ensure!(is_up || Devnet::exists(path), "{} holds no devnet; `septet devnet up` creates one", path.display());
         match self.action {
-            Action::Up(options) => start_devnet(&options.open_or_create(path, output)?, output).await,
+            Action::Up(options) => start_devnet(options.open_or_create(path, output)?, output).await,
             Action::Status => {
                 let devnet = Devnet::open(path)?;
-                print_statuses(&devnet.network.genesis, &probe_banks(&devnet.banks).await?, output)
+                print_statuses(
+                    &devnet.network.genesis,
+                    &probe_banks(&devnet.banks).await?,
+                    &probe_services(&devnet).await?,
+                    output,
+                )
             }
             Action::Down => stop_devnet(path, output).await,
             Action::Supervise => supervise_devnet(path).await,
@@ -98,7 +106,8 @@ impl UpOptions {
     /// Creates the devnet beside `path` and renames it, so that an interruption leaves no partial network.
     fn create_devnet(&self, path: &Path, output: Output) -> Result<()> {
         let base_port = self.base_port.unwrap_or(DEFAULT_BASE_PORT);
-        let mut layouts = create_loopback_layouts(base_port, self.worker_count.unwrap_or(1))?;
+        let worker_count = self.worker_count.unwrap_or(1);
+        let mut layouts = create_loopback_layouts(base_port, worker_count)?;
         for layout in &mut layouts {
             layout.config.console.maker_daily_limit = Some(MAKER_DAILY_LIMIT);
         }
@@ -108,9 +117,15 @@ impl UpOptions {
         let proving_key = generate_test_parameters(&Trapdoor::generate(&mut rand::rng()));
         let path = path.canonicalize()?;
         let staging_directory = tempfile::tempdir_in(path.with_file_name(""))?;
-        Devnet::create(staging_directory.path(), DevnetOptions::new(layouts, &proving_key))?;
+        let service_base_port = Some(get_service_base_port(base_port, worker_count));
+        let options = DevnetOptions { service_base_port, ..DevnetOptions::new(layouts, &proving_key) };
+        Devnet::create(staging_directory.path(), options)?;
         Ok(fs::rename(staging_directory.keep(), path)?)
     }
+}
+
+async fn probe_services(devnet: &Devnet) -> Result<Vec<ServiceStatus>> {
+    futures::future::try_join_all(devnet.list_services()?.iter().map(|service| service.probe_status())).await
 }
 
 fn open_pid_file(path: &Path) -> Result<File> {
@@ -133,15 +148,19 @@ async fn supervise_devnet(path: &Path) -> Result<()> {
     pid_file.try_lock().context("the devnet is already running")?;
     pid_file.set_len(0)?;
     write!(pid_file, "{}", std::process::id())?;
-    let mut cluster = Cluster::new(&Devnet::open(path)?.banks, Program::from_septet(std::env::current_exe()?));
+    let (devnet, executable) = (Devnet::open(path)?, std::env::current_exe()?);
+    let mut cluster = Cluster::new(&devnet.banks, Program::from_septet(&executable));
     cluster.start_all()?;
+    let mut services = ServiceCluster::start(&devnet.list_services()?, &executable)?;
     tokio::select! {
         () = &mut stop_signal => {}
         result = cluster.wait_until_ready(STARTUP_TIMEOUT) => {
             result?;
+            services.check_alive()?;
             stop_signal.await;
         }
     }
+    drop(services);
     cluster.shut_down().await;
     Ok(())
 }
@@ -152,10 +171,15 @@ fn spawn_supervisor(path: &Path) -> Result<Child> {
     Ok(command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(path.join(LOG_FILE))?).spawn()?)
 }
 
-async fn start_devnet(devnet: &Devnet, output: Output) -> Result<()> {
+async fn start_devnet(devnet: Devnet, output: Output) -> Result<()> {
     let progress = output.start_progress("Starting seven banks", None);
-    let statuses = probe_banks(&devnet.banks).await?;
-    if statuses.iter().any(|status| status.state == septet_process::ProcessState::Down) {
+    // A devnet of an earlier release gets its relays now, and their directory once the newest rules apply.
+    let config = &devnet.banks[0].config;
+    let new_directory =
+        devnet.create_missing_services(get_service_base_port(config.validator.listen.port(), config.workers.len()))?;
+    let bank_states = probe_banks(&devnet.banks).await?.into_iter().map(|status| status.state);
+    let mut states = bank_states.chain(probe_services(&devnet).await?.into_iter().map(|status| status.state));
+    if states.any(|state| state == septet_process::ProcessState::Down) {
         stop_supervisor(&devnet.path).await?;
     }
     let mut supervisor = if is_running(&devnet.path)? { None } else { Some(spawn_supervisor(&devnet.path)?) };
@@ -166,11 +190,16 @@ async fn start_devnet(devnet: &Devnet, output: Output) -> Result<()> {
     // On a ledger of an earlier release, the consoles can wait for the activation.
     wait_until_ready(&devnet.banks, STARTUP_TIMEOUT, |process| process.role != Role::Console, &mut check_supervisor)
         .await?;
-    let upgraded_devnet = devnet.clone();
-    tokio::task::spawn_blocking(move || upgraded_devnet.activate_latest_rules()).await??;
+    let mut upgraded_devnet = devnet.clone();
+    let upgrade_ledger = move || {
+        upgraded_devnet.activate_latest_rules()?;
+        new_directory.map_or(Ok(()), |directory| upgraded_devnet.publish_directory(directory))
+    };
+    tokio::task::spawn_blocking(upgrade_ledger).await??;
+    wait_for_services(&devnet.list_services()?, STARTUP_TIMEOUT, &mut check_supervisor).await?;
     wait_until_ready(&devnet.banks, STARTUP_TIMEOUT, |_| true, check_supervisor).await?;
     drop(progress);
-    print_instructions(devnet, output)
+    print_instructions(&devnet, output)
 }
 
 fn print_instructions(devnet: &Devnet, output: Output) -> Result<()> {
@@ -182,6 +211,9 @@ fn print_instructions(devnet: &Devnet, output: Output) -> Result<()> {
         text += &format!("{bank:<6}{:<24}{console_url}\n", wallet_urls[0]);
         banks.push(json!({ "bank": bank, "wallet_urls": wallet_urls, "console_url": console_url }));
     }
+    let services = devnet.list_services()?;
+    text.extend(services.iter().map(|service| format!("\n{:<10}http://{}", service.name, service.address)));
+    text.push('\n');
     let network_file = std::path::absolute(devnet.get_network_path())?;
     let credentials =
         std::path::absolute(Credentials::get_test_officer_path(&devnet.banks[0].path, OfficerRole::Maker))?;
@@ -191,7 +223,8 @@ fn print_instructions(devnet: &Devnet, output: Output) -> Result<()> {
          `septet officer show-sign-in` then prints that officer's password and code for the console.\n\
          Each bank's officers directory has a maker, a checker, an auditor and an administrator."
     );
-    output.print(&json!({ "network": summary, "network_file": network_file, "banks": banks }), text)
+    output
+        .print(&json!({ "network": summary, "network_file": network_file, "banks": banks, "services": services }), text)
 }
 
 /// Stops the supervisor and its banks, and returns whether it was running.

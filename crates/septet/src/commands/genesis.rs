@@ -1,11 +1,12 @@
 //! `septet genesis`: create and verify a consortium's genesis from public files.
 
+use super::directory::read_entries;
 use crate::output::Output;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use septet_config::{DescriptorFile, files};
 use septet_crypto::{BANK_COUNT, LedgerId};
-use septet_ledger::{Currency, Genesis, GenesisContent, NetworkFile};
+use septet_ledger::{Currency, DirectoryProof, Genesis, GenesisContent, NetworkFile, ServiceDirectory};
 use serde::Serialize;
 use std::{fmt, path::PathBuf};
 
@@ -34,6 +35,9 @@ pub struct CreateOptions {
     /// Seconds until an unsettled payment expires
     #[arg(long, default_value_t = 3600)]
     anchor_lifetime_s: u32,
+    /// An entry file of a bank, a relay or a mailbox host for the service directory. Repeat it for each
+    #[arg(long = "directory-entry", value_name = "FILE")]
+    directory_entries: Vec<PathBuf>,
     /// Where to write both files
     #[arg(long, default_value = ".")]
     output_directory: PathBuf,
@@ -121,7 +125,10 @@ impl CreateOptions {
         let currency = create_currency(&self.currency, self.decimals)?;
         let issuance_limit = currency.parse_amount(&self.issuance_limit).context("--issuance-limit is invalid")?;
         let descriptors = members.each_ref().map(|member| member.descriptor.clone());
+        let entries = read_entries(&self.directory_entries)?;
+        let directory = (!entries.is_empty()).then(|| ServiceDirectory::from_entries(0, entries)).transpose()?;
         let genesis = Genesis::try_from(GenesisContent {
+            directory_hash: directory.as_ref().map(ServiceDirectory::compute_hash),
             anchor_lifetime_ms: u64::from(self.anchor_lifetime_s) * 1000,
             ..GenesisContent::new(self.network_name, currency, issuance_limit, descriptors)
         })?;
@@ -132,6 +139,7 @@ impl CreateOptions {
         files::write_json(&path, &genesis)?;
         let network = NetworkFile {
             committee_changes: Vec::new(),
+            directory: directory.map(DirectoryProof::Genesis),
             tls_certificates: members.each_ref().map(|member| member.tls_certificate.clone()),
             wallet_urls: members.map(|member| member.wallet_urls),
             genesis,
@@ -153,6 +161,7 @@ impl GenesisCommand {
             "Rule version {}\nFreezes      {} ms apart\nClock skew   {} ms\n",
             genesis.format_version, genesis.freeze_interval_ms, genesis.max_clock_skew_ms
         );
+        text.extend(genesis.directory_hash.map(|hash| format!("Directory    {hash}\n")));
         for (descriptor, limit) in genesis.founding_banks.iter().zip(genesis.issuance_limits) {
             let limit = genesis.currency.format_amount(limit);
             text += &format!("Bank {}       {}, issuance limit {limit}\n", descriptor.bank, descriptor.name);

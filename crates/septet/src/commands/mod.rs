@@ -10,11 +10,13 @@ mod console_access;
 mod customer;
 mod demo;
 mod devnet;
+mod directory;
 mod genesis;
 mod key;
 mod officer;
 mod order;
 mod recovery;
+mod relay;
 mod replacement;
 mod resolution;
 mod wallet;
@@ -44,6 +46,12 @@ pub enum Command {
     /// Back up and restore a bank's customers, officers and audit log
     #[command(subcommand)]
     Console(console::ConsoleCommand),
+    /// Set up and run a relay, which hides wallets' addresses from the banks
+    #[command(subcommand)]
+    Relay(relay::RelayCommand),
+    /// Show and export the relays, the mailbox hosts and the gateway keys that the ledger certifies
+    #[command(subcommand)]
+    Directory(directory::DirectoryCommand),
     /// Create or verify a consortium's genesis
     #[command(subcommand)]
     Genesis(genesis::GenesisCommand),
@@ -83,6 +91,8 @@ impl Command {
             Self::Devnet(command) => block_on(command.run(output)),
             Self::Bank(command) => command.run(output),
             Self::Console(command) => command.run(output),
+            Self::Relay(command) => command.run(output),
+            Self::Directory(command) => command.run(output),
             Self::Committee(command) => command.run(output),
             Self::Genesis(command) => command.run(output),
             Self::Ceremony(command) => command.run(output),

@@ -1,6 +1,7 @@
 //! `septet resolution`: changes that take five banks. Operators pass a public file around and each adds an approval.
 
 use super::bank::DirectoryOption;
+use super::directory::{DirectoryChanges, check_directory, describe_directory};
 use super::replacement::{MemberChanges, check_replacement, describe_replacement, propose_successor, wait_for_change};
 use crate::output::Output;
 use anyhow::{Context, Result, bail, ensure};
@@ -138,6 +139,13 @@ pub enum Proposal {
         #[arg(long)]
         circuit_version: u8,
     },
+    /// Add, replace or remove relays, mailbox hosts or banks' gateway keys
+    Directory {
+        #[command(flatten)]
+        options: ProposalOptions,
+        #[command(flatten)]
+        changes: DirectoryChanges,
+    },
     /// Activate the next rule version. A bank whose software lacks it stops at its height
     Rules {
         #[command(flatten)]
@@ -210,6 +218,7 @@ impl ResolutionFile {
             ResolutionAction::OpenCeremony { circuit_hash, .. } => {
                 return Ok(Circuit::find_supported(&circuit_hash).map(drop)?);
             }
+            ResolutionAction::SetDirectory(ref services) => return check_directory(services, directory),
             ResolutionAction::RegisterCourtKey { ref court, .. } => return check_court_name(court),
             ResolutionAction::ActivateRules { rule_version, .. } => return check_rule_version(rule_version),
             ResolutionAction::ReplaceEncryptionKey { bank, .. } => (bank, content.verify_owner_signature(committee)),
@@ -291,6 +300,11 @@ fn print_resolution(directory: &BankDirectory, resolution: &ApprovedResolution, 
         ),
         ResolutionAction::RemoveCourtKey { court_key } => format!("Remove the court key {court_key}"),
         ResolutionAction::ReplaceMember(replacement) => describe_replacement(replacement),
+        ResolutionAction::SetDirectory(services) => format!(
+            "Set {}\nNo bank may run a relay or a host, and no operator both. Compare each new fingerprint with its \
+             operator's",
+            describe_directory(services)
+        ),
         ResolutionAction::Reshare => "Refresh the shares of the escrow key".into(),
         ResolutionAction::AddCircuit { transcript_hash, .. } => format!("Add the parameters of {transcript_hash}"),
         ResolutionAction::OpenCeremony { circuit_version, circuit_hash } => {
@@ -357,11 +371,13 @@ impl Proposal {
         | Self::CourtKeyRemoval { options, .. }
         | Self::Ceremony { options, .. }
         | Self::CircuitRetirement { options, .. }
+        | Self::Directory { options, .. }
         | Self::Rules { options, .. }) = self;
         let directory = options.bank.open()?;
         let action = match self {
             Self::Member { changes, .. } => return changes.write_proposal(&directory, options, output),
             Self::Successor(_) => return propose_successor(&directory, options, output),
+            Self::Directory { changes, .. } => ResolutionAction::SetDirectory(changes.create_directory(&directory)?),
             Self::Reshare(_) => ResolutionAction::Reshare,
             Self::IssuanceLimit { bank, limit, .. } => ResolutionAction::SetIssuanceLimit {
                 bank: *bank,

@@ -44,6 +44,7 @@ pub fn create_devnet<'a>(
 ) -> Devnet {
     let mut options = DevnetOptions {
         has_wallet_tls: false,
+        service_base_port: None,
         layouts: ports.create_layouts(1).unwrap(),
         proving_key: None,
         seed: None,

@@ -5,36 +5,36 @@ use std::{fs, net::TcpListener, path::Path};
 use tempfile::TempDir;
 
 /// A devnet in the default directory, which is stopped on drop.
-struct TestDevnet {
+pub struct TestDevnet {
     directory: TempDir,
-    ports: PortReservation,
+    pub ports: PortReservation,
 }
 
 impl TestDevnet {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self { directory: tempfile::tempdir().unwrap(), ports: PortReservation::acquire().unwrap() }
     }
 
-    fn get_path(&self) -> &Path {
+    pub fn get_path(&self) -> &Path {
         self.directory.path()
     }
 
-    fn format_start_command(&self) -> String {
+    pub fn format_start_command(&self) -> String {
         format!("devnet up --base-port {}", self.ports.get_base_port())
     }
 
-    fn run(&self, arguments: &str) -> Value {
+    pub fn run(&self, arguments: &str) -> Value {
         run_successfully(self.get_path(), arguments)
     }
 
-    fn approve_resolution(&self, file: &str, banks: &[u8]) {
+    pub fn approve_resolution(&self, file: &str, banks: &[u8]) {
         for bank in banks {
             self.run(&format!("resolution approve {file} --directory .septet/devnet/bank-{bank}"));
         }
     }
 
     /// Registers a wallet at bank 1, and returns the start of a command that deposits to it.
-    fn register_wallet(&self) -> String {
+    pub fn register_wallet(&self) -> String {
         let wallet = self.run("wallet init --network .septet/devnet/network.json --home-bank 1");
         let [key, account] = ["account_key", "account_id"].map(|field| wallet[field].as_str().unwrap());
         let identity = "--name Customer --date-of-birth 1990-01-31 --identity-number 1 --address Street";
@@ -49,7 +49,7 @@ impl Drop for TestDevnet {
     }
 }
 
-const BANK: &str = "--directory .septet/devnet/bank-1";
+pub const BANK: &str = "--directory .septet/devnet/bank-1";
 const MAKER: &str = "--credentials .septet/devnet/bank-1/officers/maker-1.json";
 
 #[test]
@@ -101,7 +101,7 @@ fn keeps_state_and_resolutions_across_a_restart() {
     assert_fails(devnet.get_path(), &format!("resolution submit uncommitted.json {BANK}"), "is not committed: ");
 
     assert_eq!(devnet.run("devnet down")["was_running"], true);
-    assert_fails(devnet.get_path(), "devnet status", "28 of 28 processes are not ready");
+    assert_fails(devnet.get_path(), "devnet status", "30 of 30 processes are not ready");
     assert_eq!(devnet.run("devnet up")["network"]["ledger_id"], ledger_id);
     assert_fails(devnet.get_path(), &format!("{deposit} --amount 40.01 --reference second"), "issuance limit");
     devnet.run(&format!("{deposit} --amount 40 --reference third"));

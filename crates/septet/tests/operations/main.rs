@@ -5,6 +5,7 @@ mod consortium;
 mod demo;
 mod devnet;
 mod readiness;
+mod relays;
 mod systemd;
 mod upgrade;
 

@@ -1,6 +1,7 @@
 //! An HTTP/1.1 and HTTP/2 server with optional TLS, timeouts, and limits on connections and memory.
 //!
-//! Client addresses are discarded when a connection is accepted, so no handler or log can record them.
+//! Client addresses are discarded when a connection is accepted, so no handler or log can record them. Only the
+//! function that admits a connection sees one.
 
 mod connections;
 mod handlers;
@@ -8,10 +9,15 @@ mod output;
 mod service;
 mod tls;
 
-use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Context as _;
-use axum::Router;
+use axum::{Router, http::Extensions};
 use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::{TcpListener, TcpSocket},
@@ -105,6 +111,17 @@ impl HttpServer {
 
     /// Answers requests with `router`. Dropping the future closes the listener.
     pub async fn serve(self, router: Router) -> Infallible {
+        self.serve_admitted_clients(router, |_| Some(())).await
+    }
+
+    /// Like [`Self::serve`]. A connection is closed at once if `admit_client` returns `None` for its address.
+    ///
+    /// Otherwise that value lives as long as the connection, and each request has a clone of it as an extension.
+    pub async fn serve_admitted_clients<T: Clone + Send + Sync + 'static>(
+        self,
+        router: Router,
+        admit_client: impl Fn(IpAddr) -> Option<T>,
+    ) -> Infallible {
         let Self { listener, address, tls, limits } = self;
         let permits = Arc::new(Semaphore::new(limits.max_connections));
         let connections = ConnectionTable::new(limits.max_buffered_bytes, address.port());
@@ -113,8 +130,8 @@ impl HttpServer {
         let service = Arc::new(Service { router: router.with_state(()), tls, limits });
         let mut last_warning_time = None;
         loop {
-            let stream = match listener.accept().await {
-                Ok((stream, _)) => stream,
+            let (stream, client) = match listener.accept().await {
+                Ok((stream, address)) => (stream, admit_client(address.ip())),
                 Err(error) => {
                     if last_warning_time.is_none_or(|time: Instant| time.elapsed() >= WARNING_INTERVAL) {
                         tracing::warn!(%error, "cannot accept an HTTP connection");
@@ -125,11 +142,14 @@ impl HttpServer {
                     continue;
                 }
             };
+            let Some(client) = client else { continue };
+            let mut extensions = Extensions::new();
+            extensions.insert(client);
             let permit = acquire_permit(&permits, evict_connections).await;
             let registration = connections.register_connection();
             let service = service.clone();
             tokio::spawn(async move {
-                service.serve_stream(stream, &registration.handle, &registration.signals).await;
+                service.serve_stream(stream, &registration.handle, &registration.signals, extensions).await;
                 drop((registration, permit));
             });
         }

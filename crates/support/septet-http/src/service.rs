@@ -14,7 +14,7 @@ use std::{
 
 use axum::{
     Router,
-    http::{Request, Response, StatusCode, Version},
+    http::{Extensions, Request, Response, StatusCode, Version},
     response::IntoResponse as _,
 };
 use hyper::body::{Body as _, Incoming};
@@ -59,13 +59,21 @@ struct Activity {
     has_new_request: AtomicBool,
     request_arrived: Notify,
     output: OutputMonitor,
+    /// What each request gets as its extensions.
+    extensions: Extensions,
 }
 
 impl Service {
     /// Returns when the client or a limit has ended the connection.
-    pub async fn serve_stream(&self, stream: TcpStream, handle: &ConnectionHandle, signals: &Signals) {
+    pub async fn serve_stream(
+        &self,
+        stream: TcpStream,
+        handle: &ConnectionHandle,
+        signals: &Signals,
+        extensions: Extensions,
+    ) {
         let shutdown = Notify::new();
-        let activity = Arc::new(Activity::default());
+        let activity = Arc::new(Activity { extensions, ..Activity::default() });
         let serve = async {
             let Some(tls) = &self.tls else { return self.serve_connection(stream, handle, &activity, &shutdown).await };
             if let Ok(Ok(stream)) = timeout(self.limits.idle_timeout, tls.acceptor.accept(stream)).await {
@@ -155,6 +163,7 @@ impl Service {
         }
         let mut reservation = handle.start_request(estimate_request_size(&request));
         let output = (request.version() == Version::HTTP_2).then(|| activity.output.clone());
+        request.extensions_mut().extend(activity.extensions.clone());
         request.extensions_mut().insert(handle.clone());
         let upload_time = Duration::from_secs(request.body().size_hint().lower().min(MAX_UPLOAD_ALLOWANCE_BYTES) >> 10);
         let response = timeout(self.limits.request_timeout + upload_time, self.router.clone().oneshot(request));

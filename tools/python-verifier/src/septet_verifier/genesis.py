@@ -100,6 +100,7 @@ def compute_ledger_id(document: Any) -> bytes:
         *(encode_integer(limit, 8) for limit in limits),
         *map(encode_descriptor, document["banks"]),
         *encode_test_network(document.get("test_network")),
+        b"" if document.get("directory_hash") is None else parse_hex(document["directory_hash"], 32),
     )
 
 

@@ -83,6 +83,7 @@ pub fn run_test(test: impl AsyncFnOnce(&Network)) {
         CircuitParameters { circuit_version: 1, verifying_key: Vec::new(), proving_key_hash: Digest::default() };
     let options = DevnetOptions {
         has_wallet_tls: false,
+        service_base_port: None,
         layouts: ports.create_layouts(1).unwrap(),
         proving_key: None,
         seed: None,

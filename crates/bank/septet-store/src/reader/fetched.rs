@@ -81,6 +81,9 @@ impl CertifiedView {
             }
             Query::GetOrder(GetOrder(order_id)) => Vec::from_iter(self.find_order_sequence(*order_id)),
             Query::GetWalletOperation(GetWalletOperation(sequence)) => vec![*sequence],
+            Query::GetDirectory(_) => {
+                Vec::from_iter(self.state.extension.directory_entry.map(|(_, sequence)| sequence))
+            }
             Query::ResolveReferences(ResolveReferences(references)) => {
                 references.iter().map(|reference| reference.sequence).collect()
             }

@@ -47,6 +47,7 @@ impl CertifiedView {
             Query::GetFreezeExcerpt(query) => self.wrap_answer(query),
             Query::FindPayment(query) => self.wrap_answer(query),
             Query::GetWalletOperation(query) => self.wrap_answer(query),
+            Query::GetDirectory(query) => self.wrap_answer(query),
             Query::CheckPayments(query) => self.wrap_answer(query),
             Query::FindOperations(query) => self.wrap_answer(query),
             Query::GetOrder(query) => self.wrap_answer(query),

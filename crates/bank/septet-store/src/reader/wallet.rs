@@ -12,8 +12,9 @@ use septet_ledger::{
     execution::{IndexKey, KeyOrigin, list_outputs},
     view::{
         Bucket, BucketEntry, BucketKey, BucketKeys, CommittedOperation, FindPayment, GetBucket, GetBucketKeys,
-        GetFreezeExcerpt, GetFreezeUpdate, GetNotePosition, GetPaymentKeys, GetStatus, GetTile, GetWalletOperation,
-        LedgerStatus, MAX_BUCKET_ENTRIES, MAX_BUCKET_KEYS, MAX_PAYMENT_KEY_POSITIONS, NullifierStatus, PaymentKey,
+        GetDirectory, GetFreezeExcerpt, GetFreezeUpdate, GetNotePosition, GetPaymentKeys, GetStatus, GetTile,
+        GetWalletOperation, LedgerStatus, MAX_BUCKET_ENTRIES, MAX_BUCKET_KEYS, MAX_PAYMENT_KEY_POSITIONS,
+        NullifierStatus, PaymentKey,
     },
 };
 use std::ops::{Range, RangeInclusive};
@@ -232,6 +233,12 @@ impl Answer for GetWalletOperation {
                 | Operation::Bank(SignedAction { action: BankAction::Register(_) | BankAction::Deposit(_), .. })
         );
         Ok(is_wallet_operation.then_some(committed))
+    }
+}
+
+impl Answer for GetDirectory {
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<Option<CommittedOperation>> {
+        view.state.extension.directory_entry.map(|(_, sequence)| view.read_committed_operation(sequence)).transpose()
     }
 }
 

@@ -19,6 +19,7 @@ mod recovery;
 mod rule_version_3;
 mod rule_versions;
 mod serial;
+mod service_directory;
 mod snapshots;
 mod test_bank;
 mod transfer;

@@ -24,18 +24,25 @@ enum Sender {
     Http1(http1::SendRequest<Body>),
 }
 
-pub(crate) struct Connection {
-    pub route: Arc<Route>,
+/// The HTTP connection to one server. It opens on demand, and again after a failure.
+pub struct Connection {
+    pub(crate) route: Arc<Route>,
     circuit: CircuitId,
     /// The bytes that have arrived on any of its streams since this value was reset.
-    pub received_size: Arc<AtomicUsize>,
+    pub(crate) received_size: Arc<AtomicUsize>,
     /// Held while connecting, so that concurrent requests open one connection.
     sender: Mutex<Option<http2::SendRequest<Body>>>,
 }
 
 impl Connection {
+    /// Returns a connection that is not open yet.
     pub fn new(route: Arc<Route>) -> Self {
         Self { route, circuit: CircuitId::generate(), received_size: Arc::default(), sender: Mutex::default() }
+    }
+
+    /// Returns the server's base URL, without a trailing slash.
+    pub fn get_url(&self) -> &str {
+        self.route.get_url()
     }
 
     /// Connects, unless the connection is open.
@@ -85,8 +92,10 @@ impl Connection {
             tokio::spawn(connection);
             return Ok(Sender::Http1(sender));
         }
-        let (sender, connection) =
-            http2::handshake(TokioExecutor::new(), stream).await.map_err(convert_transport_error)?;
+        let mut builder = http2::Builder::new(TokioExecutor::new());
+        // A late response to a cancelled request can count as such an error, and the default limit closes the connection.
+        builder.max_local_error_reset_streams(None);
+        let (sender, connection) = builder.handshake(stream).await.map_err(convert_transport_error)?;
         tokio::spawn(connection);
         Ok(Sender::Http2(shared_sender.insert(sender).clone()))
     }

@@ -6,7 +6,7 @@ mod dialer;
 mod pinning;
 mod tls;
 
-pub(crate) use connection::Connection;
+pub use connection::Connection;
 pub use dialer::{ByteStream, CircuitId, Dialer, create_dialer};
 pub use tls::seed_tls_generator;
 
@@ -42,7 +42,7 @@ pub struct Route {
 impl Route {
     /// Validates `base_url` and `options`. Streams come from `dialer`, usually that of [`create_dialer`].
     pub fn new(base_url: &str, options: &ClientOptions, dialer: Arc<dyn Dialer>) -> Result<Self, ClientError> {
-        let create_error = |cause| ClientError::Configuration(format!("the bank URL {base_url:?} {cause}"));
+        let create_error = |cause| ClientError::Configuration(format!("the URL {base_url:?} {cause}"));
         let parse_url = || {
             let url = Url::parse(base_url).ok().filter(|url| matches!(url.scheme(), "http" | "https"))?;
             let destination = format!("{}://{}:{}", url.scheme(), url.host()?, url.port_or_known_default()?);

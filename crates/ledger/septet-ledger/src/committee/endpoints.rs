@@ -33,15 +33,17 @@ impl Endpoints {
 
     /// Returns whether there are 1 to 32 workers and URLs, and all text is printable ASCII of bounded size.
     pub fn is_valid(&self) -> bool {
-        let is_address = |address: &String| {
-            (1..=MAX_ADDRESS_BYTES).contains(&address.len()) && address.bytes().all(|byte| byte.is_ascii_graphic())
-        };
-        let is_certificate = |text: &String| {
-            text.len() <= MAX_CERTIFICATE_BYTES
-                && text.bytes().all(|byte| byte.is_ascii_graphic() || byte.is_ascii_whitespace())
-        };
         [&self.workers, &self.wallet_urls].iter().all(|list| (1..=MAX_WORKER_COUNT).contains(&list.len()))
-            && self.list_peer_addresses().chain(&self.wallet_urls).all(is_address)
-            && self.tls_certificate.as_ref().is_none_or(is_certificate)
+            && self.list_peer_addresses().chain(&self.wallet_urls).all(|address| Self::is_valid_address(address))
+            && self.tls_certificate.as_deref().is_none_or(Self::is_valid_certificate)
+    }
+
+    pub(crate) fn is_valid_address(address: &str) -> bool {
+        (1..=MAX_ADDRESS_BYTES).contains(&address.len()) && address.bytes().all(|byte| byte.is_ascii_graphic())
+    }
+
+    pub(crate) fn is_valid_certificate(text: &str) -> bool {
+        text.len() <= MAX_CERTIFICATE_BYTES
+            && text.bytes().all(|byte| byte.is_ascii_graphic() || byte.is_ascii_whitespace())
     }
 }

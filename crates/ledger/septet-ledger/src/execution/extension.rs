@@ -1,7 +1,7 @@
 //! The part of the ledger's state that the first release lacks.
 
 use super::{CircuitHistory, freeze_run::FreezeRun, members::Membership};
-use crate::{CourtKeys, RuleSchedule, RuleVersion};
+use crate::{CourtKeys, RuleSchedule, RuleVersion, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::BANK_COUNT;
 use std::{io, sync::Arc};
@@ -20,6 +20,8 @@ pub struct StateExtension {
     pub(super) membership: Arc<Membership>,
     /// For each bank, the deadline of the last resolution that set its issuance limit. It is 0 before rule version 3.
     pub(super) issuance_limit_deadlines_ms: [u64; BANK_COUNT],
+    /// The version and the entry of the newest service directory that a resolution has set, from rule version 4.
+    pub directory_entry: Option<(u32, Sequence)>,
 }
 
 impl StateExtension {
@@ -32,6 +34,7 @@ impl StateExtension {
             freeze_run: None,
             membership: Arc::default(),
             issuance_limit_deadlines_ms: [0; BANK_COUNT],
+            directory_entry: None,
         }
     }
 }
@@ -40,10 +43,14 @@ impl StateExtension {
 /// their bytes.
 impl BorshSerialize for StateExtension {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { rules, court_keys, circuits, freeze_run, membership, issuance_limit_deadlines_ms } = self;
+        let Self { rules, court_keys, circuits, freeze_run, membership, issuance_limit_deadlines_ms, directory_entry } =
+            self;
         (rules, court_keys, circuits, freeze_run, membership).serialize(writer)?;
         if rules.current >= RuleVersion::V3 {
             issuance_limit_deadlines_ms.serialize(writer)?;
+        }
+        if rules.current >= RuleVersion::V4 {
+            directory_entry.serialize(writer)?;
         }
         Ok(())
     }
@@ -58,6 +65,8 @@ impl BorshDeserialize for StateExtension {
         } else {
             [0; BANK_COUNT]
         };
-        Ok(Self { rules, court_keys, circuits, freeze_run, membership, issuance_limit_deadlines_ms })
+        let directory_entry =
+            if rules.current >= RuleVersion::V4 { BorshDeserialize::deserialize_reader(reader)? } else { None };
+        Ok(Self { rules, court_keys, circuits, freeze_run, membership, issuance_limit_deadlines_ms, directory_entry })
     }
 }

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     ApprovedOrder, ApprovedResolution, BankAction, CommitteeEpoch, Genesis, KeyId, Operation, Order, OrderAction,
-    PaymentBody, Rejection, Resolution, ResolutionAction, RuleActivation, RuleVersion, SignedAction,
+    PaymentBody, Rejection, Resolution, ResolutionAction, RuleActivation, RuleVersion, ServiceDirectory, SignedAction,
 };
 use septet_crypto::{BankId, Digest, LedgerId, OrderId, PublicKey};
 use septet_escrow::{BadShareEvidence, CHUNK_SIZE};
@@ -222,6 +222,7 @@ impl LedgerState {
             ResolutionAction::RemoveCourtKey { court_key } => {
                 Arc::make_mut(&mut self.extension.court_keys).remove_key(*court_key);
             }
+            ResolutionAction::SetDirectory(directory) => self.set_directory(directory)?,
             ResolutionAction::ReplaceMember(replacement) => self.replace_member(genesis, approved, replacement)?,
             &ResolutionAction::ActivateRules { rule_version, height } => {
                 self.extension.rules.schedule(RuleActivation { rule_version, height }, self.checkpoint.height + 1)?;
@@ -230,6 +231,15 @@ impl LedgerState {
         let sequence = self.get_next_sequence();
         Arc::make_mut(&mut self.resolutions).push(sequence);
         Ok(self.accept_operation())
+    }
+
+    /// Each version applies once, so a withheld resolution cannot undo a later one.
+    fn set_directory(&mut self, directory: &ServiceDirectory) -> Result<(), Rejection> {
+        let current_version = self.extension.directory_entry.map_or(0, |(version, _)| version);
+        require(current_version.checked_add(1) == Some(directory.version), Rejection::WrongDirectoryVersion)?;
+        directory.validate().map_err(|_| Rejection::InvalidResolution)?;
+        self.extension.directory_entry = Some((directory.version, self.get_next_sequence()));
+        Ok(())
     }
 
     /// No key may have two uses, or one signer could count twice.

@@ -150,6 +150,7 @@ define_queries! {
     GetSnapshotPart -> Vec<u8>,
     GetCommitteeChanges -> Vec<CommitteeChange>,
     FindRegistrations -> Vec<Option<(Sequence, EscrowPoint)>>,
+    GetDirectory -> Option<CommittedOperation>,
 }
 
 impl Query {
@@ -181,6 +182,7 @@ impl Query {
                 | Self::GetFreezeExcerpt(_)
                 | Self::FindPayment(_)
                 | Self::GetWalletOperation(_)
+                | Self::GetDirectory(_)
                 | Self::GetCommitteeChanges(_)
         )
     }

@@ -177,6 +177,10 @@ pub enum NullifierStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GetWalletOperation(pub Sequence);
 
+/// Asks for the newest resolution that has set the service directory. Without one, that of the genesis applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GetDirectory;
+
 /// An operation with the proof that it is committed.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CommittedOperation {

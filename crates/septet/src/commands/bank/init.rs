@@ -44,6 +44,7 @@ impl InitOptions {
         };
         let layout = BankLayout::new(self.bank, &hosts, self.base_port)?;
         let descriptor = create_bank_with_tls(&self.directory.directory, &self.name, layout, &mut rand::rng())?;
+        crate::commands::directory::write_bank_entry(&self.directory.directory, self.bank)?;
         output.print(&descriptor, serde_json::to_string_pretty(&descriptor)?)
     }
 }

@@ -4,6 +4,7 @@ use super::DirectoryOption;
 use crate::output::Output;
 use anyhow::{Result, ensure};
 use clap::Args;
+use septet_devnet::ServiceStatus;
 use septet_ledger::Role;
 use septet_process::{ProcessState, ProcessStatus, probe_banks};
 
@@ -33,17 +34,30 @@ impl StatusOptions {
             self.role.map_or(has_keys, |role| role == process.role) && !is_other_worker
         });
         ensure!(!statuses.is_empty(), "{} has no role's keys; select a --role", directory.path.display());
-        print_statuses(&directory.genesis, &statuses, output)
+        print_statuses(&directory.genesis, &statuses, &[], output)
     }
 }
 
 /// Prints each process's state, and fails unless all are ready.
-pub fn print_statuses(genesis: &septet_ledger::Genesis, statuses: &[ProcessStatus], output: Output) -> Result<()> {
+pub fn print_statuses(
+    genesis: &septet_ledger::Genesis,
+    statuses: &[ProcessStatus],
+    services: &[ServiceStatus],
+    output: Output,
+) -> Result<()> {
     let summary = crate::commands::genesis::GenesisSummary::new(genesis);
-    let rows: String =
+    let mut rows: String =
         statuses.iter().map(|status| format!("\n{:<20}{}", status.process, status.describe_state())).collect();
-    output.print(&serde_json::json!({ "network": summary, "processes": statuses }), format_args!("{summary}{rows}"))?;
-    let unready_count = statuses.iter().filter(|status| status.state != ProcessState::Ready).count();
-    ensure!(unready_count == 0, "{unready_count} of {} processes are not ready", statuses.len());
+    rows.extend(
+        services.iter().map(|status| format!("\n{:<20}{}", status.name, status.state.describe(&status.problems))),
+    );
+    let mut value = serde_json::json!({ "network": summary, "processes": statuses });
+    if !services.is_empty() {
+        value["services"] = serde_json::to_value(services)?;
+    }
+    output.print(&value, format_args!("{summary}{rows}"))?;
+    let states = statuses.iter().map(|status| status.state).chain(services.iter().map(|status| status.state));
+    let unready_count = states.filter(|state| *state != ProcessState::Ready).count();
+    ensure!(unready_count == 0, "{unready_count} of {} processes are not ready", statuses.len() + services.len());
     Ok(())
 }

@@ -8,7 +8,7 @@ use crate::output::Output;
 use anyhow::{Context, Result, anyhow};
 use septet_console::{ConsoleClient, model::OfficerRole};
 use septet_crypto::{Amount, BankId};
-use septet_devnet::{Cluster, Devnet, DevnetOptions, PortReservation, Program};
+use septet_devnet::{Cluster, Devnet, DevnetOptions, PortReservation, Program, ServiceCluster, get_service_base_port};
 use septet_process::wait_for_stop_signal;
 use septet_proof::{Trapdoor, generate_test_parameters};
 use serde_json::json;
@@ -48,7 +48,8 @@ async fn run_step<T>(output: Output, title: &str, step: impl Future<Output = Res
 
 async fn run_steps(path: &Path, output: Output) -> Result<()> {
     let ports = PortReservation::acquire()?;
-    let (devnet, mut cluster) = run_step(output, "Start seven banks", start_banks(path, &ports)).await?;
+    let (devnet, mut cluster, _services) =
+        run_step(output, "Start seven banks and two relays", start_banks(path, &ports)).await?;
     let devnet = &devnet;
     let (mut payer, mut payee) = run_step(output, "Open and fund wallets", payments::open_wallets(devnet)).await?;
     let step = payments::pay_request(devnet, &mut payer, &mut payee);
@@ -68,18 +69,22 @@ async fn run_steps(path: &Path, output: Output) -> Result<()> {
     run_step(output, "A frozen wallet cannot pay", orders::freeze_payer(devnet, &mut payer, &mut payee)).await
 }
 
-async fn start_banks(path: &Path, ports: &PortReservation) -> Result<((Devnet, Cluster), Vec<String>)> {
+async fn start_banks(path: &Path, ports: &PortReservation) -> Result<((Devnet, Cluster, ServiceCluster), Vec<String>)> {
     let proving_key = generate_test_parameters(&Trapdoor::generate(&mut rand::rng()));
-    let devnet = Devnet::create(path, DevnetOptions::new(ports.create_layouts(1)?, &proving_key))?;
+    let service_base_port = Some(get_service_base_port(ports.get_base_port(), 1));
+    let options = DevnetOptions { service_base_port, ..DevnetOptions::new(ports.create_layouts(1)?, &proving_key) };
+    let devnet = Devnet::create(path, options)?;
     let mut cluster = Cluster::new(&devnet.banks, Program::from_septet(std::env::current_exe()?));
     cluster.start_all()?;
+    let mut services = ServiceCluster::start(&devnet.list_services()?, &std::env::current_exe()?)?;
     cluster.wait_until_ready(STARTUP_TIMEOUT).await?;
+    services.wait_until_ready(STARTUP_TIMEOUT).await?;
     let details = vec![
         format!("{} processes: each bank's validator, worker, custodian and console", cluster.list_pids().len()),
         "they have generated a 5-of-7 escrow key without a dealer".into(),
         "this is a test network: one process generated its proof parameters".into(),
     ];
-    Ok(((devnet, cluster), details))
+    Ok(((devnet, cluster, services), details))
 }
 
 fn sign_in(devnet: &Devnet, bank: BankId, role: OfficerRole) -> Result<ConsoleClient> {

@@ -8,6 +8,7 @@ use septet_crypto::{Amount, BankId};
 use septet_devnet::Devnet;
 use septet_escrow::IdentityRecord;
 use septet_ledger::{CommitCertificate, Operation, Payment, view::GetWalletOperation};
+use septet_oblivious::{Destination, Discovery, ObliviousClient, RelayOptions};
 use septet_wallet::{ConnectionSettings, Instruction, Memo, SettledPayment, SyncOptions, Wallet, generate_mnemonic};
 use std::time::Duration;
 
@@ -114,7 +115,10 @@ pub fn verify_certificate(devnet: &Devnet, payment: &SettledPayment) -> Result<(
 }
 
 pub async fn submit_double_spend(devnet: &Devnet, conflict: &Payment) -> Result<((), Vec<String>)> {
-    match connect_to_bank(devnet)?.submit_payment(conflict).await {
+    let discovery = Discovery::from_network(&devnet.network)?.context("the network has no service directory")?;
+    let client = ObliviousClient::new(discovery, RelayOptions::new(None)?);
+    let worker = Destination::Worker { bank: BankId::ALL[2], worker_index: 0 };
+    match client.submit_payment(&worker, conflict, Duration::ZERO).await {
         Err(ClientError::Api(error)) if error.code == ErrorCode::SpentNullifier => Ok(((), vec![error.to_string()])),
         result => bail!("the bank answered {result:?}, expected spent_nullifier"),
     }

@@ -10,6 +10,7 @@ use septet_config::{BankDirectory, DescriptorFile, SecretName, SecretStore, file
 use septet_crypto::{PassphraseKey, SealedBytes, SigningKey, decode, encode};
 use septet_escrow::{DecryptionKey, EncryptionKey, ResultSecretKey};
 use septet_ledger::{Member, Role};
+use septet_oblivious::GatewaySecret;
 use std::path::{Path, PathBuf};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
@@ -20,7 +21,7 @@ const MAX_FILE_BYTES: usize = 1 << 20;
 /// A stolen backup can be attacked offline.
 const MIN_PASSPHRASE_LENGTH: usize = 12;
 
-/// The file `secrets/<role_name>/<file_name>`: a seed, or a TLS private key.
+/// The file `secrets/<role_name>/<file_name>`: a seed, a TLS private key or gateway keys.
 #[derive(BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
 struct SavedKey {
     role_name: String,
@@ -215,8 +216,13 @@ fn check_saved_key(directory: &BankDirectory, members: &[Member], saved: &SavedK
     let normalize = |content: &[u8]| {
         Zeroizing::new(SecretStore::decode_seed(content).as_deref().map_or(content, |seed| seed).to_vec())
     };
-    let is_conflict =
-        path.exists() && normalize(&Zeroizing::new(files::read_file(&path)?)) != normalize(&saved.content);
+    // A worker erases expired keys from its file, so two copies of one schedule can differ.
+    let read_schedule = |content: &[u8]| GatewaySecret::from_bytes(content).ok().map(|secret| secret.get_schedule());
+    let is_same_key = |content: &[u8]| {
+        normalize(content) == normalize(&saved.content)
+            || read_schedule(content).is_some_and(|schedule| read_schedule(&saved.content) == Some(schedule))
+    };
+    let is_conflict = path.exists() && !is_same_key(&Zeroizing::new(files::read_file(&path)?));
     ensure!(!is_conflict, "{} differs from the backup; select a --role, or move that file away", path.display());
     Ok(path)
 }

@@ -26,6 +26,7 @@ fn create_account() -> (Account, TempDir) {
 fn create_account_on_ledger(format_version: RuleVersion) -> (Account, TempDir) {
     let genesis = GenesisContent { format_version, ..GenesisContent::clone(&septet_fixtures::create_genesis(None)) };
     let network = NetworkFile {
+        directory: None,
         wallet_urls: BankId::ALL.map(|_| vec!["http://127.0.0.1:0".to_owned()]),
         tls_certificates: Default::default(),
         genesis: genesis.try_into().unwrap(),

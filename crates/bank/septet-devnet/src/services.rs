@@ -1,0 +1,202 @@
+//! The services of a test network's directory, which belong to no bank.
+
+use crate::{Devnet, commit_resolution};
+use anyhow::{Context, Result, bail};
+use rand::CryptoRng;
+use septet_config::{SecretStore, files};
+use septet_crypto::BankId;
+use septet_ledger::{
+    BankEntry, DirectoryEntry, DirectoryProof, ResolutionAction, Role, ServiceDirectory, view::GetDirectory,
+};
+use septet_oblivious::{KeyFile, get_time_ms};
+use septet_process::{BankConnection, ProcessState, probe_endpoint, spawn_child};
+use septet_relay::{ClientLimits, RelayConfig};
+use serde::Serialize;
+use std::{
+    fs,
+    net::{Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+    process::{Child, Command},
+    time::{Duration, Instant},
+};
+
+const RELAY_NAMES: [&str; 2] = ["relay-1", "relay-2"];
+/// The number of consecutive ports that the services use: one for clients and one for metrics each.
+pub const SERVICE_PORT_COUNT: usize = 2 * RELAY_NAMES.len();
+const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// One service of a test network.
+#[derive(Clone, Debug, Serialize)]
+pub struct Service {
+    /// The subcommand of `septet` that runs it.
+    pub role: &'static str,
+    /// Its name in the directory.
+    pub name: String,
+    /// The socket for clients.
+    pub address: SocketAddr,
+    /// The socket of its metrics.
+    pub metrics_address: SocketAddr,
+    /// The directory with its settings.
+    pub path: PathBuf,
+}
+
+/// The state of one service's process.
+#[derive(Clone, Debug, Serialize)]
+pub struct ServiceStatus {
+    /// The service's name.
+    pub name: String,
+    /// Its state.
+    pub state: ProcessState,
+    /// Why it is not ready.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub problems: Vec<String>,
+}
+
+impl Service {
+    /// Asks the service's process whether it is ready.
+    pub async fn probe_status(&self) -> Result<ServiceStatus> {
+        let (state, problems) = probe_endpoint(self.metrics_address, &format!("{} {}", self.role, self.name)).await?;
+        Ok(ServiceStatus { name: self.name.clone(), state, problems })
+    }
+
+    fn get_log_path(&self) -> PathBuf {
+        self.path.join(format!("{}.log", self.role))
+    }
+}
+
+/// Creates in `path` the gateway keys and the services that do not exist yet, and returns a directory with all of them.
+pub(crate) fn create_services(
+    path: &Path,
+    base_port: u16,
+    version: u32,
+    time_ms: u64,
+    rng: &mut impl CryptoRng,
+) -> Result<ServiceDirectory> {
+    let mut entries = Vec::new();
+    for bank in BankId::ALL {
+        let bank_path = crate::devnet::get_bank_path(path, bank);
+        let key_file = KeyFile(SecretStore::new(&bank_path).get_gateway_keys_path());
+        let entry = DirectoryEntry::Bank(BankEntry { bank, key_schedule: key_file.create_if_absent(time_ms, rng)? });
+        files::write_json(&bank_path.join(DirectoryEntry::FILE_NAME), &entry)?;
+        entries.push(entry);
+    }
+    let mut addresses = (base_port..=u16::MAX).map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+    let mut take_address = || addresses.next().context("the services need ports above 65535");
+    for name in RELAY_NAMES {
+        let (relay_path, listen, metrics_listen) = (path.join(name), take_address()?, take_address()?);
+        if !RelayConfig::exists(&relay_path) {
+            let (name, network_file, client_limits) = (name.into(), "../network.json".into(), ClientLimits::default());
+            let config = RelayConfig { name, listen, metrics_listen, network_file, tls: None, client_limits };
+            config.create_relay(&relay_path, &format!("http://{listen}"), rng)?;
+        }
+        entries.push(files::read_json(&relay_path.join(DirectoryEntry::FILE_NAME))?);
+    }
+    Ok(ServiceDirectory::from_entries(version, entries)?)
+}
+
+impl Devnet {
+    /// Lists the services whose settings exist.
+    pub fn list_services(&self) -> Result<Vec<Service>> {
+        let paths = RELAY_NAMES.into_iter().map(|name| self.path.join(name)).filter(|path| RelayConfig::exists(path));
+        let read_relay = |path: PathBuf| {
+            let RelayConfig { name, listen, metrics_listen, .. } = RelayConfig::read(&path)?;
+            Ok(Service { role: "relay", name, address: listen, metrics_address: metrics_listen, path })
+        };
+        paths.map(read_relay).collect()
+    }
+
+    /// Creates the services of a network that has no directory, and returns the one for [`Self::publish_directory`].
+    pub fn create_missing_services(&self, base_port: u16) -> Result<Option<ServiceDirectory>> {
+        let create_directory = || create_services(&self.path, base_port, 1, get_time_ms(), &mut rand::rng());
+        self.network.directory.is_none().then(create_directory).transpose()
+    }
+
+    /// Commits `directory` with all banks' approvals unless the ledger has one, and adds the ledger's to `network.json`.
+    ///
+    /// It starts a runtime, so it must not be called inside one.
+    pub fn publish_directory(&mut self, directory: ServiceDirectory) -> Result<()> {
+        let resolution = BankConnection::run(&self.banks[0], Role::Console, async |connection| {
+            if connection.validator.run_query(GetDirectory, QUERY_TIMEOUT).await?.is_none() {
+                commit_resolution(&connection, &self.banks, |_| ResolutionAction::SetDirectory(directory)).await?;
+            }
+            let resolution = connection.validator.run_query(GetDirectory, QUERY_TIMEOUT).await?;
+            resolution.context("the validator lacks the committed service directory")
+        })?;
+        self.network.apply_changes(&self.banks[0].committees);
+        self.network.directory = Some(DirectoryProof::Resolution(resolution.into()));
+        files::write_json(&self.get_network_path(), &self.network)
+    }
+}
+
+/// Waits until all `services` are ready, or until `check_alive` fails.
+pub async fn wait_for_services(
+    services: &[Service],
+    timeout: Duration,
+    mut check_alive: impl FnMut() -> Result<()>,
+) -> Result<()> {
+    let deadline = Instant::now() + timeout;
+    for service in services {
+        while let ServiceStatus { name, state, problems } = service.probe_status().await?
+            && state != ProcessState::Ready
+        {
+            check_alive()?;
+            if Instant::now() >= deadline {
+                bail!("not ready after {timeout:?}: {name} ({})", state.describe(&problems));
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+    Ok(())
+}
+
+/// The running services of a test network. They are killed on drop, and exit by themselves if this process dies.
+pub struct ServiceCluster(Vec<(Service, Child)>);
+
+impl ServiceCluster {
+    /// Starts `services` with the `septet` binary at `executable`. Each logs to a file in its directory.
+    pub fn start(services: &[Service], executable: &Path) -> Result<Self> {
+        let mut cluster = Self(Vec::new());
+        for service in services {
+            let mut command = Command::new(executable);
+            command.args([service.role, "run", "--directory"]).arg(&service.path);
+            cluster.0.push((service.clone(), spawn_child(command, Some(&service.get_log_path()))?));
+        }
+        Ok(cluster)
+    }
+
+    /// Fails, with the last line of its log, if a process has exited by itself.
+    pub fn check_alive(&mut self) -> Result<()> {
+        for (service, child) in &mut self.0 {
+            if let Some(status) = child.try_wait()? {
+                let log = fs::read_to_string(service.get_log_path()).unwrap_or_default();
+                bail!("{} stopped ({status}): {}", service.name, log.lines().next_back().unwrap_or_default());
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until every started service is ready.
+    pub async fn wait_until_ready(&mut self, timeout: Duration) -> Result<()> {
+        let services = Vec::from_iter(self.0.iter().map(|(service, _)| service.clone()));
+        wait_for_services(&services, timeout, || self.check_alive()).await
+    }
+
+    /// Returns the operating system's id of each started process.
+    pub fn list_pids(&self) -> Vec<(&Service, u32)> {
+        self.0.iter().map(|(service, child)| (service, child.id())).collect()
+    }
+
+    /// Sends SIGKILL to the selected services, and waits for them to exit.
+    pub fn kill_services(&mut self, is_selected: impl Fn(&Service) -> bool) {
+        for (_, mut child) in self.0.extract_if(.., |(service, _)| is_selected(service)) {
+            child.kill().and_then(|()| child.wait()).expect("the process is a child of this one");
+        }
+    }
+}
+
+impl Drop for ServiceCluster {
+    fn drop(&mut self) {
+        self.kill_services(|_| true);
+    }
+}

@@ -1,0 +1,77 @@
+//! A relay that is down, stalls or lies.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{Router, http::StatusCode, routing::post};
+use bytes::Bytes;
+use septet_oblivious::{ObliviousClient, RelayOptions, resources::REQUEST_MEDIA_TYPE};
+use tokio::sync::OnceCell;
+
+use crate::network::{Network, bind_tls_server, send_echo};
+
+/// Returns a client that has all keys and prefers the relay `first`.
+async fn create_informed_client(network: &Network, hedge_delay: Duration) -> ObliviousClient {
+    let options = RelayOptions { hedge_delay, timeout: Duration::from_hours(1), ..RelayOptions::new(None).unwrap() };
+    let client = ObliviousClient::new(network.fetch_discovery().await, options);
+    client.prefer_relay("first");
+    client
+}
+
+async fn assert_fails_over(client: &ObliviousClient) {
+    assert_eq!(client.list_relays(), ["first", "second"]);
+    assert_eq!(send_echo(client, "new").await.unwrap(), "new");
+    assert_eq!(client.list_relays(), ["second", "first"]);
+}
+
+#[tokio::test]
+async fn fails_over_from_a_relay_that_is_down() {
+    let mut network = Network::start().await;
+    network.first_server = None;
+    assert_fails_over(&network.create_client("first")).await;
+}
+
+#[tokio::test]
+async fn fails_over_from_a_relay_that_invents_responses() {
+    for (status, size) in [(200, 0), (200, 4_128), (200, 8 << 20), (307, 0), (400, 0), (429, 100)] {
+        let mut network = Network::start().await;
+        let status = StatusCode::from_u16(status).unwrap();
+        network.serve_first_relay(Router::new().fallback(async move || (status, vec![0; size])));
+        assert_fails_over(&network.create_client("first")).await;
+        assert_fails_over(&create_informed_client(&network, Duration::from_hours(1)).await).await;
+    }
+}
+
+#[tokio::test]
+async fn fails_over_from_a_relay_that_replays_a_response() {
+    let mut network = Network::start().await;
+    let ((http_client, url), first_response) = (network.create_http_client(), Arc::new(OnceCell::new()));
+    let forward_once = async move |body: Bytes| {
+        let request = http_client.post(format!("{url}/v1/banks/1/0")).header("content-type", REQUEST_MEDIA_TYPE);
+        let fetch_response = async || request.body(body).send().await.unwrap().bytes().await.unwrap();
+        first_response.get_or_init(fetch_response).await.clone()
+    };
+    network.serve_first_relay(Router::new().fallback(post(forward_once)));
+    let client = create_informed_client(&network, Duration::from_hours(1)).await;
+    assert_eq!(send_echo(&client, "old").await.unwrap(), "old");
+    assert_fails_over(&client).await;
+}
+
+#[tokio::test]
+async fn hedges_a_relay_that_stalls() {
+    let mut network = Network::start().await;
+    network.serve_first_relay(Router::new().fallback(std::future::pending::<()>));
+    assert_fails_over(&create_informed_client(&network, Duration::from_millis(50)).await).await;
+}
+
+#[tokio::test]
+async fn refuses_a_relay_with_another_certificate() {
+    let mut network = Network::start().await;
+    network.first_server = None;
+    network.directory.relays[1].tls_certificate = Some(bind_tls_server().1);
+    let mut content = (*network.file.genesis).clone();
+    content.directory_hash = Some(network.directory.compute_hash());
+    network.file.genesis = content.try_into().unwrap();
+    network.file.directory = Some(septet_ledger::DirectoryProof::Genesis(network.directory.clone()));
+    let error = send_echo(&network.create_client("first"), "a").await.unwrap_err().to_string();
+    assert!(error.contains("relay first: cannot connect") && error.contains("invalid peer certificate"), "{error}");
+}
