@@ -283,6 +283,10 @@ impl Account {
         let history_entry = HistoryEntry { reference: entry.reference, time_ms: entry.time_ms, event };
         if self.state.history.insert((entry.reference.sequence, true), history_entry).is_none() {
             self.insert_note(entry.position, note);
+            // The command that paid the wallet itself has reported that.
+            if self.state.history.contains_key(&(entry.reference.sequence, false)) {
+                return;
+            }
             // The end of a recovery compares the two histories.
             if self.state.recovery.phase == RecoveryPhase::Idle {
                 self.state.unreported_entries.insert((entry.reference.sequence, true));
