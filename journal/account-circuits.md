@@ -82,3 +82,5 @@ the same step. Rule versions 1 to 3 thus have the same outcomes.
 The dishonest witnesses take the circuit's own outputs as their public inputs, which is the best that a forger can do, and each must violate exactly one statement. A test fails if
 a statement has no such witness. The honest cases use the native code, so they compare two implementations. The counts of bits, range checks, additions and assertions in
 `uniqueness_tests.rs` were derived by hand before the first run, and matched. None of this is a proof of soundness or an audit.
+
+[The review](account-circuit-review.md) has since added one constraint to the sweep.

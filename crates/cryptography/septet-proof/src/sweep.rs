@@ -10,7 +10,7 @@ pub const SWEEP_NOTE_COUNT: usize = 16;
 /// What a sweep publishes.
 pub type SweepTransition = TransitionInputs<SWEEP_NOTE_COUNT, { SWEEP_NOTE_COUNT.div_ceil(POSITIONS_PER_ELEMENT) }>;
 
-/// The private inputs of a sweep's proof.
+/// The private inputs of a sweep's proof. Its first note must be present.
 pub type SweepWitness = TransitionWitness<SWEEP_NOTE_COUNT>;
 
 /// Everything that a bank knows when it verifies a sweep's proof.

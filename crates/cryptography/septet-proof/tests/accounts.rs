@@ -224,9 +224,10 @@ fn repeats_a_nullifier_for_each_second_use_of_a_state_note_or_id() {
 
     model.states = old_states;
     model.month = Month(685);
+    let unspent_note = model.deposit_amount(1);
     for subaccount in [0, 1] {
         assert_eq!(model.submit_operation(&model.build_payment(subaccount, None, Some(2), 0)), Err(0));
-        assert_eq!(model.submit_sweep(subaccount, &[]), Err(0));
+        assert_eq!(model.submit_sweep(subaccount, &[unspent_note]), Err(0));
     }
     model.states.clear();
     model.tracing_secret = TracingSecret::generate(&mut rng());

@@ -99,6 +99,8 @@ pub enum Statement {
     Opening,
     #[error("the tracing point is not a*G")]
     TracingPoint,
+    #[error("the first input of a sweep is a dummy")]
+    FirstNote,
 }
 
 /// The values of all variables and constraints of one proof. All of it is secret.

@@ -30,7 +30,7 @@ impl Circuit {
     };
     /// The circuit of sweeps, which no rule version accepts yet.
     pub const SWEEP: Self = Self {
-        hash: Digest(*b"\x35\x09\x1f\x2e\x16\x75\xcf\x51\x4e\xaf\x9f\x3e\xec\x60\xe3\xf4\xb6\x4c\x5d\xd7\x9c\x01\x59\x20\xb5\x76\xcd\x16\x32\xfb\x68\x30"),
+        hash: Digest(*b"\x4c\x26\x21\xc1\xa7\x14\x7e\x69\x81\x0e\xdf\x3c\x80\xcd\xf0\xa2\x3d\xed\x87\xd1\xbe\x81\xe9\x51\x00\x42\xb0\x8f\x8c\xba\xbd\x99"),
         synthesize_system: ConstraintSystem::synthesize_sweep,
     };
     /// Every circuit that a ledger can accept, oldest first. A correction is a new element, and changes no earlier one.

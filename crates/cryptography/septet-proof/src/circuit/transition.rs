@@ -54,7 +54,7 @@ pub(super) struct State<T> {
     blinding: Wire<T>,
 }
 
-/// The wires of a transition that the account circuit constrains further.
+/// The wires of a transition that each circuit constrains further.
 pub(super) struct Transition<T> {
     pub owner: Owner<T>,
     pub tracing_secret_bits: Vec<Wire<T>>,
@@ -62,13 +62,23 @@ pub(super) struct Transition<T> {
     pub is_first: Wire<T>,
     pub new_state: State<T>,
     pub randomness_bits: Vec<Wire<T>>,
+    notes: Vec<AbsorbedNote<T>>,
+}
+
+struct AbsorbedNote<T> {
+    amount: Wire<T>,
+    position: Wire<T>,
+    is_dummy: Wire<T>,
 }
 
 /// The sweep relation: a transition that takes no money out, and cannot open an account.
 pub(super) fn synthesize_sweep<T: Terms>(inputs: &[Scalar], values: &TransitionValues) -> Builder<T> {
     Builder::synthesize(inputs, 1 << 17, |builder, mut next| {
         let public = TransitionWires::new(&mut next, SWEEP_NOTE_COUNT);
-        builder.enforce_transition(&public, values, &Wire::zero(), &Wire::zero());
+        let transition = builder.enforce_transition(&public, values, &Wire::zero(), &Wire::zero());
+        // No reveal names the sender of a sweep and no freeze stops it, so the number of notes must bound their number.
+        builder.begin_statement(Statement::FirstNote);
+        builder.enforce_equal(&transition.notes[0].is_dummy, &Wire::zero());
     })
 }
 
@@ -112,15 +122,15 @@ impl<T: Terms> Builder<T> {
         let is_same_month = self.compare_with_zero(&elapsed_months);
         let tag_index = self.multiply(&old_index, &is_same_month);
 
-        let (amounts, positions): (Vec<_>, Vec<_>) = (values.notes.iter().zip(&public.note_nullifiers))
+        let notes: Vec<_> = (values.notes.iter().zip(&public.note_nullifiers))
             .map(|(note, nullifier)| self.absorb_note(&owner, &public.anchor, note, nullifier))
-            .unzip();
+            .collect();
         self.enforce_distinct_nullifiers(&public.note_nullifiers);
 
         // The terms total less than 2^69, so the range check of the new state rejects a negative balance.
         let new_state = State {
             subaccount,
-            balance: amounts.iter().fold(&old_balance - outflow, |sum, amount| &sum + amount),
+            balance: notes.iter().fold(&old_balance - outflow, |sum, note| &sum + &note.amount),
             counter: &old_counter + &Wire::one(),
             month: public.month.clone(),
             index: &tag_index + &Wire::one(),
@@ -131,8 +141,8 @@ impl<T: Terms> Builder<T> {
         self.enforce_equal(&commitment, &public.state_commitment);
 
         let randomness_bits = self.enforce_ephemeral_key(&values.escrow_randomness_bits, &public.ephemeral_key);
-        let transition = Transition { owner, tracing_secret_bits, is_first, new_state, randomness_bits };
-        self.enforce_tracing(public, &transition, &tag_index, &positions);
+        let transition = Transition { owner, tracing_secret_bits, is_first, new_state, randomness_bits, notes };
+        self.enforce_tracing(public, &transition, &tag_index);
         transition
     }
 
@@ -172,14 +182,13 @@ impl<T: Terms> Builder<T> {
         (field, BIT_COUNT)
     }
 
-    /// Returns the note's amount and position.
     fn absorb_note(
         &mut self,
         owner: &Owner<T>,
         anchor: &Wire<T>,
         NoteValues { input, is_dummy }: &NoteValues,
         nullifier: &Wire<T>,
-    ) -> (Wire<T>, Wire<T>) {
+    ) -> AbsorbedNote<T> {
         self.begin_statement(Statement::AmountRange);
         let amount = self.allocate_variable(input.amount);
         self.enforce_range::<64>(&amount);
@@ -194,16 +203,15 @@ impl<T: Terms> Builder<T> {
         self.enforce_either_zero(&(&leaf.position - &Wire::from_constant(DUMMY_POSITION.into())), &is_dummy);
 
         self.enforce_note_nullifier(owner, &leaf, nullifier);
-        (amount, leaf.position)
+        AbsorbedNote { amount, position: leaf.position, is_dummy }
     }
 
     /// The verifier computes the multiples of the monthly key, so they are on the curve.
     fn enforce_tracing(
         &mut self,
         public: &TransitionWires<T>,
-        Transition { owner, tracing_secret_bits, new_state, randomness_bits, .. }: &Transition<T>,
+        Transition { owner, tracing_secret_bits, new_state, randomness_bits, notes, .. }: &Transition<T>,
         tag_index: &Wire<T>,
-        positions: &[Wire<T>],
     ) {
         self.begin_statement(Statement::TracingTag);
         let [month_u, month_v] = self.multiply_expanded_base(&public.month_key, tracing_secret_bits);
@@ -214,8 +222,8 @@ impl<T: Terms> Builder<T> {
         self.begin_statement(Statement::PositionCiphertext);
         let [ephemeral_u, ephemeral_v] = &public.ephemeral_key;
         let pads = self.squeeze_four(Domain::PositionPads, [&key, ephemeral_u, ephemeral_v, &zero]);
-        for (index, group) in positions.chunks(POSITIONS_PER_ELEMENT).enumerate() {
-            let packed = pack_fields(&group.iter().map(|position| (position, POSITION_BITS)).collect::<Vec<_>>());
+        for (index, group) in notes.chunks(POSITIONS_PER_ELEMENT).enumerate() {
+            let packed = pack_fields(&group.iter().map(|note| (&note.position, POSITION_BITS)).collect::<Vec<_>>());
             self.enforce_equal(&(&packed + &pads[index]), &public.position_ciphertext[index]);
         }
 

@@ -191,9 +191,13 @@ impl Forgery {
     }
 
     fn use_dummy_note(&mut self, amount: u64, position: u64) {
-        self.values.transition.notes[0].input.amount = amount.into();
-        let path = NotePath::create_dummy(Domain::NoteNode, self.commit_note(0).into(), position);
-        let note = &mut self.values.transition.notes[0];
+        self.set_dummy_note(self.values.transition.notes.len() - 1, amount, position);
+    }
+
+    fn set_dummy_note(&mut self, index: usize, amount: u64, position: u64) {
+        self.values.transition.notes[index].input.amount = amount.into();
+        let path = NotePath::create_dummy(Domain::NoteNode, self.commit_note(index).into(), position);
+        let note = &mut self.values.transition.notes[index];
         (note.is_dummy, note.input.path) = (Scalar::ONE, PathValues::from(&path));
     }
 
@@ -228,6 +232,14 @@ impl Forgery {
 
     fn find_violations(&self) -> BTreeSet<Statement> {
         self.synthesize::<()>().assignment.find_violations()
+    }
+
+    /// Returns the row whose removal would let this witness pass with the claims that it computes, if there is one.
+    fn find_only_violated_row(&self) -> Option<usize> {
+        let Assignment { a, b, c, .. } = &self.synthesize::<()>().assignment;
+        let is_claim = |row| self.get_subject().claims.iter().any(|claim| claim.2 == row);
+        let mut rows = (0..c.len()).filter(|&row| a[row] * b[row] != c[row] && !is_claim(row));
+        rows.next().filter(|_| rows.next().is_none())
     }
 }
 
@@ -320,6 +332,8 @@ const TRANSITION_CASES: &[Case] = &[
 ];
 
 const SWEEP_CASES: &[Case] = &[
+    ("one note", None, |forgery| (1..16).for_each(|index| forgery.set_dummy_note(index, 0, DUMMY_POSITION))),
+    ("no note", Some(FirstNote), |forgery| (0..16).for_each(|index| forgery.set_dummy_note(index, 0, DUMMY_POSITION))),
     ("one note as the first and the last input", Some(DistinctInputs), |forgery| {
         forgery.values.transition.notes[15] = forgery.values.transition.notes[0].clone();
     }),
@@ -382,6 +396,12 @@ const ACCOUNT_CASES: &[Case] = &[
     ("another account's hold", Some(HoldOwner), |forgery| {
         forgery.set_freeze_leaf(Domain::HoldLeaf, [forgery.derive_sender() - Scalar::ONE, Scalar::ZERO]);
     }),
+    // The domain 6 + 3 * is_held is that of a note if `is_held` is -1.
+    ("non-binary is_held that selects another domain", Some(HoldOwner), |forgery| {
+        forgery.set_freeze_leaf(Domain::NoteCommitment, [forgery.derive_sender(); 2]);
+        forgery.set_outflow(true, 0, 0);
+        forgery.values.is_held = -Scalar::ONE;
+    }),
     ("self-payment from a held subaccount", None, |forgery| {
         forgery.start_subaccount(5);
         forgery.set_hold(u64::MAX);
@@ -437,6 +457,13 @@ const ACCOUNT_CASES: &[Case] = &[
         forgery.inputs[IS_PUBLIC] = Scalar::ZERO;
         forgery.set_hold(0);
     }),
+    ("non-binary is_dummy", Some(InputExists), |forgery| {
+        forgery.make_opening();
+        forgery.use_dummy_note(0, DUMMY_POSITION);
+        let note = &mut forgery.values.transition.notes[0];
+        note.is_dummy = Scalar::from(2);
+        forgery.inputs[ANCHOR] = hash_scalars(Domain::NoteNode, *note.input.path.levels.last().unwrap());
+    }),
     ("non-binary is_opening", Some(Opening), |forgery| {
         forgery.make_opening();
         forgery.change_tree(|_| {});
@@ -473,6 +500,87 @@ fn rejects_inconsistent_account_witness() {
 #[test]
 fn rejects_inconsistent_sweep_witness() {
     check_cases(&Forgery::from_honest_sweep(), SWEEP_CASES);
+}
+
+/// Returns three forgeries for each height of the path that `get_path` selects in `honest`. Each is `dishonest`, whose
+/// path leads from `leaf` to another root, and joins the honest path at that height: with the honest position bits, or
+/// with a non-binary low or high bit that interpolates between two children.
+fn splice_paths<const DEPTH: usize>(
+    (honest, dishonest): (&Forgery, &Forgery),
+    (domain, leaf): (Domain, Scalar),
+    get_path: fn(&mut Forgery) -> &mut PathValues<DEPTH>,
+) -> Vec<Forgery> {
+    let (honest_path, forged_path) = (get_path(&mut honest.clone()).clone(), forge_path::<DEPTH>(domain, leaf));
+    let mut forgeries = Vec::new();
+    for height in 0..DEPTH {
+        let node = height.checked_sub(1).map_or(leaf, |below| hash_scalars(domain, forged_path.levels[below]));
+        let mut path = honest_path.clone();
+        path.levels[..height].copy_from_slice(&forged_path.levels[..height]);
+        path.position_bits[..height].copy_from_slice(&forged_path.position_bits[..height]);
+        let children = path.levels[height];
+        let interpolate = |index: usize| (node - children[0]) * (children[index] - children[0]).invert().unwrap();
+        for bits in [path.position_bits[height], [interpolate(1), Scalar::ZERO], [Scalar::ZERO, interpolate(2)]] {
+            path.position_bits[height] = bits;
+            let mut forgery = dishonest.clone();
+            *get_path(&mut forgery) = path.clone();
+            forgeries.push(forgery);
+        }
+    }
+    forgeries
+}
+
+/// Returns a forgery for each row of the three paths, and for each digit of `a` and `r`.
+fn forge_paths_and_digits(honest: &Forgery) -> Vec<Forgery> {
+    let mut honest = honest.clone();
+    honest.set_hold(925);
+    let mut dishonest = [(); 3].map(|()| honest.clone());
+    dishonest[0].values.transition.source.balance += Scalar::ONE;
+    dishonest[1].values.transition.notes[0].input.amount += Scalar::ONE;
+    dishonest[2].values.freeze_leaf_inputs[1] = Scalar::ZERO;
+    let [state, note, hold] = &dishonest;
+    let hold_leaf = hash_scalars(Domain::HoldLeaf, hold.values.freeze_leaf_inputs);
+    let mut forgeries = [
+        splice_paths((&honest, state), (Domain::NoteNode, state.commit_source()), |forgery| {
+            &mut forgery.values.transition.source_path
+        }),
+        splice_paths((&honest, note), (Domain::NoteNode, note.commit_note(0)), |forgery| {
+            &mut forgery.values.transition.notes[0].input.path
+        }),
+        splice_paths((&honest, hold), (Domain::FreezeNode, hold_leaf), |forgery| &mut forgery.values.freeze_path),
+    ]
+    .concat();
+
+    // An opening's source is in no tree, so any `a` serves.
+    honest.make_opening();
+    for index in 0..honest.values.transition.tracing_secret_bits.0.len() {
+        let [mut secret, mut randomness] = [(); 2].map(|()| honest.clone());
+        secret.values.transition.tracing_secret_bits.0[index] = Scalar::from(2);
+        secret.forge_source_path();
+        randomness.values.transition.escrow_randomness_bits.0[index] = Scalar::from(2);
+        forgeries.extend([secret, randomness]);
+    }
+    forgeries
+}
+
+/// A mutation test: without any one of these rows, one of the dishonest witnesses would satisfy the circuit.
+#[test]
+fn needs_each_restricting_row_of_the_account_circuit() {
+    let honest = Forgery::from_honest_payment();
+    let mut forgeries = forge_paths_and_digits(&honest);
+    for (_, _, apply_change) in TRANSITION_CASES.iter().chain(ACCOUNT_CASES) {
+        let mut forgery = honest.clone();
+        apply_change(&mut forgery);
+        forgeries.push(forgery);
+    }
+    let mut rows = uniqueness_tests::list_restricting_account_rows();
+    // The assertions, the range checks, the digits of `a` and `r`, the position bits and six flags.
+    assert_eq!(rows.len(), 71 + 16 + 2 * 252 + 2 * (21 + 21 + 14) + 6);
+    for row in forgeries.iter().filter_map(Forgery::find_only_violated_row) {
+        rows.remove(&row);
+    }
+    let sections = honest.synthesize::<()>().assignment.sections.clone();
+    let describe_row = |row| (row, sections.iter().rfind(|section| section.0 <= row).unwrap().1);
+    assert_eq!(Vec::from_iter(rows.into_iter().map(describe_row)), []);
 }
 
 #[test]
@@ -519,6 +627,6 @@ fn fits_the_evaluation_domains() {
     };
     assert_eq!(
         [&ACCOUNT, &SWEEP].map(|subject| get_sizes(&subject.system)),
-        [(34, 31_332, 31_465, 1 << 15), (38, 127_040, 128_050, 1 << 17)]
+        [(34, 31_332, 31_465, 1 << 15), (38, 127_041, 128_050, 1 << 17)]
     );
 }

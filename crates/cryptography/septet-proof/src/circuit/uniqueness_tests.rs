@@ -82,8 +82,12 @@ const SWEEP_ROW_COUNTS: RowCounts = [
     (RowKind::Inverse, 1 + 16 * 15 / 2),
     (RowKind::EdwardsQuotient, 2 * (125 + 2 * EXPANDED_ADDITIONS)),
     (RowKind::ZeroTest, 1),
-    (RowKind::Assertion, TRANSITION_ASSERTIONS + 16 * NOTE_ASSERTIONS),
+    // The first input is no dummy.
+    (RowKind::Assertion, TRANSITION_ASSERTIONS + 16 * NOTE_ASSERTIONS + 1),
 ];
+
+/// The ledger's context, `public_amount`, `freeze_root`, `is_public`, `is_opening` and `PK.v`.
+const ACCOUNT_FREE_INPUTS: [usize; 16] = [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 25, 26, 27, 29, 32];
 
 struct Circuit {
     /// All rows except the final `input * 0 = 0`.
@@ -103,21 +107,18 @@ impl Circuit {
             list_payment_fields,
             synthesize_payment,
         );
-        // The ledger's context, `public_amount`, `freeze_root`, `is_public`, `is_opening` and `PK.v`.
-        let free_inputs = [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 25, 26, 27, 29, 32];
-        let account = Self::synthesize::<AccountInputs, _>(
-            &free_inputs,
-            AccountValues::create_blank(),
-            list_account_fields,
-            synthesize_account,
-        );
         let sweep = Self::synthesize::<SweepInputs, _>(
-            &free_inputs[..11],
+            &ACCOUNT_FREE_INPUTS[..11],
             TransitionValues::create_blank(SWEEP_NOTE_COUNT),
             list_transition_fields,
             synthesize_sweep,
         );
-        [(payment, PAYMENT_ROW_COUNTS), (account, ACCOUNT_ROW_COUNTS), (sweep, SWEEP_ROW_COUNTS)]
+        [(payment, PAYMENT_ROW_COUNTS), (Self::synthesize_account(), ACCOUNT_ROW_COUNTS), (sweep, SWEEP_ROW_COUNTS)]
+    }
+
+    fn synthesize_account() -> Self {
+        let values = AccountValues::create_blank();
+        Self::synthesize::<AccountInputs, _>(&ACCOUNT_FREE_INPUTS, values, list_account_fields, synthesize_account)
     }
 
     /// Finds the variables of `values` by giving each field a random value. The constant 1 and the binding are free
@@ -165,6 +166,18 @@ impl Circuit {
         }
         is_determined.iter().position(|is_determined| !is_determined).map_or(Ok(kinds), Err)
     }
+}
+
+/// Returns the rows of the account circuit that restrict the declared inputs. Every other row computes a variable.
+pub(super) fn list_restricting_account_rows() -> BTreeSet<usize> {
+    let circuit = Circuit::synthesize_account();
+    let kinds = circuit.classify_rows(None).unwrap();
+    let is_restricting = |&row: &usize| match kinds[row] {
+        RowKind::Assertion | RowKind::Decomposition => true,
+        RowKind::Bit => circuit.is_declared[circuit.rows[row][0].0[0].0],
+        RowKind::Product | RowKind::Inverse | RowKind::EdwardsQuotient | RowKind::ZeroTest => false,
+    };
+    (0..kinds.len()).filter(is_restricting).collect()
 }
 
 fn list_path_fields<const DEPTH: usize>(path: &mut PathValues<DEPTH>) -> impl Iterator<Item = &mut Scalar> {
