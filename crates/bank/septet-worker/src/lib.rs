@@ -181,6 +181,7 @@ impl<E: Environment> Worker<E> {
         self.spawn_task("control", |worker| async move { worker.group_operations().await });
         self.spawn_task("anchors", |worker| async move { worker.follow_anchors().await });
         self.spawn_task("tags", |worker| async move { worker.follow_tags().await });
+        self.spawn_task("directories", |worker| async move { worker.build_large_directories().await });
         self.spawn_task("forwarder", |worker| async move { worker.forward_queries().await });
         self.spawn_task("verifier", |worker| async move {
             worker.verifier.dispatch_jobs(&worker.context, || worker.log.start_write()).await

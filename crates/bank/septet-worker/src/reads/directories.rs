@@ -1,19 +1,28 @@
 //! Builds the directories of keys. Those of payments are the same for all wallets, and are cached.
 
-use std::sync::Arc;
+use std::{
+    convert::Infallible,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
+use futures::{StreamExt as _, stream::FuturesUnordered};
 use lru::LruCache;
 use metrics::counter;
 use parking_lot::Mutex;
 use septet_api::{
-    ApiError,
+    ApiError, ErrorCode,
     reads::{DirectoryBuilder, DirectoryLayout, RowTable, Share, TableAnswer},
 };
 use septet_ledger::view::{GetBucket, GetBucketKeys, GetPaymentKeys, MAX_PAYMENT_KEY_POSITIONS};
 use septet_link::Environment;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
 
 use super::{
+    MAX_OPEN_REQUESTS,
     scans::SharedTable,
     tables::{compute_answer, create_answer},
 };
@@ -28,6 +37,12 @@ const MAX_CONCURRENT_BUILDS: usize = 2;
 const MAX_CELLS: usize = 4_096;
 
 type Cell = Arc<OnceCell<Arc<SharedTable>>>;
+
+/// A request for a large directory.
+struct BuildJob {
+    layout: DirectoryLayout,
+    responder: oneshot::Sender<Result<Arc<SharedTable>, ApiError>>,
+}
 
 struct Cells {
     /// Each cell with the size of its table, which is 0 until that is built.
@@ -66,6 +81,24 @@ impl DirectoryCache {
         cell.get_or_try_init(build_table).await.cloned()
     }
 
+    /// Answers `job`. A cancelled job ends at once, unless its `build` has started.
+    ///
+    /// A build takes seconds, in which wallets time out and ask again. If it ended with its request, none would finish.
+    async fn run_job(&self, job: BuildJob, build: impl Future<Output = Result<RowTable, ApiError>>) {
+        let (BuildJob { layout, mut responder }, has_started) = (job, AtomicBool::new(false));
+        let mut table = pin!(self.get_or_build(&layout, async {
+            has_started.store(true, Ordering::Relaxed);
+            build.await
+        }));
+        tokio::select! {
+            biased;
+            () = responder.closed() => if has_started.load(Ordering::Relaxed) {
+                drop(table.await);
+            },
+            result = &mut table => drop(responder.send(result)),
+        }
+    }
+
     /// Evicts the least recently used tables until the one of `layout` fits, or is the only one.
     fn record_size(&self, layout: &DirectoryLayout, size: usize) {
         let Cells { sized_cells, capacity_bytes } = &mut *self.cells.lock();
@@ -83,11 +116,15 @@ impl DirectoryCache {
 pub struct Directories {
     small: DirectoryCache,
     large: DirectoryCache,
+    job_sender: mpsc::Sender<BuildJob>,
+    job_receiver: tokio::sync::Mutex<mpsc::Receiver<BuildJob>>,
 }
 
 impl Directories {
     pub fn new(capacity_bytes: usize) -> Self {
-        Self { small: DirectoryCache::new(SMALL_CACHE_BYTES), large: DirectoryCache::new(capacity_bytes) }
+        let (job_sender, job_receiver) = mpsc::channel(MAX_OPEN_REQUESTS);
+        let (small, large) = (DirectoryCache::new(SMALL_CACHE_BYTES), DirectoryCache::new(capacity_bytes));
+        Self { small, large, job_sender, job_receiver: job_receiver.into() }
     }
 
     pub fn set_capacity(&self, capacity_bytes: usize) {
@@ -96,14 +133,32 @@ impl Directories {
 }
 
 impl<E: Environment> Worker<E> {
+    /// Runs the jobs of large directories. Besides those of open requests, at most [`MAX_CONCURRENT_BUILDS`] exist.
+    pub(crate) async fn build_large_directories(&self) -> Infallible {
+        let Directories { large, job_receiver, .. } = &self.reads.directories;
+        let (mut job_receiver, mut jobs) = (job_receiver.lock().await, FuturesUnordered::new());
+        loop {
+            tokio::select! {
+                biased;
+                Some(()) = jobs.next() => {}
+                Some(job) = job_receiver.recv() => {
+                    let build = self.build_directory(job.layout.clone());
+                    jobs.push(large.run_job(job, build));
+                }
+            }
+        }
+    }
+
     pub(super) async fn answer_directory(
         &self,
         layout: DirectoryLayout,
         shares: Vec<Share>,
     ) -> Result<TableAnswer, ApiError> {
         if layout.positions.end - layout.positions.start >= MIN_LARGE_POSITIONS {
-            let table =
-                self.reads.directories.large.get_or_build(&layout, self.build_directory(layout.clone())).await?;
+            let (responder, response) = oneshot::channel();
+            let job = BuildJob { layout, responder };
+            self.reads.directories.job_sender.try_send(job).map_err(|_| ErrorCode::Overloaded)?;
+            let table = response.await.map_err(|_| ErrorCode::Unavailable)??;
             let schedule_pass = || async {
                 let (_permit, table) = (self.reads.pass_permits.acquire().await, table.clone());
                 self.run_computation(move || table.run_pass()).await
@@ -150,6 +205,30 @@ mod tests {
     use std::cell::Cell;
 
     use super::*;
+
+    #[tokio::test]
+    async fn finishes_a_started_build_but_starts_none_for_a_cancelled_request() {
+        let (cache, gate) = (DirectoryCache::new(1 << 20), Semaphore::new(0));
+        let layouts = [1, 2, 3].map(|end| DirectoryLayout::for_public_notes(0..end));
+        let start_job = |layout: &DirectoryLayout| {
+            let (responder, response) = oneshot::channel();
+            let build = async {
+                _ = gate.acquire().await;
+                Ok(RowTable::from_rows([vec![0; 1_000]]))
+            };
+            (cache.run_job(BuildJob { layout: layout.clone(), responder }, build), response)
+        };
+        let (jobs, responses): (Vec<_>, Vec<_>) = layouts.iter().map(start_job).unzip();
+        let mut jobs = pin!(futures::future::join_all(jobs));
+        assert!(futures::poll!(&mut jobs).is_pending());
+        drop(responses);
+        gate.close();
+        jobs.await;
+        for (index, layout) in layouts.iter().enumerate() {
+            let is_cached = cache.get_or_build(layout, async { Err(ErrorCode::Unavailable.into()) }).await.is_ok();
+            assert_eq!(is_cached, index < MAX_CONCURRENT_BUILDS, "directory {index}");
+        }
+    }
 
     #[tokio::test]
     async fn builds_each_directory_once_until_it_is_evicted() {
