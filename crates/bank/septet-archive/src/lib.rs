@@ -6,8 +6,11 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::{FutureExt as _, StreamExt as _, TryStreamExt as _, executor::block_on, future::BoxFuture};
 use object_store::{
-    ClientOptions, GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt, RetryConfig, aws::AmazonS3Builder,
-    local::LocalFileSystem, path::Path as ObjectPath, prefix::PrefixStore,
+    ClientOptions, GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt, RetryConfig,
+    aws::{AmazonS3Builder, Checksum},
+    local::LocalFileSystem,
+    path::Path as ObjectPath,
+    prefix::PrefixStore,
 };
 use septet_config::{ArchiveConfig, S3Config, S3Credentials};
 use septet_store::ObjectStorage;
@@ -113,6 +116,7 @@ fn open_bucket(config: &S3Config, credentials: &S3Credentials) -> Result<Arc<dyn
         .with_client_options(ClientOptions::new().with_allow_http(true).with_timeout_disabled())
         .with_http_connector(error_bodies::TruncatingConnector)
         .with_retry(RetryConfig { max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() })
+        .with_checksum_algorithm(Checksum::SHA256)
         .with_endpoint(&config.endpoint)
         .with_region(&config.region)
         .with_bucket_name(&config.bucket)

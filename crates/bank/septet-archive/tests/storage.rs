@@ -65,12 +65,36 @@ fn stores_objects_in_an_s3_bucket_only_with_the_right_key() {
     assert!(message.contains("403") && !message.contains("wrong"), "{message}");
 }
 
-fn read_first_byte(listener: &TcpListener) -> io::Result<Bytes> {
+fn open_mock_bucket(listener: &TcpListener) -> ArchiveStorage {
     let directory = tempfile::tempdir().unwrap();
     write_credentials(directory.path());
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     let s3 = S3Config { endpoint, region: "test".into(), bucket: "test".into(), credentials: "key.toml".into() };
-    open_bucket(s3, directory.path()).read_range(NAME, 0..1)
+    open_bucket(s3, directory.path())
+}
+
+fn read_first_byte(listener: &TcpListener) -> io::Result<Bytes> {
+    open_mock_bucket(listener).read_range(NAME, 0..1)
+}
+
+/// A bucket with Object Lock refuses an upload without one.
+#[test]
+fn sends_a_checksum_with_each_upload() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let read_headers = || -> io::Result<Vec<String>> {
+        let stream = listener.accept()?.0;
+        let lines = io::BufRead::lines(io::BufReader::new(&stream));
+        let headers = lines.map_while(Result::ok).take_while(|line| !line.is_empty()).collect();
+        (&stream).write_all(b"HTTP/1.1 200 OK\r\nETag: \"1\"\r\nContent-Length: 0\r\n\r\n")?;
+        Ok(headers)
+    };
+    std::thread::scope(|scope| {
+        let server = scope.spawn(read_headers);
+        open_mock_bucket(&listener).write_object(NAME, Bytes::new()).unwrap();
+        let headers = server.join().unwrap().unwrap();
+        let expected = "x-amz-checksum-sha256: 47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=";
+        assert!(headers.iter().any(|header| header == expected), "{headers:?}");
+    });
 }
 
 #[test]
