@@ -93,8 +93,9 @@ impl Receiver for ChannelReceiver {
         }
     }
 
+    /// The resolver sizes its mailbox by this, and drops the requests that exceed it.
     fn capacity(&self) -> NonZeroUsize {
-        QUEUE_CAPACITY
+        QUEUE_CAPACITY.saturating_mul(const { NonZeroUsize::new(BANK_COUNT).unwrap() })
     }
 }
 
