@@ -17,6 +17,7 @@ mod height;
 mod key_replacement;
 pub mod merkle_log;
 pub mod merkle_range;
+mod month;
 mod network;
 mod operation;
 mod order;
@@ -49,6 +50,7 @@ pub use descriptor::{BankDescriptor, KeyId};
 pub use disclosure::{DisclosureTarget, TargetLabel};
 pub use genesis::{CircuitParameters, Genesis, GenesisContent, GenesisError, Role, TestNetwork};
 pub use height::Height;
+pub use month::{compute_month, compute_month_start_ms, format_month};
 pub use network::NetworkFile;
 pub use operation::{BankAction, Deposit, Operation, Registration, SignedAction};
 pub use order::{

@@ -5,8 +5,8 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
-    AccountId, AccountKey, Amount, BANK_COUNT, BankId, Digest, KeyEpoch, LedgerId, OrderId, PublicKey, Signature,
-    SigningKey, hash_value,
+    AccountId, AccountKey, Amount, BANK_COUNT, BankId, Digest, KeyEpoch, LedgerId, Month, OrderId, PublicKey,
+    Signature, SigningKey, hash_value,
 };
 use septet_escrow::{BadShareEvidence, IdentityCiphertext};
 
@@ -59,6 +59,8 @@ pub enum BankAction {
     RevokeOrder(OrderId),
     /// Fixes the end of the bank's audit log, so that a truncated or restored log is detected.
     AnchorAuditLog(AuditAnchor),
+    /// Contributes to the generation or the resharing of the tracing key of `month`, like [`Self::Deal`].
+    DealMonth { epoch: KeyEpoch, month: Month, dealing: Vec<u8> },
 }
 
 impl BankAction {
@@ -87,6 +89,14 @@ pub(crate) fn compute_action_digest(ledger_id: &LedgerId, bank: BankId, action: 
 }
 
 impl SignedAction {
+    /// Returns the dealer and the encoded dealing, if the action is a dealing of any key.
+    pub fn into_dealing(self) -> Option<(BankId, Vec<u8>)> {
+        let (BankAction::Deal { dealing, .. } | BankAction::DealMonth { dealing, .. }) = self.action else {
+            return None;
+        };
+        Some((self.bank, dealing))
+    }
+
     /// Signs `action` for `bank`.
     pub fn sign(ledger_id: &LedgerId, bank: BankId, action: BankAction, key: &SigningKey) -> Self {
         Self { bank, signature: key.sign(&compute_action_digest(ledger_id, bank, &action)), action }
@@ -101,7 +111,7 @@ impl SignedAction {
     #[must_use]
     pub fn verify_signature(&self, committee: &Committee, approval_keys: &[PublicKey; BANK_COUNT]) -> bool {
         let key = match self.action {
-            BankAction::Deal { .. } => &committee.get_bank(self.bank).custodian_key,
+            BankAction::Deal { .. } | BankAction::DealMonth { .. } => &committee.get_bank(self.bank).custodian_key,
             BankAction::Register(_)
             | BankAction::Deposit(_)
             | BankAction::Blame(_)
@@ -146,6 +156,7 @@ impl Operation {
                 | BankAction::PostCeremonyPart(_)
                 | BankAction::RecordPayout(_) => RuleVersion::V1,
                 BankAction::RevokeOrder(_) | BankAction::AnchorAuditLog(_) => RuleVersion::V2,
+                BankAction::DealMonth { .. } => RuleVersion::V4,
             },
             Self::Resolution(resolution) => match resolution.content.action {
                 ResolutionAction::SetIssuanceLimit { .. }

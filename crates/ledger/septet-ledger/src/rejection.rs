@@ -100,6 +100,8 @@ pub enum Rejection {
     ForeignKey,
     #[error("the directory's version is not the one that follows the ledger's; propose the directory again")]
     WrongDirectoryVersion,
+    #[error("the same block has verified another dealing of a monthly key; submit the dealing again")]
+    DeferredDealing,
 }
 
 impl Rejection {

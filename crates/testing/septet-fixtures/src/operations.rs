@@ -3,7 +3,9 @@
 use crate::{derive_link_key, derive_signing_key};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
-use septet_crypto::{BankId, EscrowCiphertext, FieldElement, NoteCommitment, Nullifier, QUORUM, hash_value};
+use septet_crypto::{
+    BankId, EscrowCiphertext, FieldElement, KeyEpoch, LedgerId, Month, NoteCommitment, Nullifier, QUORUM, hash_value,
+};
 use septet_escrow::{Dealing, DealingContext, KeyShare};
 use septet_ledger::{
     Approvable, Approved, BankAction, CaseReference, CertifiedCheckpoint, Checkpoint, Genesis, NOTE_CIPHERTEXT_SIZE,
@@ -47,6 +49,16 @@ pub fn create_order(genesis: &Genesis, case_number: u64, action: OrderAction) ->
 pub fn sign_dealing(context: &DealingContext, bank: BankId, dealing: Vec<u8>) -> Operation {
     let action = BankAction::Deal { epoch: context.epoch, dealing };
     Operation::Bank(SignedAction::sign(&context.ledger_id, bank, action, &derive_signing_key("custodian", bank)))
+}
+
+pub fn sign_month_dealing(
+    ledger_id: &LedgerId,
+    bank: BankId,
+    (epoch, month): (KeyEpoch, Month),
+    dealing: Vec<u8>,
+) -> Operation {
+    let action = BankAction::DealMonth { epoch, month, dealing };
+    Operation::Bank(SignedAction::sign(ledger_id, bank, action, &derive_signing_key("custodian", bank)))
 }
 
 pub fn create_dealing(context: &DealingContext, bank: BankId, previous_share: Option<&KeyShare>) -> Operation {

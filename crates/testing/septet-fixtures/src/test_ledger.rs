@@ -7,7 +7,7 @@ use septet_escrow::{DecryptionKey, IdentityCiphertext, IdentityRecord, KeyShare}
 use septet_ledger::{
     BankAction, Deposit, Genesis, Height, Operation, Order, OrderAction, Registration, Rejection, Resolution,
     ResolutionAction, RuleVersion, Sequence, SignedAction,
-    execution::{Block, LedgerState, Outcome},
+    execution::{Block, CompletedEpoch, LedgerState, Outcome},
 };
 use std::ops::Range;
 
@@ -116,9 +116,18 @@ pub fn create_activation(ledger: &impl TestLedger, rule_version: u8, height: u64
 
 /// Recovers the share of `owner` in the current epoch from `ledger`, as a custodian does.
 pub fn recover_share(ledger: &impl TestLedger, owner: BankId, key: &DecryptionKey) -> KeyShare {
-    let epoch = ledger.get_state().keys.get_current().expect("the escrow key exists");
+    recover_share_of(ledger, ledger.get_state().keys.get_current().expect("the escrow key exists"), owner, key)
+}
+
+/// Like [`recover_share`], for any completed sharing.
+pub fn recover_share_of(
+    ledger: &impl TestLedger,
+    epoch: &CompletedEpoch,
+    owner: BankId,
+    key: &DecryptionKey,
+) -> KeyShare {
     let dealings = epoch.dealing_sequences.iter().map(|&sequence| match ledger.get_operation(sequence) {
-        Operation::Bank(SignedAction { bank, action: BankAction::Deal { dealing, .. }, .. }) => (bank, dealing),
+        Operation::Bank(action) => action.into_dealing().expect("the entry is a dealing"),
         _ => panic!("entry {sequence} is not a dealing"),
     });
     let share = KeyShare::recover(&epoch.context, &Vec::from_iter(dealings), owner, key).unwrap();

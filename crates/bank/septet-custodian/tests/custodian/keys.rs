@@ -168,7 +168,7 @@ fn refuses_resharing_that_only_validators_signed() {
         let checkpoint =
             Checkpoint { height: Height(1 << 40), parameters_hash: parameters.compute_hash(), ..state.checkpoint };
         let status = LedgerStatus { certified_checkpoint: network.ledger.certify_checkpoint(checkpoint), parameters };
-        let forged = CertifiedKeyState { key_state, status };
+        let forged = CertifiedKeyState { key_state, status, month_keys_hash: None };
         forged.verify(network.ledger.get_committees()).unwrap();
 
         let attempt_count = Arc::new(AtomicUsize::new(0));

@@ -8,10 +8,11 @@ use septet_ledger::{
     BankAction, Operation, PaymentReference, Rejection, Sequence, SignedAction,
     execution::{IndexKey, KeyOrigin},
     view::{
-        AccountStatus, CertifiedKeyState, CheckPayments, CommittedOperation, CommittedOrder, FindAccounts,
-        FindOperations, FindRegistrations, GetCircuitHistory, GetCourtKeys, GetIssuance, GetKeyState, GetOrder,
-        GetRules, GetStatus, ListBlames, ListFreezes, ListOrders, ListResolutions, MAX_QUERY_ITEMS, OperationStatus,
-        PaymentCheck, PaymentProbe, ReferenceError, ResolveReferences,
+        AccountStatus, CertifiedKeyState, CertifiedMonthKeys, CertifiedMonthSchedule, CheckPayments,
+        CommittedOperation, CommittedOrder, FindAccounts, FindOperations, FindRegistrations, GetCircuitHistory,
+        GetCourtKeys, GetIssuance, GetKeyState, GetMonthKeys, GetMonthSchedule, GetOrder, GetRules, GetStatus,
+        ListBlames, ListFreezes, ListOrders, ListResolutions, MAX_QUERY_ITEMS, OperationStatus, PaymentCheck,
+        PaymentProbe, ReferenceError, ResolveReferences,
     },
 };
 
@@ -57,7 +58,30 @@ impl Answer for GetOrder {
 
 impl Answer for GetKeyState {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<Self::Output> {
-        Ok(CertifiedKeyState { key_state: view.state.keys.as_ref().clone(), status: GetStatus.compute_answer(view)? })
+        Ok(CertifiedKeyState {
+            key_state: view.state.keys.as_ref().clone(),
+            status: GetStatus.compute_answer(view)?,
+            month_keys_hash: view.state.extension.month_keys.compute_hash(),
+        })
+    }
+}
+
+impl Answer for GetMonthKeys {
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<CertifiedMonthKeys> {
+        let month_keys = view.state.extension.month_keys.as_ref().clone();
+        Ok(CertifiedMonthKeys { month_keys, epochs: GetKeyState.compute_answer(view)? })
+    }
+}
+
+impl Answer for GetMonthSchedule {
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<Option<CertifiedMonthSchedule>> {
+        let (month_keys, status) = (&view.state.extension.month_keys, GetStatus.compute_answer(view)?);
+        Ok((!month_keys.schedule.get_months().is_empty()).then(|| CertifiedMonthSchedule {
+            schedule: month_keys.schedule.clone(),
+            sharings_hash: month_keys.compute_sharings_hash(),
+            epochs_hash: view.state.keys.compute_hash(),
+            status,
+        }))
     }
 }
 

@@ -52,6 +52,8 @@ impl CertifiedView {
             Query::FindOperations(query) => self.wrap_answer(query),
             Query::GetOrder(query) => self.wrap_answer(query),
             Query::GetKeyState(query) => self.wrap_answer(query),
+            Query::GetMonthKeys(query) => self.wrap_answer(query),
+            Query::GetMonthSchedule(query) => self.wrap_answer(query),
             Query::ResolveReferences(query) => self.wrap_answer(query),
             Query::FindAccounts(query) => self.wrap_answer(query),
             Query::FindRegistrations(query) => self.wrap_answer(query),

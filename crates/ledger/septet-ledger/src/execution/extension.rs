@@ -1,6 +1,6 @@
 //! The part of the ledger's state that the first release lacks.
 
-use super::{CircuitHistory, freeze_run::FreezeRun, members::Membership};
+use super::{CircuitHistory, MonthKeys, freeze_run::FreezeRun, members::Membership};
 use crate::{CourtKeys, RuleSchedule, RuleVersion, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::BANK_COUNT;
@@ -22,6 +22,8 @@ pub struct StateExtension {
     pub(super) issuance_limit_deadlines_ms: [u64; BANK_COUNT],
     /// The version and the entry of the newest service directory that a resolution has set, from rule version 4.
     pub directory_entry: Option<(u32, Sequence)>,
+    /// The monthly tracing keys, from rule version 4.
+    pub month_keys: Arc<MonthKeys>,
 }
 
 impl StateExtension {
@@ -35,6 +37,7 @@ impl StateExtension {
             membership: Arc::default(),
             issuance_limit_deadlines_ms: [0; BANK_COUNT],
             directory_entry: None,
+            month_keys: Arc::default(),
         }
     }
 }
@@ -43,14 +46,22 @@ impl StateExtension {
 /// their bytes.
 impl BorshSerialize for StateExtension {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { rules, court_keys, circuits, freeze_run, membership, issuance_limit_deadlines_ms, directory_entry } =
-            self;
+        let Self {
+            rules,
+            court_keys,
+            circuits,
+            freeze_run,
+            membership,
+            issuance_limit_deadlines_ms,
+            directory_entry,
+            month_keys,
+        } = self;
         (rules, court_keys, circuits, freeze_run, membership).serialize(writer)?;
         if rules.current >= RuleVersion::V3 {
             issuance_limit_deadlines_ms.serialize(writer)?;
         }
         if rules.current >= RuleVersion::V4 {
-            directory_entry.serialize(writer)?;
+            (directory_entry, month_keys).serialize(writer)?;
         }
         Ok(())
     }
@@ -65,8 +76,20 @@ impl BorshDeserialize for StateExtension {
         } else {
             [0; BANK_COUNT]
         };
-        let directory_entry =
-            if rules.current >= RuleVersion::V4 { BorshDeserialize::deserialize_reader(reader)? } else { None };
-        Ok(Self { rules, court_keys, circuits, freeze_run, membership, issuance_limit_deadlines_ms, directory_entry })
+        let (directory_entry, month_keys) = if rules.current >= RuleVersion::V4 {
+            BorshDeserialize::deserialize_reader(reader)?
+        } else {
+            Default::default()
+        };
+        Ok(Self {
+            rules,
+            court_keys,
+            circuits,
+            freeze_run,
+            membership,
+            issuance_limit_deadlines_ms,
+            directory_entry,
+            month_keys,
+        })
     }
 }

@@ -26,7 +26,42 @@ pub struct OpenEpoch {
     pub dealing_sequences: Vec<Sequence>,
 }
 
-/// A bank that signed an invalid dealing. It cannot deal again in that epoch.
+impl OpenEpoch {
+    /// Returns a sharing without dealings, unless two encryption keys of `context` are equal.
+    pub(super) fn new(context: DealingContext) -> Option<Self> {
+        Some(Self { generation: KeyGeneration::new(context).ok()?, dealing_sequences: Vec::new() })
+    }
+
+    /// Returns whether execution would verify a dealing of `bank` for `epoch`.
+    pub fn accepts_dealing(&self, keys: &KeyState, bank: BankId, epoch: KeyEpoch) -> bool {
+        self.generation.get_context().epoch == epoch
+            && self.generation.needs_dealing(bank)
+            && !keys.is_bad_dealer(bank, epoch)
+    }
+
+    /// Verifies a dealing for which [`Self::accepts_dealing`] holds, and returns the result if it is the fifth.
+    pub(super) fn add_dealing(
+        &mut self,
+        (bank, dealing): (BankId, &[u8]),
+        height: Height,
+        sequence: Sequence,
+        bad_dealers: &mut Vec<BadDealer>,
+    ) -> Result<Option<CompletedEpoch>, Rejection> {
+        let context = self.generation.get_context().clone();
+        let Ok(key_set) = self.generation.add_dealing(bank, dealing) else {
+            bad_dealers.push(BadDealer { bank, epoch: context.epoch, height });
+            return Err(Rejection::InvalidDealing);
+        };
+        self.dealing_sequences.push(sequence);
+        Ok(key_set.map(|key_set| CompletedEpoch {
+            key_set,
+            context,
+            dealing_sequences: self.dealing_sequences.clone(),
+        }))
+    }
+}
+
+/// A bank that signed an invalid dealing. It cannot deal any key again in that epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct BadDealer {
     /// The dealer.
@@ -68,6 +103,22 @@ impl KeyState {
         self.completed.last()
     }
 
+    /// Returns whether an epoch other than the first is open.
+    pub fn is_resharing(&self) -> bool {
+        self.open.is_some() && self.get_current().is_some()
+    }
+
+    /// Returns whether `bank` has signed an invalid dealing in `epoch`.
+    pub fn is_bad_dealer(&self, bank: BankId, epoch: KeyEpoch) -> bool {
+        self.bad_dealers.iter().any(|dealer| (dealer.bank, dealer.epoch) == (bank, epoch))
+    }
+
+    /// Returns the context of the open epoch, or else of the current one.
+    pub(super) fn get_newest_context(&self) -> Option<&DealingContext> {
+        let open_context = self.open.as_ref().map(|open| open.generation.get_context());
+        open_context.or(self.get_current().map(|current| &current.context))
+    }
+
     /// Returns the key set of `epoch` if that epoch was completed.
     pub fn get_key_set(&self, epoch: KeyEpoch) -> Option<&EscrowKeySet> {
         self.completed.iter().map(|completed| &completed.key_set).find(|key_set| key_set.epoch == epoch)
@@ -88,19 +139,10 @@ impl KeyState {
         height: Height,
         sequence: Sequence,
     ) -> Result<(), Rejection> {
-        let open = self.open.as_mut().ok_or(Rejection::UnexpectedDealing)?;
-        let context = open.generation.get_context().clone();
-        let is_bad_dealer = self.bad_dealers.iter().any(|dealer| (dealer.bank, dealer.epoch) == (bank, epoch));
-        if context.epoch != epoch || !open.generation.needs_dealing(bank) || is_bad_dealer {
-            return Err(Rejection::UnexpectedDealing);
-        }
-        let Ok(key_set) = open.generation.add_dealing(bank, dealing) else {
-            self.bad_dealers.push(BadDealer { bank, epoch, height });
-            return Err(Rejection::InvalidDealing);
-        };
-        open.dealing_sequences.push(sequence);
-        if let Some(key_set) = key_set {
-            self.completed.push(CompletedEpoch { key_set, context, dealing_sequences: open.dealing_sequences.clone() });
+        let is_expected = self.open.as_ref().is_some_and(|open| open.accepts_dealing(self, bank, epoch));
+        let open = self.open.as_mut().filter(|_| is_expected).ok_or(Rejection::UnexpectedDealing)?;
+        if let Some(completed) = open.add_dealing((bank, dealing), height, sequence, &mut self.bad_dealers)? {
+            self.completed.push(completed);
             self.open = None;
         }
         Ok(())
@@ -108,8 +150,7 @@ impl KeyState {
 
     /// Opens the next epoch. It supersedes a resharing that is still open, whose number is never used again.
     pub(super) fn start_resharing(&mut self) -> Result<(), Rejection> {
-        let current = self.get_current().ok_or(Rejection::KeyNotReady)?;
-        let newest = self.open.as_ref().map_or(&current.context, |open| open.generation.get_context());
+        let newest = self.get_current().and(self.get_newest_context()).ok_or(Rejection::KeyNotReady)?;
         self.open_epoch(newest.ledger_id, KeyEpoch(newest.epoch.0 + 1));
         Ok(())
     }
@@ -126,7 +167,6 @@ impl KeyState {
     fn open_epoch(&mut self, ledger_id: LedgerId, epoch: KeyEpoch) {
         let previous_key_set = self.get_current().map(|current| current.key_set.clone());
         let context = DealingContext { ledger_id, epoch, encryption_keys: self.encryption_keys, previous_key_set };
-        let generation = KeyGeneration::new(context).expect("genesis and resolutions keep encryption keys distinct");
-        self.open = Some(OpenEpoch { generation, dealing_sequences: Vec::new() });
+        self.open = Some(OpenEpoch::new(context).expect("genesis and resolutions keep encryption keys distinct"));
     }
 }

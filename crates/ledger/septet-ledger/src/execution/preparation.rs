@@ -113,6 +113,7 @@ fn get_public_note(operation: &Operation) -> Option<Note> {
         }
         BankAction::Deposit(deposit) => Some(Note::for_deposit(deposit.account_id, deposit.amount)),
         BankAction::Deal { .. }
+        | BankAction::DealMonth { .. }
         | BankAction::Blame(_)
         | BankAction::PostCeremonyPart(_)
         | BankAction::RecordPayout(_)

@@ -2,7 +2,7 @@
 //! invalid evidence is recorded against its bank.
 
 use super::{
-    Blame, KeyOrigin, KeyState, LedgerState, OrderSummary, Outcome, PaymentProbe,
+    Blame, KeyOrigin, KeyState, LedgerState, OrderSummary, Outcome, PaymentProbe, combine_key_hashes,
     freeze_run::FreezeRun,
     preparation::{PreparedOperation, verify_authorization},
     state::require,
@@ -98,8 +98,13 @@ impl LedgerState {
                 self.issuance[bank.to_index()].add_deposit(deposit.amount)?;
             }
             BankAction::Deal { epoch, dealing } => {
+                let is_last_key = self.extension.month_keys.count_keys_to_reshare(&self.keys) == 0;
+                require(is_last_key, Rejection::UnexpectedDealing)?;
                 let (height, sequence) = (self.checkpoint.height, self.get_next_sequence());
                 self.update_keys(|keys| keys.add_dealing((*bank, *epoch, dealing), height, sequence))?;
+            }
+            BankAction::DealMonth { epoch, month, dealing } => {
+                self.add_month_dealing(*month, (*bank, *epoch, dealing))?
             }
             BankAction::PostCeremonyPart(part) => self.count_ceremony_part(*bank, part)?,
             BankAction::RecordPayout(_) | BankAction::AnchorAuditLog(_) => {}
@@ -257,10 +262,18 @@ impl LedgerState {
         update: impl FnOnce(&mut KeyState) -> Result<(), Rejection>,
     ) -> Result<(), Rejection> {
         let result = update(Arc::make_mut(&mut self.keys));
+        if result.err().is_none_or(Rejection::is_recorded) {
+            self.update_month_sharings();
+            self.update_key_parameters();
+        }
+        result
+    }
+
+    pub(super) fn update_key_parameters(&mut self) {
         let parameters = Arc::make_mut(&mut self.parameters);
         parameters.escrow_key = self.keys.get_current().map(|current| current.key_set.public_key);
-        parameters.key_state_hash = self.keys.compute_hash();
-        result
+        parameters.key_state_hash =
+            combine_key_hashes(self.keys.compute_hash(), self.extension.month_keys.compute_hash());
     }
 
     fn check_approval_scope(&self, ledger_id: LedgerId, approval_deadline_ms: u64) -> Result<(), Rejection> {

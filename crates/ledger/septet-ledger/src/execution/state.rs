@@ -22,7 +22,7 @@ pub struct PublicParameters {
     pub circuits: Vec<CircuitParameters>,
     /// Each bank's current approval key.
     pub approval_keys: [PublicKey; BANK_COUNT],
-    /// The result of [`KeyState::compute_hash`].
+    /// The result of [`combine_key_hashes`](super::combine_key_hashes).
     pub key_state_hash: Digest,
 }
 

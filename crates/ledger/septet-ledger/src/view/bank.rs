@@ -3,9 +3,11 @@
 use super::{AnswerError, KeyState, LedgerStatus, PaymentProbe};
 use crate::{
     ApprovedOrder, CertificateError, CommitCertificate, CommitteeSource, Operation, PaymentReference, Rejection,
+    execution::{combine_key_hashes, require},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{AccountId, Digest, OrderId};
+use std::io;
 
 /// Asks what execution would do with each payment on its own.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -64,21 +66,47 @@ impl CommittedOrder {
 pub struct GetKeyState;
 
 /// The key state with the proof that five banks agree on it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CertifiedKeyState {
     /// The key epochs.
     pub key_state: KeyState,
     /// The parameters that commit to `key_state`.
     pub status: LedgerStatus,
+    /// The result of [`MonthKeys::compute_hash`](super::MonthKeys::compute_hash), to which they also commit.
+    pub month_keys_hash: Option<Digest>,
+}
+
+/// The encoding has `month_keys_hash` exactly if `key_state_hash` is not the hash of `key_state` alone. Evidence from
+/// before the first monthly key therefore keeps its bytes.
+impl BorshSerialize for CertifiedKeyState {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.key_state, &self.status).serialize(writer)?;
+        self.month_keys_hash.iter().try_for_each(|hash| hash.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for CertifiedKeyState {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (key_state, status) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut certified = Self { key_state, status, month_keys_hash: None };
+        if certified.verify_hash().is_err() {
+            certified.month_keys_hash = Digest::deserialize_reader(reader).ok();
+            certified.verify_hash().map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        }
+        Ok(certified)
+    }
 }
 
 impl CertifiedKeyState {
     /// Checks that five banks of `committees` certified the key state and the parameters.
     pub fn verify(&self, committees: &impl CommitteeSource) -> Result<(), AnswerError> {
-        if self.key_state.compute_hash() != self.status.parameters.key_state_hash {
-            return Err(AnswerError::NotCommitted("key state"));
-        }
+        self.verify_hash()?;
         self.status.verify(committees)
+    }
+
+    fn verify_hash(&self) -> Result<(), AnswerError> {
+        let hash = combine_key_hashes(self.key_state.compute_hash(), self.month_keys_hash);
+        require(hash == self.status.parameters.key_state_hash, AnswerError::NotCommitted("key state"))
     }
 }
 

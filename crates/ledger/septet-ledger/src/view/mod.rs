@@ -6,16 +6,18 @@
 mod actions;
 mod bank;
 mod history;
+mod month_keys;
 mod payment_keys;
 mod wallet;
 
 pub use crate::execution::{
-    ActiveFreeze, BadDealer, Blame, CeremonyOpening, CircuitHistory, CompletedEpoch, Issuance, KeyState, OpenEpoch,
-    OrderSummary, PaymentProbe, PublicParameters,
+    ActiveFreeze, BadDealer, Blame, CeremonyOpening, CircuitHistory, CompletedEpoch, Issuance, KeyState, MonthKeys,
+    MonthSchedule, OpenEpoch, OrderSummary, PaymentProbe, PublicParameters,
 };
 pub use actions::*;
 pub use bank::*;
 pub use history::*;
+pub use month_keys::*;
 pub use payment_keys::*;
 pub use wallet::*;
 
@@ -151,6 +153,8 @@ define_queries! {
     GetCommitteeChanges -> Vec<CommitteeChange>,
     FindRegistrations -> Vec<Option<(Sequence, EscrowPoint)>>,
     GetDirectory -> Option<CommittedOperation>,
+    GetMonthKeys -> CertifiedMonthKeys,
+    GetMonthSchedule -> Option<CertifiedMonthSchedule>,
 }
 
 impl Query {

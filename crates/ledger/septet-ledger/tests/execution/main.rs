@@ -3,6 +3,7 @@
 mod freezes;
 mod keys;
 mod memory_bank;
+mod month_keys;
 mod orders;
 mod payments;
 mod rule_versions;
