@@ -6,10 +6,12 @@ mod output;
 mod passphrase;
 mod prompt;
 
+use anyhow::Context as _;
 use clap::Parser;
 use output::{CodedError, Output};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, set_dumpable_behavior, setrlimit};
 use septet_process::{ConfigurationError, wait_for_log};
+use septet_proof::BackendKind;
 use std::process::ExitCode;
 
 #[global_allocator]
@@ -36,6 +38,12 @@ fn disable_core_dumps() -> anyhow::Result<()> {
     Ok(setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?)
 }
 
+fn run_command(command: commands::Command, output: Output) -> anyhow::Result<()> {
+    disable_core_dumps()?;
+    BackendKind::read_environment().context(ConfigurationError)?;
+    command.run(output)
+}
+
 fn main() -> ExitCode {
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
@@ -47,7 +55,7 @@ fn main() -> ExitCode {
         Err(error) => error.exit(),
     };
     let output = Output::new(cli.json);
-    match disable_core_dumps().and_then(|()| cli.command.run(output)) {
+    match run_command(cli.command, output) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             if wait_for_log() {

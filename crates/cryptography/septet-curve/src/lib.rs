@@ -1,4 +1,4 @@
-//! Curve arithmetic on many values at once, written once above both backends of `septet-simd`.
+//! Curve arithmetic on many values at once, written once above all backends of `septet-simd`.
 //!
 //! The interface takes slices of `blstrs` and `jubjub` values and is not generic over the backend, so that each
 //! algorithm is compiled only here.

@@ -1,6 +1,6 @@
 //! The time to create one proof of each circuit, witness generation included, beside `bellman` over `blstrs`.
 //!
-//! `RAYON_NUM_THREADS` sets the number of threads, and `SEPTET_FORCE_PORTABLE=1` selects the portable backend.
+//! `RAYON_NUM_THREADS` sets the number of threads, and `SEPTET_ARITHMETIC_BACKEND` selects the backend.
 
 #[path = "../../septet-curve/benches/common/mod.rs"]
 mod common;

@@ -21,6 +21,7 @@ pub use proof::{Proof, ProofHints};
 pub use prover::{ProveError, prove};
 pub use public_inputs::{Instance, PublicInputs};
 pub use sample::{generate_sample_account_operation, generate_sample_payment, generate_sample_sweep};
+pub use septet_curve::BackendKind;
 pub use setup::{Trapdoor, evaluate_polynomials, generate_circuit_test_parameters, generate_test_parameters};
 pub use sweep::{SWEEP_NOTE_COUNT, SweepInputs, SweepTransition, SweepWitness};
 pub use transition::{LedgerContext, ProvenState, StateSource, TransitionInputs, TransitionWitness, WitnessError};

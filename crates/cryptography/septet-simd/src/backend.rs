@@ -4,10 +4,10 @@ use std::{fmt, sync::LazyLock};
 
 use crate::{BaseLanes, ScalarLanes};
 
-/// The environment variable that selects the portable backend when it is `1`.
+/// The environment variable that selects a backend by its name. If it is unset or empty, the fastest one runs.
 ///
-/// It exists for tests and for measuring CPUs without IFMA; see `journal/lane-arithmetic.md` for what it costs.
-pub const FORCE_PORTABLE_VARIABLE: &str = "SEPTET_FORCE_PORTABLE";
+/// It exists for tests and for measuring a slower backend on a CPU that has a faster one.
+pub const BACKEND_VARIABLE: &str = "SEPTET_ARITHMETIC_BACKEND";
 
 /// An implementation of both fields with one lane count.
 pub trait Backend: 'static {
@@ -23,35 +23,71 @@ pub enum BackendKind {
     /// Eight lanes of AVX-512 IFMA. Its constructors panic on a CPU without these instructions.
     #[cfg(target_arch = "x86_64")]
     Ifma,
+    /// Four lanes of AVX2 and FMA. Its constructors panic on a CPU without these instructions.
+    #[cfg(target_arch = "x86_64")]
+    Avx2,
     /// One lane of `blst`.
     Portable,
 }
 
 impl BackendKind {
-    /// Returns the fastest backend of this CPU, unless [`FORCE_PORTABLE_VARIABLE`] is set.
+    /// Returns the backend of this process.
+    ///
+    /// # Panics
+    ///
+    /// Panics if [`Self::read_environment`] fails, so a program calls that function when it starts.
     pub fn detect() -> Self {
-        static DETECTED: LazyLock<BackendKind> = LazyLock::new(|| {
-            let is_forced = std::env::var_os(FORCE_PORTABLE_VARIABLE).is_some_and(|value| value == "1");
-            if is_forced { BackendKind::Portable } else { BackendKind::list_supported()[0] }
-        });
+        static DETECTED: LazyLock<BackendKind> =
+            LazyLock::new(|| BackendKind::read_environment().unwrap_or_else(|error| panic!("{error}")));
         *DETECTED
+    }
+
+    /// Returns the backend that [`BACKEND_VARIABLE`] selects.
+    pub fn read_environment() -> Result<Self, UnsupportedBackend> {
+        Self::select(&std::env::var_os(BACKEND_VARIABLE).unwrap_or_default().to_string_lossy())
+    }
+
+    fn select(name: &str) -> Result<Self, UnsupportedBackend> {
+        let selected = Self::list_supported().iter().find(|kind| name.is_empty() || kind.to_string() == name);
+        selected.copied().ok_or_else(|| UnsupportedBackend(name.to_owned()))
     }
 
     /// Returns the backends that this CPU can run, fastest first.
     pub fn list_supported() -> &'static [Self] {
-        #[cfg(target_arch = "x86_64")]
-        if crate::ifma::is_supported() {
-            return &[Self::Ifma, Self::Portable];
-        }
-        &[Self::Portable]
+        static SUPPORTED: LazyLock<Vec<BackendKind>> = LazyLock::new(|| {
+            let candidates = [
+                #[cfg(target_arch = "x86_64")]
+                crate::ifma::is_supported().then_some(BackendKind::Ifma),
+                #[cfg(target_arch = "x86_64")]
+                crate::avx2::is_supported().then_some(BackendKind::Avx2),
+                Some(BackendKind::Portable),
+            ];
+            candidates.into_iter().flatten().collect()
+        });
+        &SUPPORTED
     }
 }
+
+/// The value of [`BACKEND_VARIABLE`] names no backend that this CPU can run.
+#[derive(Debug, PartialEq, Eq)]
+pub struct UnsupportedBackend(String);
+
+impl fmt::Display for UnsupportedBackend {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let names: Vec<_> = BackendKind::list_supported().iter().map(ToString::to_string).collect();
+        write!(formatter, "{BACKEND_VARIABLE} is {:?}, but this CPU supports only: {}", self.0, names.join(", "))
+    }
+}
+
+impl std::error::Error for UnsupportedBackend {}
 
 impl fmt::Display for BackendKind {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(match self {
             #[cfg(target_arch = "x86_64")]
             Self::Ifma => "ifma",
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2 => "avx2",
             Self::Portable => "portable",
         })
     }
@@ -67,10 +103,30 @@ macro_rules! dispatch {
                 type $backend = $crate::Ifma;
                 $body
             }
+            #[cfg(target_arch = "x86_64")]
+            $crate::BackendKind::Avx2 => {
+                type $backend = $crate::Avx2;
+                $body
+            }
             $crate::BackendKind::Portable => {
                 type $backend = $crate::Portable;
                 $body
             }
         }
     };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn selects_backend_by_name() {
+        assert_eq!(BackendKind::select(""), Ok(BackendKind::list_supported()[0]));
+        for &kind in BackendKind::list_supported() {
+            assert_eq!(BackendKind::select(&kind.to_string()), Ok(kind));
+        }
+        let message = BackendKind::select("neon").unwrap_err().to_string();
+        assert!(message.starts_with("SEPTET_ARITHMETIC_BACKEND is \"neon\"") && message.ends_with("portable"));
+    }
 }

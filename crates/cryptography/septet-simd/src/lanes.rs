@@ -14,7 +14,14 @@ pub const MAX_LANE_COUNT: usize = 8;
 pub const MAX_TERM_COUNT: u32 = 512;
 
 /// The largest number of products in one call of [`Lanes::sum_products`].
-pub const MAX_PRODUCT_COUNT: usize = 32;
+pub const MAX_PRODUCT_COUNT: usize = 16;
+
+/// Panics unless one call of [`Lanes::sum_products`] may have `product_count` products.
+#[cfg(target_arch = "x86_64")]
+#[inline]
+pub(crate) fn assert_product_count(product_count: usize) {
+    assert!((1..=MAX_PRODUCT_COUNT).contains(&product_count), "product count is outside 1..=MAX_PRODUCT_COUNT");
+}
 
 /// One bit per lane, with lane 0 in the least significant bit. Operations ignore the bits above the lane count.
 pub type Mask = u8;
@@ -35,7 +42,7 @@ pub fn is_lane_set(mask: Mask, lane: usize) -> bool {
 ///
 /// # Term counts
 ///
-/// In the base field and its extension, linear operations do not reduce. A constructed value, a product and
+/// In the base field and its extension, linear operations need not reduce. A constructed value, a product and
 /// the result of [`Self::normalize`] have a term count of 1; `a + b` and `a - b` add their operands' counts, and
 /// `scale` multiplies the count by its factor. A result is unspecified if a count exceeds [`MAX_TERM_COUNT`], or half
 /// of that for an operand of a [`Quadratic`] product. So a loop must not carry a sum from one iteration to the next

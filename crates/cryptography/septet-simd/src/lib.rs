@@ -6,6 +6,7 @@
 //! | Backend | Lanes | Requires |
 //! |---|--:|---|
 //! | `Ifma` | 8 | x86-64 with AVX-512 F, DQ and IFMA, detected at run time |
+//! | `Avx2` | 4 | x86-64 with AVX2 and FMA, detected at run time |
 //! | [`Portable`] | 1 | any target of `blst` |
 //!
 //! ```
@@ -24,15 +25,23 @@
 //!
 //! No operation branches on, or indexes memory by, the value of an element or of a [`Mask`].
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 mod backend;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
 mod lanes;
+#[cfg(target_arch = "x86_64")]
+mod macros;
+#[cfg(target_arch = "x86_64")]
+mod modulus;
 mod portable;
 mod quadratic;
 mod words;
 
-pub use backend::{Backend, BackendKind, FORCE_PORTABLE_VARIABLE};
+#[cfg(target_arch = "x86_64")]
+pub use avx2::Avx2;
+pub use backend::{BACKEND_VARIABLE, Backend, BackendKind, UnsupportedBackend};
 #[cfg(target_arch = "x86_64")]
 pub use ifma::Ifma;
 pub use lanes::{

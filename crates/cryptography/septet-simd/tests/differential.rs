@@ -1,4 +1,4 @@
-//! Compares every operation of the vector backend with `blst`, one element at a time.
+//! Compares every operation of each vector backend with `blst`, one element at a time.
 
 use std::{fmt::Debug, process::ExitCode};
 
@@ -17,7 +17,8 @@ fn list_samples<E: Lanes>(radix_bits: usize) -> Vec<E> {
     let powers: Vec<E> = std::iter::successors(Some(one), |power| Some(power.scale(2))).take(radix_bits + 1).collect();
     let radix_inverse = powers[radix_bits].invert();
     let mut samples = vec![E::zero(); 100];
-    for (_, &power) in powers.iter().enumerate().filter(|(bit, _)| bit % 52 < 2 || bit % 64 == 0) {
+    for (_, &power) in powers.iter().enumerate().filter(|(bit, _)| bit % 52 < 2 || (bit + 1) % 48 < 2 || bit % 64 == 0)
+    {
         for integer in [power, power - one, -power, one - power] {
             samples.extend([integer, integer * radix_inverse]);
         }
@@ -88,20 +89,20 @@ where
 }
 
 fn check_base_field<B: Backend>() {
-    let samples = list_samples::<Fp>(416);
+    let samples = [416, 384].map(list_samples::<Fp>).concat();
     check_field::<B::Fp>(&samples, MAX_TERM_COUNT);
     check_integers::<B::Fp>(&samples);
 }
 
 fn check_quadratic_extension<B: Backend>() {
-    let parts = list_samples::<Fp>(416);
+    let parts = [416, 384].map(list_samples::<Fp>).concat();
     let samples: Vec<_> =
         parts.iter().flat_map(|&real| parts.iter().map(move |&imaginary| Quadratic::new(real, imaginary))).collect();
     check_field::<Quadratic<B::Fp>>(&samples, MAX_TERM_COUNT / 2);
 }
 
 fn check_scalar_field<B: Backend>() {
-    let samples = list_samples::<Fr>(260);
+    let samples = [260, 288].map(list_samples::<Fr>).concat();
     check_field::<B::Fr>(&samples, MAX_TERM_COUNT);
     check_integers::<B::Fr>(&samples);
 }
@@ -119,22 +120,25 @@ fn create_trial(name: &str, check: impl FnOnce() + Send + 'static) -> Trial {
     })
 }
 
-/// Returns a test of the vector backend, which is reported as ignored on a processor that has none.
-fn create_vector_trial(name: &str, check: fn(BackendKind)) -> Trial {
-    let kind = BackendKind::list_supported().iter().copied().find(|&kind| kind != BackendKind::Portable);
-    let trial = create_trial(name, move || check(kind.expect("the processor lacks AVX-512 IFMA")));
-    trial.with_kind(if kind.is_some() { "ifma" } else { "needs AVX-512 IFMA" }).with_ignored_flag(kind.is_none())
+/// Returns a test of each vector backend, which is reported as ignored on a processor that cannot run it.
+fn create_vector_trials(name: &str, check: fn(BackendKind)) -> [Trial; 2] {
+    ["ifma", "avx2"].map(|backend_name| {
+        let kind = BackendKind::list_supported().iter().copied().find(|kind| kind.to_string() == backend_name);
+        let run_check = move || check(kind.expect("the processor lacks the backend's instructions"));
+        create_trial(&format!("{backend_name}::{name}"), run_check).with_ignored_flag(kind.is_none())
+    })
 }
 
 fn main() -> ExitCode {
-    let trials = vec![
-        create_vector_trial("matches_blst_in_base_field", |kind| dispatch!(kind, B => check_base_field::<B>())),
-        create_vector_trial(
+    let vector_trials = [
+        create_vector_trials("matches_blst_in_base_field", |kind| dispatch!(kind, B => check_base_field::<B>())),
+        create_vector_trials(
             "matches_blst_in_quadratic_extension",
             |kind| dispatch!(kind, B => check_quadratic_extension::<B>()),
         ),
-        create_vector_trial("matches_blst_in_scalar_field", |kind| dispatch!(kind, B => check_scalar_field::<B>())),
-        create_trial("matches_blstrs_in_portable_backend", check_portable_backend),
+        create_vector_trials("matches_blst_in_scalar_field", |kind| dispatch!(kind, B => check_scalar_field::<B>())),
     ];
+    let mut trials = Vec::from(vector_trials).into_flattened();
+    trials.push(create_trial("matches_blstrs_in_portable_backend", check_portable_backend));
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }

@@ -12,7 +12,9 @@ const ERROR_EXIT_CODE: u8 = 2;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
-    commands::Command::parse().run().unwrap_or_else(|error| {
+    let command = commands::Command::parse();
+    let backend = septet_curve::BackendKind::read_environment().map_err(anyhow::Error::from);
+    backend.and_then(|_| command.run()).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ERROR_EXIT_CODE.into()
     })

@@ -49,15 +49,16 @@ impl<F: BaseLanes> Cyclotomic for Fp12<F> {
 /// Returns the lanes whose pairing value is one.
 pub fn is_each_lane_one<F: BaseLanes>(miller_value: &Fp12<F>) -> Mask {
     if F::LANE_COUNT == 1 {
-        return Mask::from(convert_first_lane(miller_value).final_exp() == blst_fp12::default());
+        return Mask::from(is_first_lane_one(miller_value));
     }
     apply_hard_part(&apply_easy_part(miller_value)).is_one()
 }
 
 /// `blst` stores the even powers of `w`, then the odd ones. Its default element is one.
-fn convert_first_lane<F: BaseLanes>(value: &Fp12<F>) -> blst_fp12 {
+fn is_first_lane_one<F: BaseLanes>(value: &Fp12<F>) -> bool {
     let get_coefficient = |power: usize| value.0[power].to_elements().next().expect("a value has a lane").into();
-    blst_fp12 { fp6: [0, 1].map(|parity| blst_fp6 { fp2: [0, 2, 4].map(|power| get_coefficient(power + parity)) }) }
+    let fp6 = [0, 1].map(|parity| blst_fp6 { fp2: [0, 2, 4].map(|power| get_coefficient(power + parity)) });
+    blst_fp12 { fp6 }.final_exp() == blst_fp12::default()
 }
 
 /// Returns whether the product of all lanes' pairing values is one.
@@ -66,7 +67,7 @@ pub fn is_lane_product_one<F: BaseLanes>(miller_value: &Fp12<F>) -> bool {
         product.multiply(&Fp12(product.0.map(|coefficient| coefficient.permute(sources))))
     });
     if F::LANE_COUNT < COEFFICIENT_COUNT {
-        return is_each_lane_one(&product) == F::ALL_LANES;
+        return is_first_lane_one(&product);
     }
     apply_hard_part(&SpreadFp12::new(&apply_easy_part(&product))).is_one() == F::ALL_LANES
 }

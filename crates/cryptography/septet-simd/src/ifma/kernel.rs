@@ -17,26 +17,14 @@
 use std::arch::x86_64::*;
 
 use super::modulus::{LIMB_MASK, Modulus};
-use crate::Mask;
+use crate::{
+    Mask,
+    macros::{define_inline_kernels, unroll},
+};
 
 pub type Limbs<const N: usize> = [__m512i; N];
 /// The low and the high half of a product.
 pub type WideLimbs<const N: usize> = [Limbs<N>; 2];
-
-/// Repeats `$body` for each index below `$end`, which is at most 8. Limbs stay in registers only if every index is a
-/// constant, and the optimizer does not unroll loops of this size by itself.
-macro_rules! unroll {
-    ($index:ident < $end:expr, $body:block) => {
-        unroll!($index < $end, $body, 0 1 2 3 4 5 6 7)
-    };
-    ($index:ident < $end:expr, $body:block, $($value:literal)*) => {{
-        $(
-            let $index: usize = $value;
-            if $index < $end $body
-        )*
-    }};
-}
-pub(super) use unroll;
 
 /// Builds an array of `$count` limbs from an expression of the limb index.
 macro_rules! build_limbs {
@@ -47,22 +35,6 @@ macro_rules! build_limbs {
     }};
 }
 pub(super) use build_limbs;
-
-/// Defines functions that are always inlined, which `#[target_feature]` does not allow on stable Rust. Each may only
-/// be called where AVX-512 F, DQ and IFMA are available.
-macro_rules! define_inline_kernels {
-    ($(
-        $(#[$attribute:meta])*
-        $visibility:vis fn $name:ident[$($generics:tt)*]($($parameters:tt)*) $(-> $output:ty)? $body:block
-    )*) => {$(
-        $(#[$attribute])*
-        #[inline(always)]
-        $visibility unsafe fn $name<$($generics)*>($($parameters)*) $(-> $output)? {
-            // SAFETY: the body uses register-only intrinsics and other kernels, and the caller guarantees the features.
-            unsafe { $body }
-        }
-    )*};
-}
 
 define_inline_kernels! {
     pub fn splat[const N: usize](constant: &[i64; N]) -> Limbs<N> {

@@ -8,10 +8,12 @@ mod quadratic;
 mod transpose;
 mod vector;
 
-use modulus::{BaseModulus, ScalarModulus};
 use vector::Vector;
 
-use crate::Backend;
+use crate::{
+    Backend,
+    modulus::{BaseModulus, ScalarModulus},
+};
 
 /// The backend for CPUs with AVX-512 F, DQ and IFMA. Constructing one of its values on another CPU panics.
 pub struct Ifma;

@@ -4,10 +4,9 @@ use std::marker::PhantomData;
 
 use super::{
     kernel::{self, Limbs},
-    modulus::BaseModulus,
-    vector::{Vector, assert_product_count, define_outlined_operations},
+    vector::{Vector, define_outlined_operations},
 };
-use crate::{BaseLanes, Quadratic};
+use crate::{BaseLanes, Quadratic, lanes::assert_product_count, modulus::BaseModulus};
 
 type BaseVector = Vector<BaseModulus, 8>;
 

@@ -3,9 +3,10 @@
 use std::arch::x86_64::*;
 
 use super::{
-    kernel::{Limbs, build_limbs, unroll},
+    kernel::{Limbs, build_limbs},
     modulus::{LIMB_BITS, LIMB_MASK},
 };
+use crate::macros::unroll;
 
 /// The limbs or the 64-bit words of one element, in one cache line.
 #[derive(Clone, Copy, Default)]

@@ -11,11 +11,14 @@ use std::{
 
 use super::{
     is_supported,
-    kernel::{self, Limbs, build_limbs, unroll},
-    modulus::{Modulus, ScalarModulus},
+    kernel::{self, Limbs, build_limbs},
+    modulus::Modulus,
     transpose::{Row, join_limbs, split_words, transpose},
 };
-use crate::{Lanes, MAX_PRODUCT_COUNT, Mask, PrimeLanes, ScalarLanes, invert_batch};
+use crate::{
+    Lanes, Mask, PrimeLanes, ScalarLanes, invert_batch, lanes::assert_product_count, macros::unroll,
+    modulus::ScalarModulus,
+};
 
 /// Eight elements of the field `M`.
 #[derive(Clone, Copy)]
@@ -50,11 +53,6 @@ macro_rules! with_features {
 #[inline]
 fn assert_supported() {
     assert!(is_supported(), "the IFMA backend requires a CPU with AVX-512 F, DQ and IFMA");
-}
-
-#[inline]
-pub fn assert_product_count(product_count: usize) {
-    assert!((1..=MAX_PRODUCT_COUNT).contains(&product_count), "product count is outside 1..=MAX_PRODUCT_COUNT");
 }
 
 /// Defines the operations that are too large to inline: one copy of each stays in the instruction cache.
