@@ -42,6 +42,22 @@ response 4 KiB, and the gateway's handler only echoes. This is the development p
 The threads did not get a whole core, so the rates are lower bounds. The gateway's figure includes the HTTP and TLS that a direct submission also costs. Three submissions are thus at most 59 us per payment and bank
 under load, of which about 35 us are new. Three status reads per payment would use the rest of the budget, so `pay` should read from one gateway, or from a host.
 
+## With running banks
+
+`septet-bench` with `uses_relays = true` ran for 10 s at load averages of 120 to 280, so that a thread got a fifth to a ninth of a core. These runs show how the path fails under starvation, and not its capacity.
+
+| Offered | Direct, p50 | Through relays, p50 | Relays' CPU per payment |
+|--:|--:|--:|--:|
+| 500/s | 263 and 351 ms | 0.9, 3.2 and 8.0 s | 453 to 742 us |
+| 2,000/s | 202 to 488 ms | 10, 17 and 30 s | 448 to 845 us |
+
+In the worst run half of the payments missed their deadline, and the checker reported one violation, whose text was not kept. The generator encrypted on the four threads of its simulated wallets, and their send lag reached 8 s
+against 30 ms for direct runs. The relay clients now have their own threads. Two runs at 500/s and load averages of 300 and 365 then had a send lag of 0.2 s, but a p50 of 2.8 and 3.1 s,
+so the generator was not the only cause. The comparison must be repeated on an idle machine.
+
+The runs also show an amplification. Once responses take over 700 ms, each request is hedged through the second relay, and the wallet adds further banks. At 2,000/s, submissions per payment rose from 3 to between 6.5 and 6.9, each of which can go through both relays.
+A client cannot tell a slow bank from a slow relay, so this remains open.
+
 ## Gateway keys
 
 A gateway must not be able to give one wallet its own key. Rotation must need no decision of five banks, and a late one must not stop payments.

@@ -176,8 +176,18 @@ impl ObliviousClient {
         payment: &Payment,
         hold: Duration,
     ) -> Result<CommitCertificate, ClientError> {
+        self.submit_encoded_payment(worker, payment.to_bytes().into(), hold).await
+    }
+
+    /// Like [`Self::submit_payment`], for the wire format of a payment.
+    pub async fn submit_encoded_payment(
+        &self,
+        worker: &Destination,
+        payment: Bytes,
+        hold: Duration,
+    ) -> Result<CommitCertificate, ClientError> {
         let request = Request::post(format_submission_path(hold)).header(CONTENT_TYPE, BINARY_MEDIA_TYPE);
-        let request = request.body(payment.to_bytes().into()).expect("the path and the header are valid");
+        let request = request.body(payment).expect("the path and the header are valid");
         let response = self.with_hedge_delay(self.options.hedge_delay + hold).send_request(worker, &request).await?;
         decode_response(response.status().as_u16(), response.body())
     }

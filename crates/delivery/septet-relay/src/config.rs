@@ -13,8 +13,6 @@ use septet_ledger::{DirectoryEntry, RelayEntry};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-const CONFIG_FILE: &str = "relay.toml";
-
 /// What one client may use. A client is an IPv4 address or an IPv6 prefix, which many wallets can share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -59,14 +57,17 @@ pub struct RelayConfig {
 }
 
 impl RelayConfig {
+    /// The name of the file in the relay's directory.
+    pub const FILE_NAME: &str = "relay.toml";
+
     /// Returns whether `directory` holds a relay.
     pub fn exists(directory: &Path) -> bool {
-        directory.join(CONFIG_FILE).exists()
+        directory.join(Self::FILE_NAME).exists()
     }
 
     /// Reads and validates the settings in `directory`, and resolves their paths.
     pub fn read(directory: &Path) -> Result<Self> {
-        let path = directory.join(CONFIG_FILE);
+        let path = directory.join(Self::FILE_NAME);
         let parse_config = |bytes: &[u8]| toml::from_slice::<Self>(bytes)?.validate();
         let mut config =
             parse_config(&files::read_file(&path)?).with_context(|| format!("{} is invalid", path.display()))?;
@@ -104,7 +105,7 @@ impl RelayConfig {
         }
         files::write_json(&directory.join(DirectoryEntry::FILE_NAME), &DirectoryEntry::Relay(entry.clone()))?;
         // Written last: its presence marks a complete relay.
-        files::write_public_file(&directory.join(CONFIG_FILE), toml::to_string(&config)?.as_bytes())?;
+        files::write_public_file(&directory.join(Self::FILE_NAME), toml::to_string(&config)?.as_bytes())?;
         Ok(entry)
     }
 }

@@ -7,8 +7,8 @@ use serde_json::{Value, json};
 use std::{collections::BTreeMap, fs, os::unix::fs::PermissionsExt, path::Path, time::Duration};
 use tempfile::TempDir;
 
-const DESCRIPTORS: &str = "1.json 2.json 3.json 4.json 5.json 6.json 7.json";
-const CREATE_GENESIS: &str = "genesis create --network-name Example --currency EUR --issuance-limit 1000";
+pub const DESCRIPTORS: &str = "1.json 2.json 3.json 4.json 5.json 6.json 7.json";
+pub const CREATE_GENESIS: &str = "genesis create --network-name Example --currency EUR --issuance-limit 1000";
 
 /// Seven banks that have joined, in the subdirectories `1` to `7`.
 pub struct Consortium {

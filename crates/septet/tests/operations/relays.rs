@@ -1,17 +1,19 @@
 //! Relays and the service directory on a running devnet.
 
 use crate::{
-    assert_configuration_error, assert_fails, create_command,
+    assert_configuration_error, assert_fails,
+    consortium::{CREATE_GENESIS, DESCRIPTORS, create_consortium},
+    create_command,
     devnet::{BANK, TestDevnet},
-    modify_json,
+    modify_json, run_successfully,
 };
 use axum::Router;
 use septet_api::ErrorCode;
 use septet_config::files;
 use septet_crypto::{Amount, BankId};
 use septet_devnet::Devnet;
-use septet_ledger::{NetworkFile, Payment, view::GetStatus};
-use septet_oblivious::{Destination, Discovery, ObliviousClient, RelayOptions};
+use septet_ledger::{KEY_PERIOD_MS, NetworkFile, Payment, view::GetStatus};
+use septet_oblivious::{Destination, Discovery, Gateway, KeyFile, ObliviousClient, RelayOptions, get_time_ms};
 use septet_wallet::{Instruction, Memo, SyncOptions, Wallet};
 use std::{fs, time::Duration};
 use tokio::{net::TcpListener, process::Command, time::timeout};
@@ -138,10 +140,46 @@ fn refuses_unsafe_relay_settings() {
     let path = directory.path();
     assert_fails(path, "relay init --directory a --name a --url http://relay.example", "needs a [tls] table");
     assert_fails(path, "relay init --directory a --name A --url https://relay.example", "lowercase letters");
-    crate::run_successfully(path, "relay init --directory a --name a --url https://relay.example");
+    run_successfully(path, "relay init --directory a --name a --url https://relay.example");
     assert_fails(path, "relay init --directory a --name a --url https://relay.example", "already holds a relay");
     assert_configuration_error(path, "relay run --directory a", "cannot read a/network.json");
     let config = String::from_utf8(files::read_file(&path.join("a/relay.toml")).unwrap()).unwrap();
     fs::write(path.join("a/relay.toml"), config.replace("length = 56", "length = 0")).unwrap();
     assert_configuration_error(path, "relay run --directory a", "ipv6_prefix_length is 0");
+}
+
+#[test]
+fn starts_a_ledger_with_a_directory() {
+    let consortium = create_consortium();
+    let path = consortium.get_path();
+    for name in ["a", "b"] {
+        run_successfully(path, &format!("relay init --directory {name} --name {name} --url https://{name}.example"));
+    }
+    let format_command = |operators: &str| {
+        let options: String =
+            operators.chars().map(|name| format!("--directory-entry {name}/directory-entry.json ")).collect();
+        format!("{CREATE_GENESIS} --output-directory new {options} {DESCRIPTORS}")
+    };
+    assert_fails(path, &format_command("1234567a"), "1 relays, expected 2 to 32");
+    let summary = run_successfully(path, &format_command("b7654321a"));
+    assert_eq!(run_successfully(path, &format_command("1234567ab")), summary);
+    let discovery =
+        Discovery::from_network(&files::read_json(&path.join("new/network.json")).unwrap()).unwrap().unwrap();
+    assert_eq!((discovery.get_directory().banks.len(), discovery.get_directory().relays.len()), (7, 2));
+}
+
+#[test]
+fn restores_a_backup_beside_gateway_keys_that_have_rotated() {
+    let consortium = create_consortium();
+    let path = consortium.get_path();
+    let key_file = KeyFile(path.join("1/secrets/worker/gateway.keys"));
+    run_successfully(path, "key backup --directory 1 --output keys.backup");
+    let first_content = fs::read(&key_file.0).unwrap();
+    key_file.update_gateway(&Gateway::new(get_time_ms), get_time_ms() + 5 * KEY_PERIOD_MS).unwrap();
+    run_successfully(path, "key restore keys.backup --directory 1");
+    assert!(fs::read(&key_file.0).unwrap() != first_content);
+
+    fs::remove_file(&key_file.0).unwrap();
+    run_successfully(path, "directory bank-entry --directory 1");
+    assert_fails(path, "key restore keys.backup --directory 1", "gateway.keys differs from the backup");
 }

@@ -16,7 +16,7 @@ use itertools::iproduct;
 use parking_lot::Mutex;
 use septet_config::BankDirectory;
 use septet_crypto::BankId;
-use septet_devnet::{Devnet, PortReservation};
+use septet_devnet::{Devnet, PortReservation, ServiceCluster, get_service_base_port, wait_for_services};
 use septet_ledger::Role;
 use septet_process::{Cluster, ProcessId, Program};
 use std::{
@@ -58,6 +58,8 @@ pub struct LocalOptions {
 pub struct LocalBanks {
     /// The processes, for faults that no workload action describes.
     pub cluster: Mutex<Cluster>,
+    /// The relays, if the workload uses them.
+    pub services: Mutex<ServiceCluster>,
     /// The Byzantine processes with the keys of replaced operators.
     replaced_operators: Mutex<Cluster>,
     network: NetworkEmulator,
@@ -93,7 +95,9 @@ impl LocalBanks {
         }
         let has_partition = workload.events.iter().any(|event| matches!(event.action, Action::Partition { .. }));
         let mut proxy_result = Ok(());
-        let devnet = create_network(path, workload, layouts, base, |source, destination, address| {
+        let service_port =
+            workload.uses_relays.then(|| get_service_base_port(ports.get_base_port(), options.worker_count.get()));
+        let devnet = create_network(path, workload, layouts, base, service_port, |source, destination, address| {
             let round_trip = workload.get_round_trip(source, destination);
             if round_trip.is_zero() && !has_partition {
                 return address;
@@ -109,6 +113,7 @@ impl LocalBanks {
             devnet.banks.iter().try_for_each(|bank| segments.link_archive(bank))?;
         }
 
+        let services = ServiceCluster::start(&devnet.list_services()?, &septet_binary)?.into();
         let mut honest_program = Program::from_septet(septet_binary);
         if let Some(cores) = &options.bank_cores {
             let executable = std::mem::replace(&mut honest_program.executable, "taskset".into());
@@ -139,6 +144,7 @@ impl LocalBanks {
             devnet,
             Self {
                 cluster,
+                services,
                 replaced_operators,
                 network,
                 state,
@@ -164,7 +170,15 @@ impl LocalBanks {
             },
             check_alive,
         )
-        .await
+        .await?;
+        wait_for_services(&devnet.list_services()?, READINESS_TIMEOUT, || self.services.lock().check_alive()).await
+    }
+
+    /// Lists the role and the operating system's id of each running process.
+    pub fn list_processes(&self) -> Vec<(String, u32)> {
+        let (cluster, services) = (self.cluster.lock(), self.services.lock());
+        let banks = cluster.list_pids().into_iter().map(|(process, id)| (process.role.to_string(), id));
+        banks.chain(services.list_pids().into_iter().map(|(service, id)| (service.role.to_owned(), id))).collect()
     }
 
     /// Returns the cause once the emulated network has failed.

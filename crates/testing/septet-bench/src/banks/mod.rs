@@ -16,12 +16,27 @@ use crate::{base_state::BaseState, simulator::PROVING_KEY, workload::Workload};
 use anyhow::Result;
 use septet_config::BankLayout;
 use septet_crypto::BankId;
-use septet_devnet::{Devnet, DevnetOptions};
+use septet_devnet::{Devnet, DevnetOptions, Service};
+use septet_relay::{ClientLimits, RelayConfig};
 use septet_validator as validator;
-use std::{net::SocketAddr, path::Path};
+use std::{net::SocketAddr, num::NonZeroU32, path::Path};
 
 /// Long enough to compute the real proofs of a replay under one anchor.
 const ANCHOR_LIFETIME_MS: u64 = 24 * 3_600_000;
+
+/// All simulated wallets have the generator's address, so the limits of one client must not apply to it.
+fn lift_client_limits(relay: &Service) -> Result<()> {
+    let limit = NonZeroU32::MAX;
+    let client_limits = ClientLimits {
+        requests_per_second: limit,
+        burst_size: limit,
+        max_concurrent_requests: limit,
+        ..ClientLimits::default()
+    };
+    let path = relay.path.join(RelayConfig::FILE_NAME);
+    let config = RelayConfig { client_limits, ..toml::from_slice(&std::fs::read(&path)?)? };
+    Ok(std::fs::write(path, toml::to_string(&config)?)?)
+}
 
 /// Writes seven bank directories to `path`. Equal arguments give the same ledger on every machine.
 pub fn create_network(
@@ -29,6 +44,7 @@ pub fn create_network(
     workload: &Workload,
     mut layouts: Vec<BankLayout>,
     base: &BaseState,
+    service_base_port: Option<u16>,
     map_address: impl FnMut(BankId, BankId, SocketAddr) -> SocketAddr,
 ) -> Result<Devnet> {
     if let Some(policy) = &workload.archive {
@@ -37,6 +53,7 @@ pub fn create_network(
     let options = DevnetOptions {
         seed: Some(workload.seed),
         has_wallet_tls: workload.wallets.is_some(),
+        service_base_port,
         map_address: Box::new(map_address),
         edit_genesis: Box::new(|genesis| {
             genesis.network_name = "Septet benchmark".into();
@@ -52,6 +69,7 @@ pub fn create_network(
             septet_store::link_base(base_directory, &validator::get_store_directory(bank))?;
         }
     }
+    devnet.list_services()?.iter().try_for_each(lift_client_limits)?;
     successors::prepare_replacements(&devnet, workload, &layouts)?;
     Ok(devnet)
 }

@@ -3,6 +3,7 @@
 mod access_network;
 mod connection;
 mod ledger_view;
+mod relays;
 mod shards;
 
 pub(crate) use access_network::AccessNetwork;
@@ -11,12 +12,14 @@ pub(crate) use shards::{SHARD_COUNT, get_shard_runtime};
 
 use crate::harness_failure::HarnessFailure;
 use crate::history::{Clock, Response};
+use crate::workload::Workload;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use connection::Connection;
 use foldhash::HashMap;
 use http::response::Parts;
 use parking_lot::RwLock;
+use relays::RelayClients;
 use septet_api::{
     ClientError, ClientOptions, HealthyBanks, WalletQuery, decode_response, fetch_committees, format_submission_path,
     select_entry_worker, transport::Route,
@@ -27,6 +30,7 @@ use septet_ledger::{
     NetworkFile, Payment, Sequence,
     view::{GetStatus, LedgerStatus},
 };
+use septet_oblivious::Destination;
 use std::time::Duration;
 use tokio::{
     sync::watch,
@@ -72,6 +76,8 @@ pub struct LedgerClient {
     pub(crate) round_trip: Duration,
     /// By bank, shard and worker.
     connections: Vec<Vec<Vec<Connection>>>,
+    /// Present if submissions go through relays.
+    relays: Option<RelayClients>,
     /// By height. Banks certify one checkpoint with different sets of signatures.
     verified_checkpoints: RwLock<HashMap<u64, Vec<CertifiedCheckpoint>>>,
     /// The highest verified checkpoint and the bank that sent it.
@@ -80,7 +86,8 @@ pub struct LedgerClient {
 
 impl LedgerClient {
     /// Starts to connect to every worker, and starts the client's clock.
-    pub fn new(network: &NetworkFile, round_trip: Duration) -> Result<Self> {
+    pub fn new(network: &NetworkFile, workload: &Workload) -> Result<Self> {
+        let round_trip = workload.get_wallet_round_trip();
         let failure = HarnessFailure::default();
         let dialer = AccessNetwork::new(round_trip, failure.clone());
         let create_connections = |(urls, certificate): (&Vec<String>, &Option<String>)| {
@@ -97,6 +104,7 @@ impl LedgerClient {
             committees: watch::Sender::new(CommitteeChain::new(network.genesis.clone())),
             clock: Clock::start(),
             connections: workers.map(create_connections).collect::<Result<_>>()?,
+            relays: workload.uses_relays.then(|| RelayClients::new(network, dialer.clone())).transpose()?,
             round_trip,
             failure,
             verified_checkpoints: RwLock::default(),
@@ -117,10 +125,23 @@ impl LedgerClient {
         &connections[(self.clock.read_us() / 1_000) as usize / SHARD_COUNT % connections.len()]
     }
 
-    /// Selects a connection to the worker that takes the payments with `first_nullifier`.
-    fn select_entry_connection(&self, bank: BankId, first_nullifier: &Nullifier) -> &Connection {
+    /// Returns the unverified answer of the worker of `bank` that takes `payment`.
+    async fn send_payment(
+        &self,
+        bank: BankId,
+        payment: &EncodedPayment,
+        hold: Duration,
+    ) -> Result<CommitCertificate, ClientError> {
         let connections = self.list_connections(bank);
-        &connections[select_entry_worker(first_nullifier, connections.len())]
+        let worker_index = select_entry_worker(&payment.first_nullifier, connections.len());
+        if let Some(relays) = &self.relays {
+            let worker = Destination::Worker { bank, worker_index };
+            return relays.submit_payment(worker, payment, hold).await;
+        }
+        let path = format_submission_path(hold).try_into().expect("the path is valid");
+        let response = connections[worker_index].send_request(path, Some(payment.bytes.clone())).await;
+        let (head, body) = response.map_err(|error| ClientError::Transport(error.to_string()))?;
+        decode_response(head.status.as_u16(), &body)
     }
 
     /// Submits `payment` to one worker of `bank`, and verifies the answer. The caller sets the timeout.
@@ -135,11 +156,7 @@ impl LedgerClient {
         payment: EncodedPayment,
         hold: Duration,
     ) -> Result<Sequence, ClientError> {
-        let path = format_submission_path(hold).try_into().expect("the path is valid");
-        let response =
-            self.select_entry_connection(bank, &payment.first_nullifier).send_request(path, Some(payment.bytes)).await;
-        let (head, body) = response.map_err(|error| ClientError::Transport(error.to_string()))?;
-        let certificate: CommitCertificate = decode_response(head.status.as_u16(), &body)?;
+        let certificate = self.send_payment(bank, &payment, hold).await?;
         self.learn_committee(bank, &certificate.certified_checkpoint).await?;
         self.verify_certificate(bank, &certificate, &payment.body_hash)
     }

@@ -37,6 +37,7 @@ impl PrepareCommand {
     pub fn run(self) -> Result<()> {
         ensure!(self.banks.len() == BANK_COUNT, "--bank is given {} times, expected {BANK_COUNT}", self.banks.len());
         let workload = self.workload.load_workload()?;
+        ensure!(!workload.uses_relays, "the workload sets uses_relays, which needs banks on this machine");
         let create_layout = |bank: BankId| {
             let earlier_banks = self.banks[..bank.to_index()].iter();
             let port_offset: usize = earlier_banks.map(|hosts| BankLayout::count_ports(hosts.workers.len())).sum();
@@ -52,7 +53,7 @@ impl PrepareCommand {
             Some(digest) => BaseState { digest, directory: None },
             None => BaseState::load_or_build(&workload, &self.work_directory)?,
         };
-        let devnet = create_network(&self.directory, &workload, layouts, &base, |_, _, address| address)?;
+        let devnet = create_network(&self.directory, &workload, layouts, &base, None, |_, _, address| address)?;
         devnet.banks.iter().try_for_each(|bank| derive_officer_tokens(bank, workload.seed))?;
         for event in workload.list_events_by_time() {
             if let Action::SendBadShares { banks, fraction } = &event.action {

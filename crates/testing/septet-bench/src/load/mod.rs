@@ -69,7 +69,7 @@ pub struct Generator {
 impl Generator {
     /// Waits until the ledger of `network` takes payments.
     pub async fn connect(network: &NetworkFile, mut assignment: Assignment) -> Result<Arc<Self>> {
-        let client = Arc::new(LedgerClient::new(network, assignment.workload.get_wallet_round_trip())?);
+        let client = Arc::new(LedgerClient::new(network, &assignment.workload)?);
         let status = client.wait_for_escrow_key(KEY_GENERATION_TIMEOUT).await?;
         let (checkpoint, escrow_key) = (status.certified_checkpoint.checkpoint, status.parameters.escrow_key);
         assignment.first_sequence.get_or_insert(checkpoint.entry_count);

@@ -89,8 +89,7 @@ impl Run {
         let progress = start_progress("Running the workload", Some(duration.as_secs()));
         let list_processes = || {
             progress.set_position(start.elapsed().min(duration).as_secs());
-            let processes = self.local_banks.iter().flat_map(|banks| banks.cluster.lock().list_pids());
-            processes.map(|(process, id)| (process.role.to_string(), id)).collect()
+            self.local_banks.iter().flat_map(LocalBanks::list_processes).collect()
         };
         let orders_finished = Notify::new();
         let send_load = async {
@@ -163,7 +162,7 @@ impl Run {
     fn remove_faults(&self) -> Result<()> {
         let Some(banks) = &self.local_banks else { return Ok(()) };
         banks.check_replaced_operators()?;
-        let exit = banks.cluster.lock().check_alive().err();
+        let exit = banks.cluster.lock().check_alive().and_then(|()| banks.services.lock().check_alive()).err();
         self.results.lock().0.process_exits.extend(exit.map(|error| format!("{error:#}")));
         block_in_place(|| banks.remove_faults(self.get_clock()))
     }

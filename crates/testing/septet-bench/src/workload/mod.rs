@@ -44,6 +44,8 @@ pub struct Workload {
     pub deadline_ms: f64,
     #[serde(default)]
     pub is_within_capacity: bool,
+    #[serde(default)]
+    pub uses_relays: bool,
     pub traffic: Traffic,
     pub wallets: Option<WalletActivity>,
     pub archive: Option<ArchivePolicy>,
@@ -163,6 +165,10 @@ impl Workload {
         check_range("wallet_round_trip_ms", self.wallet_round_trip_ms, 0.0, MAX_WALLET_ROUND_TRIP_MS)?;
         check_range("retry_timeout_ms", self.retry_timeout_ms, 1.0, MAX_DURATION_S * 1e3)?;
         check_range("deadline_ms", self.deadline_ms, 1.0, MAX_DURATION_S * 1e3)?;
+        ensure!(
+            !self.uses_relays || self.get_first_rule_version() >= septet_ledger::RuleVersion::V4,
+            "uses_relays needs a ledger that starts under rule version 4 or later"
+        );
         self.traffic.validate().context("[traffic]")?;
         self.wallets.iter().try_for_each(WalletActivity::validate).context("[wallets]")?;
         self.archive.iter().try_for_each(ArchivePolicy::validate).context("[archive]")?;

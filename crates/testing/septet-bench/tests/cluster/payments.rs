@@ -25,3 +25,15 @@ async fn returns_the_certificate_of_a_committed_payment_at_every_bank() {
     }
     run.check_history().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn settles_every_payment_through_relays_while_one_is_killed() {
+    let run = start_run(format!("uses_relays = true\n{}", format_workload(4, 100, "")).parse().unwrap()).await;
+    let kill_relay = async {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        run.local_banks.as_ref().unwrap().services.lock().kill_services(|service| service.name == "relay-1");
+    };
+    tokio::join!(Box::pin(run.execute()), kill_relay).0.unwrap();
+    let report = run.check_history().await;
+    assert!(report.measurements.resources["relay"].cpu_ms > 0);
+}

@@ -1,0 +1,60 @@
+//! Submissions through relays, with the client that wallets use.
+
+use super::EncodedPayment;
+use anyhow::{Context, Result};
+use septet_api::{ClientError, transport::Dialer};
+use septet_ledger::{CommitCertificate, NetworkFile};
+use septet_oblivious::{Destination, Discovery, ObliviousClient, RelayOptions};
+use std::{
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+use tokio::runtime::{Builder, Runtime};
+use tokio_util::task::AbortOnDropHandle;
+
+/// A relay serves each connection on one thread, so the load needs several.
+const CLIENT_COUNT: usize = 16;
+
+/// Encryption would saturate the few threads of the simulated wallets, and delay their schedule.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(rayon::current_num_threads().min(CLIENT_COUNT)).thread_name("relay-clients");
+    builder.enable_all().build().expect("cannot start the threads of the relay clients")
+});
+
+/// Clients that take the submissions in turn. They start with different relays, as wallets do.
+pub(super) struct RelayClients {
+    clients: Vec<ObliviousClient>,
+    submission_count: AtomicUsize,
+}
+
+impl RelayClients {
+    pub fn new(network: &NetworkFile, dialer: Arc<dyn Dialer>) -> Result<Self> {
+        let discovery = Discovery::from_network(network)?;
+        let discovery = discovery.context("the workload sets uses_relays, but the network has no service directory")?;
+        let options = RelayOptions { dialer, ..RelayOptions::new(None)? };
+        let clients = discovery.get_directory().relays.iter().cycle().take(CLIENT_COUNT).map(|relay| {
+            let client = ObliviousClient::new(discovery.clone(), options.clone());
+            client.prefer_relay(&relay.name);
+            client
+        });
+        Ok(Self { clients: clients.collect(), submission_count: AtomicUsize::new(0) })
+    }
+
+    /// The request has its own task, because a wallet that proves again does not poll it, and would block the client.
+    pub async fn submit_payment(
+        &self,
+        worker: Destination,
+        payment: &EncodedPayment,
+        hold: Duration,
+    ) -> Result<CommitCertificate, ClientError> {
+        let index = self.submission_count.fetch_add(1, Ordering::Relaxed) % CLIENT_COUNT;
+        let (client, bytes) = (self.clients[index].clone(), payment.bytes.clone());
+        let submission = async move { client.submit_encoded_payment(&worker, bytes, hold).await };
+        let result = AbortOnDropHandle::new(RUNTIME.spawn(submission)).await;
+        result.unwrap_or_else(|error| Err(ClientError::Transport(error.to_string())))
+    }
+}
