@@ -24,13 +24,13 @@ unknown heading costs a confirmation.
 ## Rejected options
 
 - **A total row as the confirmation.** `A,12,50` and `Total,12,50` agree after both are divided.
-- **Printing the wallet's sum in the request for the total.** It would be copied. A mismatch prints it, for the diagnosis.
+- **Printing the wallet's sum in the request for the total.** It would be copied. A mismatch prints it only for a file that is not ambiguous.
 - **A confirmation for every further column.** `name,payee,amount` is an ordinary clean file.
 - **Reporting each possibly shifted target row as invalid.** A valid row without a sender could then not be entered at all.
 
 ## Limits
 
-- Errors in two rows can cancel in the total, and a user can copy the sum from a mismatch.
+- Errors in two rows can cancel in the total.
 - A descriptive column, or a list's remark without a digit, can still say "do not pay" or "released".
 - A script that changes a formula's inputs, and does not ask for a calculation, leaves a result that a spreadsheet displays too.
 

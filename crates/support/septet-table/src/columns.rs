@@ -121,7 +121,8 @@ pub(crate) fn format_column(index: u32, heading: &str) -> String {
     }
 }
 
-pub(crate) fn matches_heading(text: &str, names: &[&str]) -> bool {
+/// Returns whether `text` is one of `names`, regardless of letter case, spaces and punctuation.
+pub fn matches_heading(text: &str, names: &[&str]) -> bool {
     names.iter().any(|name| normalize_heading(name).eq(normalize_heading(text)))
 }
 

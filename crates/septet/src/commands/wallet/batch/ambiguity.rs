@@ -2,31 +2,20 @@
 
 use anyhow::{Result, bail};
 use septet_ledger::{AmountError, Currency};
-use septet_table::{Records, UnreadColumn};
+use septet_table::{Records, UnreadColumn, matches_heading};
 
 use super::amount::{get_symbol, strip_symbol};
 use super::payroll::{PayrollRecord, resembles_payee};
 
-/// The headings of columns that describe a payment, and neither change nor cancel it.
-const DESCRIPTIVE_HEADINGS: [&str; 17] = [
-    "name",
-    "first name",
-    "last name",
-    "full name",
-    "employee",
-    "employee name",
-    "employee id",
-    "employee number",
-    "no",
-    "department",
-    "team",
-    "email",
-    "gross",
-    "deductions",
-    "tax",
-    "hours",
-    "rate",
-];
+/// The headings of columns that have text, and never an amount.
+const TEXT_HEADINGS: [&str; 6] = ["name", "first name", "last name", "full name", "employee name", "email"];
+/// The further headings of columns that describe a payment, and neither change nor cancel it.
+const DESCRIPTIVE_HEADINGS: [&str; 7] =
+    ["employee", "employee id", "employee number", "no", "department", "team", "hours"];
+/// The headings of columns with money, each with the heading which shows that the amount is calculated from that
+/// column. Without it, the column can as well be meant to change the amount, as a deduction or an exchange rate does.
+const MONEY_HEADINGS: [(&str, &str); 4] =
+    [("gross", "gross"), ("deductions", "gross"), ("tax", "gross"), ("rate", "hours")];
 const CURRENCY_SYMBOLS: [&str; 4] = ["$", "€", "£", "¥"];
 
 fn is_currency(text: &str) -> bool {
@@ -64,7 +53,13 @@ fn can_join_numbers(left: &str, digits: &str, currency: &Currency) -> bool {
 /// Returns how `row` of a text file has another amount if one of its delimiters belongs to a value.
 ///
 /// Such a delimiter before the payee makes the payee invalid, and one after the amount's next cell changes no amount.
-fn find_other_reading(row: &PayrollRecord<'_>, indexes: [u32; 2], currency: &Currency) -> Option<String> {
+/// `can_push_number` says whether it can move a whole cell with a number into the amount's column.
+fn find_other_reading(
+    row: &PayrollRecord<'_>,
+    indexes: [u32; 2],
+    can_push_number: bool,
+    currency: &Currency,
+) -> Option<String> {
     let [payee_index, amount_index] = indexes;
     let amount = row.get_cell(amount_index);
     let previous_index = amount_index.checked_sub(1).filter(|&index| index != payee_index);
@@ -78,46 +73,58 @@ fn find_other_reading(row: &PayrollRecord<'_>, indexes: [u32; 2], currency: &Cur
             return Some(format!("\"{left},{right}\" can be one value or two cells"));
         }
     }
-    let can_shift = match amount_index.saturating_sub(payee_index + 1) {
-        0 => false,
-        // The only cell between the payee and the amount can displace the amount to the right.
-        1 => row.iter_cells().any(|(index, text)| index > amount_index && is_number(text, currency)),
-        // One cell can also push another into the amount's column.
-        _ => !amount.is_empty(),
-    };
+    // A part of a divided cell can be any text, and then displaces the amount to the right.
+    let can_be_displaced = amount_index > payee_index + 1
+        && row.iter_cells().any(|(index, text)| index > amount_index && is_number(text, currency));
+    let can_shift = can_be_displaced || can_push_number && !amount.is_empty();
     can_shift
         .then(|| format!("a delimiter in a value after the payee can have moved {amount:?} into the amount's column"))
 }
 
-/// Returns a currency other than `currency` that `row` mentions, as in "All amounts in USD".
-fn find_other_currency<'a>(row: &PayrollRecord<'a>, currency: &Currency) -> Option<&'a str> {
-    let words = row.iter_texts().flat_map(|text| text.split(|character: char| !character.is_alphabetic()));
-    let symbols = CURRENCY_SYMBOLS.into_iter().filter(|symbol| row.iter_texts().any(|text| text.contains(symbol)));
+/// Returns a currency other than `currency` that `text` mentions, as in "All amounts in USD".
+fn find_other_currency<'a>(text: &'a str, currency: &Currency) -> Option<&'a str> {
+    let words = text.split(|character: char| !character.is_alphabetic());
+    let symbols = CURRENCY_SYMBOLS.into_iter().filter(|symbol| text.contains(symbol));
     words.chain(symbols).find(|text| is_other_currency(text, currency))
+}
+
+/// Returns whether `column`, which is one of `columns`, leaves the meaning of its rows unchanged.
+fn is_descriptive(column: &UnreadColumn<'_>, columns: &[UnreadColumn<'_>], currency: &Currency) -> bool {
+    let Some((_, required_heading)) = MONEY_HEADINGS.iter().find(|(heading, _)| column.has_heading(&[heading])) else {
+        return column.has_heading(&TEXT_HEADINGS) || column.has_heading(&DESCRIPTIVE_HEADINGS);
+    };
+    columns.iter().any(|other| other.has_heading(&[required_heading]))
+        && column.cells.iter().all(|(_, text)| find_other_currency(text, currency).is_none())
 }
 
 /// Returns a description of each ambiguity of `selection`.
 pub(super) fn list_ambiguities(selection: &Records<'_, 4>, is_text: bool, currency: &Currency) -> Result<Vec<String>> {
-    let Records { titles, records, column_indexes: [Some(payee_index), Some(amount_index), ..], .. } = selection else {
+    let Records { titles, header, records, column_indexes: [Some(payee_index), Some(amount_index), ..], .. } =
+        selection
+    else {
         unreachable!("the payee and the amount are required columns")
     };
     let (payments, notes): (Vec<_>, Vec<_>) = records.iter().partition(|row| row.iter_texts().any(resembles_payee));
     let mut ambiguities = Vec::new();
-    for column in selection.list_unread_columns(&payments) {
-        if !column.has_heading(&DESCRIPTIVE_HEADINGS) {
-            check_currencies(&column, currency)?;
+    let columns = selection.list_unread_columns(&payments);
+    for column in &columns {
+        if !is_descriptive(column, &columns, currency) {
+            check_currencies(column, currency)?;
             let (location, text) = &column.cells[0];
             ambiguities.push(format!("the wallet ignores {column}, which has {text:?} in {location}"));
         }
     }
-    for row in titles.iter().chain(notes) {
-        let code = find_other_currency(row, currency);
+    for row in titles.iter().chain([header]).chain(notes) {
+        let code = row.iter_texts().find_map(|text| find_other_currency(text, currency));
         ambiguities.extend(code.map(|code| format!("{} mentions the currency {code}", row.get_location())));
     }
     let has_decimal_commas = payments.iter().any(|row| {
         let amount = row.fields[1].text;
         amount.rfind(',') > amount.rfind('.')
     });
+    // No delimiter after the payee can move the cell that directly follows it.
+    let can_push_number =
+        (payee_index + 2..*amount_index).any(|index| !matches_heading(header.get_cell(index), &TEXT_HEADINGS));
     for row in payments {
         let [_, amount, memo, _] = row.fields;
         let is_grouped = amount.text.rsplit_once('.').is_some_and(|(_, digits)| {
@@ -128,7 +135,7 @@ pub(super) fn list_ambiguities(selection: &Records<'_, 4>, is_text: bool, curren
         } else if is_grouped && has_decimal_commas {
             Some(format!("the point in {:?} can separate thousands, since other rows have decimal commas", amount.text))
         } else {
-            find_other_reading(row, [*payee_index, *amount_index], currency).filter(|_| is_text)
+            find_other_reading(row, [*payee_index, *amount_index], can_push_number, currency).filter(|_| is_text)
         };
         ambiguities.extend(cause.map(|cause| format!("{}: {cause}", row.get_location())));
     }

@@ -221,8 +221,8 @@ impl Payroll {
 
     /// Compares the payments with `expected_total`, which an ambiguous file requires.
     ///
-    /// A total row cannot replace it, because that row has the same delimiters and columns as the payments. The request
-    /// for the total does not print the wallet's sum, so that the user takes it from another source.
+    /// A total row cannot replace it, because that row has the same delimiters and columns as the payments. No
+    /// message about an ambiguous file has the wallet's sum, so that the user takes the total from another source.
     pub fn check_total(&self, expected_total: Option<&str>, currency: &Currency) -> Result<()> {
         let causes = self.ambiguities.iter().take(MAX_REPORTED_ROWS).map(|cause| format!("\n{cause}"));
         let causes: String = causes.collect();
@@ -238,9 +238,11 @@ impl Payroll {
         let expected_total = currency.parse_amount(expected_total).context("invalid --expected-total")?;
         let total: u128 = self.instructions.iter().map(|instruction| instruction.transfer().amount).sum();
         if total != u128::from(expected_total) {
-            let (total, expected_total) = (currency.format_amount(total), currency.format_amount(expected_total));
+            let comparison = if total < expected_total.into() { "less" } else { "more" };
+            let total = if self.ambiguities.is_empty() { currency.format_amount(total) } else { comparison.to_owned() };
+            let expected_total = currency.format_amount(expected_total);
             bail!(
-                "nothing was paid, because the rows add up to {total}, but --expected-total is {expected_total}{causes}"
+                "nothing was paid, because --expected-total is {expected_total}, but the rows add up to {total}{causes}"
             );
         }
         Ok(())

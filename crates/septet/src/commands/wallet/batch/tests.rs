@@ -220,6 +220,9 @@ fn pays_no_shifted_amount_with_or_without_the_intended_total() {
         ("payee,gross,amount,memo\n$A,900.00,700.00\n$B,1,234.50,980.00", "1680"),
         ("payee,gross,amount,memo\n$B,EUR 1,234.50,EUR 980.00,", "980"),
         ("payee,gross,amount,memo\n$B,1,234.50,#N/A", "980"),
+        ("payee,first name,last name,amount\n$B,Doe,1,250", "1250"),
+        ("payee,name,email,amount,memo\n$B,Doe,Unit,12,80.00", "80"),
+        ("payee,amount,memo\n$A,12,50", "12.50"),
         ("payee;memo;amount;name\n$B;Invoices 7;8;100,00", "100"),
         ("payee,name,gross,amount\n$B,Doe, John,3000", "2000"),
         ("payee,name,gross,amount,memo\n$B,Doe,John,3000,2000", "2000"),
@@ -227,11 +230,23 @@ fn pays_no_shifted_amount_with_or_without_the_intended_total() {
         ("payee;name;gross;amount;memo\n$A;Roe;90;60\n$B;Doe; John;300.00;-50.00", "60"),
     ] {
         assert_refusal(read_text(text, ""), "can be read in more than one way");
-        assert_refusal(read_with_total(text, Some(intended_total), &create_currency()), "the rows add up to");
+        // The message must have no sum that the user could copy.
+        let error = read_with_total(text, Some(intended_total), &create_currency()).err().unwrap().to_string();
+        assert!(error.contains("the rows add up to less\n") || error.contains("the rows add up to more\n"), "{error}");
     }
-    for amount in
-        ["1,234.50", "€1,234.50", "EUR 1,234.50", "12,50€", "12,50Euro", "1,250.--", "1,5k", "1\u{a0}234,50 €"]
-    {
+    for amount in [
+        "1,234.50",
+        "€1,234.50",
+        "EUR 1,234.50",
+        "12,50€",
+        "12,50eur",
+        "€12,50",
+        "12,50Euro",
+        "1,250/-",
+        "1,250.--",
+        "1,5k",
+        "1\u{a0}234,50 €",
+    ] {
         assert_refusal(read_text(&format!("payee,amount,memo\n$A,{amount}"), ""), "can be one value or two cells");
     }
     assert_refusal(read_text("payee,amount,memo\n$A,1.234,50", ""), "is ambiguous");
@@ -246,6 +261,12 @@ fn pays_an_ambiguous_file_with_its_total() {
         (",payee,amount\nx,$B,80.00", "ignores column A, which"),
         ("All amounts in USD\npayee,amount\n$B,80.00", "row 1 mentions the currency USD"),
         ("payee,amount,memo\n$B,80.00,CHF", "row 2: the memo is the currency CHF"),
+        ("payee,amount,,All in USD\n$B,80.00", "row 1 mentions the currency USD"),
+        ("Gross ($),payee,amount\n100.00,$B,80.00", "row 1 mentions the currency $"),
+        ("gross,payee,amount\nUSD 100.00,$B,80.00", "ignores column A (\"gross\")"),
+        ("payee,amount,deductions\n$B,80.00,20.00", "ignores column C (\"deductions\")"),
+        ("payee,amount,tax\n$B,80.00,20.00", "ignores column C (\"tax\")"),
+        ("payee,amount,rate\n$B,80.00,1.08", "ignores column C (\"rate\")"),
     ] {
         assert_refusal(read_text(text, ""), cause);
         assert_eq!(list_amounts(&read_with_total(text, Some("80"), &create_currency()).unwrap()), [8_000], "{text:?}");
@@ -265,6 +286,8 @@ fn pays_a_clean_file_without_a_total() {
         "payee,name,amount,memo\n$B,\"Doe, John\",80.00,January 2027",
         "Payroll in EUR\nNo.,Name,Gross,Payee,Amount,Currency\n1,Doe,100.00,$B,80.00,EUR\nTotal,,100.00,,80.00",
         "payee,amount\n\u{200e}<$B>,80",
+        "payee,first name,last name,email,amount,memo\n$B,BOB,Doe,bob@example.com,80.00,January",
+        "hours,rate,gross,tax,deductions,payee,amount\n10,10.00,€100.00,15.00,5.00,$B,80.00",
     ] {
         assert_eq!(list_amounts(&read_text(text, "").unwrap()).last(), Some(&8_000), "{text:?}");
     }
