@@ -60,9 +60,11 @@ impl Beneficiary {
 }
 
 /// Returns `text` in upper-case ASCII, without the invisible characters that mail and chat programs insert.
+///
+/// The right-to-left override U+202E is an error, because it displays the following digits in reverse order.
 fn to_ascii(text: &str) -> Result<String, BeneficiaryError> {
     let convert_character = |character: char| match character {
-        '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}' | '\u{feff}' => None,
+        '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202d}' | '\u{2060}'..='\u{2069}' | '\u{feff}' => None,
         '\u{2010}'..='\u{2015}' => Some(Ok('-')),
         _ if character.is_whitespace() => Some(Ok(' ')),
         _ if character.is_ascii_graphic() => Some(Ok(character.to_ascii_uppercase())),
@@ -165,6 +167,7 @@ mod tests {
             ("DE02120300000000202015", "check digits"),
             ("DE0212030000000020205", "check digits"),
             ("D\u{415}02120300000000202051", "U+0415"),
+            ("TESTUS33/\u{202e}12345", "U+202E"),
             ("DE360", "length and form"),
             ("US350", "US has no IBANs"),
             ("TESTDEFF/0000202051", "DE has IBANs"),
