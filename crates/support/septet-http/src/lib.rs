@@ -8,6 +8,7 @@ mod handlers;
 mod output;
 mod service;
 mod tls;
+mod upload;
 
 use std::{
     convert::Infallible,
@@ -53,7 +54,7 @@ pub struct HttpLimits {
     /// Time for the TLS handshake, for the headers of a request, between requests, and for the client to read output.
     pub idle_timeout: Duration,
     /// Time from the headers of a request to those of its response, after which the status is 408.
-    /// Each KiB of the request's body adds a second, for at most 128 KiB.
+    /// Each KiB that has arrived of a body of 4 KiB or more adds a second, for at most 128 KiB.
     pub request_timeout: Duration,
     /// Time for the requests of a drained connection to finish. It must exceed the longest wait of a handler.
     pub drain_timeout: Duration,

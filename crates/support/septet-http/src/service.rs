@@ -26,7 +26,7 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
     sync::Notify,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tower::ServiceExt as _;
 
@@ -35,6 +35,7 @@ use crate::{
     connections::Signals,
     handlers::{HandlerQueue, Handlers},
     output::{MonitoredStream, OutputMonitor, ReservedBody},
+    upload::{CountedBody, UploadCounter},
 };
 
 const MAX_HEADER_BYTES: u32 = 32 << 10;
@@ -44,8 +45,6 @@ const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
 const HEADER_OVERHEAD_BYTES: usize = 128;
 /// Time for responses in progress, such as a download, to finish on a connection that has no new requests.
 const IDLE_DRAIN_TIMEOUT: Duration = Duration::from_mins(30);
-/// A request has one more second for each KiB of its body, up to this size, so that a slow upload can finish.
-const MAX_UPLOAD_ALLOWANCE_BYTES: u64 = 128 << 10;
 
 pub(crate) struct Service {
     pub router: Router,
@@ -165,10 +164,11 @@ impl Service {
         let output = (request.version() == Version::HTTP_2).then(|| activity.output.clone());
         request.extensions_mut().extend(activity.extensions.clone());
         request.extensions_mut().insert(handle.clone());
-        let upload_time = Duration::from_secs(request.body().size_hint().lower().min(MAX_UPLOAD_ALLOWANCE_BYTES) >> 10);
-        let response = timeout(self.limits.request_timeout + upload_time, self.router.clone().oneshot(request));
+        let (counter, deadline) = (UploadCounter::new(request.body()), Instant::now() + self.limits.request_timeout);
+        let handler = self.router.clone().oneshot(request.map(|body| CountedBody { body, counter: counter.clone() }));
         async move {
-            let response = response.await.unwrap_or_else(|_| Ok(StatusCode::REQUEST_TIMEOUT.into_response()))?;
+            let response = counter.run_until(deadline, pin!(handler)).await;
+            let response = response.unwrap_or_else(|| Ok(StatusCode::REQUEST_TIMEOUT.into_response()))?;
             if let Some(output) = output.filter(|_| response.body().is_end_stream()) {
                 output.hold_until_sent(reservation);
                 return Ok(response.map(|body| ReservedBody { body, reservation: None }));

@@ -249,10 +249,20 @@ async fn accepts_an_upload_that_outlasts_the_request_timeout() {
     let address = start_echo_server(None, HttpLimits { request_timeout, ..HttpLimits::default() });
     let mut stream = TcpStream::connect(address).await.unwrap();
     let head = format!("POST / HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: {BODY_SIZE}\r\n\r\n");
-    stream.write_all(head.as_bytes()).await.unwrap();
-    for _ in 0..4 {
+    stream.write_all(&[head.as_bytes(), &[b'a'; BODY_SIZE / 6]].concat()).await.unwrap();
+    for _ in 1..6 {
         tokio::time::sleep(request_timeout).await;
-        stream.write_all(&[b'a'; BODY_SIZE / 4]).await.unwrap();
+        stream.write_all(&[b'a'; BODY_SIZE / 6]).await.unwrap();
     }
     assert!(read_until_closed(stream).await.starts_with("HTTP/1.1 200"));
+}
+
+#[tokio::test]
+async fn gives_no_time_for_a_body_that_is_only_announced() {
+    let request_timeout = Duration::from_millis(200);
+    let address = start_echo_server(None, HttpLimits { request_timeout, ..HttpLimits::default() });
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    let head = format!("POST / HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: {}\r\n\r\n", 128 << 10);
+    stream.write_all(&[head.as_bytes(), &[b'a'; 1 << 10]].concat()).await.unwrap();
+    assert!(read_until_closed(stream).await.starts_with("HTTP/1.1 408"));
 }
