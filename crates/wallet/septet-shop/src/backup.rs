@@ -1,20 +1,22 @@
 //! Keeps a copy of the shop's directory current while the server runs.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, TryLockError},
     path::{Path, PathBuf},
     sync::mpsc::{Receiver, RecvTimeoutError},
     time::{Duration, Instant},
 };
 
-use anyhow::{Context as _, Result, ensure};
-use rusqlite::Connection;
+use anyhow::{Context as _, Result, bail, ensure};
+use rusqlite::{Connection, types::Value};
 use septet_config::files;
 use zeroize::Zeroizing;
 
 use crate::{DATABASE_FILE_NAME, TOKEN_FILE_NAME, database::open_connection};
 
 const WALLET_FILE_NAME: &str = "wallet.bin";
+/// Every command that changes a wallet locks this file.
+const LOCK_FILE_NAME: &str = "wallet.lock";
 /// The wallet file is read before the network file, so that the copy has every committee that the wallet has used.
 const FILE_NAMES: [&str; 4] = [WALLET_FILE_NAME, "network.json", "connection.json", TOKEN_FILE_NAME];
 const MIN_INTERVAL: Duration = Duration::from_secs(5);
@@ -29,12 +31,19 @@ pub struct Backup {
     connection: Connection,
     /// SQLite's `data_version` of `connection` before the last copy.
     copied_version: Option<i64>,
+    /// Excludes a server or a command that uses `directory` as its wallet, and another backup.
+    _lock: File,
 }
 
-/// Returns the numbers of requests and of transfers, neither of which a shop deletes.
-fn count_records(connection: &Connection) -> Result<(u64, u64)> {
-    let sql = "SELECT (SELECT count(*) FROM requests), (SELECT count(*) FROM transfers)";
-    Ok(connection.query_one(sql, [], |row| row.try_into())?)
+/// Counts the rows of `table` that `previous` has and `current` lacks. A shop never changes their `key_columns`.
+fn count_missing_rows(previous: &Connection, current: &Connection, table: &str, key_columns: &str) -> Result<u64> {
+    let mut lookup = current.prepare(&format!("SELECT 1 FROM {table} WHERE ({key_columns}) = (?, ?)"))?;
+    let mut statement = previous.prepare(&format!("SELECT {key_columns} FROM {table}"))?;
+    let mut missing_count = 0;
+    for key in statement.query_map([], |row| <(Value, Value)>::try_from(row))? {
+        missing_count += u64::from(!lookup.exists(key?)?);
+    }
+    Ok(missing_count)
 }
 
 impl Backup {
@@ -42,9 +51,14 @@ impl Backup {
     pub fn create(source_directory: &Path, directory: &Path, key: Zeroizing<[u8; 32]>) -> Result<Self> {
         files::create_private_directory(directory)?;
         ensure!(directory.canonicalize()? != source_directory.canonicalize()?, "it is the wallet's own directory");
+        let lock = File::create(directory.join(LOCK_FILE_NAME))?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another process is using it"),
+            result => result?,
+        }
         let connection = septet_database::open_encrypted(&source_directory.join(DATABASE_FILE_NAME), &key)?;
         let (source_directory, directory) = (source_directory.to_owned(), directory.to_owned());
-        let mut backup = Self { source_directory, directory, key, connection, copied_version: None };
+        let mut backup = Self { source_directory, directory, key, connection, copied_version: None, _lock: lock };
         backup.check_previous_content()?;
         backup.update_files()?;
         Ok(backup)
@@ -58,15 +72,12 @@ impl Backup {
             return Ok(());
         }
         let previous_connection = open_connection(&path, &self.key)?;
-        let (previous, current) = (count_records(&previous_connection)?, count_records(&self.connection)?);
+        let request_count = count_missing_rows(&previous_connection, &self.connection, "requests", "id, tag")?;
+        let transfer_count = count_missing_rows(&previous_connection, &self.connection, "transfers", "kind, id")?;
         ensure!(
-            previous.0 <= current.0 && previous.1 <= current.1,
-            "it has {} requests and {} transfers, and the shop only {} and {}; restore the shop from it, or select \
-             another directory",
-            previous.0,
-            previous.1,
-            current.0,
-            current.1
+            request_count + transfer_count == 0,
+            "it has {request_count} requests and {transfer_count} transfers that the shop lacks; restore the shop from \
+             it, or select another directory"
         );
         septet_database::close_database(previous_connection)
     }

@@ -33,6 +33,15 @@ async fn knows_every_sale_after_the_loss_of_its_directory() {
     merchant.restore_backup(&initial_files);
     let message = get_text(&merchant.try_command(&SERVE).await.unwrap_err()["message"]);
     assert!(message.contains("it has 2 requests and 1 transfers"), "{message}");
+    // Neither may one that has since made more sales, even under the same ids.
+    let shop = Shop::start(&merchant).await;
+    for id in ["paid", "second", "third"] {
+        shop.issue_request(id, 1_000).await;
+    }
+    shop.run_transfer("withdrawals/2", &json!({ "minor_units": 1_000_000 })).await;
+    shop.kill_process().await;
+    let message = get_text(&merchant.try_command(&SERVE).await.unwrap_err()["message"]);
+    assert!(message.contains("it has 2 requests and 1 transfers"), "{message}");
 
     fs::remove_dir_all(merchant.get_path("septet-wallet")).unwrap();
     fs::rename(merchant.get_path("backup"), merchant.get_path("septet-wallet")).unwrap();
@@ -42,6 +51,15 @@ async fn knows_every_sale_after_the_loss_of_its_directory() {
     assert_eq!(shop.get_object("requests/paid").await["status"], "paid");
     assert_eq!(shop.get_object("withdrawals/1").await, withdrawal);
     assert_eq!(shop.wait_for_status("requests/open").await["status"], "paid");
+    // The original shop must not write to the copy that has replaced it.
+    fs::create_dir(merchant.get_path("original")).unwrap();
+    for name in ["wallet.bin", "network.json", "connection.json"] {
+        fs::copy(merchant.get_path(&format!("septet-wallet/{name}")), merchant.get_path(&format!("original/{name}")))
+            .unwrap();
+    }
+    let arguments = [&SERVE[..4], &["septet-wallet", "--wallet", "original"]].concat();
+    let message = get_text(&merchant.try_command(&arguments).await.unwrap_err()["message"]);
+    assert!(message.contains("is using"), "{message}");
     shop.kill_process().await;
 
     for (directory, expected) in
