@@ -18,4 +18,4 @@ circuit with more inputs.
 After [the fixes of the sync](../wallet-halts.md), `recovery-history.toml` reached 10.6 million payments at `6a40377`, including its preloaded ones, without a `wallet_failure`. That run took 11 minutes,
 so its wallets had far fewer payments to read than in the hour that failed. Neither run was repeated with later code.
 
-**Test.** `known_issue_stops_watching_the_pool_after_a_power_loss` and `known_issue_merges_as_fast_as_it_sells`.
+**Test.** `known_issue_stops_watching_the_pool_after_a_power_loss` and `known_issue_merges_several_sales_with_one_proof`.

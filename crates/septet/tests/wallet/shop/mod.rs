@@ -14,11 +14,11 @@ use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text};
 use futures::{StreamExt as _, stream::FuturesUnordered};
 use reqwest::{Client, Method, RequestBuilder};
 use septet_api::endpoint::PAYMENTS;
-use septet_ledger::OutputNote;
+use septet_ledger::{OutputNote, Payment};
 use septet_wallet::{Instruction, PaymentId, PaymentRequest};
 use serde_json::{Value, json};
 use std::time::{Duration, Instant};
-use std::{fs, process::Stdio, sync::Arc};
+use std::{collections::HashSet, fs, process::Stdio, sync::Arc};
 use tokio::io::{AsyncBufReadExt as _, BufReader};
 use tokio::process::{Child, Command};
 use tokio::sync::Notify;
@@ -272,11 +272,13 @@ async fn known_issue_reads_each_sale_once() {
     assert!(!tables.iter().any(is_window), "the wallet reads the sale again");
 }
 
-/// Each sale's merge takes the shop a proof, whereas customers prove on their own devices.
+/// Customers prove on their own devices, so the backlog can outgrow a shop that needs a proof for each sale.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the backlog grows with the sales")]
-async fn known_issue_merges_as_fast_as_it_sells() {
-    const SALE_COUNT: usize = 512;
+#[should_panic(expected = "each sale costs a proof")]
+async fn known_issue_merges_several_sales_with_one_proof() {
+    const SALE_COUNT: usize = 64;
+    /// The shop leaves a smaller backlog unmerged.
+    const MERGE_THRESHOLD: u64 = 16;
     let network = Network::start().await;
     let merchant = User::create(&network, 0).await;
     let shop = Shop::start(&merchant).await;
@@ -285,12 +287,19 @@ async fn known_issue_merges_as_fast_as_it_sells() {
     for id in 0..SALE_COUNT {
         outputs.push(shop.create_sale(id).await);
     }
+    merchant.gateways.take_exchanges();
     network.commit_outputs(&outputs).await;
-    let has_all_sales =
-        async || shop.get_object("payments").await["payments"].as_array().is_some_and(|page| page.len() == SALE_COUNT);
-    wait_until("every sale is reported", has_all_sales).await;
-    let backlog = shop.get_object("status").await["unmerged_note_count"].as_u64().unwrap();
-    assert!(backlog < SALE_COUNT as u64 / 2, "the backlog grows with the sales: {backlog} of {SALE_COUNT} notes");
+    wait_until("the sales are merged", async || {
+        let status = shop.get_object("status").await;
+        status["available_minor_units"] == 100 * SALE_COUNT
+            && status["unmerged_note_count"].as_u64().unwrap() < MERGE_THRESHOLD
+    })
+    .await;
+    // All attempts of one merge have the same first nullifier.
+    let submissions = merchant.gateways.take_exchanges().into_iter().filter(Exchange::is_submission);
+    let nullifiers = submissions.map(|exchange| Payment::from_bytes(&exchange.body).unwrap().body.nullifiers[0]);
+    let merge_count = HashSet::<_>::from_iter(nullifiers).len();
+    assert!(merge_count < SALE_COUNT / 2, "each sale costs a proof: {merge_count} merges for {SALE_COUNT} sales");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
