@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found** by a run of all tests, in which the recovery of `recovers_only_when_three_banks_have_abandoned_its_checkpoint` sent no payment.
+**Found** by a run of all tests, in which the recovery of `ignores_uncertified_claims_and_continues_an_interrupted_recovery` sent no payment.
 
 **Cause.** A payment goes to three banks at once. The test killed the command at the first request, and replaced the policy that drops the other two. If one of those commits, the recovery rightly has nothing to cancel.
 Submitting the payment at that point gave the same failure. The failed run's requests were not kept.

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** That sync moves `scanned_note_count` back below `restored_note_count`, and has too many outputs to scan.
 - **Fix:** If the restore's scan was complete, `restored_note_count` moves back with it.
 - **Limits:** The notes to scan again still count toward `unscanned_count` and `--max-scan-count`, so a limit that is close to the number of new outputs can skip the scan. The sync reports that.
-- **Test:** `rewind_leaves_a_scanned_restore_complete`.
+- **Test:** None. The rewind was deleted when [restarts became links](../restart-links.md).

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** After its wallet's first sync, a shop looks for the newest stored sale in the history. If it is missing, the shop exits with `lost_blocks`, and the existing recovery deletes every lost payment.
 - **Limits:** So that a complete ledger cannot trigger it, the check ignores payments without a request, those more than a day after their request's expiry, and databases in which no monitor has stored a prefix.
 - **Cost:** One query at each start, and no request to a bank.
-- **Test:** `deletes_a_stored_sale_that_the_ledger_lacks`.
+- **Test:** The second restart of `tests/cases/shop_keeps_state_of_lost_blocks.sh`. The check of the newest sale was deleted when [restarts became links](../restart-links.md).

@@ -14,6 +14,7 @@ check_sync() {
     [[ $actual == "$expected" ]] || record_failure "the sync of $1 gives ${actual:-an error}, expected $expected"
 }
 pay_payee() { run_wallet payer pay "$(get_address payee)" --amount 5 --id "$1" --json; }
+pay_batch() { run_wallet payer pay --batch batch.csv --id payroll --json; }
 
 start_consortium
 create_wallet payer 1000
@@ -23,7 +24,8 @@ create_wallet spender 10
 request=$(create_request bystander --amount 3)
 pay_payee kept >/dev/null || abort_setup 'the first payment failed'
 stop_surviving_banks
-for id in first second; do pay_payee "$id" >/dev/null || abort_setup 'a lost payment failed'; done
+printf 'payee,amount\n%s,5\n' "$(get_address payee)" >batch.csv
+pay_payee first >/dev/null && pay_batch >/dev/null || abort_setup 'a lost payment failed'
 run_wallet payee sync >/dev/null || abort_setup 'the sync of the payee failed'
 for name in bystander spender; do
     [[ ${CONTROL-} == 1 ]] || run_wallet "$name" sync >/dev/null || abort_setup "the first sync of $name failed"
@@ -42,19 +44,20 @@ for bank in {1..7}; do
 done
 
 check_sync bystander 3.00 '[]' '["3.00"]'
-# The spender's check then takes a row of paths, where that of the bystander took the new outputs.
-for _ in {1..12}; do
-    run_wallet payee pay "$(get_address payee)" --amount 1 >/dev/null || abort_setup 'a payment to itself failed'
-done
-# A payment moves the paths beyond the lost notes, unless it notices them.
 run_wallet spender pay "$(get_address payee)" --amount 2 --id once >/dev/null 2>&1
 run_wallet spender sync >/dev/null && run_wallet spender pay "$(get_address payee)" --amount 2 --id once >/dev/null ||
     record_failure 'the spender cannot pay'
 check_sync spender 9.00 '[]' '[]'
 
+# The payer has not read the ledger since. Its first command only repeats a batch that it has as paid.
+code=$(pay_batch 2>&1 | jq -r .error.code)
+[[ $code == lost_blocks ]] || record_failure "the repeated batch gives the code $code, expected lost_blocks"
 code=$(pay_payee third 2>&1 | jq -r .error.code)
 [[ $code == lost_blocks ]] || record_failure "a payment from lost notes gives the code $code, expected lost_blocks"
-run_wallet payer balance --json | jq -e '.is_current == false' >/dev/null || record_failure 'the balance is still current'
+for command in balance history; do
+    code=$(run_wallet payer "$command" --json 2>&1 | jq -r .error.code)
+    [[ $code == lost_blocks ]] || record_failure "$command gives the code $code, expected lost_blocks"
+done
 check_sync payer 999.00 '["-5.00","-5.00"]' '["1.00","1.00","1.00","1.00"]'
 for id in kept first first; do pay_payee "$id" >/dev/null || record_failure "the payment $id failed"; done
 check_sync payer 994.00 '[]' '[]'

@@ -28,7 +28,5 @@ wait_for_epoch 0 {1..7} || abort_setup 'the banks are not ready in committee epo
 
 output=$(run_wallet customer sync --json 2>&1)
 [[ $(jq -r .balance.available <<<"$output") == 100.00 ]] || record_failure "the sync gives ${output:0:300}"
-# The workaround is a network file without the lost change.
-cp "$SEPTET_NETWORK" customer/network.json
-[[ $(sync_balance customer) == 100.00 ]] || abort_setup 'the sync fails with the original network file'
+[[ $(sync_balance customer) == 100.00 ]] || record_failure 'the second sync fails'
 report_result 'the wallet syncs with the restarted banks'

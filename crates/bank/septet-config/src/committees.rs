@@ -59,15 +59,16 @@ impl BankDirectory {
 
     /// Writes the changes that the directory had when it was opened, if their file is lost.
     pub fn restore_committees(&self) -> Result<()> {
-        let is_lost = !self.committees.get_changes().is_empty() && !self.path.join(COMMITTEES_FILE).exists();
+        let is_lost = !self.committees.get_links().is_empty() && !self.path.join(COMMITTEES_FILE).exists();
         if is_lost { self.save_committees(&self.committees) } else { Ok(()) }
     }
 
-    /// Durably records `committees`, unless another process has recorded as many changes.
+    /// Durably records the links of `committees` that no other process has recorded.
     pub fn save_committees(&self, committees: &CommitteeChain) -> Result<()> {
         let _lock = self.lock_public_files()?;
-        if read_committees(&self.path, &self.genesis)?.get_changes().len() < committees.get_changes().len() {
-            files::write_public_file(&self.path.join(COMMITTEES_FILE), &committees.to_bytes())?;
+        let mut recorded = read_committees(&self.path, &self.genesis)?;
+        if recorded.extend(committees.get_links().iter().cloned())? {
+            files::write_public_file(&self.path.join(COMMITTEES_FILE), &recorded.to_bytes())?;
         }
         Ok(())
     }

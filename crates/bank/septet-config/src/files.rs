@@ -97,3 +97,10 @@ pub(crate) fn list_temporary_copies(path: &Path) -> Result<Vec<PathBuf>> {
     };
     Ok(list_files(&path.with_file_name(""))?.into_iter().filter(is_copy).collect())
 }
+
+/// Returns the inode number and the creation time of the file at `path`. A copy of the file has others.
+pub fn read_file_identity(path: &Path) -> std::io::Result<String> {
+    let metadata = std::fs::metadata(path)?;
+    let age = metadata.created().ok().and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
+    Ok(format!("{} {}", std::os::unix::fs::MetadataExt::ino(&metadata), age.unwrap_or_default().as_nanos()))
+}

@@ -5,7 +5,16 @@ use std::time::Duration;
 
 use futures::Stream;
 use septet_crypto::{BankId, Digest};
-use septet_messages::validator::{RestartEpoch, Round, View, VoteReport, VotingMode};
+use septet_ledger::{CertifiedRestart, Height, Sequence};
+use septet_messages::validator::{RestartConsent, RestartEpoch, Round, View, VoteReport, VotingMode};
+
+/// The block from which an all-bank restart resumes the ledger. [`septet_ledger::Restart`] describes the fields.
+pub struct RestartRoot {
+    pub digest: Digest,
+    pub height: Height,
+    pub block_times_ms: Vec<u64>,
+    pub first_uncertain_sequence: Sequence,
+}
 
 /// The connections to the other six validators.
 pub trait Network {
@@ -65,16 +74,19 @@ pub trait Application: Network + Send + Sync + 'static {
     /// Waits until a block with the startup nonce is executed, and its view is at or below a finalization.
     fn wait_for_startup_nonce(&self) -> impl Future<Output = ()> + Send;
 
-    /// Stores the root of the all-bank restart in `epoch`, and returns its digest. `logged_digest` is the highest
-    /// notarized block of the seven logs.
+    /// Stores and returns the root of the all-bank restart to which the operator has given `consent`. `logged_digest` is
+    /// the highest notarized block of the seven logs.
     fn prepare_restart_root(
         &self,
-        epoch: RestartEpoch,
+        consent: &RestartConsent,
         logged_digest: Digest,
-    ) -> impl Future<Output = anyhow::Result<Digest>> + Send;
+    ) -> impl Future<Output = anyhow::Result<RestartRoot>> + Send;
 
-    /// Reports that this validator observes, votes or restarts from now on, with a log in `epoch`.
-    fn set_voting_mode(&self, mode: VotingMode, epoch: RestartEpoch);
+    /// Publishes `restart` as the next link of the committee chain, with which every process then starts again.
+    fn publish_restart(&self, restart: CertifiedRestart) -> anyhow::Result<()>;
+
+    /// Reports that this validator observes, votes or restarts from now on.
+    fn set_voting_mode(&self, mode: VotingMode);
 
     /// Returns the time for blocks, in milliseconds since 1970.
     fn get_time_ms(&self) -> u64;

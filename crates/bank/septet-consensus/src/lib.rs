@@ -24,7 +24,7 @@ use septet_messages::validator::{Block, EngineChannel, PeerMessage, RestartEpoch
 
 use self::engine::Inbox;
 pub use self::{
-    application::{Application, Network},
+    application::{Application, Network, RestartRoot},
     engine::{EngineClock, IDLE_BLOCK_INTERVAL, TermOutcome},
     log::{ConsensusLog, Effect, LogStatus, LogWriter, VoteState},
 };
@@ -111,6 +111,7 @@ impl<E: Environment> Consensus<E> {
         let view_timeout_ms = self.clock.get_view_timeout().as_millis() as u64;
         let report = self.log.read_state(|state| VoteReport {
             committee_epoch: self.get_committee().get_epoch(),
+            restart_id: self.config.committees.get_restart_id(),
             is_voting,
             view_timeout_ms,
             restart: state.restart.clone(),
@@ -118,7 +119,7 @@ impl<E: Environment> Consensus<E> {
             caller_votes: state.get_peer_votes(caller).iter().cloned().collect(),
             finalization: state.finalization.as_ref().map(|artifact| artifact.bytes.clone()),
             highest_block_certificate: state.find_highest_block_certificate().map(|artifact| artifact.bytes.clone()),
-            restart_consent: if let LogStatus::Sealed(consent) = state.status { Some(consent) } else { None },
+            restart_consent: if let LogStatus::Sealed(consent) = &state.status { Some(consent.clone()) } else { None },
         });
         self.log.wait_until_durable().await;
         report

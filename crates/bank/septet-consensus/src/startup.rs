@@ -38,6 +38,7 @@ enum Transition {
 impl<E: Environment, A: Application> Participant<E, A> {
     /// Runs the consensus engine, alternately as an observer and as a signer.
     pub(crate) async fn run_engines(&self) -> anyhow::Result<Infallible> {
+        self.enter_newest_restart().await;
         loop {
             if let LogStatus::Sealed(consent) = self.log.read_state(|state| state.status.clone()) {
                 self.agree_on_restart(consent).await?;
@@ -45,7 +46,7 @@ impl<E: Environment, A: Application> Participant<E, A> {
             let mut value = Digest::default();
             self.context.child("rng").fill_bytes(&mut value.0);
             self.application.set_startup_nonce(value);
-            self.set_voting_mode(VotingMode::Observing);
+            self.application.set_voting_mode(VotingMode::Observing);
             let finalized_digest = self.log.read_state(|state| {
                 let finalized_digest = state.finalization.as_ref().and_then(|finalization| finalization.block_digest);
                 finalized_digest.unwrap_or_else(|| self.get_root_digest(state.restart.as_ref()))
@@ -74,7 +75,7 @@ impl<E: Environment, A: Application> Participant<E, A> {
                 }
                 Transition::LogConfirmed => tracing::info!("voting, because four peers confirm the consensus log"),
             }
-            self.set_voting_mode(VotingMode::Voting);
+            self.application.set_voting_mode(VotingMode::Voting);
             tokio::select! {
                 biased;
                 () = self.application.wait_until_isolated() => tracing::warn!("not voting, because at most two peers are connected"),
@@ -82,10 +83,6 @@ impl<E: Environment, A: Application> Participant<E, A> {
                 result = self.run_engine(true) => return result,
             }
         }
-    }
-
-    pub(crate) fn set_voting_mode(&self, mode: VotingMode) {
-        self.application.set_voting_mode(mode, self.log.read_state(VoteState::get_epoch));
     }
 
     /// Returns if a peer shows a vote that the log lacks before the nonce is finalized. Only four peers have confirmed
@@ -127,7 +124,7 @@ impl<E: Environment, A: Application> Participant<E, A> {
                 is_voting_by_bank.insert(bank, report.is_voting);
                 confirming_banks.extend(report.has_complete_log.then_some(bank));
             } else if let Some(restart) =
-                report.restart.filter(|restart| report_epoch > epoch && restart.verify(self.get_committee()))
+                report.restart.filter(|restart| report_epoch > epoch && restart.verify(&self.config.committees))
             {
                 return Transition::NewEpoch(Box::new(restart));
             }

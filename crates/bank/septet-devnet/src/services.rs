@@ -123,7 +123,7 @@ impl Devnet {
             let resolution = connection.validator.run_query(GetDirectory, QUERY_TIMEOUT).await?;
             resolution.context("the validator lacks the committed service directory")
         })?;
-        self.network.apply_changes(&self.banks[0].committees);
+        self.network.apply_changes(&self.banks[0].committees)?;
         self.network.directory = Some(DirectoryProof::Resolution(resolution.into()));
         files::write_json(&self.get_network_path(), &self.network)
     }

@@ -1,4 +1,4 @@
-//! How a process learns of committee changes: validators publish them, without authentication, on their link ports.
+//! How a process learns of committee changes and restarts: validators publish them, without authentication, on their link ports.
 //!
 //! A change replaces keys, so a process that has missed one may be unable to open any link. Each change proves itself.
 //! A change can also move the only validator that has it, so validators offer their changes to each other too.
@@ -20,7 +20,7 @@ fn apply_change(committees: &CommitteeChain, change: &[u8]) -> Option<CommitteeC
 pub fn create_change_list(committees: &CommitteeChain) -> PublicList {
     let known = committees.clone();
     let list = PublicList::with_verifier(move |index, change| {
-        index == known.get_changes().len() && apply_change(&known, change).is_some()
+        index == known.get_links().len() && apply_change(&known, change).is_some()
     });
     publish_changes(&list, committees);
     list
@@ -32,7 +32,7 @@ pub async fn offer_changes(
     committees: &CommitteeChain,
     validators: &[PeerAddress],
 ) -> Infallible {
-    let changes = Vec::from_iter(committees.get_changes().iter().map(|change| encode(change).into()));
+    let changes = Vec::from_iter(committees.get_links().iter().map(|change| encode(change).into()));
     if changes.is_empty() || validators.is_empty() {
         return std::future::pending().await;
     }
@@ -41,7 +41,7 @@ pub async fn offer_changes(
 
 /// Appends the changes of `committees` that `list` lacks.
 pub fn publish_changes(list: &PublicList, committees: &CommitteeChain) {
-    list.extend_to(committees.get_changes().iter().map(|change| encode(change).into()));
+    list.extend_to(committees.get_links().iter().map(|change| encode(change).into()));
 }
 
 /// Waits until one of the `validators` has the change that follows `committees`, and returns the extended chain.
@@ -54,7 +54,7 @@ pub async fn wait_for_change(
     validators: &[PeerAddress],
 ) -> CommitteeChain {
     let accept_item = |item: &[u8]| apply_change(committees, item);
-    let index = committees.get_newest().get_epoch().0.into();
+    let index = committees.get_links().len() as u32;
     let requests =
         validators.iter().map(|address| Box::pin(wait_for_public_item(context, *address, index, accept_item)));
     select_all(requests).await.0

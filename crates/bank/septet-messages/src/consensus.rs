@@ -5,7 +5,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_crypto::{BANK_COUNT, BankId, Digest, Signature, encoding::deserialize_bounded_list, hash_value};
-use septet_ledger::{CertifiedCheckpoint, Checkpoint, Committee, CommitteeEpoch, Height, batch::BatchCertificate};
+use septet_ledger::{
+    CertifiedCheckpoint, ChainLink, Checkpoint, Committee, CommitteeChain, CommitteeEpoch, Height, Restart,
+    batch::BatchCertificate,
+};
 
 use crate::block::{Block, RestartEpoch};
 
@@ -50,7 +53,7 @@ pub enum PeerMessage {
         height: Height,
         /// Digest of the block.
         block_digest: Digest,
-        /// Signature of the checkpoint's hash.
+        /// Signature of the checkpoint's signed digest.
         signature: Signature,
     },
     /// Certificates of batches that the recipient may lack. They are no part of any block's digest.
@@ -76,40 +79,54 @@ pub struct RestartPlan {
     pub root_digest: Digest,
 }
 
-impl RestartPlan {
-    /// Returns the digest that the consensus keys sign.
-    pub fn compute_signed_digest(&self, committee: &Committee) -> Digest {
-        hash_value("septet/restart/v1", &(compute_consensus_id(committee), self))
-    }
-}
-
-/// A restart that all seven banks have signed.
+/// The restart that began a consensus log's epoch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedRestart {
-    /// The signed plan.
+    /// The epoch and its root.
     pub plan: RestartPlan,
-    /// The signatures, in bank order.
+    /// The seven signatures, in bank order.
     pub signatures: [Signature; BANK_COUNT],
 }
 
 impl SignedRestart {
-    /// Returns whether all seven signatures are valid.
+    /// Returns the newest restart of `committees`, unless the committee has changed since.
+    pub fn find_newest(committees: &CommitteeChain) -> Option<Self> {
+        Self::from_link(committees.get_links().last()?)
+    }
+
+    fn from_link(link: &ChainLink) -> Option<Self> {
+        let ChainLink::Restart(certified) = link else { return None };
+        let Restart { restart_epoch, root_digest, .. } = certified.restart;
+        Some(Self {
+            plan: RestartPlan { epoch: RestartEpoch(restart_epoch), root_digest },
+            signatures: certified.signatures,
+        })
+    }
+
+    /// Returns whether all seven members of the newest committee have signed the plan.
     #[must_use]
-    pub fn verify(&self, committee: &Committee) -> bool {
-        let digest = self.plan.compute_signed_digest(committee);
-        BankId::ALL
-            .iter()
-            .all(|&bank| committee.get_bank(bank).consensus_key.verify(&digest, &self.signatures[bank.to_index()]))
+    pub fn verify(&self, committees: &CommitteeChain) -> bool {
+        let committee = committees.get_newest();
+        // The log of a ledger that last restarted under version 0.3.0 or earlier has a restart that is in no chain.
+        let digest = hash_value("septet/restart/v1", &(compute_consensus_id(committee), self.plan));
+        let has_signed =
+            |bank: BankId| committee.get_bank(bank).consensus_key.verify(&digest, &self.signatures[bank.to_index()]);
+        let mut linked = committees.get_links().iter().rev().map_while(Self::from_link);
+        linked.any(|restart| restart.plan == self.plan) || BankId::ALL.into_iter().all(has_signed)
     }
 }
 
 /// One bank's agreement to a restart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RestartConsent {
     /// The new epoch, which the operator chose.
     pub epoch: RestartEpoch,
-    /// The root digest of the only plan that the bank signs for `epoch`, and that signature.
-    pub signed_root: Option<(Digest, Signature)>,
+    /// When the operator agreed, in Unix milliseconds. It makes each restart differ from all earlier ones.
+    pub time_ms: u64,
+    /// The height above which the operator permits the loss of blocks that may have been acknowledged.
+    pub discard_height: Option<Height>,
+    /// The only restart that the bank signs for `epoch`, and that signature.
+    pub signed_restart: Option<Box<(Restart, Signature)>>,
 }
 
 /// The durable consensus state of a validator, as another validator needs it before voting.
@@ -117,6 +134,8 @@ pub struct RestartConsent {
 pub struct VoteReport {
     /// The committee to which all other fields refer.
     pub committee_epoch: CommitteeEpoch,
+    /// The id of the newest restart in its committee chain.
+    pub restart_id: Option<Digest>,
     /// The restart that began its epoch, unless that is epoch 0.
     pub restart: Option<SignedRestart>,
     /// Whether it has no reason to believe that its log lacks records.

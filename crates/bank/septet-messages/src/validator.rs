@@ -175,7 +175,7 @@ pub enum Response {
 }
 
 /// The state of a running validator's consensus log.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct LogReport {
     /// The epoch, which only an all-bank restart changes.
     pub epoch: RestartEpoch,

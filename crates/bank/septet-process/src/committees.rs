@@ -127,7 +127,7 @@ pub(crate) fn follow_committees(directory: &BankDirectory, process: ProcessId) -
             }
         };
         directory.save_committees(&committees)?;
-        tracing::info!(epoch = %committees.get_newest().get_epoch(), "starting again, because the committee has changed");
+        tracing::info!(epoch = %committees.get_newest().get_epoch(), "starting again, because the committee has changed or the ledger has restarted");
         replace_process(&executable).with_context(|| format!("cannot run {}", executable.display()))
     };
     thread::Builder::new().name("committees".into()).spawn(move || {

@@ -13,6 +13,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 const NEWEST_FILE_NAME: &str = "certificate";
 /// Replaced atomically in the background.
 const DURABLE_FILE_NAME: &str = "durable-certificate";
+/// The last certificate whose block the log lacked when the store was opened.
+const UNREACHED_FILE_NAME: &str = "unreached-certificate";
 /// Block time between two versions of the durable file.
 const SYNC_INTERVAL_MS: u64 = 5_000;
 
@@ -21,6 +23,7 @@ pub(crate) struct Certificates {
     directory: Directory,
     newest: Mutex<(File, Option<CertifiedCheckpoint>)>,
     durable_time_ms: AtomicU64,
+    sync_lock: Mutex<()>,
 }
 
 impl Certificates {
@@ -35,6 +38,7 @@ impl Certificates {
             directory: directory.clone(),
             newest: Mutex::new((newest_file, newest)),
             durable_time_ms: durable_time_ms.into(),
+            sync_lock: Mutex::default(),
         })
     }
 
@@ -61,9 +65,23 @@ impl Certificates {
         Ok(())
     }
 
-    /// Durably removes the certificates above `height`. It must not run concurrently with [`Self::sync_newest`].
+    /// Returns the last certificate that [`Self::discard_above`] has removed.
+    pub fn read_unreached(&self) -> Result<Option<CertifiedCheckpoint>> {
+        Ok(self
+            .directory
+            .open_file_if_exists(UNREACHED_FILE_NAME)?
+            .as_ref()
+            .map(read_certificate)
+            .transpose()?
+            .flatten())
+    }
+
+    /// Durably removes the certificates above `height`, and keeps the newest as evidence of the missing blocks. It must not run concurrently with [`Self::sync_newest`].
     pub fn discard_above(&self, height: Height) -> Result<()> {
         let (newest_file, newest) = &mut *self.newest.lock();
+        if let Some(unreached) = newest {
+            self.directory.replace_file(UNREACHED_FILE_NAME, &encode_frame(unreached))?;
+        }
         let discard_file = |file: &File| -> Result<_> {
             let certified = read_certificate(file)?.filter(|certified| certified.checkpoint.height <= height);
             if certified.is_none() {
@@ -86,9 +104,11 @@ impl Certificates {
         self.newest.lock().1.as_ref().is_some_and(|newest| newest.checkpoint.time_ms >= due_time_ms)
     }
 
-    /// Makes the newest certificate durable. Only one thread may call it at a time.
+    /// Makes the newest certificate durable.
     pub fn sync_newest(&self) -> Result<()> {
-        let Some(certified) = self.get_newest() else { return Ok(()) };
+        let _guard = self.sync_lock.lock();
+        let is_unsynced = |newest: &CertifiedCheckpoint| newest.checkpoint.time_ms != self.get_durable_time_ms();
+        let Some(certified) = self.get_newest().filter(is_unsynced) else { return Ok(()) };
         self.directory.replace_file(DURABLE_FILE_NAME, &encode_frame(&certified))?;
         self.durable_time_ms.store(certified.checkpoint.time_ms, Ordering::Release);
         Ok(())

@@ -51,6 +51,8 @@ impl Store {
         };
         tables.log.file.rewrite_tail(synced_size)?;
         reader.sync_blocks()?;
+        // The banks of an all-bank restart must all find the same highest certificate, even across a power loss.
+        tables.certificates.sync_newest()?;
         tracing::info!(%height, replayed_block_count = height - snapshot_height, "opened the store");
         reader.get_certified().map_or(Ok(()), |certified| reader.record_certified(certified))
     }

@@ -12,20 +12,20 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::Context as _;
+use anyhow::{Context as _, bail};
 use futures::StreamExt as _;
 use septet_crypto::{BANK_COUNT, BankId, Digest, QUORUM, Signature, encoding::encode_hex};
-use septet_ledger::{BankSignatures, CertifiedCheckpoint, Checkpoint, Height};
+use septet_ledger::{BankSignatures, BlockPosition, CertifiedCheckpoint, CertifiedRestart, Checkpoint, Height};
 use septet_link::{Environment, PublicList, Watched, run_blocking};
 use septet_messages::{
     committees::{create_change_list, publish_changes},
-    validator::{PeerMessage, Request, Response},
+    validator::{PeerMessage, Request, Response, VotingMode},
 };
 use septet_store::{Reader, Store};
 
 use super::{
     Services,
-    progress::is_superseded,
+    faults::HaltError,
     timers::{get_elapsed_time, record_stage},
 };
 
@@ -111,11 +111,39 @@ impl<E: Environment> Certifier<E> {
         self.published_changes.clone()
     }
 
-    /// Gives `store` the configured committee changes, and makes the last one's checkpoint known as certified.
+    /// Returns what validators sign for `checkpoint`. The store has every restart that precedes one of its blocks, even
+    /// if the bank's directory has lost it.
+    pub fn compute_signed_digest(&self, checkpoint: &Checkpoint) -> Digest {
+        checkpoint.compute_signed_digest(&self.reader.get_committees())
+    }
+
+    /// Offers `restart` to every process, so that each starts again with it.
+    pub fn publish_restart(&self, restart: CertifiedRestart) -> anyhow::Result<()> {
+        publish_changes(&self.published_changes, &self.services.config.committees.to_extended(&[restart.into()])?);
+        Ok(())
+    }
+
+    /// Gives `store` the configured links of the committee chain, and makes the certificates of the last change and of
+    /// the store's missing blocks known. Fails if a restart that is new to the store has lost its last block.
     pub fn load_committees(&self, store: &Store) -> anyhow::Result<()> {
-        let changes = self.services.config.committees.get_changes();
-        self.reader.add_committee_changes(changes.to_vec())?;
+        let committees = &self.services.config.committees;
+        let position = BlockPosition::new(&store.get_checkpoint(), &self.reader.get_committees());
+        if position.is_lost(committees) {
+            let height = position.height;
+            bail!(HaltError(format!(
+                "a restart of the ledger has lost the ledger store's last block, at height {height}"
+            )));
+        }
+        self.reader.add_committee_changes(committees.get_links().to_vec())?;
         publish_changes(&self.published_changes, &self.reader.get_committees());
+        let current = self.services.config.get_current_committee();
+        if let Some(unreached) = self.reader.read_unreached_certificate()?
+            && unreached.checkpoint.height > position.height
+            && unreached.verify(&current).is_ok()
+        {
+            self.services.progress.raise_peer_certified(Arc::new(unreached));
+        }
+        let changes = committees.get_changes();
         match changes.last().map(|change| &change.certificate.certified_checkpoint) {
             Some(last) if last.checkpoint.height <= store.get_checkpoint().height => {
                 record_certificate(&self.reader, last)?;
@@ -172,7 +200,7 @@ impl<E: Environment> Certifier<E> {
         let signature =
             candidate.checkpoint.filter(|checkpoint| is_due && is_own_epoch(checkpoint)).map(|checkpoint| {
                 candidate.signing_time = Some(self.context.current());
-                self.services.config.signing_key.sign(&checkpoint.compute_hash())
+                self.services.config.signing_key.sign(&self.compute_signed_digest(&checkpoint))
             });
         signature.into_iter().for_each(|signature| pending.add_signature(self.services.config.bank, id, signature));
         drop(pending);
@@ -242,7 +270,7 @@ impl<E: Environment> Certifier<E> {
         mut claims: Vec<(BankId, Signature)>,
     ) -> BankSignatures {
         let Services { config, faults, .. } = &self.services;
-        let hash = checkpoint.compute_hash();
+        let hash = self.compute_signed_digest(checkpoint);
         let is_valid = |&(bank, signature): &(BankId, Signature)| {
             let is_valid =
                 bank == config.bank || config.get_committee().get_bank(bank).consensus_key.verify(&hash, &signature);
@@ -281,53 +309,33 @@ impl<E: Environment> Certifier<E> {
     pub async fn poll_peer_checkpoints(self: Arc<Self>) -> anyhow::Result<Infallible> {
         let Services { config, peers, faults, progress } = &self.services;
         let mut responses = peers.poll_peers(&self.context, Request::GetCertifiedCheckpoint, PEER_POLL_INTERVAL);
-        let mut abandoned_checkpoints = BTreeMap::new();
         loop {
             let Some((bank, Response::CertifiedCheckpoint(Some(certified)))) = responses.next().await else { continue };
             let known = progress.read().clone();
             let is_executed = certified.checkpoint.height <= known.executed_height;
             let known_certified = if is_executed { known.certified } else { known.peer_certified };
-            // Another time means another block. After a restart it may be a lost one, and finalizations show a fork.
-            let is_abandoned = move |checkpoint: &Checkpoint, own: &Checkpoint| match known.is_first_epoch {
-                true => is_superseded(checkpoint, own),
-                false => checkpoint.time_ms != own.time_ms,
-            };
-            if known_certified.is_some_and(|known| known.checkpoint == certified.checkpoint)
-                || abandoned_checkpoints.get(&bank) == Some(&(certified.checkpoint, known.is_first_epoch))
-            {
+            if known_certified.is_some_and(|known| known.checkpoint == certified.checkpoint) {
                 continue;
             }
-            if certified.verify(&config.get_current_committee()).is_err() {
+            if certified.verify(&config.get_current_committee()).is_ok() {
+                self.adopt_certificate(certified).await?;
+            } else if known.mode == VotingMode::Voting {
+                // Until it votes, this validator may lack the restart to which the signatures are bound.
                 faults.report_misbehavior(bank, "its certified checkpoint is invalid");
-            } else if !self.adopt_certificate(certified.clone(), is_abandoned).await? {
-                let certificate = encode_hex(&*certified);
-                tracing::warn!(%bank, certificate, "ignoring a certificate of another block than this bank has at its height, as after an all-bank restart that lost blocks");
-                abandoned_checkpoints.insert(bank, (certified.checkpoint, known.is_first_epoch));
             }
         }
     }
 
     /// Records the verified `certified` if its block is executed, and otherwise makes it the target of state transfer.
-    ///
-    /// Returns `false`, and records nothing, if `is_abandoned` holds for its checkpoint and the store's at that height.
-    pub async fn adopt_certificate(
-        &self,
-        certified: Arc<CertifiedCheckpoint>,
-        is_abandoned: impl FnOnce(&Checkpoint, &Checkpoint) -> bool + Send + 'static,
-    ) -> anyhow::Result<bool> {
+    pub async fn adopt_certificate(&self, certified: Arc<CertifiedCheckpoint>) -> anyhow::Result<()> {
         if certified.checkpoint.height > self.services.progress.read().executed_height {
             self.services.progress.raise_peer_certified(certified);
-            return Ok(true);
+            return Ok(());
         }
         let reader = self.reader.clone();
-        // `record_certificate` repeats this read, and handles its errors.
-        let record = move || match reader.get_checkpoint(certified.checkpoint.height) {
-            Ok(Some(own)) if is_abandoned(&certified.checkpoint, &own) => Ok(None),
-            _ => record_certificate(&reader, &certified).map(|()| Some(certified)),
-        };
-        let Some(recorded) = run_blocking(&self.context, record).await? else { return Ok(false) };
-        self.publish_recorded(recorded);
-        Ok(true)
+        let record = move || record_certificate(&reader, &certified).map(|()| certified);
+        self.publish_recorded(run_blocking(&self.context, record).await?);
+        Ok(())
     }
 }
 

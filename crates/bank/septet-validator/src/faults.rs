@@ -34,10 +34,32 @@ pub struct UnprovenEntriesError {
     pub last_sequence: u64,
 }
 
+/// The reason why no bank can execute blocks that may have been acknowledged.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum BlockLoss {
+    #[error("a consensus log has blocks up to height {last_height}, but no worker has a batch of the first")]
+    Batch { last_height: Height },
+    #[error("five banks have certified height {last_height}, but no ledger store or consensus log has that block")]
+    Certified { last_height: Height },
+}
+
+/// An all-bank restart would drop the blocks above `height`, and the operator has not permitted that.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "cannot restart without losing the blocks above height {height}, which may have been acknowledged: {loss}. To keep \
+     them, restore more copies of the banks' data, and repeat the restart at all banks with a higher epoch. To lose them, \
+     run `septet recovery discard --above-height {height}` at every bank"
+)]
+pub struct LostBlocksError {
+    pub height: Height,
+    pub loss: BlockLoss,
+}
+
 /// Returns whether a validator that failed with `error` fails again at every start, until an operator acts.
 pub fn requires_operator(error: &anyhow::Error) -> bool {
     error.is::<HaltError>()
         || error.is::<UnprovenEntriesError>()
+        || error.is::<LostBlocksError>()
         || matches!(error.downcast_ref(), Some(StoreError::UnsupportedRules(_)))
 }
 

@@ -15,6 +15,7 @@ mod certifier;
 mod execution;
 mod faults;
 mod hooks;
+mod log_identity;
 mod ordering;
 mod peers;
 mod process;
@@ -46,8 +47,8 @@ pub use self::{
     hooks::Hooks,
     process::{
         LogSummary, agree_to_restart, discard_blocks_above, get_store_directory, import_certificate, initialize,
-        initialize_log, is_lock_error, mark_log_incomplete, prepare_rejoin, read_log_summary, run, run_with_hooks,
-        seal_log,
+        initialize_log, is_lock_error, mark_log_incomplete, permit_block_loss, prepare_rejoin, read_log_summary, run,
+        run_with_hooks, seal_log,
     },
 };
 use self::{

@@ -128,7 +128,9 @@ impl Peers {
             !matches!(signers, Err(CertificateError::UnknownEpoch { .. } | CertificateError::FormerEpoch(_)))
         };
         match response {
-            Response::VoteReport(report) => report.committee_epoch == self.committee_epoch,
+            Response::VoteReport(report) => {
+                (report.committee_epoch, report.restart_id) == (self.committee_epoch, self.committee.0.get_restart_id())
+            }
             Response::CertifiedCheckpoint(Some(certified)) => is_known(certified),
             Response::Query(Ok(QueryResult::GetBlocks(chunk))) => is_known(&chunk.certified_checkpoint),
             _ => true,

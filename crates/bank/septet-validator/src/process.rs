@@ -3,24 +3,28 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
+use commonware_runtime::Supervisor as _;
+use commonware_utils::SystemTimeExt as _;
 use septet_archive::ArchiveStorage;
 use septet_config::BankDirectory;
 use septet_consensus::{LogStatus, LogWriter, VoteState};
 use septet_crypto::BankId;
 use septet_ledger::{CertifiedCheckpoint, CommitteeEpoch, Genesis, Height, Role};
 use septet_link::{Environment, TokioContext, run_process, run_without_signals};
-use septet_messages::validator::{LogReport, RestartConsent, RestartEpoch, View};
+use septet_messages::validator::{LogReport, RestartConsent, RestartEpoch, SignedRestart, View};
 use septet_store::{ArchiveOptions, Disk as _, LocalDisk, Store, StoreError, StoreOptions};
 
 use super::{
     ArchiveSettings, Hooks, ValidatorConfig, archive::refill_after_disk_loss, background::run_with_low_priority,
-    faults::HaltError,
+    faults::HaltError, log_identity::check_log_identity,
 };
 
 /// Consensus and the links need few threads. Execution and queries run on other pools.
 const MAX_RUNTIME_THREAD_COUNT: usize = 4;
 /// Only blocks below the store's snapshot are archived, so small segments need frequent snapshots.
 const MAX_SEGMENTS_PER_SNAPSHOT: u64 = 6;
+
+const NOT_SEALED_MESSAGE: &str = "the consensus log is not sealed; run `septet recovery restart` first";
 
 /// The state of a validator's consensus log.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -72,6 +76,7 @@ pub async fn initialize_log(context: impl Environment) -> Result<()> {
 ///
 /// A consent ends with its committee, so a log from before `committee_epoch` enters that one first.
 pub async fn seal_log(context: impl Environment, committee_epoch: CommitteeEpoch, epoch: RestartEpoch) -> Result<()> {
+    let time_ms = context.current().epoch_millis();
     change_log(context, committee_epoch, |state| {
         let last_epoch = match &state.status {
             LogStatus::Halted { reason } => bail!(HaltError(reason.clone())),
@@ -80,7 +85,21 @@ pub async fn seal_log(context: impl Environment, committee_epoch: CommitteeEpoch
             LogStatus::Incomplete | LogStatus::Complete { .. } => state.get_epoch(),
         };
         ensure!(epoch > last_epoch, "epoch is {epoch}, expected more than {last_epoch}");
-        state.status = LogStatus::Sealed(RestartConsent { epoch, signed_root: None });
+        // A log that has only heard of a restart lacks its root, which no bank may have any longer.
+        if state.status == LogStatus::Incomplete && state.find_highest_block_certificate().is_none() {
+            state.restart = None;
+        }
+        state.status = LogStatus::Sealed(RestartConsent { epoch, time_ms, ..Default::default() });
+        Ok(())
+    })
+    .await
+}
+
+/// Permits the restart for which the log is sealed to lose the blocks above `height`.
+pub async fn permit_block_loss(context: impl Environment, height: Height) -> Result<()> {
+    change_log(context, CommitteeEpoch::default(), |state| {
+        let LogStatus::Sealed(consent) = &mut state.status else { bail!(NOT_SEALED_MESSAGE) };
+        consent.discard_height = Some(height);
         Ok(())
     })
     .await
@@ -139,8 +158,15 @@ pub fn initialize(directory: &BankDirectory) -> Result<()> {
     run_offline(directory, initialize_log)
 }
 
+/// Returns the epoch that the committee's last restart began, which the bank's directory has even after a lost disk.
+fn get_chain_epoch(directory: &BankDirectory) -> RestartEpoch {
+    SignedRestart::find_newest(&directory.committees).map(|restart| restart.plan.epoch).unwrap_or_default()
+}
+
 /// Agrees to an all-bank restart in `epoch`. See [`seal_log`].
 pub fn agree_to_restart(directory: &BankDirectory, epoch: RestartEpoch) -> Result<()> {
+    let last_epoch = get_chain_epoch(directory);
+    ensure!(epoch > last_epoch, "epoch is {epoch}, expected more than {last_epoch}");
     run_offline(directory, |context| seal_log(context, directory.committees.get_newest().get_epoch(), epoch))
 }
 
@@ -160,8 +186,11 @@ pub fn read_log_summary(directory: &BankDirectory) -> Result<LogSummary> {
     let mut summary = LogSummary::default();
     run_offline(directory, |context| async {
         let state = LogWriter::open(context).await?.0.get_log().read_state(VoteState::clone);
-        summary =
-            LogSummary { epoch: state.get_epoch(), finalized_view: state.get_finalized_view(), status: state.status };
+        summary = LogSummary {
+            epoch: state.get_epoch().max(get_chain_epoch(directory)),
+            finalized_view: state.get_finalized_view(),
+            status: state.status,
+        };
         Ok(())
     })?;
     Ok(summary)
@@ -170,7 +199,7 @@ pub fn read_log_summary(directory: &BankDirectory) -> Result<LogSummary> {
 /// Applies `change` to the ledger store of a stopped validator that has agreed to a restart.
 fn change_sealed_store(directory: &BankDirectory, change: impl FnOnce(Store) -> Result<(), StoreError>) -> Result<()> {
     let is_sealed = matches!(read_log_summary(directory)?.status, LogStatus::Sealed(_));
-    ensure!(is_sealed, "the consensus log is not sealed; run `septet recovery restart` first");
+    ensure!(is_sealed, NOT_SEALED_MESSAGE);
     let disk = Arc::new(open_disk(directory)?);
     ensure!(!disk.list_files()?.is_empty(), "{} has no ledger store", get_store_directory(directory).display());
     Ok(change(Store::open_on(disk, Genesis::clone(directory.committees.get_genesis()), StoreOptions::default())?)?)
@@ -181,9 +210,12 @@ pub fn import_certificate(directory: &BankDirectory, certified: CertifiedCheckpo
     change_sealed_store(directory, |store| store.import_certificate(certified))
 }
 
-/// Removes the ledger store's uncertified blocks above `height`, so that an all-bank restart can continue without them.
+/// Lets an all-bank restart continue without the blocks above `height`, and removes them from the ledger store.
 pub fn discard_blocks_above(directory: &BankDirectory, height: Height) -> Result<()> {
-    change_sealed_store(directory, |store| store.discard_blocks_above(height).map(drop))
+    if !open_disk(directory)?.list_files()?.is_empty() {
+        change_sealed_store(directory, |store| store.discard_blocks_above(height).map(drop))?;
+    }
+    run_offline(directory, |context| permit_block_loss(context, height))
 }
 
 /// Runs the validator of the bank in `directory` until SIGTERM or a fatal error.
@@ -215,6 +247,7 @@ pub fn run_with_hooks(directory: &BankDirectory, hooks: Arc<dyn Hooks>) -> Resul
     let disk = Arc::new(open_disk(directory)?);
     let thread_count = directory.config.get_thread_count(Role::Validator, 0).min(MAX_RUNTIME_THREAD_COUNT);
     run_process(&get_data_directory(directory), thread_count, |context| async {
+        check_log_identity(context.child("identity"), &get_data_directory(directory)).await?;
         let Err(error) = super::start(context, config, disk, options).await;
         Err(error)
     })

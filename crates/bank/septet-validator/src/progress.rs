@@ -14,8 +14,6 @@ const MAX_READY_LAG_BLOCKS: u64 = 32;
 #[derive(Clone, Default)]
 pub struct Progress {
     pub mode: VotingMode,
-    /// Whether it has voted in restart epoch 0, so that no restart has lost blocks of this committee.
-    pub is_first_epoch: bool,
     /// Whether the validator answers queries.
     pub is_ready: bool,
     is_transferring: bool,
@@ -28,7 +26,7 @@ pub struct Progress {
     readable_height: Height,
     /// The highest certified checkpoint that this validator has executed.
     pub certified: Option<Arc<CertifiedCheckpoint>>,
-    /// The highest certified checkpoint that a peer has shown, unless a known certificate supersedes it.
+    /// The highest certified checkpoint that a peer has shown.
     pub peer_certified: Option<Arc<CertifiedCheckpoint>>,
     /// Height of the finalized block that holds this process's startup nonce, once the store is known to be on its chain.
     pub nonce_height: Option<Height>,
@@ -40,13 +38,6 @@ pub struct Progress {
 
 fn get_height(certified: &Option<Arc<CertifiedCheckpoint>>) -> Height {
     certified.as_ref().map_or(Height::ZERO, |certified| certified.checkpoint.height)
-}
-
-/// Returns whether `checkpoint` belongs to blocks that an all-bank restart has lost, given the final `other`.
-///
-/// Time increases with height along a chain, so the two are on different chains, and the restart began the later one.
-pub fn is_superseded(checkpoint: &Checkpoint, other: &Checkpoint) -> bool {
-    checkpoint.height >= other.height && checkpoint.time_ms < other.time_ms
 }
 
 impl Progress {
@@ -78,7 +69,6 @@ impl Progress {
 
     fn raise_certified(&mut self, certified: Arc<CertifiedCheckpoint>) {
         if certified.checkpoint.height > self.get_certified_height() {
-            self.peer_certified.take_if(|peer| is_superseded(&peer.checkpoint, &certified.checkpoint));
             self.certified = Some(certified);
         }
     }
@@ -126,10 +116,6 @@ impl ProgressTracker {
 
     pub fn set_mode(&self, mode: VotingMode) {
         self.update(|progress| progress.mode = mode);
-    }
-
-    pub fn set_first_epoch(&self, is_first_epoch: bool) {
-        self.update(|progress| progress.is_first_epoch = is_first_epoch);
     }
 
     pub fn set_nonce_height(&self, height: Height) {
@@ -180,12 +166,7 @@ impl ProgressTracker {
 
     pub fn raise_peer_certified(&self, certified: Arc<CertifiedCheckpoint>) {
         self.update(|progress| {
-            let checkpoint = &certified.checkpoint;
-            let is_newest = progress.get_highest_certified().map(|highest| &highest.checkpoint).is_none_or(|highest| {
-                is_superseded(highest, checkpoint)
-                    || (checkpoint.height > highest.height && !is_superseded(checkpoint, highest))
-            });
-            if is_newest {
+            if certified.checkpoint.height > progress.get_highest_certified_height() {
                 progress.peer_certified = Some(certified);
             }
         });

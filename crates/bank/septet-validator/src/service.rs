@@ -134,7 +134,7 @@ impl<E: Environment> LinkService<E> {
             epoch: state.get_epoch(),
             finalized_view: state.get_finalized_view(),
             is_complete: state.is_complete(),
-            restart_consent: if let LogStatus::Sealed(consent) = state.status { Some(consent) } else { None },
+            restart_consent: if let LogStatus::Sealed(consent) = &state.status { Some(consent.clone()) } else { None },
         })
     }
 

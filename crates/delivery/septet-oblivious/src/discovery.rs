@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{
-    CommitteeChain, CommitteeChange, CurrentCommittee, DirectoryProof, GatewayId, KEY_PERIOD_MS, NetworkFile,
-    ScheduledKey, VerifiedDirectory, view::AnswerError,
+    ChainLink, CommitteeChain, CurrentCommittee, DirectoryProof, GatewayId, KEY_PERIOD_MS, NetworkFile, ScheduledKey,
+    VerifiedDirectory, view::AnswerError,
 };
 
 /// What a relay gives all its clients, and what a client stores between runs. None of it needs trust except `time_ms`.
@@ -13,8 +13,8 @@ use septet_ledger::{
 pub struct DiscoveryDocument {
     /// The author's Unix time. A client uses it only to select the keys of requests through that relay.
     pub time_ms: u64,
-    /// The changes of the committee, from epoch 0.
-    pub committee_changes: Vec<CommitteeChange>,
+    /// The committee changes and restarts, from epoch 0.
+    pub committee_changes: Vec<ChainLink>,
     /// The newest directory that the author knows.
     pub directory: DirectoryProof,
     /// The gateways' keys for the day of `time_ms` and the next.
@@ -69,7 +69,7 @@ impl Discovery {
         committees: &CommitteeChain,
         proof: Option<DirectoryProof>,
     ) -> Result<(), AnswerError> {
-        self.committees.extend(committees.get_changes().iter().cloned())?;
+        self.committees.extend(committees.get_links().iter().cloned())?;
         proof.map_or(Ok(()), |proof| self.add_directory(proof))
     }
 
@@ -121,7 +121,7 @@ impl Discovery {
         current.remove_unused_keys(&[time_ms]);
         DiscoveryDocument {
             time_ms,
-            committee_changes: self.committees.get_changes().to_vec(),
+            committee_changes: self.committees.get_links().to_vec(),
             directory: self.directory.get_proof().clone(),
             keys: current.keys.into_iter().map(|((gateway, _), key)| (gateway, key)).collect(),
         }

@@ -32,8 +32,7 @@ pub async fn fetch_directory(
     bank: &impl QuerySender,
 ) -> Result<(CommitteeChain, Option<DirectoryProof>), ClientError> {
     let (status, resolution) = tokio::try_join!(bank.send_query(GetStatus), bank.send_query(GetDirectory))?;
-    let epoch = status.certified_checkpoint.checkpoint.committee_epoch;
-    let committees = fetch_committees(committees, epoch, |query| bank.send_query(query)).await?;
+    let committees = fetch_committees(committees, &status.certified_checkpoint, |query| bank.send_query(query)).await?;
     Ok((committees, resolution.map(|resolution| DirectoryProof::Resolution(resolution.into()))))
 }
 

@@ -36,7 +36,9 @@ struct State {
 impl State {
     /// Keeps the connections of each server whose address is unchanged.
     fn update_servers(&mut self) {
-        self.network.apply_changes(&self.committees);
+        if let Err(error) = self.network.apply_changes(&self.committees) {
+            tracing::warn!(%error, "cannot apply the committee changes to the addresses");
+        }
         let banks = BankId::ALL.into_iter().map(|bank| {
             let (urls, certificate) =
                 (&self.network.wallet_urls[bank.to_index()], &self.network.tls_certificates[bank.to_index()]);
@@ -60,7 +62,7 @@ impl State {
     }
 
     fn add_ledger_state(&mut self, committees: &CommitteeChain, proof: Option<DirectoryProof>) -> Result<()> {
-        self.committees.extend(committees.get_changes().iter().cloned())?;
+        self.committees.extend(committees.get_links().iter().cloned())?;
         let result = match (&mut self.discovery, proof) {
             (Some(discovery), proof) => discovery.add_bank_answer(committees, proof),
             (None, Some(proof)) => {

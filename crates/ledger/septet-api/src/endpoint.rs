@@ -81,7 +81,7 @@ define_endpoints! {
     STATUS = "get_status", "/v1/status", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
         "`LedgerStatus`: the newest certified checkpoint and the public parameters.";
     COMMITTEES = "get_committee_changes", "/v1/committees/{first_epoch}", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
-        "`Vec<CommitteeChange>`: up to 128 changes of the committee, starting with the one that ends `first_epoch`.";
+        "`Vec<ChainLink>`: the restarts and the ends of up to 128 committee epochs, starting with `first_epoch`.";
     TILE = "get_tile", "/v1/tiles/{level}/{index}/{width}", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
         "`Vec<FieldElement>`: the first `width` nodes of an immutable tile of the note tree.";
     BUCKET = "get_bucket", "/v1/buckets/{prefix_bits}/{prefix}/{start}/{end}", BINARY_MEDIA_TYPE,

@@ -242,7 +242,7 @@ fn counts_only_the_new_console_key_after_a_replacement() {
     let first = Executor::new(founding.get_genesis().clone(), NoteFrontier::default()).get_state().checkpoint;
     let last = Checkpoint { time_ms: 1, entry_count: 1, ledger_root: entry.compute_hash(), ..first };
     let certificate = CommitCertificate { entry, path: Vec::new(), certified_checkpoint: certify_checkpoint(last) };
-    let chain = founding.to_extended(&[CommitteeChange { resolution: replacement, certificate }]).unwrap();
+    let chain = founding.to_extended(&[CommitteeChange { resolution: replacement, certificate }.into()]).unwrap();
     for (committees, expected) in [(founding, Err(CeremonyError::InvalidSignature)), (chain, Ok(()))] {
         let mut auditor = run_ceremony(&[]);
         let contributions = board.get_ceremony().get_transcript().contributions.iter().cloned();

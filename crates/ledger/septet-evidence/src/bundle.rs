@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use septet_crypto::{BANK_COUNT, BankId, QUORUM, decode, encode};
 use septet_escrow::{BadShareEvidence, CHUNK_SIZE, ChunkError, ResultSecretKey, SignedShareChunk};
 use septet_ledger::view::{CertifiedKeyState, KeyState, ProvenEntries};
-use septet_ledger::{CommitteeChain, CommitteeChange};
+use septet_ledger::{ChainLink, CommitteeChain};
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use std::{ops::Range, path::Path};
@@ -57,7 +57,7 @@ impl BundleHeader {
     }
 }
 
-fn extend_committees(mut committees: CommitteeChain, changes: Vec<CommitteeChange>) -> Result<CommitteeChain> {
+fn extend_committees(mut committees: CommitteeChain, changes: Vec<ChainLink>) -> Result<CommitteeChain> {
     committees.extend(changes).context("a committee change in the bundle is invalid")?;
     Ok(committees)
 }
@@ -85,11 +85,11 @@ pub fn open_bundle(
     };
     let (order, key_state) = header.verify(&committees)?;
     order.check_recipient(&result_key.get_public_key())?;
-    if committees.get_changes().is_empty() {
+    if committees.get_links().is_empty() {
         output.write_all(EVIDENCE_SIGNATURE)?;
     } else {
         output.write_all(CHAINED_EVIDENCE_SIGNATURE)?;
-        output.write_all(&encode_frame(&encode(&committees.get_changes()))?)?;
+        output.write_all(&encode_frame(&encode(&committees.get_links()))?)?;
     }
     output.write_all(&encode_frame(&encode(&header))?)?;
     let mut summary = Summary::new(&order);

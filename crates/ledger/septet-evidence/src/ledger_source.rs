@@ -7,8 +7,7 @@ use septet_ledger::view::{
     ListResolutions, ProvenEntries, ProvenEntry, ReferenceError, ResolveReferences, TypedQuery,
 };
 use septet_ledger::{
-    Approved, CommitteeChain, CommitteeEpoch, CommitteeSource, DisclosureTarget, Operation, ResolutionAction, Sequence,
-    TargetLabel,
+    Approved, CommitteeChain, CommitteeSource, DisclosureTarget, Operation, ResolutionAction, Sequence, TargetLabel,
 };
 use septet_messages::validator::ValidatorClient;
 use std::time::Duration;
@@ -130,19 +129,14 @@ pub async fn fetch_order_proof(ledger: &impl LedgerSource, order_id: OrderId) ->
     fetch_entries(ledger, sequences).await.map(Some)
 }
 
-/// Extends `committees` with the changes that `ledger` has, until it knows `epoch`.
-pub async fn update_committees(
-    ledger: &impl LedgerSource,
-    committees: &mut CommitteeChain,
-    epoch: CommitteeEpoch,
-) -> Result<()> {
-    while let first_epoch = committees.get_newest().get_epoch()
-        && first_epoch < epoch
-    {
-        let changes = ledger.query(GetCommitteeChanges { first_epoch }).await?;
-        ensure!(committees.extend(changes)?, "the validator has no change of committee epoch {first_epoch}");
+/// Extends `committees` with all changes and restarts that `ledger` has.
+pub async fn update_committees(ledger: &impl LedgerSource, committees: &mut CommitteeChain) -> Result<()> {
+    loop {
+        let first_epoch = committees.get_newest().get_epoch();
+        if !committees.extend(ledger.query(GetCommitteeChanges { first_epoch }).await?)? {
+            return Ok(());
+        }
     }
-    Ok(())
 }
 
 /// Fetches and verifies the key state.

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use septet_crypto::{BankId, Digest, Hasher, KeyEpoch, decode, encode};
 use septet_escrow::{ResultPublicKey, ResultSecretKey};
-use septet_ledger::{CommitteeChange, view::ProvenEntries};
+use septet_ledger::{ChainLink, view::ProvenEntries};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufReader, ErrorKind};
@@ -30,7 +30,7 @@ pub enum RecordKey {
     Response { chunk_index: u32, epoch: KeyEpoch, bank: BankId },
     /// The `OrderId`, by which a collector without the recipient's key recognizes the bundle.
     OrderId,
-    /// A `Vec<CommitteeChange>`, unless the ledger is in its first epoch.
+    /// A `Vec<ChainLink>`, unless the ledger is in its first epoch.
     CommitteeChanges,
 }
 
@@ -175,7 +175,7 @@ impl SealedBundle {
         self.read_entries(RecordKey::OrderProof, result_key).is_ok()
     }
 
-    pub fn read_committee_changes(&self) -> Result<Vec<CommitteeChange>> {
+    pub fn read_committee_changes(&self) -> Result<Vec<ChainLink>> {
         Ok(self.find_record(RecordKey::CommitteeChanges)?.unwrap_or_default())
     }
 

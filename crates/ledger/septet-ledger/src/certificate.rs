@@ -42,6 +42,15 @@ pub enum CertificateError {
     /// A committee that has been replaced describes the present.
     #[error("the checkpoint is of committee epoch {0}, which has ended since")]
     FormerEpoch(CommitteeEpoch),
+    /// The checkpoint was certified, but the ledger no longer has its block.
+    #[error("a restart of the ledger has lost the block at height {height}, for which this certificate was issued")]
+    LostBlock { height: Height },
+    /// A restart follows a committee change or a restart that the verifier lacks.
+    #[error("the restart with time_ms {time_ms} does not follow the known changes and restarts")]
+    UnlinkedRestart { time_ms: u64 },
+    /// A restart contradicts links that are later, or that have replaced five of its signers.
+    #[error("the restart with time_ms {time_ms} contradicts the known changes and restarts")]
+    SupersededRestart { time_ms: u64 },
     /// The checkpoint is older than the payment that it certifies.
     #[error("the checkpoint has time_ms {time_ms}, which precedes the payment's anchor_time_ms {anchor_time_ms}")]
     Backdated { time_ms: u64, anchor_time_ms: u64 },
@@ -112,6 +121,11 @@ impl CommitCertificate {
         self.verify(committees, &body.compute_hash())?;
         let (time_ms, anchor_time_ms) = (self.certified_checkpoint.checkpoint.time_ms, body.anchor_time_ms);
         if time_ms < anchor_time_ms { Err(CertificateError::Backdated { time_ms, anchor_time_ms }) } else { Ok(()) }
+    }
+
+    /// Returns the checkpoint under which the entry is proven.
+    pub fn get_checkpoint(&self) -> &Checkpoint {
+        &self.certified_checkpoint.checkpoint
     }
 
     /// Returns the epoch of the committee that signed.

@@ -1,6 +1,6 @@
 //! The state commitment that validators sign after each block.
 
-use crate::{BankSignatures, CertificateError, CommitteeEpoch, CommitteeSource, Height};
+use crate::{BankSignatures, BlockPosition, CertificateError, CommitteeChain, CommitteeEpoch, CommitteeSource, Height};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Digest, FreezeRoot, LedgerId, NoteRoot, hash_value};
 use serde::{Deserialize, Serialize};
@@ -52,12 +52,18 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
-    /// Returns the digest that validators sign.
+    /// Returns the checkpoint's hash.
     pub fn compute_hash(&self) -> Digest {
         hash_value("septet/checkpoint/v1", self)
     }
 
-    /// Checks that this checkpoint is of the ledger of `committees`, and that five validators of its epoch signed `digest`.
+    /// Returns the digest that validators sign: the hash, bound to the restart of `committees` that led to the block.
+    pub fn compute_signed_digest(&self, committees: &CommitteeChain) -> Digest {
+        committees.compute_signed_digest(self, &self.compute_hash())
+    }
+
+    /// Checks that this checkpoint is of the ledger of `committees`, that five validators of its epoch signed `digest`,
+    /// and that no known restart has lost its block.
     pub(crate) fn verify_signatures(
         &self,
         digest: &Digest,
@@ -65,7 +71,15 @@ impl Checkpoint {
         committees: &impl CommitteeSource,
     ) -> Result<(), CertificateError> {
         let committee = committees.find_signers(self)?;
-        Ok(signatures.verify_quorum(digest, |bank| &committee.get_bank(bank).consensus_key)?)
+        let chain = committees.get_chain();
+        let verify_digest = |digest| signatures.verify_quorum(&digest, |bank| &committee.get_bank(bank).consensus_key);
+        // Validators signed the remaining digests before a restart lost the block, so those only select the error.
+        let mut digests = chain.list_restarts_before(self).map(|restart| restart.bind_digest(digest)).chain([*digest]);
+        match verify_digest(digests.next().expect("the list ends with the unbound digest")) {
+            Ok(()) if !BlockPosition::new(self, chain).is_lost(chain) => Ok(()),
+            Err(error) if digests.all(|digest| verify_digest(digest).is_err()) => Err(error.into()),
+            _ => Err(CertificateError::LostBlock { height: self.height }),
+        }
     }
 }
 
@@ -108,7 +122,7 @@ impl BorshDeserialize for Checkpoint {
 pub struct CertifiedCheckpoint {
     /// The signed checkpoint.
     pub checkpoint: Checkpoint,
-    /// Signatures over [`Checkpoint::compute_hash`].
+    /// Signatures over [`Checkpoint::compute_signed_digest`].
     pub signatures: BankSignatures,
 }
 

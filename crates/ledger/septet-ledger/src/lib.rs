@@ -41,8 +41,8 @@ pub use beneficiary::{Beneficiary, BeneficiaryError};
 pub use certificate::{CertificateError, CommitCertificate, LedgerEntry, Sequence};
 pub use checkpoint::{Anchor, CertifiedCheckpoint, Checkpoint};
 pub use committee::{
-    Committee, CommitteeChain, CommitteeChange, CommitteeEpoch, CommitteeSource, CurrentCommittee, Endpoints, Member,
-    MemberReplacement, NewKeys, WithChanges,
+    BlockPosition, CertifiedRestart, ChainLink, Committee, CommitteeChain, CommitteeChange, CommitteeEpoch,
+    CommitteeSource, CurrentCommittee, Endpoints, Member, MemberReplacement, NewKeys, Restart, WithChanges,
 };
 pub use court_keys::CourtKeys;
 pub use currency::{AmountError, Currency};

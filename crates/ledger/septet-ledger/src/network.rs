@@ -1,6 +1,6 @@
 //! What a wallet must know of a ledger before it can ask a bank.
 
-use crate::{CertificateError, CommitteeChain, CommitteeChange, Genesis};
+use crate::{CertificateError, ChainLink, CommitteeChain, Genesis, view::AnswerError};
 use septet_crypto::{BANK_COUNT, decode, encode};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
@@ -17,17 +17,17 @@ pub struct NetworkFile {
     /// The unverified service directory, from which a wallet learns its first relays.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub directory: Option<crate::DirectoryProof>,
-    /// The unverified changes of the committee that the addresses already reflect.
+    /// The unverified committee changes and restarts that the addresses already reflect.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[serde(serialize_with = "serialize_changes", deserialize_with = "deserialize_changes")]
-    pub committee_changes: Vec<CommitteeChange>,
+    pub committee_changes: Vec<ChainLink>,
 }
 
-fn serialize_changes<S: Serializer>(changes: &[CommitteeChange], serializer: S) -> Result<S::Ok, S::Error> {
+fn serialize_changes<S: Serializer>(changes: &[ChainLink], serializer: S) -> Result<S::Ok, S::Error> {
     hex::serialize(encode(&changes), serializer)
 }
 
-fn deserialize_changes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<CommitteeChange>, D::Error> {
+fn deserialize_changes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<ChainLink>, D::Error> {
     decode(&hex::deserialize::<_, Vec<u8>>(deserializer)?).map_err(D::Error::custom)
 }
 
@@ -37,18 +37,28 @@ impl NetworkFile {
         CommitteeChain::new(self.genesis.clone()).to_extended(&self.committee_changes)
     }
 
-    /// Appends the changes of `committees` that the file lacks, and adopts the addresses that they publish.
+    /// Adds the links of `committees` that the file lacks, adopts the addresses that they publish, and returns whether
+    /// there were any. It removes a directory whose certificate a restart has voided. An error changes nothing.
     ///
     /// Each change is applied once, so an address that a user has edited since then is kept.
-    pub fn apply_changes(&mut self, committees: &CommitteeChain) {
-        for change in committees.get_changes().iter().skip(self.committee_changes.len()) {
-            if let Some(replacement) = change.get_replacement()
-                && let Some(endpoints) = &replacement.endpoints
-            {
+    pub fn apply_changes(&mut self, committees: &CommitteeChain) -> Result<bool, CertificateError> {
+        let mut chain = self.verify_committees()?;
+        let has_changed = chain.extend(committees.get_links().iter().cloned())?;
+        let kept_count =
+            chain.get_links().iter().zip(&self.committee_changes).take_while(|(new, old)| new == old).count();
+        for replacement in
+            chain.get_links()[kept_count..].iter().filter_map(|link| link.get_change()?.get_replacement())
+        {
+            if let Some(endpoints) = &replacement.endpoints {
                 self.wallet_urls[replacement.bank.to_index()].clone_from(&endpoints.wallet_urls);
                 self.tls_certificates[replacement.bank.to_index()].clone_from(&endpoints.tls_certificate);
             }
-            self.committee_changes.push(change.clone());
         }
+        let is_lost = |error| matches!(error, AnswerError::Certificate(CertificateError::LostBlock { .. }));
+        if self.verify_directory(&chain).is_err_and(is_lost) {
+            self.directory = None;
+        }
+        self.committee_changes = chain.get_links().to_vec();
+        Ok(has_changed)
     }
 }

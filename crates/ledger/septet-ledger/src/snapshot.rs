@@ -1,6 +1,6 @@
 //! The commitment to a snapshot, from which a bank can resume without the blocks before it.
 
-use crate::{BankSignatures, CertificateError, Checkpoint, CommitteeSource};
+use crate::{BankSignatures, CertificateError, Checkpoint, CommitteeChain, CommitteeSource};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Digest, hash_value};
 
@@ -16,9 +16,14 @@ pub struct SnapshotId {
 }
 
 impl SnapshotId {
-    /// Returns the digest that validators sign.
+    /// Returns the snapshot's hash.
     pub fn compute_hash(&self) -> Digest {
         hash_value("septet/snapshot/v1", self)
+    }
+
+    /// Returns the digest that validators sign: the hash, bound to the restart of `committees` that led to the block.
+    pub fn compute_signed_digest(&self, committees: &CommitteeChain) -> Digest {
+        committees.compute_signed_digest(&self.checkpoint, &self.compute_hash())
     }
 
     /// Returns whether a snapshot is taken after the block that leads from `previous` to `checkpoint`: once for every
@@ -37,7 +42,7 @@ impl SnapshotId {
 pub struct CertifiedSnapshot {
     /// The signed snapshot.
     pub id: SnapshotId,
-    /// Signatures over [`SnapshotId::compute_hash`].
+    /// Signatures over [`SnapshotId::compute_signed_digest`].
     pub signatures: BankSignatures,
 }
 

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 pub enum CommitteeCommand {
     /// Print the newest committee that this bank's directory knows
     Show(DirectoryOption),
-    /// Write the changes since genesis for offline verifiers, or for new wallets
+    /// Write the committee changes and restarts since genesis for offline verifiers, or for new wallets
     Export {
         #[command(flatten)]
         bank: DirectoryOption,
@@ -68,7 +68,6 @@ fn update_network_file(committees: &CommitteeChain, path: &Path) -> Result<()> {
     let mut network: NetworkFile = files::read_json(path)?;
     let (actual, expected) = (network.genesis.get_ledger_id(), committees.get_genesis().get_ledger_id());
     ensure!(actual == expected, "{} is of ledger {actual}, expected {expected}", path.display());
-    network.apply_changes(committees);
-    network.verify_committees().with_context(|| format!("{} has an invalid committee change", path.display()))?;
+    network.apply_changes(committees).with_context(|| format!("{} has an invalid committee change", path.display()))?;
     files::write_json(path, &network)
 }

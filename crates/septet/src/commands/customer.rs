@@ -172,7 +172,9 @@ impl CustomerCommand {
                 let page = client.list_payouts(&options.into()).await?;
                 let table = format_page(&page, ["TIME", "WITHDRAWAL", "AMOUNT", "MAKER", "BENEFICIARY"], |payout| {
                     let (time, amount) = (format_time(payout.created_ms), currency.format_amount(payout.amount));
-                    let beneficiary = payout.beneficiary.clone() + if payout.is_returned { " (returned)" } else { "" };
+                    let beneficiary = payout.beneficiary.clone()
+                        + if payout.is_returned { " (returned)" } else { "" }
+                        + if payout.is_lost { " (withdrawal lost in a restart)" } else { "" };
                     [time, payout.reference.to_string(), amount, payout.maker.clone(), beneficiary]
                 });
                 output.print(&page, table)

@@ -64,13 +64,13 @@ impl NetworkOption {
             count >= QUORUM - MAX_FAULTY_BANKS,
             "{count} banks answer, expected at least 3; is the network running?"
         );
-        answers.iter().try_for_each(|(chain, _)| committees.extend(chain.get_changes().iter().cloned()).map(drop))?;
+        answers.iter().try_for_each(|(chain, _)| committees.extend(chain.get_links().iter().cloned()).map(drop))?;
+        network.apply_changes(&committees)?;
         let known = network.verify_directory(&committees)?;
         let proofs =
             answers.into_iter().filter_map(|(_, proof)| Discovery::from_proof(committees.clone(), proof?).ok());
         let directories = known.into_iter().chain(proofs.map(|discovery| discovery.get_directory().clone()));
         let newest = directories.max_by_key(|directory| directory.version);
-        network.apply_changes(&committees);
         network.directory = newest.as_ref().map(|directory| directory.get_proof().clone());
         Ok((network, newest))
     }

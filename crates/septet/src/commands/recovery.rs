@@ -53,9 +53,10 @@ pub enum RecoveryCommand {
         /// later checkpoint, and is refused.
         certificate: PathBuf,
     },
-    /// Remove the last blocks of a stopped validator's ledger store, which nothing proves, so that a restart can continue
+    /// Let a restart continue without the blocks above a height, which nothing proves or which no bank can execute
     ///
-    /// Their payments are lost, even if they were acknowledged. Keep a copy of the store.
+    /// Their payments are lost, even if they were acknowledged. The command removes them from the stopped validator's
+    /// ledger store, so keep a copy of that.
     Discard {
         #[command(flatten)]
         directory: DirectoryOption,

@@ -438,9 +438,8 @@ pub(super) async fn fetch_parameters(
     connection: &BankConnection,
 ) -> Result<PublicParameters> {
     let status = query_validator(connection, GetStatus).await?;
-    let (mut committees, epoch) =
-        (directory.committees.clone(), status.certified_checkpoint.checkpoint.committee_epoch);
-    septet_evidence::update_committees(&connection.validator, &mut committees, epoch).await?;
+    let mut committees = directory.committees.clone();
+    septet_evidence::update_committees(&connection.validator, &mut committees).await?;
     status.verify(&committees)?;
     Ok(status.parameters)
 }

@@ -4,6 +4,7 @@ use crate::{
     common::{TIMEOUT, wait_until},
     consortium::Consortium,
 };
+use septet_config::BankDirectory;
 use septet_crypto::BankId;
 use septet_devnet::ProcessId;
 use septet_ledger::Role;
@@ -27,6 +28,11 @@ async fn resumes_ledger_after_three_lost_disks() {
     consortium.cluster.start_all().unwrap();
     consortium.cluster.wait_until_ready(TIMEOUT).await.unwrap();
 
+    for bank in &mut consortium.devnet.banks {
+        *bank = BankDirectory::open(&bank.path).unwrap();
+        assert_eq!(bank.committees.list_restarts().count(), 1);
+    }
+    earlier.verify(&consortium.devnet.banks[0].committees, &earlier.entry.operation_hash).unwrap();
     let (later, _) = consortium.commit_payments(1).await.remove(0);
     assert!(later.entry.sequence > earlier.entry.sequence);
 }
@@ -81,4 +87,27 @@ async fn shows_the_epoch_of_a_running_validator() {
     consortium.cluster.start_all().unwrap();
     consortium.cluster.wait_until_ready(TIMEOUT).await.unwrap();
     assert_eq!(read_status(&consortium).await, ("complete".into(), 5));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn does_not_rely_on_a_consensus_log_that_is_a_copy() {
+    let mut consortium = Consortium::start().await;
+    consortium.cluster.kill_processes(|_| true);
+    let path = consortium.devnet.banks[0].get_data_directory(Role::Validator, 0);
+    let original_path = consortium.get_path("original");
+    fs::rename(&path, &original_path).unwrap();
+    assert!(std::process::Command::new("cp").arg("-a").args([&original_path, &path]).status().unwrap().success());
+
+    // Two banks finalize nothing, so only its log could let either of them vote.
+    for (number, bank, expected_status) in [(1, BankId::ALL[0], "incomplete"), (2, BankId::ALL[1], "complete")] {
+        let log_path = consortium.cluster.get_log_path(ProcessId::new(bank, Role::Validator));
+        let count_openings = || fs::read_to_string(&log_path).unwrap().matches("opened the store").count();
+        let previous_count = count_openings();
+        consortium.cluster.start_bank(bank).unwrap();
+        wait_until("the validator opens its store", async || count_openings() > previous_count).await;
+        assert_eq!(consortium.run_command(number, "recovery status").await["status"], expected_status);
+    }
+    consortium.cluster.start_all().unwrap();
+    consortium.cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    assert_eq!(consortium.run_command(1, "recovery status").await["status"], "complete");
 }

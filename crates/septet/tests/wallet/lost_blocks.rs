@@ -1,6 +1,6 @@
-//! Banks that claim to have abandoned the wallet's checkpoint. `tests/cases` has restarts that really lose blocks.
+//! False claims of lost blocks, and the recovery of a wallet. `tests/cases` has restarts that really lose blocks.
 
-use crate::common::{commit_order, wait_until};
+use crate::common::{TIMEOUT, commit_order, wait_until};
 use crate::gateway::Behavior;
 use crate::network::Network;
 use crate::user::{User, select_after};
@@ -32,7 +32,7 @@ fn claim_lost_blocks(user: &User, bank_count: usize, withheld_payment: &[u8]) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn recovers_only_when_three_banks_have_abandoned_its_checkpoint() {
+async fn ignores_uncertified_claims_and_continues_an_interrupted_recovery() {
     let network = Network::start().await;
     let (payer, payee) = tokio::join!(User::create(&network, 1_000), User::create(&network, 0));
     let address = payee.get_address().to_string();
@@ -47,8 +47,12 @@ async fn recovers_only_when_three_banks_have_abandoned_its_checkpoint() {
     assert!(payer.interrupt_command(&arguments, select_after(0, PAYMENTS.path)).await);
     let submission = payer.gateways.take_exchanges().into_iter().rfind(|exchange| exchange.is_submission()).unwrap();
     claim_lost_blocks(&payer, 7, &submission.body);
-    assert_eq!(payer.get_error_code(&arguments).await, "lost_blocks");
+    payer.set_connection(None, 3);
+    assert_eq!(payer.get_error_code(&["sync"]).await, "unavailable");
+    payer.set_connection(None, TIMEOUT.as_secs() as u32);
     claim_lost_blocks(&payer, 0, &submission.body);
+    payer.open_wallet().record_lost_blocks();
+    assert_eq!(payer.get_error_code(&arguments).await, "lost_blocks");
     assert_eq!(payer.get_error_code(&["pay", &address, "--amount", "1", "--id", "first"]).await, "lost_blocks");
 
     // The recovery continues after a kill, and reports the discarded payment only once it cannot commit.
@@ -73,7 +77,8 @@ async fn discard_payment_while_frozen(network: &Network) -> (User, Payment, Orde
     let freeze = OrderRequest::new_sample(OrderKind::Freeze, "F-1", [payer.get_address().account_id]);
     let order_id = commit_order(&network.devnet, &freeze).await;
     network.wait_for_all_banks().await;
-    claim_lost_blocks(&payer, 7, &submission.body);
+    claim_lost_blocks(&payer, 0, &submission.body);
+    payer.open_wallet().record_lost_blocks();
     assert_eq!(payer.get_error_code(&arguments).await, "lost_blocks");
     payer.gateways.set_policy(|_| Behavior::Forward);
     let report = payer.run_command(&["sync"]).await;

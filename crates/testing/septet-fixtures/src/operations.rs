@@ -8,9 +8,9 @@ use septet_crypto::{
 };
 use septet_escrow::{Dealing, DealingContext, KeyShare};
 use septet_ledger::{
-    Approvable, Approved, BankAction, CaseReference, CertifiedCheckpoint, Checkpoint, Genesis, NOTE_CIPHERTEXT_SIZE,
-    NoteCiphertext, NoteTag, Operation, Order, OrderAction, OutputNote, PaymentBody, Role, SignedAction,
-    execution::LedgerState,
+    Approvable, Approved, BankAction, CaseReference, CertifiedCheckpoint, CertifiedRestart, ChainLink, Checkpoint,
+    CommitteeChain, Genesis, Height, NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag, Operation, Order, OrderAction,
+    OutputNote, PaymentBody, Restart, Role, SignedAction, execution::LedgerState,
 };
 
 pub const APPROVAL_DEADLINE_MS: u64 = 100_000_000;
@@ -25,6 +25,27 @@ pub fn derive_element(domain: &'static str, index: u64) -> FieldElement {
 pub fn certify_checkpoint(checkpoint: Checkpoint) -> CertifiedCheckpoint {
     let sign = |&bank| (bank, derive_link_key(bank, Role::Validator).sign(&checkpoint.compute_hash()));
     CertifiedCheckpoint { checkpoint, signatures: BankId::ALL[..QUORUM].iter().map(sign).collect() }
+}
+
+/// Returns the restart that follows `chain`, from a certified root at `root_height`.
+pub fn create_restart(chain: &CommitteeChain, root_height: Height, time_ms: u64) -> Restart {
+    Restart {
+        ledger_id: chain.get_genesis().get_ledger_id(),
+        committee_epoch: chain.get_newest().get_epoch(),
+        previous_id: chain.get_restart_id(),
+        restart_epoch: 1,
+        time_ms,
+        root_digest: Default::default(),
+        root_height,
+        block_times_ms: Vec::new(),
+        first_uncertain_sequence: Default::default(),
+    }
+}
+
+/// Adds the signatures of the seven founders.
+pub fn certify_restart(restart: Restart) -> ChainLink {
+    let signatures = BankId::ALL.map(|bank| derive_link_key(bank, Role::Validator).sign(&restart.compute_id()));
+    CertifiedRestart { restart, signatures }.into()
 }
 
 /// Adds the approvals of banks 1 to 5.

@@ -11,7 +11,7 @@ use septet_api::reads::{ReadRequest, ReadResponse};
 use septet_crypto::{BankId, SealedBytes, SigningKey, decode, encode};
 use septet_escrow::{BadShareEvidence, Dealing};
 use septet_ledger::{
-    AccountBody, CommitCertificate, Operation, Payment, SweepBody,
+    AccountBody, CertifiedRestart, ChainLink, CommitCertificate, Operation, Payment, SweepBody,
     batch::{Batch, BatchBuilder, BatchKind},
     view::{GetStatus, Query, QueryResult},
 };
@@ -39,6 +39,10 @@ pub const DECODERS: &[Decoder] = &[
     describe_type::<Operation>("operation"),
     describe_type::<AccountBody>("account_body"),
     describe_type::<SweepBody>("sweep_body"),
+    Decoder {
+        generate_input: |rng| encode(&ChainLink::from(generate_value::<CertifiedRestart>(rng))),
+        ..describe_type::<ChainLink>("chain_link")
+    },
     describe_type::<Dealing>("dealing"),
     describe_type::<BadShareEvidence>("bad_share_evidence"),
     describe_type::<Receipt>("receipt"),

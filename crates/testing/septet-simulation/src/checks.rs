@@ -38,7 +38,7 @@ pub async fn check_ledgers(clients: &Clients) -> Result<()> {
         );
     }
     for Acknowledgement { operation, certificate, .. } in acknowledgements {
-        certificate.verify(&*COMMITTEES, &operation.compute_hash())?;
+        certificate.verify(&clients.cluster.get_committees(), &operation.compute_hash())?;
         let sequence = certificate.entry.sequence;
         ensure!(
             ledger[sequence.0 as usize] == (certificate.entry, operation),

@@ -186,6 +186,11 @@ impl Clients {
         self.tasks.lock().push(self.cluster.context.child("client").spawn(|_| task));
     }
 
+    /// Ends the pending payments and orders, whose anchors a restart may lose.
+    pub(crate) fn abort_tasks(&self) {
+        self.tasks.lock().drain(..).for_each(|task| task.abort());
+    }
+
     pub(crate) async fn wait_for_tasks(&self) -> Result<()> {
         let tasks = futures::future::try_join_all(std::mem::take(&mut *self.tasks.lock()));
         run_with_timeout(&self.cluster.context, LIVENESS_TIMEOUT, tasks)

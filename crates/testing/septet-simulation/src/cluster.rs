@@ -13,9 +13,12 @@ use parking_lot::Mutex;
 use rand::RngExt as _;
 use septet_crypto::{BANK_COUNT, BankId};
 use septet_fixtures::derive_link_key;
-use septet_ledger::{Genesis, Height, Role};
+use septet_ledger::{CommitteeChain, Genesis, Height, Role};
 use septet_link::run_with_timeout;
-use septet_messages::validator::{PeerMessage, ValidatorClient, ValidatorStatus};
+use septet_messages::{
+    committees::wait_for_change,
+    validator::{PeerMessage, ValidatorClient, ValidatorStatus},
+};
 use septet_store::{Disk as _, MemoryDisk, Store, StoreOptions};
 use septet_validator::{ArchiveSettings, Hooks};
 use septet_worker::Worker;
@@ -101,6 +104,8 @@ pub struct Cluster {
     archives: Mutex<BTreeMap<BankId, ArchiveSettings>>,
     message_filter: Arc<Mutex<Option<MessageFilter>>>,
     processes: Mutex<BTreeMap<ProcessId, Process>>,
+    /// The `committees.bin` of each bank, which is outside its data directory and so survives the loss of a disk.
+    committees: Mutex<[CommitteeChain; BANK_COUNT]>,
 }
 
 impl Cluster {
@@ -116,6 +121,7 @@ impl Cluster {
             archives: Mutex::default(),
             message_filter: Arc::default(),
             processes: Mutex::default(),
+            committees: Mutex::new(BankId::ALL.map(|_| COMMITTEES.clone())),
         };
         cluster.validators = BankId::ALL.map(|bank| cluster.connect_to_validator(bank, Role::Console, bank)).into();
         cluster.reset_conditions();
@@ -177,11 +183,50 @@ impl Cluster {
         });
         let (resources, worker_slot, cluster) = (context.resources.clone(), WorkerSlot::default(), self.clone());
         let (slot, archive) = (worker_slot.clone(), self.archives.lock().get(&bank).cloned());
+        let committees = self.committees.lock()[bank.to_index()].clone();
         let task = context.spawn(move |context| async move {
-            let result = id.run(context, disks.ledger, archive, hooks, slot).await;
+            let (follower, validators) = (context.child("follower"), BankId::ALL.map(|bank| ProcessId::Validator(bank).get_address().into()));
+            let result = tokio::select! {
+                biased;
+                result = id.run(context, committees.clone(), disks.ledger, archive, hooks, slot) => result,
+                extended = wait_for_change(&follower, &committees, &validators), if id == ProcessId::Validator(bank) => {
+                    return cluster.change_committees(bank, extended);
+                }
+            };
             cluster.record_exit(id, result.map_or_else(|error| format!("{error:#}"), |()| "no error".into()));
         });
         RunningProcess { resources, worker_slot, _task: task.abort_on_drop() }
+    }
+
+    /// Starts the running processes of `bank` again with `committees`, as each does when it learns of a new link.
+    fn change_committees(self: &Arc<Self>, bank: BankId, committees: CommitteeChain) {
+        self.committees.lock()[bank.to_index()] = committees;
+        for id in ProcessId::list_processes(&[bank]) {
+            let is_running = |process: &&Process| process.running.is_some();
+            let is_failure_expected =
+                self.processes.lock().get(&id).filter(is_running).map(|process| process.is_failure_expected);
+            let Some(is_failure_expected) = is_failure_expected else { continue };
+            self.crash_process(id, CrashKind::Kill);
+            let mut processes = self.processes.lock();
+            let process = processes.entry(id).or_default();
+            process.is_failure_expected = is_failure_expected;
+            process.running = Some(self.spawn_process(id, process.disks.clone()));
+        }
+    }
+
+    /// Returns the longest committee chain of any bank.
+    pub fn get_committees(&self) -> CommitteeChain {
+        self.committees
+            .lock()
+            .iter()
+            .max_by_key(|chain| chain.get_links().len())
+            .expect("there are seven banks")
+            .clone()
+    }
+
+    /// Makes `bank` lose the links of its committee chain, from its next start on.
+    pub fn erase_committees(&self, bank: BankId) {
+        self.committees.lock()[bank.to_index()] = COMMITTEES.clone();
     }
 
     fn record_exit(&self, id: ProcessId, error: String) {
@@ -229,6 +274,11 @@ impl Cluster {
     /// Permits the running process `id` to exit by itself, which is otherwise a violation.
     pub fn permit_exit(&self, id: ProcessId) {
         self.processes.lock().entry(id).or_default().is_failure_expected = true;
+    }
+
+    /// Undoes [`Self::permit_exit`].
+    pub(crate) fn forbid_exit(&self, id: ProcessId) {
+        self.processes.lock().entry(id).or_default().is_failure_expected = false;
     }
 
     /// Returns the error with which `id` last exited by itself, and forgets it.
@@ -346,9 +396,11 @@ impl Cluster {
     /// Returns the height that the ledger store of the stopped `bank` recovers.
     pub fn read_stored_height(&self, bank: BankId) -> Result<Height> {
         let disk = self.processes.lock()[&ProcessId::Validator(bank)].disks.ledger.copy_after_process_crash();
-        Ok(Store::open_on(Arc::new(disk), Genesis::clone(&GENESIS), StoreOptions::deterministic())?
-            .get_checkpoint()
-            .height)
+        Ok(Self::open_store(disk)?.get_checkpoint().height)
+    }
+
+    pub(crate) fn open_store(disk: MemoryDisk) -> Result<Store> {
+        Ok(Store::open_on(Arc::new(disk), Genesis::clone(&GENESIS), StoreOptions::deterministic())?)
     }
 
     /// Returns the highest checkpoint that any validator has served to its own bank.

@@ -21,5 +21,5 @@ pub static GENESIS: LazyLock<Arc<Genesis>> = LazyLock::new(|| {
     Arc::new(content.try_into().expect("the simulation's genesis is valid"))
 });
 
-/// The only committee of the simulated ledger.
+/// The only committee of the simulated ledger, before any restart.
 pub static COMMITTEES: LazyLock<CommitteeChain> = LazyLock::new(|| CommitteeChain::new(Genesis::clone(&GENESIS)));

@@ -10,6 +10,7 @@ mod cluster;
 mod environment;
 mod genesis;
 mod latency;
+mod lost_disks;
 mod monitor;
 mod process;
 mod scenario;

@@ -52,6 +52,12 @@ impl Monitor {
         self.votes.range((bank, 0, 0)..=(bank, u64::MAX, u64::MAX)).count()
     }
 
+    /// Lets honest banks sign and serve other blocks than before, after a restart that may have lost certified ones.
+    pub fn forget_checkpoints(&mut self) {
+        self.checkpoint_signatures.clear();
+        self.served_height = Height::ZERO;
+    }
+
     fn record_vote(&mut self, bank: BankId, epoch: u64, vote: &Vote<Scheme, sha256::Digest>) {
         let view = vote.view().get();
         let votes = self.votes.entry((bank, epoch, view)).or_default();

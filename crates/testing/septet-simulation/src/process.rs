@@ -9,13 +9,13 @@ use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId};
 use septet_custodian::{self as custodian, CustodianSettings};
 use septet_fixtures::{derive_decryption_key, derive_link_key};
-use septet_ledger::Role;
+use septet_ledger::{CommitteeChain, Role};
 use septet_link::PeerAddress;
 use septet_store::{MemoryDisk, StoreOptions};
 use septet_validator::{self as validator, ArchiveSettings, Hooks, ValidatorConfig};
 use septet_worker::{Worker, WorkerConfig};
 
-use crate::{environment::SimulatedContext, genesis::COMMITTEES};
+use crate::environment::SimulatedContext;
 
 /// One process of one bank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,12 +68,13 @@ impl ProcessId {
     pub(crate) async fn run(
         self,
         context: SimulatedContext,
+        committees: CommitteeChain,
         ledger_disk: MemoryDisk,
         archive: Option<ArchiveSettings>,
         hooks: Arc<dyn Hooks>,
         worker_slot: WorkerSlot,
     ) -> anyhow::Result<()> {
-        let (bank, listen_address, committees) = (self.get_bank(), self.get_address(), COMMITTEES.clone());
+        let (bank, listen_address) = (self.get_bank(), self.get_address());
         let validator_addresses = BankId::ALL.map(|bank| Self::Validator(bank).get_address().into());
         match self {
             Self::Validator(_) | Self::DuplicateValidator(_) => {

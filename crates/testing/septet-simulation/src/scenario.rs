@@ -15,6 +15,8 @@ use crate::{Clients, Cluster, CrashKind, DiskImages, InitialState, ProcessId, Ru
 const STEP_COUNT: usize = 16;
 /// One seed in this many applies its faults to key generation, which takes most of the CPU time of such a run.
 const GENESIS_SEED_INTERVAL: u64 = 16;
+/// One seed in this many continues with the loss of three or more disks, and with an all-bank restart.
+const RESTART_SEED_INTERVAL: u64 = 2;
 /// Longer than validators keep blocks, so that a bank that was absent needs state transfer.
 const IDLE_DURATION: Duration = Duration::from_secs(100);
 
@@ -28,6 +30,14 @@ pub fn run_random_scenario(seed: u64) -> Result<RunSummary> {
             Scenario { cluster, clients, rng, recovering_banks: BTreeSet::new(), backup: DiskImages::default() };
         for _ in 0..STEP_COUNT {
             scenario.run_step().await?;
+        }
+        if seed % RESTART_SEED_INTERVAL == 1 {
+            for _ in 0..scenario.rng.random_range(1..=2) {
+                scenario.lose_disks().await.context("the restart after lost disks failed")?;
+            }
+            for _ in 0..STEP_COUNT / 4 {
+                scenario.run_step().await?;
+            }
         }
         Ok(())
     })
@@ -144,6 +154,53 @@ impl Scenario<'_> {
                 cluster.context.sleep(Duration::from_secs(5)).await;
             }
         }
+        Ok(())
+    }
+
+    /// Stops up to two banks, and later erases three to seven disks under load, or replaces them with older ledger stores.
+    /// Then it restarts the ledger. The blocks that the restart loses can have times in the future.
+    async fn lose_disks(&mut self) -> Result<()> {
+        let cluster = self.cluster;
+        self.require_progress(BANK_COUNT).await?;
+        self.clients.wait_for_tasks().await?;
+        self.recovering_banks.clear();
+        cluster.context.sleep(Duration::from_secs(1)).await;
+        let mut ledger_copies = cluster.copy_disks();
+        let mut banks = BankId::ALL;
+        banks.shuffle(&mut self.rng);
+        let (lost_count, stopped_count) = (self.rng.random_range(3..=BANK_COUNT), self.rng.random_range(0..=2));
+        let copy_count = self.rng.random_range(if lost_count == BANK_COUNT { 1 } else { 0 }..=lost_count);
+        let clock_offset_ms = if lost_count >= QUORUM && stopped_count == 2 && self.rng.random() { 20_000 } else { 0 };
+        tracing::info!(?banks, lost_count, stopped_count, copy_count, clock_offset_ms, "losing disks");
+        cluster.crash_banks(&banks[BANK_COUNT - stopped_count..], CrashKind::Kill);
+        banks.iter().for_each(|&bank| cluster.set_clock_offset(bank, clock_offset_ms));
+        let duration = draw_duration(&mut self.rng, 200.0, 5_000.0);
+        septet_link::run_with_timeout(&cluster.context, duration, self.generate_load()).await;
+        cluster.crash_banks(&banks, [CrashKind::Kill, CrashKind::TornWrites][self.rng.random_range(0..2)]);
+        if lost_count >= QUORUM {
+            self.clients.abort_tasks();
+            cluster.monitor.lock().forget_checkpoints();
+        }
+        ledger_copies.retain_ledgers(&banks[..copy_count]);
+        cluster.replace_disks(&banks[..lost_count], &ledger_copies);
+        cluster.reset_conditions();
+        cluster.seal_logs().await?;
+        if self.rng.random() {
+            cluster.erase_committees(banks[0]);
+        }
+        if self.rng.random() {
+            cluster.start_banks(&banks);
+            banks.iter().for_each(|&bank| cluster.permit_exit(ProcessId::Validator(bank)));
+            cluster.context.sleep(draw_duration(&mut self.rng, 50.0, 2_000.0)).await;
+            cluster.crash_banks(&banks[..self.rng.random_range(1..=BANK_COUNT)], CrashKind::PowerLoss);
+        }
+        cluster.restart_with_discards().await?;
+        self.backup = DiskImages::default();
+        if lost_count < QUORUM {
+            return self.clients.require_all_acknowledgements();
+        }
+        let voided_count = self.clients.discard_lost_acknowledgements()?;
+        tracing::info!(voided_count, "the restart has voided certificates");
         Ok(())
     }
 

@@ -9,7 +9,8 @@ use tokio::sync::{SetOnce, mpsc, oneshot};
 use crate::error::{ApiError, ErrorCode, Result};
 
 /// Element `n` converts schema version `n` to the next.
-pub(crate) const MIGRATIONS: [&str; 2] = [include_str!("schema.sql"), include_str!("schema_2.sql")];
+pub(crate) const MIGRATIONS: [&str; 3] =
+    [include_str!("schema.sql"), include_str!("schema_2.sql"), include_str!("schema_3.sql")];
 const SCHEMA_VERSION: u32 = MIGRATIONS.len() as u32;
 const MAX_QUEUED_OPERATIONS: usize = 1024;
 

@@ -8,7 +8,7 @@ use std::{convert::Infallible, mem::take, sync::Arc, sync::atomic::Ordering, tim
 use septet_wallet::{RequestMonitor, WalletError};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{clock::LocalTime, records::lost_blocks::store_searched_prefix, state::Shop};
+use crate::{clock::LocalTime, records::lost_blocks::store_position, state::Shop};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// On an idle ledger, the synced time advances at this interval.
@@ -27,10 +27,10 @@ pub async fn run_monitor(shop: Arc<Shop>, mut monitor: RequestMonitor) -> anyhow
             Ok((new_entries, time_ms)) => {
                 entries.extend(new_entries);
                 if !entries.is_empty() {
-                    let prefix = monitor.encode_searched_prefix();
-                    let store_prefix =
-                        shop.database.run_operation(move |connection| store_searched_prefix(connection, &prefix));
-                    tokio::try_join!(biased; store_prefix, shop.record_payments(take(&mut entries)))?;
+                    let position = monitor.get_position();
+                    let position_update =
+                        shop.database.run_operation(move |connection| store_position(connection, position));
+                    tokio::try_join!(biased; position_update, shop.record_payments(take(&mut entries)))?;
                 }
                 shop.advance_synced_time(time_ms, start.advance_to(LocalTime::now()));
                 if shop.estimate_ledger_time_ms().is_some() {

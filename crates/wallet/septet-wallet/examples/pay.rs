@@ -25,7 +25,8 @@ async fn main() -> Result<()> {
     let (payment, wallet) = tokio::spawn(async move { (wallet.pay(&instruction).await, wallet) }).await?;
     let payment = payment?;
 
-    let certificate = wallet.get_committees().attach_changes(&payment.certificate, payment.certificate.get_epoch());
+    let certificate =
+        wallet.get_committees().attach_changes(&payment.certificate, payment.certificate.get_checkpoint());
     verify_offline(&genesis, &payment.body, &certificate.to_bytes())?;
     println!("{} is committed", payment.reference);
     Ok(())

@@ -1,18 +1,37 @@
 //! Converts the content of a wallet file of an earlier format.
 
 use crate::reads::Cohort;
-use crate::state::{Identity, Paths, State};
+use crate::state::{Identity, Paths, PendingPayment, RecoveryPhase, Requests, SentPayment, State, Watch};
+use crate::{
+    HistoryEntry, PaymentId, PaymentRequest, RequestFingerprint, Transfer, freeze::FreezeView,
+    payment_delay::PaymentDelay,
+};
 use borsh::BorshDeserialize;
 use septet_crypto::{Note, PartialNoteTree, encode};
-use septet_ledger::Height;
-use septet_ledger::view::PublicParameters;
-use std::{collections::BTreeMap, io};
+use septet_ledger::view::{NullifierPrefix, PublicParameters};
+use septet_ledger::{BlockPosition, Height, PaymentReference, Sequence};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 use zeroize::Zeroizing;
 
 pub(crate) const OUTDATED_VERSIONS: [u8; 3] = [2, 3, 4];
 
 /// The identity, and the fields of `State` up to `notes`.
 type LeadingFields = (Identity, Height, u64, Option<u64>, bool, BTreeMap<u64, Note>);
+/// The fields of `State` from `paths` to `exposed_positions`.
+type Version4Fields = (
+    (Paths, Cohort, Option<PublicParameters>, PaymentDelay, BTreeSet<(u32, NullifierPrefix)>, Option<FreezeView>),
+    (Vec<PendingPayment>, Vec<Transfer>, BTreeMap<(Sequence, bool), HistoryEntry>, BTreeMap<PaymentId, SentPayment>),
+    (Vec<Transfer>, Requests, BTreeMap<Watch, u64>, u64, [BTreeSet<u64>; 4], u64, BTreeSet<PaymentId>),
+    (BTreeMap<u32, PaymentRequest>, BTreeMap<Sequence, RequestFingerprint>, BTreeMap<PaymentId, bool>),
+    (BTreeSet<(Sequence, bool)>, BTreeSet<u64>),
+);
+/// The height, time and note count of the newest checkpoint, and the frontier of the searched notes.
+type Version4Position = (Option<(Height, u64, u64)>, (PartialNoteTree, u64, u64));
+type Version4Recovery =
+    (RecoveryPhase, BTreeMap<(Sequence, bool), HistoryEntry>, Vec<HistoryEntry>, Vec<PaymentReference>, Option<u64>);
 type PreviousCohort = ([u32; 14], u64, Option<u64>, BTreeMap<u64, u8>, Option<u64>, Option<u64>, PartialNoteTree);
 type PreviousDelay = (bool, Option<u64>);
 type Plaintext = Zeroizing<Vec<u8>>;
@@ -25,13 +44,7 @@ pub(crate) fn upgrade_content(version: u8, plaintext: Plaintext) -> io::Result<P
         4 => plaintext,
         _ => return Ok(plaintext),
     };
-    Ok(upgrade_version_4(&version_4))
-}
-
-/// Appends the defaults of the fields that version 5 added to `State`.
-fn upgrade_version_4(plaintext: &[u8]) -> Plaintext {
-    let State { discarded_expiry_ms, withdrawal_delay, first_seen_entries, .. } = State::default();
-    Zeroizing::new([plaintext, &encode(&(discarded_expiry_ms, withdrawal_delay, first_seen_entries))].concat())
+    upgrade_version_4(&version_4)
 }
 
 /// Version 0.1.0 read a checkpoint's committee epoch as the upper two bytes of its height, and 0.2.0 kept that value.
@@ -53,9 +66,8 @@ fn encode_added_fields() -> Vec<u8> {
         state.id_aliases,
         state.unreported_entries,
         state.exposed_positions,
-        state.newest_checkpoint,
-        state.searched_prefix,
-        state.recovery,
+        Version4Position::default(),
+        Version4Recovery::default(),
     );
     encode(&added_fields)
 }
@@ -83,10 +95,25 @@ fn upgrade_version_3(plaintext: &[u8]) -> io::Result<Plaintext> {
     Ok(Zeroizing::new([leading_bytes, &new_fields, remainder, &encode_added_fields()].concat()))
 }
 
+/// Replaces the newest checkpoint and the frontier of the searched notes with the position of that checkpoint, and
+/// appends the defaults of the fields that version 5 added.
+fn upgrade_version_4(plaintext: &[u8]) -> io::Result<Plaintext> {
+    let mut remainder = plaintext;
+    let ((_, known_height, ..), _) = <(LeadingFields, Version4Fields)>::deserialize(&mut remainder)?;
+    let leading_bytes = &plaintext[..plaintext.len() - remainder.len()];
+    let (newest_checkpoint, _) = Version4Position::deserialize(&mut remainder)?;
+    let (height, time_ms, _) = newest_checkpoint.unwrap_or((known_height, 0, 0));
+    let State { recovery, discarded_expiry_ms, withdrawal_delay, first_seen_entries, .. } = State::default();
+    let added_fields = encode(&(recovery.restart_time_ms, discarded_expiry_ms, withdrawal_delay, first_seen_entries));
+    let position = encode(&BlockPosition { restart_time_ms: 0, height, time_ms });
+    Ok(Zeroizing::new([leading_bytes, &position, remainder, &added_fields].concat()))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use septet_crypto::{BankId, Digest, decode};
+    use septet_ledger::CommitteeChain;
 
     #[test]
     fn removes_the_committee_epoch_from_the_height() {
@@ -96,13 +123,46 @@ mod tests {
             Identity { seed_phrase: "phrase".to_owned(), seed: [2; 64], ledger_id, home_bank: BankId::ALL[0] };
         let leading_fields: LeadingFields =
             (identity, Height(0x0101 << 48 | EXPECTED_HEIGHT), 7, None, false, BTreeMap::new());
-        let version_2 = encode(&(&leading_fields, PartialNoteTree::default(), PreviousCohort::default()));
+        // The fields from `freeze_view` to `restored_note_count`.
+        let (
+            (.., freeze_view),
+            payments,
+            (unacknowledged, requests, watches, scanned_count, positions, restored_count, _),
+            ..,
+        ) = Version4Fields::default();
+        let common_fields =
+            (freeze_view, payments, unacknowledged, requests, watches, scanned_count, positions, restored_count);
+        let version_2 =
+            encode(&(&leading_fields, PartialNoteTree::default(), PreviousCohort::default(), &common_fields));
         let trailing_fields = (Cohort::default(), None::<PublicParameters>, 0u64, PreviousDelay::default());
-        let version_3 = encode(&(&leading_fields, Paths::default(), trailing_fields));
+        let version_3 = encode(&(
+            &leading_fields,
+            Paths::default(),
+            trailing_fields,
+            State::default().request_payments,
+            &common_fields,
+        ));
         for (version, plaintext) in [(2, version_2), (3, version_3)] {
             let upgraded = upgrade_content(version, Zeroizing::new(plaintext)).unwrap();
-            let (_, height, synced_note_count, ..) = LeadingFields::deserialize(&mut upgraded.as_slice()).unwrap();
-            assert_eq!((height, synced_note_count), (Height(EXPECTED_HEIGHT), 7), "version {version}");
+            let (_, state): (Identity, State) = decode(&upgraded).unwrap();
+            assert_eq!((state.height, state.synced_note_count), (Height(EXPECTED_HEIGHT), 7), "version {version}");
+            assert_eq!(state.position.height, state.height, "version {version}");
+        }
+    }
+
+    #[test]
+    fn recognizes_a_lost_block_that_a_converted_file_has_seen() {
+        let founding = CommitteeChain::new(septet_fixtures::create_genesis(None));
+        let ledger_id = founding.get_genesis().get_ledger_id();
+        let identity = Identity { seed_phrase: String::new(), seed: [2; 64], ledger_id, home_bank: BankId::ALL[0] };
+        let leading_fields: LeadingFields = (identity, Height(10), 7, None, false, BTreeMap::new());
+        let position: Version4Position = (Some((Height(10), 100, 7)), Default::default());
+        let version_4 = encode(&(leading_fields, Version4Fields::default(), position, Version4Recovery::default()));
+        let (_, state): (Identity, State) = decode(&upgrade_content(4, Zeroizing::new(version_4)).unwrap()).unwrap();
+        for (root_height, expected) in [(9, true), (10, false)] {
+            let restart = septet_fixtures::create_restart(&founding, Height(root_height), 500);
+            let chain = founding.to_extended(&[septet_fixtures::certify_restart(restart)]).unwrap();
+            assert_eq!(state.position.is_lost(&chain), expected, "root_height {root_height}");
         }
     }
 }

@@ -3,7 +3,7 @@
 use crate::{Result, WalletError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{EscrowKeystream, EscrowPlaintext, EscrowPoint, Note};
-use septet_ledger::{CommitCertificate, CommitteeChain, CommitteeChange, PaymentBody, WithChanges};
+use septet_ledger::{ChainLink, CommitCertificate, CommitteeChain, PaymentBody, WithChanges};
 use std::fmt::Display;
 
 /// Shows anyone the sender, recipient and amount of one committed payment, and nothing of any other.
@@ -17,8 +17,8 @@ pub struct Receipt {
     pub shared_point: EscrowPoint,
     /// The position of output 1, where the payee looks for it. Only the payee's wallet checks it.
     pub position: u64,
-    /// The changes that lead from genesis to the committee of `certificate`.
-    pub committee_changes: Vec<CommitteeChange>,
+    /// The changes and restarts that lead from genesis to the checkpoint of `certificate`.
+    pub committee_changes: Vec<ChainLink>,
 }
 
 fn create_error(cause: impl Display) -> WalletError {

@@ -3,12 +3,12 @@
 use crate::freeze::FreezeView;
 use crate::keys::Salt;
 use crate::payment_delay::PaymentDelay;
-use crate::reads::{CheckpointSummary, Cohort};
+use crate::reads::Cohort;
 use crate::{Instruction, Memo, PaymentId, PaymentRequest, RequestFingerprint, Transfer};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Amount, BankId, LedgerId, Note, PartialNoteTree, TILE_WIDTH};
 use septet_ledger::view::{NullifierPrefix, PublicParameters};
-use septet_ledger::{Height, NoteTag, Payment, PaymentReference, Sequence};
+use septet_ledger::{BlockPosition, Height, NoteTag, Payment, PaymentReference, Sequence};
 use std::collections::{BTreeMap, BTreeSet};
 use zeroize::ZeroizeOnDrop;
 
@@ -111,14 +111,6 @@ pub(crate) struct Paths {
     pub note_count: u64,
 }
 
-/// The note tree at one anchor, as its frontier.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct TreePrefix {
-    pub frontier: PartialNoteTree,
-    pub note_count: u64,
-    pub time_ms: u64,
-}
-
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum RecoveryPhase {
     #[default]
@@ -141,6 +133,8 @@ pub(crate) struct Recovery {
     pub lost_references: Vec<PaymentReference>,
     /// The ledger time up to which the latest recovery has restored the history.
     pub end_time_ms: Option<u64>,
+    /// The time of the newest restart that the latest recovery knew.
+    pub restart_time_ms: u64,
 }
 
 /// All that the wallet has learned from the ledger, and its payments in flight.
@@ -200,10 +194,8 @@ pub(crate) struct State {
     pub unreported_entries: BTreeSet<(Sequence, bool)>,
     /// The unspent notes whose nullifiers banks may have seen in an attempt that ended without committing.
     pub exposed_positions: BTreeSet<u64>,
-    /// The highest checkpoint seen.
-    pub newest_checkpoint: Option<CheckpointSummary>,
-    /// The notes under the anchor of the latest lookups. No watch has advanced beyond them.
-    pub searched_prefix: TreePrefix,
+    /// The newest block seen. The state is invalid if a restart of the ledger has lost it.
+    pub position: BlockPosition,
     pub recovery: Recovery,
     /// The ledger time until which the payments that a recovery has discarded can still commit. A frozen account
     /// cannot invalidate them by spending their inputs.

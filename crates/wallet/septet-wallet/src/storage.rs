@@ -86,8 +86,8 @@ struct WalletFile {
     /// The result of [`read_header`] after the last open or save.
     expected_header: Mutex<Option<Vec<u8>>>,
     key: PassphraseKey,
-    /// An epoch that the network file is known to have.
-    saved_epoch: Mutex<CommitteeEpoch>,
+    /// A committee epoch and the time of a restart that the network file is known to have.
+    saved_chain_end: Mutex<(CommitteeEpoch, u64)>,
     _lock: File,
 }
 
@@ -120,7 +120,7 @@ impl Storage {
                         path,
                         expected_header: Mutex::new(None),
                         key,
-                        saved_epoch: Mutex::default(),
+                        saved_chain_end: Mutex::default(),
                         _lock: lock,
                     }),
                 })
@@ -139,7 +139,7 @@ impl Storage {
         let lock = acquire_lock(path.parent().unwrap_or(directory), LOCK_TIMEOUT)?;
         let expected_header = Mutex::new(read_header(&path)?);
         let (key, content) = decrypt_file(&path, passphrase)?;
-        let file = Some(WalletFile { path, expected_header, key, saved_epoch: Mutex::default(), _lock: lock });
+        let file = Some(WalletFile { path, expected_header, key, saved_chain_end: Mutex::default(), _lock: lock });
         Ok((Self { directory: directory.to_owned(), file }, content))
     }
 
@@ -152,15 +152,15 @@ impl Storage {
     /// Adds the changes of `committees` that the network file lacks. It reads the file again, to keep a user's edits.
     pub fn save_committees(&self, committees: &CommitteeChain) -> Result<()> {
         let Some(file) = &self.file else { return Ok(()) };
-        let (mut saved_epoch, epoch) = (file.saved_epoch.lock(), committees.get_newest().get_epoch());
-        if *saved_epoch < epoch {
+        let chain_end = (committees.get_newest().get_epoch(), committees.get_restart_time_ms());
+        let mut saved_chain_end = file.saved_chain_end.lock();
+        if *saved_chain_end != chain_end {
             let path = self.directory.join(NETWORK_FILE_NAME);
             let mut network: NetworkFile = files::read_json(&path)?;
-            if network.committee_changes.len() < committees.get_changes().len() {
-                network.apply_changes(committees);
+            if network.apply_changes(committees).with_context(|| format!("cannot update {}", path.display()))? {
                 files::write_json(&path, &network)?;
             }
-            *saved_epoch = epoch;
+            *saved_chain_end = chain_end;
         }
         Ok(())
     }

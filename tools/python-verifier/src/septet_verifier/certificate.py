@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from .encoding import Reader, compute_hash, encode_integer, require
+from .encoding import Reader, VerificationError, compute_hash, encode_integer, require
 from .genesis import Genesis
 from .signatures import read_signatures, verify_quorum
 
@@ -40,6 +40,29 @@ def read_entry(reader: Reader) -> Entry:
     return Entry(reader.read_integer(8), reader.read_integer(8), reader.read_array(32))
 
 
+def verify_checkpoint_signatures(
+    digest: bytes, signatures: dict[int, bytes], block: tuple[int, int, int], genesis: Genesis
+) -> None:
+    """Verify the signatures of the checkpoint hash `digest`, and that no restart has lost its block.
+
+    `block` is the checkpoint's committee epoch, height and time.
+    """
+    (epoch, height, time_ms), restarts = block, genesis.restarts
+    # Validators bind their signatures to the newest restart whose root is below the block.
+    roots = [(restart.committee_epoch, restart.root_height) for restart in restarts]
+    count = max((index + 1 for index, root in enumerate(roots) if root < (epoch, height)), default=0)
+    digests = [digest, *(compute_hash("septet/after-restart/v1", each.restart_id, digest) for each in restarts[:count])]
+    keys, message = genesis.get_consensus_keys(epoch), f"a restart of the ledger has lost the block at height {height}"
+    for lost_digest in digests[:-1]:
+        try:
+            verify_quorum("checkpoint", lost_digest, signatures, keys)
+        except VerificationError:
+            continue
+        raise VerificationError(message)
+    verify_quorum("checkpoint", digests[-1], signatures, keys)
+    require(all(restart.keeps_block(height, time_ms) for restart in restarts[count:]), message)
+
+
 def read_certified_checkpoint(reader: Reader, genesis: Genesis) -> Checkpoint:
     """Read a checkpoint and verify its signatures."""
     start_offset = reader.offset
@@ -51,7 +74,7 @@ def read_certified_checkpoint(reader: Reader, genesis: Genesis) -> Checkpoint:
     parameters_hash = reader.read_array(32)
     digest = compute_hash("septet/checkpoint/v1", reader.get_bytes_since(start_offset))
     signatures = read_signatures(reader)
-    verify_quorum("checkpoint", digest, signatures, genesis.get_consensus_keys(epoch))
+    verify_checkpoint_signatures(digest, signatures, (epoch, height, time_ms), genesis)
     if epoch < len(genesis.epoch_ends):
         end = genesis.epoch_ends[epoch]
         is_earlier = height < end.height and time_ms < end.time_ms and entry_count < end.entry_count

@@ -1,11 +1,16 @@
-"""The chain of committee changes, and the files that start with one (docs/protocol/committees.md)."""
+"""The chain of committee changes and restarts, and the files that start with one (docs/protocol/committees.md)."""
 
 from dataclasses import replace
 
 from .certificate import Checkpoint, Entry, read_commit_certificate
-from .encoding import Reader, compute_hash, require
-from .genesis import EpochEnd, Genesis
+from .encoding import BANKS, Reader, compute_hash, require
+from .genesis import EpochEnd, Genesis, Restart
 from .operations import read_replacement
+from .signatures import verify_quorum
+
+# A change starts with the ledger id instead.
+RESTART_MARKER = bytes(32)
+MAX_FAULTY_BANKS = 2
 
 
 def read_change(reader: Reader, genesis: Genesis) -> EpochEnd:
@@ -20,14 +25,54 @@ def read_change(reader: Reader, genesis: Genesis) -> EpochEnd:
     return EpochEnd(last.digest, last.height, last.time_ms, last.entry_count, replacement.bank, replacement.new_keys)
 
 
+def read_restart(reader: Reader, genesis: Genesis) -> Restart:
+    """Read the restart that follows the links of `genesis`, and verify that all seven banks signed it."""
+    start_offset = reader.offset
+    genesis.read_ledger_id(reader)
+    epoch, previous_id = reader.read_integer(2), reader.read_option(lambda reader: reader.read_array(32))
+    reader.read_integer(8)  # restart_epoch
+    time_ms = reader.read_integer(8)
+    reader.read_array(32)  # root_digest
+    root_height, block_times_ms = reader.read_integer(8), reader.read_list(lambda reader: reader.read_integer(8))
+    reader.read_integer(8)  # first_uncertain_sequence
+    restart_id = compute_hash("septet/restart/v2", reader.get_bytes_since(start_offset))
+    previous = genesis.restarts[-1] if genesis.restarts else None
+    is_linked = previous_id == (previous.restart_id if previous else None) and epoch == len(genesis.epoch_ends)
+    is_later = time_ms > (previous.time_ms if previous else 0)
+    require(is_linked and is_later, f"the restart with time_ms {time_ms} does not follow the links before it")
+    signatures = {bank: reader.read_array(64) for bank in BANKS}
+    verify_quorum("restart", restart_id, signatures, genesis.get_consensus_keys(epoch))
+    return Restart(restart_id, epoch, previous_id, time_ms, root_height, tuple(block_times_ms))
+
+
+def read_link(reader: Reader, genesis: Genesis) -> EpochEnd | Restart:
+    if not reader.data.startswith(RESTART_MARKER, reader.offset):
+        return read_change(reader, genesis)
+    reader.read_array(len(RESTART_MARKER))
+    return read_restart(reader, genesis)
+
+
+def replaces_links(chain: Genesis, known: Genesis, index: int) -> bool:
+    """Return whether link `index` of `chain` is a restart that has lost the links of `known` from that index on."""
+    restart = chain.links[index]
+    if not isinstance(restart, Restart):
+        return False
+    signers, current = (known.get_consensus_keys(epoch) for epoch in (restart.committee_epoch, len(known.epoch_ends)))
+    has_honest_signer = sum(signers[bank] == current[bank] for bank in BANKS) > MAX_FAULTY_BANKS
+    return has_honest_signer and all(link.time_ms < restart.time_ms for link in known.links[index:])
+
+
 def read_changes(reader: Reader, genesis: Genesis) -> Genesis:
-    """Read the changes from epoch 0, and return `genesis` with those that it lacks."""
-    chain = replace(genesis, epoch_ends=())
+    """Read the changes and restarts from epoch 0, and return `genesis` with those that it lacks."""
+    chain = replace(genesis, links=())
     for _ in range(reader.read_integer(4)):
-        chain = replace(chain, epoch_ends=(*chain.epoch_ends, read_change(reader, chain)))
-    for epoch, (actual, expected) in enumerate(zip(chain.epoch_ends, genesis.epoch_ends, strict=False)):
-        require(actual == expected, f"the file and --committees have different ends of committee epoch {epoch}")
-    return chain if len(chain.epoch_ends) > len(genesis.epoch_ends) else genesis
+        chain = replace(chain, links=(*chain.links, read_link(reader, chain)))
+    for index, (actual, expected) in enumerate(zip(chain.links, genesis.links, strict=False)):
+        if actual != expected:
+            message = f"the file contradicts link {index} of --committees; a restart may have lost its block"
+            require(replaces_links(chain, genesis, index), message)
+            return chain
+    return chain if len(chain.links) > len(genesis.links) else genesis
 
 
 def verify_chain_file(data: bytes, genesis: Genesis) -> Genesis:

@@ -31,8 +31,25 @@ class EpochEnd:
 
 
 @dataclass(frozen=True)
+class Restart:
+    """An all-bank restart. `block_times_ms` are those of the root and of its ancestors, newest first."""
+
+    restart_id: bytes
+    committee_epoch: int
+    previous_id: bytes | None
+    time_ms: int
+    root_height: int
+    block_times_ms: tuple[int, ...]
+
+    def keeps_block(self, height: int, time_ms: int) -> bool:
+        """Return whether the ledger still has that block, which was final before the restart."""
+        depth = self.root_height - height
+        return depth >= 0 and self.block_times_ms[depth : depth + 1] in ((), (time_ms,))
+
+
+@dataclass(frozen=True)
 class Genesis:
-    """The trusted input, and the `epoch_ends` that have been verified from it. Keys are the founders', by bank."""
+    """The trusted input, and the `links` that have been verified from it. Keys are the founders', by bank."""
 
     ledger_id: bytes
     currency_code: str
@@ -41,7 +58,15 @@ class Genesis:
     consensus_keys: dict[int, bytes]
     custodian_keys: dict[int, bytes]
     approval_keys: dict[int, bytes]
-    epoch_ends: tuple[EpochEnd, ...] = ()
+    links: tuple[EpochEnd | Restart, ...] = ()
+
+    @property
+    def epoch_ends(self) -> tuple[EpochEnd, ...]:
+        return tuple(link for link in self.links if isinstance(link, EpochEnd))
+
+    @property
+    def restarts(self) -> tuple[Restart, ...]:
+        return tuple(link for link in self.links if isinstance(link, Restart))
 
     def get_consensus_keys(self, epoch: int) -> dict[int, bytes]:
         require(epoch <= len(self.epoch_ends), f"no changes lead to committee epoch {epoch}; see --committees")

@@ -1,10 +1,13 @@
 //! What a validator must remember so that it never signs conflicting votes.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io::{self, Read as _},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use septet_crypto::{BANK_COUNT, BankId, Digest};
+use septet_crypto::{BANK_COUNT, BankId, Digest, Signature};
 use septet_messages::validator::{RestartConsent, RestartEpoch, Round, SignedRestart, View};
 
 use crate::terms::OPTIMISTIC_VIEW_COUNT;
@@ -53,9 +56,27 @@ pub enum LogStatus {
     /// [`VoteState::may_lack_notarize_vote`] applies.
     Complete { after_view: View },
     /// The operator has agreed to an all-bank restart. The validator never votes in the current epoch again.
-    Sealed(RestartConsent),
+    Sealed(#[borsh(serialize_with = "serialize_consent", deserialize_with = "deserialize_consent")] RestartConsent),
     /// The validator has seen conflicting certificates and refuses to run.
     Halted { reason: String },
+}
+
+/// Follows a consent's epoch. Logs of version 0.3.0 and earlier have an optional signed root there, with the tag 0 or 1.
+const CONSENT_FORMAT_TAG: u8 = 2;
+
+fn serialize_consent(consent: &RestartConsent, writer: &mut impl io::Write) -> io::Result<()> {
+    (consent.epoch, CONSENT_FORMAT_TAG, consent.time_ms, consent.discard_height, &consent.signed_restart)
+        .serialize(writer)
+}
+
+fn deserialize_consent(reader: &mut impl io::Read) -> io::Result<RestartConsent> {
+    let (epoch, tag): (_, u8) = BorshDeserialize::deserialize_reader(reader)?;
+    if tag != CONSENT_FORMAT_TAG {
+        Option::<(Digest, Signature)>::deserialize_reader(&mut [tag].as_slice().chain(reader))?;
+        return Ok(RestartConsent { epoch, ..Default::default() });
+    }
+    let (time_ms, discard_height, signed_restart) = BorshDeserialize::deserialize_reader(reader)?;
+    Ok(RestartConsent { epoch, time_ms, discard_height, signed_restart })
 }
 
 /// The durable consensus state, apart from blocks.
@@ -86,7 +107,7 @@ impl VoteState {
     pub fn seal_for_upgrade(mut self) -> Self {
         if matches!(self.status, LogStatus::Incomplete | LogStatus::Complete { .. }) {
             let epoch = RestartEpoch(self.get_epoch().0.saturating_add(1));
-            self.status = LogStatus::Sealed(RestartConsent { epoch, signed_root: None });
+            self.status = LogStatus::Sealed(RestartConsent { epoch, ..Default::default() });
         }
         self
     }
@@ -96,7 +117,7 @@ impl VoteState {
         match &mut self.status {
             LogStatus::Complete { .. } => self.status = LogStatus::Incomplete,
             // The restart may have completed, and the validator may have voted in the new epoch.
-            LogStatus::Sealed(consent) => consent.signed_root = None,
+            LogStatus::Sealed(consent) => consent.signed_restart = None,
             LogStatus::Incomplete | LogStatus::Halted { .. } => {}
         }
     }
@@ -218,5 +239,15 @@ mod tests {
         assert!(
             state.lacks_vote(&Artifact { block_digest: Some(Digest([2; 32])), ..create_artifact(50, NotarizeVote) })
         );
+    }
+
+    #[test]
+    fn reads_the_consent_of_version_0_3_0() {
+        const SEALED_TAG: u8 = 2;
+        let expected = LogStatus::Sealed(RestartConsent { epoch: RestartEpoch(5), ..Default::default() });
+        for signed_root in [None, Some((Digest([1; 32]), Signature([2; 64])))] {
+            let bytes = septet_crypto::encode(&(SEALED_TAG, RestartEpoch(5), signed_root));
+            assert_eq!(septet_crypto::decode::<LogStatus>(&bytes).unwrap(), expected);
+        }
     }
 }

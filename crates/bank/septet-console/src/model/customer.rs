@@ -128,6 +128,8 @@ pub struct Payout {
     pub created_ms: u64,
     /// Whether the money was not delivered, and was returned to the customer.
     pub is_returned: bool,
+    /// Whether a restart of the ledger has lost the withdrawal, so that the customer's account has the amount again.
+    pub is_lost: bool,
 }
 
 /// Asks a checker to return a withdrawal to the account that made it.

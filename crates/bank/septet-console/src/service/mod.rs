@@ -11,6 +11,7 @@ mod former_operator;
 mod health;
 mod identity_escrow;
 mod jobs;
+mod lost_blocks;
 mod officers;
 mod open_payouts;
 mod operations;

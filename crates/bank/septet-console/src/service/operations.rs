@@ -70,7 +70,8 @@ impl Console {
     pub(super) fn insert_operation(&self, connection: &Connection, action: BankAction) -> Result<Digest> {
         let encoded_action = encode(&action);
         let operation_id = self.sign_action(action)?.compute_id(&self.genesis.get_ledger_id());
-        let sql = "INSERT OR IGNORE INTO operations (operation_id, pending_action) VALUES (?, ?)";
+        let sql = "INSERT INTO operations (operation_id, pending_action) VALUES (?1, ?2)
+                   ON CONFLICT DO UPDATE SET pending_action = ?2 WHERE sequence ISNULL AND pending_action ISNULL";
         connection.execute(sql, (operation_id.to_string(), encoded_action))?;
         Ok(operation_id)
     }

@@ -29,6 +29,16 @@ pub(super) fn create_return_note(reference: PaymentReference, payout_note_count:
     create_flagged_note(reference, RETURN_FLAG, payout_note_count)
 }
 
+/// Returns the withdrawal that `action` is a note of.
+pub(super) fn get_noted_withdrawal(action: &BankAction) -> Option<Sequence> {
+    let BankAction::RecordPayout(Sequence(number)) = action else { return None };
+    Some(Sequence(number % (1 << INDEX_SHIFT)))
+}
+
+pub(super) fn is_return_note(action: &BankAction) -> bool {
+    matches!(action, BankAction::RecordPayout(Sequence(number)) if number & RETURN_FLAG != 0)
+}
+
 impl Console {
     async fn find_payout_note(&self, reference: PaymentReference, number: u64) -> Result<Option<LedgerEntry>> {
         let note = match number.checked_sub(1) {

@@ -40,6 +40,7 @@ pub(super) fn read_payout(row: &Row<'_>) -> rusqlite::Result<Payout> {
         settler: row.get("settler")?,
         created_ms: row.get("created_ms")?,
         is_returned: row.get("is_returned")?,
+        is_lost: row.get::<_, i64>("sequence")? < 0,
     })
 }
 

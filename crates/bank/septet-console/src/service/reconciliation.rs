@@ -72,6 +72,7 @@ impl Console {
             self.storage.import_previous_databases()?;
         }
         let start_ms = *start_ms.get_or_insert(block_time_ms);
+        self.reconcile_restarts().await?;
         self.read_own_actions(true).await?;
         self.read_revocations(true).await?;
         self.open_interrupted_payouts().await?;

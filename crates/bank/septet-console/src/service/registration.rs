@@ -7,7 +7,7 @@ use rusqlite::Connection;
 use septet_crypto::{AccountId, Digest, encode};
 use septet_ledger::{BankAction, Registration};
 
-use super::{Console, Officer, Permission, customers::find_account, normalize_text};
+use super::{Console, Officer, Permission, customers::find_account, lost_blocks::is_operation_lost, normalize_text};
 use crate::{
     ErrorCode, Result,
     error::require,
@@ -80,7 +80,9 @@ impl Console {
         let is_new = self.storage.records.read(|connection| find_account(connection, account_id))?.is_none();
         let frozen_count = if is_new { self.count_frozen_accounts(&identity).await? } else { 0 };
         let operation_id = self.storage.records.write(|connection| {
-            if let Some((account, operation_id)) = find_account(connection, account_id)? {
+            if let Some((account, operation_id)) = find_account(connection, account_id)?
+                && !is_operation_lost(connection, operation_id)?
+            {
                 self.repeat_registration(connection, officer, (account, operation_id), identity, options)?;
                 return Ok(operation_id);
             }

@@ -21,7 +21,6 @@ use super::{
     check_no_restore,
     database::{Database, DatabaseKey, open_existing},
     previous_databases::import_previous_databases,
-    read_file_identity,
     storage_key::{list_database_keys, select_database_key},
 };
 
@@ -128,7 +127,10 @@ fn rotate_files(
         copy_database((&path, old_key), (&copy_path, new_key))?;
         if name == RECORDS_FILE_NAME {
             // The console must not take the copy for a restore, and must still detect an actual one.
-            let identities = (read_file_identity(&copy_path)?, read_file_identity(&path)?);
+            let identities = (
+                septet_config::files::read_file_identity(&copy_path)?,
+                septet_config::files::read_file_identity(&path)?,
+            );
             let sql = "UPDATE console_state SET file_identity = iif(file_identity = ?2, ?1, file_identity)";
             let copy = Database::open(copy_path.clone(), new_key, steps)?;
             copy.write(|connection| {

@@ -18,6 +18,7 @@ pub(super) const RECORDS_STEPS: &[&str] = &[
     include_str!("schema/records_deposit_ids.sql"),
     // After release 0.3.0.
     include_str!("schema/records_decisions.sql"),
+    include_str!("schema/records_restarts.sql"),
 ];
 
 /// The steps of `content.sqlite`.

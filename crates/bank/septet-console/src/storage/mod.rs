@@ -10,11 +10,7 @@ mod search;
 mod storage_key;
 mod text_index;
 
-use std::{
-    os::unix::fs::MetadataExt as _,
-    path::{Path, PathBuf},
-    time::UNIX_EPOCH,
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 pub use backup::{BackupManifest, create_backup, restore_backup};
@@ -40,13 +36,6 @@ fn check_no_restore(path: &Path) -> anyhow::Result<()> {
         path.display()
     );
     Ok(())
-}
-
-/// Returns the inode and, if the file system keeps it, the creation time of the file at `path`.
-fn read_file_identity(path: &Path) -> std::io::Result<String> {
-    let metadata = std::fs::metadata(path)?;
-    let age = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    Ok(format!("{} {}", metadata.ino(), age.unwrap_or_default().as_nanos()))
 }
 
 /// Opens the records database of the console of `directory` directly, so that a test can inspect or alter its state.
@@ -83,7 +72,7 @@ impl Storage {
 
     /// Returns the result of [`read_file_identity`] for the records' file.
     pub fn read_file_identity(&self) -> std::io::Result<String> {
-        read_file_identity(&self.results_directory.with_file_name(RECORDS_FILE_NAME))
+        septet_config::files::read_file_identity(&self.results_directory.with_file_name(RECORDS_FILE_NAME))
     }
 
     /// Adds to the records what only the databases in `before-restore-*` have.

@@ -40,7 +40,11 @@ fn render_payouts(
             td.nowrap { (format_time(payout.created_ms)) }
             td.nowrap { code { (payout.reference) } }
             td.number { (format_money(&session.console.genesis.currency, payout.amount)) }
-            td { (payout.beneficiary) @if payout.is_returned { " " (render_badge("neutral", "Returned")) } }
+            td {
+                (payout.beneficiary)
+                @if payout.is_returned { " " (render_badge("neutral", "Returned")) }
+                @if payout.is_lost { " " (render_badge("error", "Withdrawal lost in a restart")) }
+            }
             td {
                 (render_officers(&payout.maker, payout.checker.as_deref()))
                 @if let Some(settler) = &payout.settler { small { "Settled by " (settler) } }

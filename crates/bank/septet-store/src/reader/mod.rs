@@ -18,7 +18,7 @@ use crate::{
 };
 use parking_lot::{Mutex, RwLock};
 use septet_ledger::{
-    CertifiedCheckpoint, Checkpoint, CommitteeChain, CommitteeChange, Height,
+    CertifiedCheckpoint, ChainLink, Checkpoint, CommitteeChain, Height,
     execution::LedgerState,
     view::{GetBlocks, GetCommitteeChanges, Query, QueryError, QueryResult, TypedQuery},
 };
@@ -172,6 +172,11 @@ impl Reader {
         self.get_tables().certificates.get_newest()
     }
 
+    /// Returns the last certificate that the store had without its block, as a copy of a running store can.
+    pub fn read_unreached_certificate(&self) -> Result<Option<CertifiedCheckpoint>> {
+        self.get_tables().certificates.read_unreached()
+    }
+
     /// Returns the block time up to which this bank can serve certified blocks to others, even after a power loss.
     pub fn get_durable_time_ms(&self) -> u64 {
         self.get_tables().certificates.get_durable_time_ms()
@@ -188,7 +193,7 @@ impl Reader {
     }
 
     /// Verifies `changes` from another bank, makes the new ones durable, and returns whether there were any.
-    pub fn add_committee_changes(&self, changes: Vec<CommitteeChange>) -> Result<bool, ImportError> {
+    pub fn add_committee_changes(&self, changes: Vec<ChainLink>) -> Result<bool, ImportError> {
         self.get_tables().committees.add_changes(changes)
     }
 
@@ -226,7 +231,7 @@ impl Reader {
 
     fn save_committee_change(&self, certified: &CertifiedCheckpoint) -> Result<()> {
         let change = self.0.executed.lock().0.back().and_then(|state| state.build_committee_change(certified));
-        match change.map(|change| self.add_committee_changes(vec![change])) {
+        match change.map(|change| self.add_committee_changes(vec![change.into()])) {
             None | Some(Ok(_)) => Ok(()),
             Some(Err(ImportError::Store(error))) => Err(error),
             Some(Err(ImportError::InvalidChunk(error))) => Err(StoreError::InvalidInput(error.to_string())),

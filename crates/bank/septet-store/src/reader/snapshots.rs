@@ -33,6 +33,8 @@ impl Reader {
 
     /// Offers this bank's `signature` of the snapshot that a [`SnapshotBuilder`] has returned to the other banks.
     pub fn record_signed_snapshot(&self, id: SnapshotId, signature: Signature) -> Result<()> {
+        // A bank serves a snapshot only under a certificate that covers it, so a power loss must not remove that.
+        self.get_tables().certificates.sync_newest()?;
         self.get_tables().snapshots.add_signed(id, signature)
     }
 

@@ -16,6 +16,7 @@ mod payments;
 mod preparer;
 mod queries;
 mod recovery;
+mod restarts;
 mod rule_version_3;
 mod rule_versions;
 mod serial;

@@ -244,13 +244,13 @@ fn verifies_each_checkpoint_under_the_committee_of_its_epoch() {
     for (checkpoint, epoch) in [(early, epoch_0), (last, epoch_0), (later, epoch_1)] {
         assert_eq!(certify_checkpoint(checkpoint).verify(&current), Err(CertificateError::FormerEpoch(epoch)));
     }
-    for checkpoint in [*changes[1].get_checkpoint(), newest] {
+    for checkpoint in [*chain.get_changes()[1].get_checkpoint(), newest] {
         certify_checkpoint(checkpoint).verify(&current).unwrap();
     }
-    let mut postponed = changes[0].clone();
+    let mut postponed = chain.get_changes()[0].clone();
     postponed.certificate.path = later_path;
     postponed.certificate.certified_checkpoint = certify_checkpoint(Checkpoint { committee_epoch: epoch_0, ..later });
-    assert_eq!(founding.to_extended(&[postponed]), Err(CertificateError::NotEndOfEpoch(epoch_0)));
+    assert_eq!(founding.to_extended(&[postponed.into()]), Err(CertificateError::NotEndOfEpoch(epoch_0)));
 
     let mut follower = TestBank::at_genesis();
     let chunk = bank.run_query(follower.store.get_transfer_query());
@@ -290,7 +290,7 @@ fn imports_no_abandoned_block_of_an_ended_epoch() {
     bank.commit_block(1, bank.create_payments(1..4));
     bank.assert_accepted(&bank.create_replacement(BANK_7, list_successor_keys(BANK_7)));
     let chain = bank.get_committees();
-    follower.store.get_reader().add_committee_changes(chain.get_changes().to_vec()).unwrap();
+    follower.store.get_reader().add_committee_changes(chain.get_links().to_vec()).unwrap();
 
     let abandoned = fork.run_query(follower.store.get_transfer_query());
     abandoned.certified_checkpoint.verify(&chain).unwrap();

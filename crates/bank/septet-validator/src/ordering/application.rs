@@ -3,10 +3,13 @@
 use std::{convert::Infallible, future::ready, time::Duration};
 
 use futures::{Stream, StreamExt as _};
-use septet_consensus::{Application, Network};
+use septet_consensus::{Application, Network, RestartRoot};
 use septet_crypto::{BankId, Digest};
+use septet_ledger::CertifiedRestart;
 use septet_link::Environment;
-use septet_messages::validator::{Request, Response, RestartEpoch, Round, View, VoteReport, VotingMode};
+use septet_messages::validator::{
+    Request, Response, RestartConsent, RestartEpoch, Round, View, VoteReport, VotingMode,
+};
 
 use super::Orderer;
 
@@ -75,14 +78,19 @@ impl<E: Environment> Application for Orderer<E> {
         self.wait_for_nonce().await
     }
 
-    async fn prepare_restart_root(&self, epoch: RestartEpoch, logged_digest: Digest) -> anyhow::Result<Digest> {
-        self.prepare_root(epoch, logged_digest).await
+    async fn prepare_restart_root(
+        &self,
+        consent: &RestartConsent,
+        logged_digest: Digest,
+    ) -> anyhow::Result<RestartRoot> {
+        self.prepare_root(consent, logged_digest).await
     }
 
-    fn set_voting_mode(&self, mode: VotingMode, epoch: RestartEpoch) {
-        if mode == VotingMode::Voting {
-            self.progress.set_first_epoch(epoch == RestartEpoch::default());
-        }
+    fn publish_restart(&self, restart: CertifiedRestart) -> anyhow::Result<()> {
+        self.certifier.publish_restart(restart)
+    }
+
+    fn set_voting_mode(&self, mode: VotingMode) {
         self.progress.set_mode(mode);
     }
 

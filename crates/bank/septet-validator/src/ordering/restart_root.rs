@@ -8,54 +8,75 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::StreamExt as _;
-use septet_consensus::{REPORT_POLL_INTERVAL, RESTART_LOG_INTERVAL};
+use septet_consensus::{REPORT_POLL_INTERVAL, RESTART_LOG_INTERVAL, RestartRoot};
 use septet_crypto::{Digest, MAX_FAULTY_BANKS};
-use septet_ledger::{Checkpoint, Height};
+use septet_ledger::{Checkpoint, Height, Restart, Sequence};
 use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_messages::{
-    validator::{Block, Request, Response, RestartEpoch},
+    validator::{Block, Request, Response, RestartConsent, RestartEpoch},
     worker::MAX_DIGEST_COUNT,
 };
 
 use super::{HashedBlock, Orderer};
-use crate::faults::UnprovenEntriesError;
+use crate::faults::{BlockLoss, LostBlocksError, UnprovenEntriesError};
 
 impl<E: Environment> Orderer<E> {
-    /// Stores the root, removes the ledger store's blocks that it does not extend, and returns its digest.
+    /// Stores and returns the root, and removes the ledger store's blocks that it does not extend.
     ///
-    /// The root is the notarized block `logged_digest` if that extends the highest certified checkpoint, or its last
-    /// ancestor that can be executed.
-    pub(super) async fn prepare_root(&self, epoch: RestartEpoch, logged_digest: Digest) -> Result<Digest> {
-        let committee_height = Block::create_root(&self.config.committees).height;
-        let certified_height = self.certify_stored_checkpoint().await?.max(committee_height);
+    /// The root is the notarized block `logged_digest` if that extends the highest certified checkpoint of any store, or
+    /// its last ancestor that can be executed. Fails if it drops a block that may have been acknowledged, unless
+    /// `consent` permits that.
+    pub(super) async fn prepare_root(&self, consent: &RestartConsent, logged_digest: Digest) -> Result<RestartRoot> {
+        let committee_end = self.config.committees.get_changes().last().map(|change| *change.get_checkpoint());
+        let certified = self.certify_stored_checkpoint().await?.into_iter().chain(committee_end);
+        let certified = certified.max_by_key(|checkpoint| checkpoint.height);
+        let certified_height = certified.map_or(Height::ZERO, |checkpoint| checkpoint.height);
         let highest = self.progress.read().get_highest_certified().map(|certified| certified.checkpoint);
         let logged = self.obtain_blocks(logged_digest, 1).await.remove(0);
         // Height and time increase along a chain, so this rules out a block even if its ancestors are lost.
-        let may_extend =
-            highest.is_none_or(|highest| logged.height >= highest.height && logged.time_ms >= highest.time_ms);
+        let may_extend = certified.is_none_or(|last| logged.height >= last.height && logged.time_ms >= last.time_ms);
         let last_height = if may_extend { self.compare_with_store(&logged, certified_height).await? } else { None };
-        let (root, last_height) = match last_height {
+        let (root, last_height, has_lost_batch) = match last_height {
             Some(last_height) => {
                 // The own workers may be stopped, and a root that keeps all blocks loses nothing.
                 let root = tokio::select! {
                     biased;
                     root = self.find_executable_root(logged.clone(), certified_height) => root,
-                    () = self.wait_for_root_signers(epoch, logged.digest) => logged,
+                    () = self.wait_for_root_signers(consent.epoch, logged.digest) => logged.clone(),
                 };
-                let last_height = last_height.min(root.height);
-                (root, last_height)
+                let (last_height, has_lost_batch) = (last_height.min(root.height), root.digest != logged.digest);
+                (root, last_height, has_lost_batch)
             }
             None => {
-                let checkpoint = highest.context("the highest notarized block does not extend the ledger's genesis")?;
-                let height = checkpoint.height;
-                tracing::warn!(%height, "restarting from a certified checkpoint that no consensus log extends, once this bank has its blocks");
-                self.wait_for_stored_height(height).await;
-                (HashedBlock::new(Arc::new(Block::create_restart_root(&checkpoint))), height)
+                let checkpoint =
+                    certified.context("the highest notarized block does not extend the ledger's genesis")?;
+                tracing::warn!(height = %certified_height, "restarting from a certified checkpoint that no consensus log extends, once this bank has its blocks");
+                self.wait_for_stored_height(certified_height).await;
+                (HashedBlock::new(Arc::new(Block::create_restart_root(&checkpoint))), certified_height, false)
             }
         };
+        let blocks = self.list_uncertified_blocks(root.clone(), certified_height).await;
+        let is_dropped = |highest: &Checkpoint| {
+            let is_kept = |block: &Arc<HashedBlock>| (block.height, block.time_ms) == (highest.height, highest.time_ms);
+            highest.height > certified_height && !blocks.iter().any(is_kept)
+        };
+        let loss = match highest.filter(is_dropped) {
+            _ if has_lost_batch => Some(BlockLoss::Batch { last_height: logged.height }),
+            dropped => dropped.map(|checkpoint| BlockLoss::Certified { last_height: checkpoint.height }),
+        };
+        if let Some(loss) = loss {
+            let error = LostBlocksError { height: root.height, loss };
+            ensure!(consent.discard_height.is_some_and(|height| height <= root.height), error);
+            tracing::warn!(height = %root.height, %loss, "the restart drops the blocks above this height, as the operator has permitted");
+        }
         self.discard_blocks_above(last_height).await?;
         self.store_block(&root);
-        Ok(root.digest)
+        Ok(RestartRoot {
+            digest: root.digest,
+            height: root.height,
+            block_times_ms: blocks.iter().take(Restart::MAX_BLOCK_TIME_COUNT).map(|block| block.time_ms).collect(),
+            first_uncertain_sequence: Sequence(certified.map_or(0, |checkpoint| checkpoint.entry_count)),
+        })
     }
 
     /// Waits until three peers have signed `root_digest` in `epoch`.
@@ -67,15 +88,18 @@ impl<E: Environment> Orderer<E> {
         while signers.len() <= MAX_FAULTY_BANKS {
             let Some((bank, Response::VoteReport(report))) = reports.next().await else { continue };
             let consent = report.restart_consent.filter(|consent| consent.epoch == epoch);
-            if consent.and_then(|consent| consent.signed_root).is_some_and(|(digest, _)| digest == root_digest) {
+            if consent
+                .and_then(|consent| consent.signed_restart)
+                .is_some_and(|signed| signed.0.root_digest == root_digest)
+            {
                 signers.insert(bank);
             }
         }
     }
 
-    /// Returns `last`, or the parent of its first ancestor above `certified_height` that lists a lost batch.
-    async fn find_executable_root(&self, last: Arc<HashedBlock>, certified_height: Height) -> Arc<HashedBlock> {
-        let mut blocks = vec![last.clone()];
+    /// Returns `last` and its ancestors above `certified_height`, newest first.
+    async fn list_uncertified_blocks(&self, last: Arc<HashedBlock>, certified_height: Height) -> Vec<Arc<HashedBlock>> {
+        let mut blocks = vec![last];
         while let Some(oldest) =
             blocks.last().filter(|block| block.height > certified_height + 1 && !block.is_restart_root())
         {
@@ -83,13 +107,18 @@ impl<E: Environment> Orderer<E> {
             blocks.extend(ancestors);
         }
         blocks.retain(|block| block.height > certified_height);
+        blocks
+    }
+
+    /// Returns `last`, or the parent of its first ancestor above `certified_height` that lists a lost batch.
+    async fn find_executable_root(&self, last: Arc<HashedBlock>, certified_height: Height) -> Arc<HashedBlock> {
+        let blocks = self.list_uncertified_blocks(last.clone(), certified_height).await;
         let digests = Vec::from_iter(blocks.iter().rev().flat_map(|block| &block.batch_digests).copied());
         for digests in digests.chunks(MAX_DIGEST_COUNT) {
             let lost_digests = self.list_lost_batches(digests).await;
             let has_lost_batch =
                 |block: &&Arc<HashedBlock>| block.batch_digests.iter().any(|digest| lost_digests.contains(digest));
             if let Some(first) = blocks.iter().rfind(has_lost_batch) {
-                tracing::warn!(first_height = %first.height, last_height = %last.height, "the restart drops these blocks, because no worker has a batch of the first");
                 return self.obtain_blocks(first.parent, 1).await.remove(0);
             }
         }

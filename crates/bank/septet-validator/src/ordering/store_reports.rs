@@ -14,7 +14,6 @@ use septet_messages::validator::{Request, Response, StoreReport};
 use septet_store::StoreError;
 
 use super::Orderer;
-use crate::progress::is_superseded;
 
 type StoreReports = BTreeMap<BankId, StoreReport>;
 
@@ -49,8 +48,9 @@ impl<E: Environment> Orderer<E> {
             }
         }
         checkpoints.retain(|checkpoint| checkpoint.committee_epoch == self.config.get_committee_epoch());
-        let sign_checkpoint =
-            |checkpoint: Checkpoint| (checkpoint, self.config.signing_key.sign(&checkpoint.compute_hash()));
+        let sign_checkpoint = |checkpoint: Checkpoint| {
+            (checkpoint, self.config.signing_key.sign(&self.certifier.compute_signed_digest(&checkpoint)))
+        };
         Ok(StoreReport {
             stored_height: progress.executed_height,
             certificates: [progress.certified, progress.peer_certified],
@@ -77,9 +77,9 @@ impl<E: Environment> Orderer<E> {
             };
             let Some((bank, Response::StoreReport(mut report))) = response else { continue };
             let key = self.config.get_committee().get_bank(bank).consensus_key;
-            report
-                .signed_checkpoints
-                .retain(|(checkpoint, signature)| key.verify(&checkpoint.compute_hash(), signature));
+            report.signed_checkpoints.retain(|(checkpoint, signature)| {
+                key.verify(&self.certifier.compute_signed_digest(checkpoint), signature)
+            });
             for certificate in &mut report.certificates {
                 certificate.take_if(|certified| certified.verify(&self.config.get_current_committee()).is_err());
             }
@@ -90,9 +90,9 @@ impl<E: Environment> Orderer<E> {
 
     /// Certifies the highest checkpoint that three stores hold, and adopts the highest certificate of any bank.
     ///
-    /// Returns the highest certified height that a store has reached. After a power loss, a higher certified block
+    /// Returns the highest certified checkpoint that a store has reached. After a power loss, a higher certified block
     /// can be in the consensus logs only.
-    pub(super) async fn certify_stored_checkpoint(&self) -> anyhow::Result<Height> {
+    pub(super) async fn certify_stored_checkpoint(&self) -> anyhow::Result<Option<Checkpoint>> {
         // The highest checkpoint that several stores share is the last one of one of them.
         let heights = Vec::from_iter(self.fetch_store_reports(&[]).await?.values().map(|report| report.stored_height));
         loop {
@@ -102,9 +102,6 @@ impl<E: Environment> Orderer<E> {
             let mut certificates =
                 Vec::from_iter(reports.into_values().flat_map(|report| report.certificates).flatten());
             certificates.extend(final_checkpoint.clone().filter(|candidate| candidate.signatures.has_quorum()));
-            let checkpoints = Vec::from_iter(certificates.iter().map(|certified| certified.checkpoint));
-            certificates
-                .retain(|certified| !checkpoints.iter().any(|other| is_superseded(&certified.checkpoint, other)));
             certificates.sort_by_key(|certified| certified.checkpoint.height);
             let stored = certificates.iter().rfind(|certified| certified.checkpoint.height <= stored_height);
             let certified_height = stored.map_or(Height::ZERO, |certified| certified.checkpoint.height);
@@ -115,9 +112,9 @@ impl<E: Environment> Orderer<E> {
                 }
                 _ => {
                     for certified in stored.into_iter().chain(certificates.last()) {
-                        self.certifier.adopt_certificate(certified.clone(), is_superseded).await?;
+                        self.certifier.adopt_certificate(certified.clone()).await?;
                     }
-                    return Ok(certified_height);
+                    return Ok(stored.map(|certified| certified.checkpoint));
                 }
             }
         }

@@ -1,4 +1,5 @@
-//! Tells whether a checkpoint is on the peers' chain, which a certificate does not prove after an all-bank restart.
+//! Tells whether a checkpoint is on the peers' chain, which a certificate does not prove during an all-bank restart,
+//! or after one that is in no committee chain because it preceded version 0.4.0.
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use septet_crypto::{BankId, MAX_FAULTY_BANKS};
 use septet_ledger::view::{BlockChunk, GetBlocks, MAX_QUERY_ITEMS, RESULT_SIZE_TARGET, TypedQuery as _};
 use septet_link::Environment;
-use septet_messages::validator::{MAX_LAG_MS, Request, Response};
+use septet_messages::validator::{Request, Response};
 
 use super::RETRY_DELAY;
 use crate::Services;
@@ -19,10 +19,8 @@ pub(super) async fn fetch_chunk<E: Environment>(
     hedge_delay: Duration,
     faulty_banks: &[BankId],
 ) -> Option<(BankId, BlockChunk)> {
-    let highest = services.progress.read().get_highest_certified().map(|highest| highest.checkpoint);
-    let (height, time_ms) = highest.map(|highest| (highest.height, highest.time_ms)).unwrap_or_default();
-    let missing_block_count = (height + 1).count_blocks_above(query.first_height);
-    let selection = Mutex::new(ChunkSelection::new(missing_block_count, time_ms.saturating_sub(MAX_LAG_MS)));
+    let height = services.progress.read().get_highest_certified_height();
+    let selection = Mutex::new(ChunkSelection::new((height + 1).count_blocks_above(query.first_height)));
     let accept_response = |bank, response| match response {
         Response::Query(Ok(result)) if !faulty_banks.contains(&bank) => {
             selection.lock().add_chunk(bank, GetBlocks::extract_output(result).ok()?).then_some(())
@@ -40,25 +38,17 @@ pub(super) async fn fetch_chunk<E: Environment>(
 
 /// The longest of the answers to one query.
 ///
-/// A short chunk is valid and arrives first, so accepting any would let faulty peers displace every full one. A chunk
-/// under an old certificate may have blocks that an all-bank restart has lost, so any under a later one is preferred.
+/// A short chunk is valid and arrives first, so accepting any would let faulty peers displace every full one.
 struct ChunkSelection {
     /// The number of blocks up to the highest known certificate.
     missing_block_count: u64,
-    /// A certificate with an earlier block time is old.
-    min_time_ms: u64,
     nonempty_count: usize,
     longest: Option<(BankId, BlockChunk)>,
 }
 
 impl ChunkSelection {
-    fn new(missing_block_count: u64, min_time_ms: u64) -> Self {
-        Self { missing_block_count, min_time_ms, nonempty_count: 0, longest: None }
-    }
-
-    fn rank_chunk(&self, chunk: &BlockChunk) -> impl Ord + use<> {
-        let time_ms = chunk.certified_checkpoint.checkpoint.time_ms.min(self.min_time_ms);
-        (!chunk.blocks.is_empty(), time_ms, chunk.blocks.len())
+    fn new(missing_block_count: u64) -> Self {
+        Self { missing_block_count, nonempty_count: 0, longest: None }
     }
 
     /// Returns whether the search can end: `chunk` is as long as can be expected, or an honest peer has sent blocks.
@@ -67,12 +57,11 @@ impl ChunkSelection {
         // The size target counts the frames of the sender's log, which are larger than the blocks.
         let is_full = block_count as u64 >= self.missing_block_count.min(MAX_QUERY_ITEMS as u64)
             || borsh::object_length(&chunk.blocks).is_ok_and(|size| size >= RESULT_SIZE_TARGET / 2);
-        let is_recent = chunk.certified_checkpoint.checkpoint.time_ms >= self.min_time_ms;
         self.nonempty_count += usize::from(block_count > 0);
-        if self.longest.as_ref().is_none_or(|(_, longest)| self.rank_chunk(longest) < self.rank_chunk(&chunk)) {
+        if self.longest.as_ref().is_none_or(|(_, longest)| longest.blocks.len() < block_count) {
             self.longest = Some((bank, chunk));
         }
-        (is_full && is_recent) || self.nonempty_count > MAX_FAULTY_BANKS
+        is_full || self.nonempty_count > MAX_FAULTY_BANKS
     }
 }
 
@@ -85,7 +74,7 @@ mod tests {
     /// Returns the number of answers that end the search, and the length of the selected chunk.
     fn select_chunk(missing_block_count: u64, block_size: usize, block_counts: &[usize]) -> (Option<usize>, usize) {
         let executor = Executor::new(septet_fixtures::create_genesis(None), Default::default());
-        let mut selection = ChunkSelection::new(missing_block_count, 0);
+        let mut selection = ChunkSelection::new(missing_block_count);
         let last_index = BankId::ALL.into_iter().zip(block_counts).position(|(bank, &block_count)| {
             let chunk = BlockChunk {
                 certified_checkpoint: septet_fixtures::certify_checkpoint(executor.get_state().checkpoint),

@@ -122,7 +122,7 @@ async fn find_newest_snapshot<E: Environment>(context: &E, services: &Services<E
     offers.into_iter().rfind(|offer| offer.verify(&services.config.committees).is_ok()).cloned()
 }
 
-/// Returns the `offers` that valid signatures would prove, by ascending time, since a restart can lose higher blocks.
+/// Returns the `offers` that valid signatures would prove, by ascending height.
 ///
 /// Any number of an ended epoch's keys may be stolen, so a snapshot from before `epoch` must come from an honest bank.
 fn list_credible_offers(
@@ -134,7 +134,7 @@ fn list_credible_offers(
             || offers.values().filter(|offer| offer.id == *id).count() > MAX_FAULTY_BANKS
     };
     let mut credible_offers = Vec::from_iter(offers.values().filter(|offer| is_credible(&offer.id)));
-    credible_offers.sort_by_key(|offer| offer.id.checkpoint.time_ms);
+    credible_offers.sort_by_key(|offer| offer.id.checkpoint.height);
     credible_offers
 }
 

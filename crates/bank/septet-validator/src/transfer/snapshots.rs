@@ -29,7 +29,7 @@ pub(crate) async fn certify_snapshots<E: Environment>(
         if id.checkpoint.committee_epoch != services.config.get_committee_epoch() {
             continue;
         }
-        let signature = services.config.signing_key.sign(&id.compute_hash());
+        let signature = services.config.signing_key.sign(&id.compute_signed_digest(&reader.get_committees()));
         let own_reader = reader.clone();
         run_blocking(&context, move || own_reader.record_signed_snapshot(id, signature)).await?;
         let signatures = BankSignatures::from_iter([(services.config.bank, signature)]);
@@ -76,13 +76,13 @@ async fn collect_signatures<E: Environment>(
     services: &Services<E>,
     mut own: CertifiedSnapshot,
 ) -> CertifiedSnapshot {
-    let committee = services.config.get_committee();
+    let (committees, committee) = (&services.config.committees, services.config.get_committee());
     let mut statuses = poll_snapshot_statuses(context, services, POLL_INTERVAL / 2);
     while !own.signatures.has_quorum() {
         let Some((bank, status)) = statuses.next().await else { continue };
         if let Some(certified) = status.certified
             && certified.id.checkpoint == own.id.checkpoint
-            && certified.verify(committee).is_ok()
+            && certified.verify(committees).is_ok()
         {
             if certified.id == own.id {
                 return certified;
@@ -94,7 +94,7 @@ async fn collect_signatures<E: Environment>(
         if let Some((id, signature)) = status.signed
             && id == own.id
             && !own.signatures.0.contains_key(&bank)
-            && committee.get_bank(bank).consensus_key.verify(&id.compute_hash(), &signature)
+            && committee.get_bank(bank).consensus_key.verify(&id.compute_signed_digest(committees), &signature)
         {
             own.signatures.0.insert(bank, signature);
         }

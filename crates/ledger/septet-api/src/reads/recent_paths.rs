@@ -29,8 +29,6 @@ pub const PATH_ROW_COUNT: usize = 25_600;
 const RESULT_BYTES: usize = get_result_offset(NOTE_TREE_DEPTH);
 /// A bank keeps the nodes for an anchor until it has this many more notes, which is 8 s at the peak rate.
 pub const RETAINED_NOTE_COUNT: u64 = 1 << 17;
-/// The number of notes that the ledger may gain between a wallet's choice of a row and the anchor of the answer.
-const GROWTH_ALLOWANCE: u64 = 1 << 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Tier {
@@ -131,19 +129,6 @@ impl PathRow {
         let tier = TIERS.into_iter().rfind(|tier| (0..tier.height).all(is_complete));
         let tier = tier.expect("the first tier has height 0");
         Self { tier, index: position >> (2 * get_subtree_height(tier.height)) }
-    }
-
-    /// Returns the lowest row that has the frontier of the first `prefix_count` notes, in the table of `note_count` notes
-    /// and in the tables that soon follow it.
-    pub fn for_frontier(prefix_count: u64, note_count: u64) -> Self {
-        let create_row = |tier: Tier| Self { tier, index: prefix_count >> (2 * get_subtree_height(tier.height)) };
-        let is_retained = |row: &Self| row.tier.list_rows(note_count + GROWTH_ALLOWANCE).start <= row.index;
-        TIERS.into_iter().map(create_row).find(is_retained).unwrap_or(create_row(TIERS[TIERS.len() - 1]))
-    }
-
-    /// Returns how many of the first `prefix_count` notes are under the nodes of their frontier that this row has.
-    pub fn count_covered_notes(&self, prefix_count: u64) -> u64 {
-        prefix_count >> (2 * self.tier.height) << (2 * self.tier.height)
     }
 
     /// Returns the row's index among the [`PATH_ROW_COUNT`] bits of a share.
@@ -350,26 +335,6 @@ mod tests {
             }
         }
         assert!(table.has_table(65_000) && !table.has_table(20_000) && !table.has_table(70_001));
-    }
-
-    #[test]
-    fn returns_an_earlier_frontier_down_to_the_height_of_its_tier() {
-        let (ledger, mut table, note_count) = (Ledger::new(70_000), RecentPaths::default(), 70_000);
-        add_tables(&mut table, &ledger, note_count, note_count);
-        for (prefix_count, expected_count) in
-            [(69_999, 69_999), (65_536, 65_536), (61_441, 61_441), (61_439, 60_416), (16_384, 16_384), (1_025, 1_024)]
-        {
-            for selection_count in [note_count - 100, note_count] {
-                let row = PathRow::for_frontier(prefix_count, selection_count);
-                assert_eq!(row.count_covered_notes(prefix_count), expected_count);
-                let (frontier, result) = read_row(&table, row, &[note_count]);
-                let nodes = row.verify_result(result, frontier, note_count).unwrap();
-                assert_eq!(
-                    nodes.extract_paths(&[], expected_count),
-                    ledger.load_paths(&[expected_count], expected_count)
-                );
-            }
-        }
     }
 
     #[test]

@@ -93,7 +93,7 @@ fn prepare_bundle(
         }
         None => bundle.append_record(RecordKey::OrderId, &expected)?,
     }
-    let changes = order.committees.get_changes();
+    let changes = order.committees.get_links();
     if bundle.read_committee_changes()?.len() < changes.len() {
         bundle.append_record(RecordKey::CommitteeChanges, &changes)?;
     }

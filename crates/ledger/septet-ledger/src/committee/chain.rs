@@ -1,11 +1,11 @@
-//! The proof of each epoch's committee, from genesis.
+//! The proof of each epoch's committee and of each all-bank restart, from genesis.
 
-use super::{Committee, CommitteeEpoch, Member, MemberReplacement};
+use super::{CertifiedRestart, ChainLink, Committee, CommitteeEpoch, Member, MemberReplacement, Restart};
 use crate::{
     ApprovedResolution, CertificateError, Checkpoint, CommitCertificate, Genesis, Operation, ResolutionAction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{BankId, DecodeError, encoding};
+use septet_crypto::{BankId, DecodeError, Digest, MAX_FAULTY_BANKS, encoding};
 use std::sync::Arc;
 
 const FORMAT_VERSION: u8 = 1;
@@ -14,25 +14,18 @@ const FORMAT_VERSION: u8 = 1;
 pub trait CommitteeSource {
     /// Returns the committee of the epoch that `checkpoint` names, if that committee could have signed it.
     fn find_signers(&self, checkpoint: &Checkpoint) -> Result<&Committee, CertificateError>;
-}
 
-/// Accepts only the committee's own epoch, and does not know where that epoch ends.
-impl CommitteeSource for Committee {
-    fn find_signers(&self, checkpoint: &Checkpoint) -> Result<&Committee, CertificateError> {
-        let (actual, expected) = (checkpoint.ledger_id, self.ledger_id);
-        if actual != expected {
-            return Err(CertificateError::WrongLedger { actual, expected });
-        }
-        if checkpoint.committee_epoch != self.epoch {
-            return Err(CertificateError::UnknownEpoch { epoch: checkpoint.committee_epoch, known_epoch: self.epoch });
-        }
-        Ok(self)
-    }
+    /// Returns the chain, whose restarts determine what that committee signs.
+    fn get_chain(&self) -> &CommitteeChain;
 }
 
 impl<T: CommitteeSource> CommitteeSource for Arc<T> {
     fn find_signers(&self, checkpoint: &Checkpoint) -> Result<&Committee, CertificateError> {
         (**self).find_signers(checkpoint)
+    }
+
+    fn get_chain(&self) -> &CommitteeChain {
+        (**self).get_chain()
     }
 }
 
@@ -56,9 +49,10 @@ impl CommitteeChange {
         self.resolution.content.get_replacement()
     }
 
-    /// Checks that `committee` ended its epoch with this change, and returns its successor.
-    fn verify(&self, committee: &Committee) -> Result<Committee, CertificateError> {
-        self.certificate.verify(committee, &Operation::Resolution(self.resolution.clone()).compute_hash())?;
+    /// Checks that the newest committee of `chain` ended its epoch with this change, and returns its successor.
+    fn verify(&self, chain: &CommitteeChain) -> Result<Committee, CertificateError> {
+        let committee = chain.get_newest();
+        self.certificate.verify(chain, &Operation::Resolution(self.resolution.clone()).compute_hash())?;
         // Block times increase strictly, so the time identifies the block.
         let is_own_block = self.certificate.entry.time_ms == self.get_checkpoint().time_ms;
         let successor = match &self.resolution.content.action {
@@ -69,11 +63,12 @@ impl CommitteeChange {
     }
 }
 
-/// A genesis with the verified changes that follow it. Clones share the content.
+/// A genesis with the verified changes and restarts that follow it. Clones share the content.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CommitteeChain {
     genesis: Genesis,
-    /// Element `i` ends epoch `i`.
+    links: Arc<Vec<ChainLink>>,
+    /// The changes among `links`. Element `i` ends epoch `i`.
     changes: Arc<Vec<CommitteeChange>>,
     /// Element `i` is the committee of epoch `i`. There is one more than there are changes.
     committees: Arc<Vec<Committee>>,
@@ -85,7 +80,12 @@ impl CommitteeChain {
 
     /// Returns the chain that knows only epoch 0.
     pub fn new(genesis: Genesis) -> Self {
-        Self { committees: Arc::new(vec![Committee::from_genesis(&genesis)]), changes: Arc::default(), genesis }
+        Self {
+            committees: Arc::new(vec![Committee::from_genesis(&genesis)]),
+            links: Arc::default(),
+            changes: Arc::default(),
+            genesis,
+        }
     }
 
     /// Returns the ledger's genesis.
@@ -123,6 +123,41 @@ impl CommitteeChain {
         &self.changes
     }
 
+    /// Returns the changes and the restarts, oldest first.
+    pub fn get_links(&self) -> &[ChainLink] {
+        &self.links
+    }
+
+    /// Lists the restarts, oldest first.
+    pub fn list_restarts(&self) -> impl DoubleEndedIterator<Item = &Restart> {
+        self.links.iter().filter_map(ChainLink::get_restart)
+    }
+
+    /// Returns the id of the newest restart.
+    pub fn get_restart_id(&self) -> Option<Digest> {
+        self.list_restarts().next_back().map(Restart::compute_id)
+    }
+
+    /// Returns the `time_ms` of the newest restart, or 0. Each restart is later than the previous one.
+    pub fn get_restart_time_ms(&self) -> u64 {
+        self.list_restarts().next_back().map_or(0, |restart| restart.time_ms)
+    }
+
+    /// Lists the restarts that are later than `time_ms`, oldest first.
+    pub fn list_restarts_after(&self, time_ms: u64) -> impl Iterator<Item = &Restart> {
+        self.list_restarts().filter(move |restart| restart.time_ms > time_ms)
+    }
+
+    /// Lists the restarts that precede the present block in place of `checkpoint`, newest first. The first led to it.
+    pub(crate) fn list_restarts_before(&self, checkpoint: &Checkpoint) -> impl Iterator<Item = &Restart> {
+        self.list_restarts().rev().filter(|restart| restart.precedes(checkpoint))
+    }
+
+    /// Returns what validators sign to certify `digest`, the hash of `checkpoint` or of its snapshot.
+    pub(crate) fn compute_signed_digest(&self, checkpoint: &Checkpoint, digest: &Digest) -> Digest {
+        self.list_restarts_before(checkpoint).next().map_or(*digest, |restart| restart.bind_digest(digest))
+    }
+
     /// Lists the replacements of `bank`, oldest first, each with the time of its block in Unix milliseconds.
     pub fn list_replacements(&self, bank: BankId) -> impl DoubleEndedIterator<Item = (u64, &MemberReplacement)> {
         let replacements =
@@ -138,41 +173,86 @@ impl CommitteeChain {
         keys
     }
 
-    /// Verifies and appends those of `changes` that are new, and returns whether there were any.
+    /// Verifies and adds those of `links` that are new, and returns whether there were any.
     ///
-    /// A change of an epoch whose end is known is ignored, so the chain never regresses or switches to a fork. After an
-    /// error the chain has the valid changes before the invalid one.
-    pub fn extend(&mut self, changes: impl IntoIterator<Item = CommitteeChange>) -> Result<bool, CertificateError> {
-        let previous_count = self.changes.len();
-        for change in changes {
-            if change.get_checkpoint().committee_epoch >= self.get_newest().epoch {
-                let successor = change.verify(self.get_newest())?;
-                Arc::make_mut(&mut self.committees).push(successor);
-                Arc::make_mut(&mut self.changes).push(change);
+    /// A change of an epoch whose end is known is ignored. Only a restart can remove links: those that it has lost. After
+    /// an error the chain has the valid links before the invalid one.
+    pub fn extend(&mut self, links: impl IntoIterator<Item = ChainLink>) -> Result<bool, CertificateError> {
+        let mut has_changed = false;
+        for link in links {
+            match &link {
+                ChainLink::Change(_) if link.get_epoch() < self.get_newest().epoch => continue,
+                ChainLink::Change(change) => {
+                    let successor = change.verify(self)?;
+                    Arc::make_mut(&mut self.committees).push(successor);
+                    Arc::make_mut(&mut self.changes).push(CommitteeChange::clone(change));
+                }
+                ChainLink::Restart(_) if self.links.iter().any(|known| known.is_same_event(&link)) => continue,
+                ChainLink::Restart(certified) => {
+                    let (index, change_count) = (self.verify_restart(certified)?, usize::from(link.get_epoch().0));
+                    Arc::make_mut(&mut self.links).truncate(index);
+                    Arc::make_mut(&mut self.changes).truncate(change_count);
+                    Arc::make_mut(&mut self.committees).truncate(change_count + 1);
+                }
             }
+            Arc::make_mut(&mut self.links).push(link);
+            has_changed = true;
         }
-        Ok(self.changes.len() > previous_count)
+        Ok(has_changed)
     }
 
-    /// Returns a copy that is extended by `changes`.
-    pub fn to_extended(&self, changes: &[CommitteeChange]) -> Result<Self, CertificateError> {
+    /// Verifies a restart that the chain lacks, and returns the number of links that precede it.
+    ///
+    /// Banks that restart from old backups have lost the later links. The restart replaces those if it is later than all
+    /// of them, and if three of its signers, and so an honest one, still have their keys.
+    fn verify_restart(&self, certified: &CertifiedRestart) -> Result<usize, CertificateError> {
+        let Restart { ledger_id: actual, committee_epoch, previous_id, time_ms, .. } = certified.restart;
+        let expected = self.genesis.get_ledger_id();
+        if actual != expected {
+            return Err(CertificateError::WrongLedger { actual, expected });
+        }
+        let first_position = (CommitteeEpoch(0), None);
+        let positions = self.links.iter().scan(first_position, |position, link| {
+            match link.get_restart() {
+                Some(restart) => position.1 = Some(restart.compute_id()),
+                None => position.0.0 += 1,
+            }
+            Some(*position)
+        });
+        let index = [first_position]
+            .into_iter()
+            .chain(positions)
+            .position(|position| position == (committee_epoch, previous_id));
+        let index = index.ok_or(CertificateError::UnlinkedRestart { time_ms })?;
+        let signers = &self.committees[usize::from(committee_epoch.0)];
+        certified.verify(signers)?;
+        let is_current =
+            |member: &&Member| member.consensus_key == self.get_newest().get_bank(member.bank).consensus_key;
+        let has_honest_signer = signers.get_members().iter().filter(is_current).count() > MAX_FAULTY_BANKS;
+        let is_newest =
+            self.get_restart_time_ms() < time_ms && self.links[index..].iter().all(|link| link.get_time_ms() < time_ms);
+        if has_honest_signer && is_newest { Ok(index) } else { Err(CertificateError::SupersededRestart { time_ms }) }
+    }
+
+    /// Returns a copy that is extended by `links`.
+    pub fn to_extended(&self, links: &[ChainLink]) -> Result<Self, CertificateError> {
         let mut chain = self.clone();
-        chain.extend(changes.iter().cloned())?;
+        chain.extend(links.iter().cloned())?;
         Ok(chain)
     }
 
-    /// Returns the versioned encoding of the changes, as chain files hold it.
+    /// Returns the versioned encoding of the links, as chain files hold it.
     pub fn to_bytes(&self) -> Vec<u8> {
-        encoding::encode_versioned(FORMAT_VERSION, &*self.changes)
+        encoding::encode_versioned(FORMAT_VERSION, &*self.links)
     }
 
     /// Decodes and verifies the output of [`Self::to_bytes`].
     pub fn from_bytes(genesis: Genesis, bytes: &[u8]) -> Result<Self, DecodeError> {
-        let changes: Vec<CommitteeChange> = encoding::decode_versioned(FORMAT_VERSION, bytes)?;
+        let links: Vec<ChainLink> = encoding::decode_versioned(FORMAT_VERSION, bytes)?;
         let mut chain = Self::new(genesis);
-        match chain.extend(changes) {
+        match chain.extend(links) {
             Ok(_) => Ok(chain),
-            Err(error) => Err(DecodeError::new(format!("the change of epoch {}: {error}", chain.get_newest().epoch))),
+            Err(error) => Err(DecodeError::new(format!("a link of epoch {}: {error}", chain.get_newest().epoch))),
         }
     }
 }
@@ -181,8 +261,12 @@ impl CommitteeChain {
 /// sign when they are final. Verify a bank's answer with a [`CurrentCommittee`].
 impl CommitteeSource for CommitteeChain {
     fn find_signers(&self, checkpoint: &Checkpoint) -> Result<&Committee, CertificateError> {
-        let epoch = checkpoint.committee_epoch;
-        let committee = self.get_committee(epoch).unwrap_or(self.get_newest()).find_signers(checkpoint)?;
+        let (actual, expected) = (checkpoint.ledger_id, self.genesis.get_ledger_id());
+        if actual != expected {
+            return Err(CertificateError::WrongLedger { actual, expected });
+        }
+        let (epoch, known_epoch) = (checkpoint.committee_epoch, self.get_newest().epoch);
+        let committee = self.get_committee(epoch).ok_or(CertificateError::UnknownEpoch { epoch, known_epoch })?;
         let Some(last) = self.get_last_checkpoint(epoch) else { return Ok(committee) };
         let is_earlier = checkpoint.height < last.height
             && checkpoint.time_ms < last.time_ms
@@ -192,6 +276,10 @@ impl CommitteeSource for CommitteeChain {
         } else {
             Err(CertificateError::EndedEpoch { epoch, height: checkpoint.height, last_height: last.height })
         }
+    }
+
+    fn get_chain(&self) -> &CommitteeChain {
+        self
     }
 }
 
@@ -209,5 +297,9 @@ impl CommitteeSource for CurrentCommittee {
             }
             _ => Ok(committee),
         }
+    }
+
+    fn get_chain(&self) -> &CommitteeChain {
+        &self.0
     }
 }

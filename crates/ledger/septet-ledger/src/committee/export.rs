@@ -1,6 +1,7 @@
 //! Files that verify offline from genesis, whatever the epoch of their certificate.
 
-use super::{CommitteeChain, CommitteeChange, CommitteeEpoch};
+use super::{ChainLink, CommitteeChain};
+use crate::Checkpoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{DecodeError, encoding};
 
@@ -8,24 +9,28 @@ use septet_crypto::{DecodeError, encoding};
 const BARE_FORMAT_VERSION: u8 = 1;
 const FORMAT_VERSION: u8 = 2;
 
-/// A certified value with the committee changes that lead to its epoch.
+/// A certified value with the committee changes and restarts that lead to its checkpoint.
 #[derive(Clone, Debug)]
 pub struct WithChanges<T> {
     /// A certificate, or something that contains one.
     pub value: T,
-    /// The unverified changes, from epoch 0.
-    pub changes: Vec<CommitteeChange>,
+    /// The unverified links, from epoch 0.
+    pub changes: Vec<ChainLink>,
 }
 
 impl CommitteeChain {
-    /// Returns the known changes that lead from genesis to `epoch`.
-    pub fn get_changes_before(&self, epoch: CommitteeEpoch) -> &[CommitteeChange] {
-        self.get_changes().get(..epoch.0.into()).unwrap_or(self.get_changes())
+    /// Returns the known links that lead from genesis to `checkpoint`.
+    pub fn get_links_before(&self, checkpoint: &Checkpoint) -> &[ChainLink] {
+        let is_required = |link: &ChainLink| match link.get_restart() {
+            Some(restart) => restart.precedes(checkpoint),
+            None => link.get_epoch() < checkpoint.committee_epoch,
+        };
+        &self.get_links()[..self.get_links().iter().rposition(is_required).map_or(0, |index| index + 1)]
     }
 
-    /// Returns `value` with the changes that precede `epoch`.
-    pub fn attach_changes<T>(&self, value: T, epoch: CommitteeEpoch) -> WithChanges<T> {
-        WithChanges { value, changes: self.get_changes_before(epoch).to_vec() }
+    /// Returns `value` with the links that lead to `checkpoint`.
+    pub fn attach_changes<T>(&self, value: T, checkpoint: &Checkpoint) -> WithChanges<T> {
+        WithChanges { value, changes: self.get_links_before(checkpoint).to_vec() }
     }
 }
 

@@ -1,14 +1,20 @@
-//! The seven banks' keys in one epoch, and the changes that lead from genesis to each later epoch.
+//! The seven banks' keys in one epoch, and the changes and restarts that lead from genesis to the present.
 
 mod chain;
 mod endpoints;
 mod export;
+mod link;
+mod position;
 mod replacement;
+mod restart;
 
 pub use chain::{CommitteeChain, CommitteeChange, CommitteeSource, CurrentCommittee};
 pub use endpoints::Endpoints;
 pub use export::WithChanges;
+pub use link::ChainLink;
+pub use position::BlockPosition;
 pub use replacement::{MemberReplacement, NewKeys};
+pub use restart::{CertifiedRestart, Restart};
 
 use crate::{BankDescriptor, Genesis, Role};
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -2,8 +2,8 @@
 
 use super::{AnswerError, CommittedOperation, MAX_QUERY_ITEMS, RESULT_SIZE_TARGET};
 use crate::{
-    CertificateError, CertifiedCheckpoint, CertifiedSnapshot, Checkpoint, CommitCertificate, CommitteeChain,
-    CommitteeChange, CommitteeEpoch, CommitteeSource, Height, LedgerEntry, Operation, Sequence, SnapshotId,
+    CertificateError, CertifiedCheckpoint, CertifiedSnapshot, ChainLink, Checkpoint, CommitCertificate, CommitteeChain,
+    CommitteeEpoch, CommitteeSource, Height, LedgerEntry, Operation, Sequence, SnapshotId,
     execution::{Block, LedgerState},
     merkle_log::compute_path_root,
 };
@@ -88,7 +88,7 @@ pub struct ListCheckpoints {
     pub max_count: u32,
 }
 
-/// Asks for consecutive committee changes. The result is empty only if the bank knows no end of `first_epoch`.
+/// Asks for the restarts and the ends of consecutive committee epochs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GetCommitteeChanges {
     /// The newest epoch that the caller knows.
@@ -96,17 +96,13 @@ pub struct GetCommitteeChanges {
 }
 
 impl GetCommitteeChanges {
-    /// Most changes in one result. A change has about 2 kB, and at most 32 kB.
+    /// Most epochs in one result. A change has about 2 kB, and at most 32 kB.
     pub const MAX_COUNT: usize = 128;
 
-    /// Returns the query for the page that has the end of `epoch`. It shows a bank no more than that page.
-    pub fn for_page_of(epoch: CommitteeEpoch) -> Self {
-        Self { first_epoch: CommitteeEpoch(epoch.0 - epoch.0 % Self::MAX_COUNT as u16) }
-    }
-
     /// Returns the result of a bank that has `chain`.
-    pub fn select_changes(self, chain: &CommitteeChain) -> Vec<CommitteeChange> {
-        chain.get_changes().iter().skip(self.first_epoch.0.into()).take(Self::MAX_COUNT).cloned().collect()
+    pub fn select_changes(self, chain: &CommitteeChain) -> Vec<ChainLink> {
+        let epochs = usize::from(self.first_epoch.0)..usize::from(self.first_epoch.0) + Self::MAX_COUNT;
+        chain.get_links().iter().filter(|link| epochs.contains(&link.get_epoch().0.into())).cloned().collect()
     }
 }
 

@@ -21,7 +21,7 @@ pub use month_keys::*;
 pub use payment_keys::*;
 pub use wallet::*;
 
-use crate::{Checkpoint, CommitteeChange, CourtKeys, LedgerEntry, Operation, RuleSchedule, Sequence};
+use crate::{ChainLink, Checkpoint, CourtKeys, LedgerEntry, Operation, RuleSchedule, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BANK_COUNT, Digest, EscrowPoint, FieldElement, FreezeExcerpt, FreezeUpdate};
 
@@ -150,7 +150,7 @@ define_queries! {
     GetBlocks -> BlockChunk,
     GetSnapshotStatus -> SnapshotStatus,
     GetSnapshotPart -> Vec<u8>,
-    GetCommitteeChanges -> Vec<CommitteeChange>,
+    GetCommitteeChanges -> Vec<ChainLink>,
     FindRegistrations -> Vec<Option<(Sequence, EscrowPoint)>>,
     GetDirectory -> Option<CommittedOperation>,
     GetMonthKeys -> CertifiedMonthKeys,

@@ -87,7 +87,8 @@ fn verify_certificate(
     let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).trim_ascii();
     let bytes = if text.first().is_some_and(u8::is_ascii_hexdigit) { &hex::decode(text)? } else { bytes };
     let WithChanges::<CommitCertificate> { value: certificate, changes } = WithChanges::from_bytes(bytes)?;
-    let committees = committees.to_extended(&changes).context("a committee change is invalid")?;
+    let committees =
+        committees.to_extended(&changes).context("a committee change or a restart in the file is invalid or lost")?;
     let epoch = certificate.get_epoch();
     ensure!(
         committees.get_committee(epoch).is_some(),

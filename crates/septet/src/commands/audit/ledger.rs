@@ -34,8 +34,7 @@ impl LedgerOptions {
         BankConnection::run(&directory, Role::Console, async |BankConnection { ref validator, .. }| {
             let status = validator.query(GetStatus).await?;
             let mut committees = directory.committees.clone();
-            update_committees(validator, &mut committees, status.certified_checkpoint.checkpoint.committee_epoch)
-                .await?;
+            update_committees(validator, &mut committees).await?;
             status.verify(&committees)?;
             download_base_state(validator, genesis, path).await?;
             let mut store = Store::open(path, genesis.clone())?;
@@ -74,8 +73,8 @@ async fn replay_blocks(
     let progress = output.start_progress("Executing blocks", Some(target_height.0));
     while store.get_checkpoint().height < target_height {
         let mut chunk = ledger.query(store.get_transfer_query()).await?;
-        update_committees(ledger, &mut committees, chunk.certified_checkpoint.checkpoint.committee_epoch).await?;
-        store.get_reader().add_committee_changes(committees.get_changes().to_vec())?;
+        update_committees(ledger, &mut committees).await?;
+        store.get_reader().add_committee_changes(committees.get_links().to_vec())?;
         chunk.verify(&committees, store.get_state())?;
         chunk.blocks.retain(|block| block.height <= target_height);
         ensure!(!chunk.blocks.is_empty(), "the bank withholds the blocks up to height {target_height}");

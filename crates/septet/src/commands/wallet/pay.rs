@@ -171,7 +171,8 @@ async fn pay_instruction(
     let mut value = json!(row);
     value["was_already_paid"] = was_already_paid.into();
     value["body_hash"] = json!(payment.certificate.entry.operation_hash);
-    let certificate = wallet.get_committees().attach_changes(&payment.certificate, payment.certificate.get_epoch());
+    let certificate =
+        wallet.get_committees().attach_changes(&payment.certificate, payment.certificate.get_checkpoint());
     value["certificate"] = hex::encode(certificate.to_bytes()).into();
     value["balance"] = json!(balance);
     value["required_receipts"] = json!(receipts);

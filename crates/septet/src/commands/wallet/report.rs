@@ -106,7 +106,9 @@ impl fmt::Display for BalanceReport {
 }
 
 pub(super) fn print_balance(context: &Context) -> Result<()> {
-    let report = BalanceReport::new(&context.read_account()?);
+    let account = context.read_account()?;
+    account.require_valid_history()?;
+    let report = BalanceReport::new(&account);
     context.output.print(&report, &report)
 }
 
@@ -198,6 +200,7 @@ pub struct History {
 impl History {
     pub(super) fn run(self, context: &Context) -> Result<()> {
         let account = context.read_account()?;
+        account.require_valid_history()?;
         let rows: Vec<_> = account.list_history().map(|entry| HistoryRow::new(&account, entry)).collect();
         if let Some(path) = self.csv {
             write_export(&path, &write_csv(&HistoryRow::HEADER, rows.iter().map(HistoryRow::to_cells))?)?;

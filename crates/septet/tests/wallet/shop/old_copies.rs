@@ -205,35 +205,6 @@ async fn tells_a_sale_from_an_invoice_from_before_a_restore() {
     }
 }
 
-/// The stored prefix matches the ledger, as it does if a restart has lost only the notes that its row does not cover.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn deletes_a_stored_sale_that_the_ledger_lacks() {
-    let network = Network::start().await;
-    let (merchant, customer) = tokio::join!(User::create(&network, 0), User::create(&network, 10_000));
-    let shop = Shop::start(&merchant).await;
-    shop.issue_request("lost", 200).await;
-    shop.complete_sale("kept", 100, &customer).await;
-    shop.kill_process().await;
-    let key = merchant.open_wallet().derive_file_key("shop-database");
-    let connection = septet_database::open_encrypted(&merchant.get_path("septet-wallet/shop.sqlite"), &key).unwrap();
-    let sql = "REPLACE INTO payments SELECT 2, 'unknown', time_ms, 200, '', 'lost', 1 FROM payments;
-        UPDATE requests SET received_minor_units = 200 WHERE id = 'lost'";
-    connection.execute_batch(sql).unwrap();
-    drop(connection);
-
-    let mut shop = Shop::start(&merchant).await;
-    wait_until("the shop exits", async || shop.process.try_wait().unwrap().is_some()).await;
-    assert_eq!(
-        merchant.get_error_code(&["pay", &customer.get_address().to_string(), "--amount", "1"]).await,
-        "lost_blocks"
-    );
-    merchant.run_command(&["sync"]).await;
-    let shop = Shop::start(&merchant).await;
-    assert_eq!(shop.get_object("requests/lost").await["status"], "open");
-    assert_eq!(shop.get_object("requests/kept").await["status"], "paid");
-    shop.complete_sale("lost", 200, &customer).await;
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn frozen_wallet_skips_the_tags_of_its_shop() {
     let network = Network::start().await;

@@ -161,13 +161,12 @@ impl LedgerClient {
         self.verify_certificate(bank, &certificate, &payment.body_hash)
     }
 
-    /// Asks `sender` for the changes that lead to the committee of `certified`, unless they are known.
+    /// Asks `sender` for the changes and restarts that lead to `certified`, unless they are known.
     async fn learn_committee(&self, sender: BankId, certified: &CertifiedCheckpoint) -> Result<(), ClientError> {
-        let epoch = certified.checkpoint.committee_epoch;
-        if self.committees.borrow().get_committee(epoch).is_none() {
+        if self.verify_checkpoint(sender, certified).is_err() {
             let send_query = |query| async move { self.send_query(sender, &query).await };
-            let chain = Box::pin(fetch_committees(self.get_committees(), epoch, send_query)).await?;
-            self.committees.send_modify(|known| _ = known.extend(chain.get_changes().iter().cloned()));
+            let chain = Box::pin(fetch_committees(self.get_committees(), certified, send_query)).await?;
+            self.committees.send_modify(|known| _ = known.extend(chain.get_links().iter().cloned()));
         }
         Ok(())
     }

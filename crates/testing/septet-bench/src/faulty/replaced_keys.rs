@@ -11,7 +11,8 @@ pub(super) fn run_process(role: Role, options: &ProcessOptions) -> Result<()> {
     septet_process::install_logging()?;
     let mut directory = BankDirectory::open(&options.directory)?;
     if let Membership::Replaced(epoch) = directory.find_membership(role)? {
-        let changes = &directory.committees.get_changes()[..epoch.0.into()];
+        let links = directory.committees.get_links();
+        let changes = &links[..links.partition_point(|link| link.get_epoch() <= epoch) - 1];
         directory.committees = CommitteeChain::new(directory.genesis.clone()).to_extended(changes)?;
     }
     // The successor has the bank's ports.

@@ -1,4 +1,4 @@
-//! Valid certificates of blocks that an all-bank restart has lost.
+//! Certificates of blocks that an all-bank restart has lost.
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,8 +7,8 @@ use commonware_runtime::Clock as _;
 use futures::future::BoxFuture;
 use septet_crypto::BankId;
 use septet_ledger::{
-    CertifiedCheckpoint, CommitteeEpoch, Height,
-    view::{GetBlocks, QueryError, QueryResult},
+    CertificateError, CertifiedCheckpoint, CommitteeEpoch, Height,
+    view::{GetBlocks, GetStatus, QueryError, QueryResult},
 };
 use septet_messages::validator::{Response, RestartEpoch};
 use septet_simulation::{Cluster, CrashKind, DiskImages, ProcessId};
@@ -28,6 +28,20 @@ impl Hooks for FixedCertificate {
         match response {
             Response::CertifiedCheckpoint(certified) => certified.clone_from(&self.0),
             Response::StoreReport(report) => report.certificates[1].clone_from(&self.0),
+            _ => {}
+        }
+        Box::pin(async {})
+    }
+}
+
+/// Shows peers this certificate, and no finalization.
+struct ForkCertificate(Arc<CertifiedCheckpoint>);
+
+impl Hooks for ForkCertificate {
+    fn edit_response<'a>(&'a self, _: BankId, response: &'a mut Response) -> BoxFuture<'a, ()> {
+        match response {
+            Response::CertifiedCheckpoint(certified) => *certified = Some(self.0.clone()),
+            Response::VoteReport(report) => report.finalization = None,
             _ => {}
         }
         Box::pin(async {})
@@ -83,7 +97,9 @@ async fn abandon_blocks(
     cluster.reset_served_height();
     cluster.start_banks(&BANKS);
     cluster.wait_until_ready(&BANKS).await?;
-    assert!(get_certified_height(cluster).await < abandoned.checkpoint.height);
+    let height = abandoned.checkpoint.height;
+    assert!(get_certified_height(cluster).await < height);
+    assert_eq!(abandoned.verify(&cluster.get_committees()), Err(CertificateError::LostBlock { height }));
     Ok((images, Arc::new(abandoned)))
 }
 
@@ -157,21 +173,15 @@ fn halts_instead_of_installing_a_snapshot_above_abandoned_blocks() {
 }
 
 #[test]
-fn halts_once_the_backfill_meets_abandoned_blocks() {
+fn halts_with_abandoned_blocks_that_no_peer_can_compare() {
     run_scenario(0, async |cluster, clients| {
         let (images, abandoned) = abandon_blocks(cluster, Duration::from_secs(15), 0).await?;
-        let (height, id) = (abandoned.checkpoint.height, ProcessId::Validator(BANKS[0]));
+        let height = abandoned.checkpoint.height;
         settle_until_certified(cluster, clients, height + MIN_TRANSFER_LAG).await?;
         BANKS[1..].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(UnavailableBlocks(height + 10))));
-        cluster.replace_disks(&BANKS[..1], &images);
-        cluster.start_banks(&BANKS[..1]);
-        cluster.wait_until_ready(&BANKS[..1]).await?;
-        cluster.permit_exit(id);
+        check_copy_halts(cluster, BANKS[0], &images).await?;
         BANKS[1..].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
-        let error = cluster.wait_for("bank 1 to halt", async || cluster.take_exit_error(id)).await?;
-        assert!(error.starts_with("the validator has halted"), "{error}");
         assert_eq!(cluster.list_accused_banks(), [].into());
-        cluster.replace_disks(&BANKS[..1], &DiskImages::default());
         Ok(())
     });
 }
@@ -253,19 +263,21 @@ fn imports_no_abandoned_blocks_from_faulty_banks() {
 }
 
 #[test]
-#[should_panic(expected = "the validator has halted")]
-fn known_issue_imports_no_abandoned_blocks_with_future_times_from_faulty_banks() {
+fn imports_no_abandoned_blocks_with_future_times_from_faulty_banks() {
     check_transfer_avoids_abandoned_blocks(600_000);
 }
 
-/// All peers supply the lost blocks, so that bank 7 imports them whichever it selects.
 #[test]
-fn never_serves_imported_abandoned_blocks() {
+fn imports_no_abandoned_blocks_although_every_peer_supplies_them() {
     for clock_offset_ms in [0, 600_000] {
         run_scenario(0, async |cluster, _| {
             let reader = abandon_old_blocks(cluster, clock_offset_ms).await?;
             BANKS[..6].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(ReplacedBlocks(reader.clone()))));
-            check_copy_halts(cluster, BANKS[6], &DiskImages::default()).await?;
+            cluster.replace_disks(&BANKS[6..], &DiskImages::default());
+            cluster.start_banks(&BANKS[6..]);
+            cluster.context.sleep(Duration::from_secs(20)).await;
+            let status = cluster.get_status(BANKS[6]).await.context("bank 7 does not answer")?;
+            assert_eq!((status.is_ready, status.executed_height), (false, Height::ZERO));
             BANKS[..6].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
             Ok(())
         });
@@ -285,9 +297,15 @@ fn halts_at_a_fork_within_the_epoch_of_a_restart() {
         cluster.replace_disks(&BANKS[..5], &images);
         cluster.reset_served_height();
         cluster.start_banks(&BANKS[..5]);
+        wait_until_certified(cluster, height - 2).await?;
+        let status = cluster.get_validator(BANKS[1]).run_query(GetStatus, Duration::from_secs(1)).await?;
+        let certified = Arc::new(status.certified_checkpoint);
         wait_until_certified(cluster, height + 10).await?;
-        // The finalizations of banks 6 and 7 would halt the others too.
-        cluster.filter_messages(|sender, _, _| !BANKS[5..].contains(&sender));
+        // Without finalizations, only the certificates show the fork. Those of banks 6 and 7 would halt the others too.
+        cluster
+            .filter_messages(|sender, recipient, _| !BANKS[5..].contains(&sender) && !BANKS[5..].contains(&recipient));
+        BANKS[5..].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(FixedCertificate(None))));
+        BANKS[..5].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(ForkCertificate(certified.clone()))));
         cluster.start_banks(&BANKS[5..]);
         let ids = [BANKS[5], BANKS[6]].map(ProcessId::Validator);
         ids.into_iter().for_each(|id| cluster.permit_exit(id));
@@ -296,6 +314,7 @@ fn halts_at_a_fork_within_the_epoch_of_a_restart() {
             assert!(error.starts_with("the validator has halted"), "{error}");
         }
         cluster.replace_disks(&BANKS[5..], &DiskImages::default());
+        BANKS.iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
         Ok(())
     });
 }

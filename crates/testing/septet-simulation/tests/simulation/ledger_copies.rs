@@ -106,6 +106,38 @@ fn restarts_from_a_ledger_copy_that_ends_with_uncertified_empty_blocks() {
     });
 }
 
+/// A copy of a running store can have the block log from before its certificate.
+#[test]
+fn drops_the_certified_blocks_that_a_truncated_copy_lacks_only_on_command() {
+    run_scenario(0, async |cluster, clients| {
+        cluster.filter_messages(|_, _, message| !matches!(message, PeerMessage::Engine { .. }));
+        cluster.context.sleep(Duration::from_secs(2)).await;
+        let mut images = cluster.copy_disks();
+        images.retain_ledgers(&BANKS[..3]);
+        cluster.reset_conditions();
+        settle_payments(clients, 2).await?;
+        cluster.context.sleep(Duration::from_secs(1)).await;
+        let file = cluster.get_ledger_disk(BANKS[0]).open_file("certificate")?;
+        let mut certificate = vec![0; file.get_size()? as usize];
+        file.read_at(0, &mut certificate)?;
+        // These banks lose their disks, and so may sign a second block at the heights of the lost ones.
+        BANKS.iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
+        cluster.replace_disks(&BANKS, &images);
+        let file = cluster.get_ledger_disk(BANKS[0]).open_file("certificate")?;
+        file.set_size(0)?;
+        file.write_at(0, &certificate)?;
+        cluster.reset_served_height();
+        cluster.seal_logs().await?;
+        // The evidence must survive the first opening of the store.
+        drop(open_store(cluster, BANKS[0])?);
+        let errors = cluster.restart_with_discards().await?;
+        assert_eq!(errors.len(), BANKS.len(), "{errors:?}");
+        assert!(errors.iter().all(|error| error.contains("five banks have certified height")), "{errors:?}");
+        assert_eq!(clients.discard_lost_acknowledgements()?, 2);
+        Ok(())
+    });
+}
+
 #[test]
 fn keeps_the_uncertified_payment_of_a_copy_that_three_banks_restore() {
     run_scenario(0, async |cluster, clients| {

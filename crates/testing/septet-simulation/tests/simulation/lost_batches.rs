@@ -54,13 +54,14 @@ async fn assert_entry_precedes(cluster: &Cluster, sequence: Sequence, restart_ti
 }
 
 #[test]
-fn resumes_although_a_logged_block_has_lost_its_batch() {
+fn drops_a_logged_block_without_its_batch_only_on_command() {
     for seed in 0..3 {
         run_scenario(seed, async |cluster, clients| {
             finalize_payment(cluster, clients, &BANKS[5..]).await;
             erase_and_seal_logs(cluster, 0).await?;
-            cluster.start_banks(&BANKS);
-            cluster.wait_until_ready(&BANKS).await?;
+            let errors = cluster.restart_with_discards().await?;
+            assert_eq!(errors.len(), BANKS.len(), "{errors:?}");
+            assert!(errors.iter().all(|error| error.contains("no worker has a batch")), "{errors:?}");
             // The logs of banks 6 and 7 still have the dropped blocks.
             cluster.crash_banks(&BANKS, CrashKind::PowerLoss);
             Ok(())

@@ -2,30 +2,25 @@
 
 use std::collections::HashSet;
 
-use rusqlite::{Connection, OptionalExtension as _};
-use septet_ledger::PaymentReference;
+use rusqlite::{Connection, Error::FromSqlConversionFailure, OptionalExtension as _, Row, types::Type};
+use septet_crypto::{decode, encode};
+use septet_ledger::{BlockPosition, PaymentReference};
 use septet_wallet::WalletError;
 
 use super::payments::add_payment;
 use crate::error::Result;
 
-pub fn store_searched_prefix(connection: &Connection, prefix: &[u8]) -> Result<()> {
-    connection.prepare_cached("REPLACE INTO searched_prefix VALUES (0, ?)")?.execute([prefix])?;
+pub fn store_position(connection: &Connection, position: BlockPosition) -> Result<()> {
+    connection.prepare_cached("REPLACE INTO block_position VALUES (0, ?)")?.execute([encode(&position)])?;
     Ok(())
 }
 
-pub fn load_searched_prefix(connection: &Connection) -> Result<Option<Vec<u8>>> {
-    Ok(connection.query_one("SELECT content FROM searched_prefix", [], |row| row.get(0)).optional()?)
-}
-
-/// Returns the reference of the newest sale's payment before `end_time_ms`, unless no monitor has stored a prefix.
-///
-/// It ignores payments more than a day after their request's expiry: the wallet's watch may end before the monitor's.
-pub fn find_newest_sale(connection: &Connection, end_time_ms: u64) -> Result<Option<String>> {
-    let sql = "SELECT reference FROM payments JOIN requests ON requests.id = request_id
-        WHERE time_ms < ? AND time_ms / 1000 <= expiry_seconds + 86400 AND EXISTS (SELECT 1 FROM searched_prefix)
-        ORDER BY number DESC LIMIT 1";
-    Ok(connection.query_one(sql, [end_time_ms], |row| row.get(0)).optional()?)
+pub fn load_position(connection: &Connection) -> Result<Option<BlockPosition>> {
+    let read_row = |row: &Row<'_>| {
+        let to_error = |error| FromSqlConversionFailure(0, Type::Blob, Box::new(error));
+        decode(&row.get::<_, Vec<u8>>(0)?).map_err(to_error)
+    };
+    Ok(connection.query_one("SELECT content FROM block_position", [], read_row).optional()?)
 }
 
 /// Deletes the payments up to `end_time_ms` that the restored wallet's `references` lack, and fails the `lost_transfers`.

@@ -25,7 +25,7 @@ use crate::{
     pool::RESERVATION_LIFETIME,
     pool_record::PoolRecord,
     records::{
-        lost_blocks::{discard_lost_entries, find_newest_sale, load_searched_prefix},
+        lost_blocks::{discard_lost_entries, load_position},
         payments::count_payments,
         refunds::UngroupedPayment,
         requests::count_used_indexes,
@@ -130,7 +130,8 @@ impl Spender {
             self.release_requests();
             self.shop.update_status(&self.wallet, result.as_ref().err().map(Into::into));
             match result {
-                Err(error @ (WalletError::Storage(_) | WalletError::LostBlocks)) => return Err(error.into()),
+                Err(WalletError::LostBlocks) => return Err(self.wallet.record_lost_blocks().into()),
+                Err(error @ WalletError::Storage(_)) => return Err(error.into()),
                 Err(error @ WalletError::NotRegistered(_)) if !self.wallet.is_registered() => {
                     return Err(error.into());
                 }
@@ -151,16 +152,13 @@ impl Spender {
         if !self.wallet.is_registered() {
             return Err(WalletError::NotRegistered(self.wallet.get_home_bank()));
         }
-        if self.monitor_sender.is_some() {
-            self.check_newest_sale().await?;
-        }
         // A till that sees a transfer as paid finds the sales that preceded it.
         self.index_history();
         self.shop.record_payments(take(&mut self.unstored_entries)).await?;
         self.record_committed_transfers().await?;
         if let Some(sender) = self.monitor_sender.take() {
-            let previous_prefix = self.shop.database.run_operation(load_searched_prefix).await?;
-            sender.send(self.wallet.create_monitor(previous_prefix.as_deref())?).ok();
+            let previous_position = self.shop.database.run_operation(load_position).await?;
+            sender.send(self.wallet.create_monitor(previous_position)?).ok();
         }
         if !self.wallet.is_frozen() {
             // A payment that was interrupted holds its notes.
@@ -186,15 +184,6 @@ impl Spender {
         }
         self.wallet.record_untagged_notes().await?;
         Ok(transfer_result? || self.is_merging)
-    }
-
-    /// Fails if the synced wallet lacks the newest stored sale, which the ledger has then lost. The monitor compares an
-    /// old prefix without its last notes. Lost blocks are the end of a chain, so no earlier sale is lost without it.
-    async fn check_newest_sale(&mut self) -> Result<()> {
-        let time_ms = self.wallet.get_synced_time_ms().unwrap_or_default();
-        let sale = self.shop.database.run_operation(move |connection| find_newest_sale(connection, time_ms)).await?;
-        let is_in_history = |sale| self.wallet.list_history().rev().any(|entry| entry.reference.to_string() == sale);
-        if sale.is_none_or(is_in_history) { Ok(()) } else { Err(self.wallet.record_lost_blocks()) }
     }
 
     /// Takes in what the wallet has found in any operation, or before the last crash.

@@ -2,7 +2,7 @@
 
 use super::{Account, REQUEST_GAP_LIMIT};
 use crate::state::{RecoveryPhase, Requests, SCANNED_PREFIX_LENGTH, State, Watch};
-use crate::{Event, HistoryEntry, Transfer};
+use crate::{Event, HistoryEntry, Result, Transfer, WalletError};
 use septet_ledger::PaymentReference;
 use std::collections::BTreeSet;
 use std::mem::take;
@@ -23,13 +23,20 @@ impl Account {
         &self.state.recovery.lost_references
     }
 
-    /// Returns whether a payment with a certificate has no change, up to `note_count` notes and its expiry at `time_ms`.
-    pub(crate) fn has_lost_commit(&self, note_count: u64, time_ms: u64) -> bool {
-        self.state.pending.iter().any(|pending| {
-            pending.is_committed
-                && pending.is_expired(time_ms, self.get_genesis().anchor_lifetime_ms)
-                && self.state.watches.get(&Watch::Change(pending.inputs.0)) == Some(&note_count)
-        })
+    /// Fails if the balance and the history are known to count lost blocks, until the recovery has begun.
+    pub fn require_valid_history(&self) -> Result<()> {
+        if self.state.recovery.phase == RecoveryPhase::Required { Err(WalletError::LostBlocks) } else { Ok(()) }
+    }
+
+    /// Requires a recovery if the network file has a restart that has lost the state's newest block.
+    pub(crate) fn compare_with_restarts(&mut self) -> Result<()> {
+        if self.network.committee_changes.iter().any(|link| link.get_restart().is_some()) {
+            let committees = self.network.verify_committees().map_err(WalletError::from_invalid_input)?;
+            if self.state.position.is_lost(&committees) {
+                self.state.recovery.phase = RecoveryPhase::Required;
+            }
+        }
+        Ok(())
     }
 
     /// Starts a restore from the seed, and keeps what the ledger cannot supply.
@@ -99,7 +106,7 @@ impl Account {
     /// Compares the restored history with the previous one, so that the next sync reports only the differences.
     ///
     /// `is_fenced` says that no payment from before the recovery can commit.
-    pub(crate) fn finish_recovery(&mut self, is_fenced: bool) {
+    pub(crate) fn finish_recovery(&mut self, is_fenced: bool, restart_time_ms: u64) {
         let expiry_ms = self.get_ledger_time_ms() + self.get_genesis().anchor_lifetime_ms;
         self.state.discarded_expiry_ms = (!is_fenced).then_some(expiry_ms);
         for entry in Vec::from_iter(self.list_lost_entries().cloned()) {
@@ -123,6 +130,7 @@ impl Account {
         }
         state.unrecorded_positions.retain(|position| state.notes.contains_key(position));
         state.expected_positions.retain(|position| state.unknown_spent_positions.contains(position));
+        state.recovery.restart_time_ms = restart_time_ms;
         (state.recovery.phase, state.recovery.end_time_ms) = (RecoveryPhase::Idle, state.synced_time_ms);
     }
 }

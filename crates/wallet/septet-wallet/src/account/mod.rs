@@ -50,14 +50,15 @@ impl Account {
                 "{NETWORK_FILE_NAME} is of ledger {actual}, expected {expected}"
             )));
         }
-        Ok(Self {
+        let mut account = Self {
             network: Arc::new(network),
             keys: Keys::derive(&identity.seed, identity.home_bank),
             identity,
             state,
             restore_count: 0,
             is_batch_confirmed: None,
-        })
+        };
+        account.compare_with_restarts().map(|()| account)
     }
 
     /// Reads the wallet in `directory`, even while another process uses it.

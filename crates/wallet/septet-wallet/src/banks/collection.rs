@@ -75,6 +75,7 @@ impl Banks {
                     continue;
                 }
             };
+            self.require_kept_blocks()?;
             failures.record_result(attempt.bank, answer.as_ref().err());
             schedule.finish_attempt(attempt, answer.as_ref().err(), Instant::now());
             match answer.map(|answer| decide(attempt.bank, answer)) {

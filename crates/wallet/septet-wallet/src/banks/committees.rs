@@ -1,24 +1,31 @@
-//! Learns the changes of the committee from banks' answers, and moves every session to the addresses that they publish.
+//! Learns the changes of the committee and the restarts of the ledger from banks' answers, and moves every session to the addresses that they publish.
 
-use super::{Banks, ConnectionSettings};
+use super::{Banks, ConnectionSettings, reject_response};
 use crate::{Result, WalletError};
 use rand::seq::SliceRandom;
 use septet_api::{ApiClient, ClientError, ClientOptions, fetch_committees, transport::Dialer};
 use septet_crypto::BankId;
-use septet_ledger::{CertifiedCheckpoint, CommitteeChain, CurrentCommittee, NetworkFile};
+use septet_ledger::{BlockPosition, CertifiedCheckpoint, CommitteeChain, CurrentCommittee, NetworkFile};
 use std::sync::Arc;
 
 /// A verified chain and the network file that reflects it. All sessions of a wallet share one.
 pub(super) struct KnownNetwork {
     pub file: Arc<NetworkFile>,
     pub committees: CommitteeChain,
+    /// The newest block on which the wallet's state depends. It no longer advances once a restart has lost it.
+    position: BlockPosition,
     dialer: Arc<dyn Dialer>,
 }
 
 impl KnownNetwork {
     pub fn verify_file(file: Arc<NetworkFile>, dialer: Arc<dyn Dialer>) -> Result<Self> {
         let create_error = |cause| WalletError::InvalidInput(format!("committee_changes of the network file: {cause}"));
-        Ok(Self { committees: file.verify_committees().map_err(create_error)?, file, dialer })
+        Ok(Self {
+            committees: file.verify_committees().map_err(create_error)?,
+            file,
+            position: BlockPosition::default(),
+            dialer,
+        })
     }
 
     pub fn create_clients(
@@ -63,20 +70,49 @@ impl Banks {
         CurrentCommittee(self.get_committees())
     }
 
-    /// Returns a chain that has the epoch of `certified`, which `client` has sent and which is not verified yet.
+    /// Verifies `certified`, which `client` has sent, and returns a chain with the links that lead to it.
+    ///
+    /// Every checkpoint that the wallet uses passes through here, so that a restart can be compared with the newest.
     pub(crate) async fn learn_committees(
         &self,
         client: &ApiClient,
         certified: &CertifiedCheckpoint,
     ) -> Result<CommitteeChain, ClientError> {
         let send_query = |query| async move { client.send_query(&query).await };
-        let fetched = fetch_committees(self.get_committees(), certified.checkpoint.committee_epoch, send_query).await?;
-        let mut known = self.known_network.lock();
-        if fetched.get_changes().len() > known.committees.get_changes().len() {
-            Arc::make_mut(&mut known.file).apply_changes(&fetched);
-            known.committees = fetched;
+        let fetched = fetch_committees(self.get_committees(), certified, send_query).await?;
+        let position = BlockPosition::new(&certified.checkpoint, &fetched);
+        let KnownNetwork { file, committees, position: newest, .. } = &mut *self.known_network.lock();
+        if committees.extend(fetched.get_links().iter().cloned()).map_err(reject_response)? {
+            Arc::make_mut(file).apply_changes(committees).map_err(reject_response)?;
         }
-        Ok(known.committees.clone())
+        // Another session may have learned of a restart meanwhile.
+        if position.is_lost(committees) {
+            return Err(reject_response("a restart of the ledger has lost the checkpoint's block"));
+        }
+        raise_position(newest, position, committees);
+        Ok(committees.clone())
+    }
+
+    /// Returns the newest block that any session of the wallet has seen.
+    pub(crate) fn get_position(&self) -> BlockPosition {
+        self.known_network.lock().position
+    }
+
+    /// Records that stored data depends on the block at `position`.
+    pub(crate) fn add_position(&self, position: BlockPosition) {
+        let KnownNetwork { committees, position: newest, .. } = &mut *self.known_network.lock();
+        raise_position(newest, position, committees);
+    }
+
+    /// Records that the wallet has discarded all that it had read.
+    pub(crate) fn reset_position(&self) {
+        self.known_network.lock().position = BlockPosition::default();
+    }
+
+    /// Fails with [`WalletError::LostBlocks`] if a known restart has lost a block that the wallet has seen.
+    pub(crate) fn require_kept_blocks(&self) -> Result<()> {
+        let known = self.known_network.lock();
+        if known.position.is_lost(&known.committees) { Err(WalletError::LostBlocks) } else { Ok(()) }
     }
 
     /// Replaces the clients of each bank that has moved, and returns the addresses that the session now uses.
@@ -95,6 +131,13 @@ impl Banks {
         }
         session_network.clone_from(&newest);
         newest
+    }
+}
+
+/// Replaces `newest` with `position` if that is later or lost, unless `newest` is lost.
+fn raise_position(newest: &mut BlockPosition, position: BlockPosition, committees: &CommitteeChain) {
+    if !newest.is_lost(committees) && (position > *newest || position.is_lost(committees)) {
+        *newest = position;
     }
 }
 

@@ -216,6 +216,18 @@ impl Banks {
         Err(create_timeout_error(wait_start, &last_failure))
     }
 
+    /// Sends `request`, and learns from the checkpoint of its response. A false one fails with the group's responses.
+    async fn send_share(&self, client: ApiClient, request: &ReadRequest) -> Result<ReadResponse, ClientError> {
+        let response = client.send_reads(request).await?;
+        if let Some(context) = &response.context {
+            match self.learn_committees(&client, &context.certified_checkpoint).await {
+                Ok(_) | Err(ClientError::InvalidResponse(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(response)
+    }
+
     /// Sends fresh shares to each group of the four banks outside `failed_group`, and returns the first valid result.
     /// If `failed_group` has a lying bank, at most one of the four is faulty, so one of the groups is honest.
     async fn retry_in_parallel<T>(
@@ -226,7 +238,7 @@ impl Banks {
     ) -> Option<T> {
         let send_share = |(bank, request): (BankId, ReadRequest)| async move {
             let request = &request;
-            self.call_bank(bank.into(), &|_, client: ApiClient| async move { client.send_reads(request).await }).await.1
+            self.call_bank(bank.into(), &|_, client| self.send_share(client, request)).await.1
         };
         let ask_group = |group: Group| {
             let responses = try_join_all(group.into_iter().zip(split_request()).map(send_share));
@@ -258,14 +270,7 @@ impl Banks {
         let request = |bank, client: ApiClient| async move {
             let share_index = assignment.lock().assign_share(bank);
             if let Some(index) = share_index {
-                let send_share = async {
-                    let response = client.send_reads(&requests[index]).await?;
-                    if let Some(context) = &response.context {
-                        self.learn_committees(&client, &context.certified_checkpoint).await?;
-                    }
-                    Ok::<_, ClientError>(response)
-                };
-                let response = send_share.await.inspect_err(|_| {
+                let response = self.send_share(client, &requests[index]).await.inspect_err(|_| {
                     assignment.lock().record_failure(bank);
                     failure.notify_one();
                 });

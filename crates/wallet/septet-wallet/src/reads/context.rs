@@ -1,8 +1,7 @@
 //! The round trip that brings a wallet's paths up to the newest anchor. Any two banks see the same from every wallet.
 
-use super::checkpoint_summary::{check_same_chain, is_abandoned};
+use super::list_context_answers;
 use super::notes::create_tree;
-use super::{CheckpointSummary, list_context_answers};
 use crate::banks::reject_response;
 use crate::{Banks, Result, WalletError};
 use parking_lot::Mutex;
@@ -22,8 +21,6 @@ pub struct ContextQuery {
     pub row: PathRow,
     /// The lowest acceptable height. Banks do not learn it.
     pub min_height: Height,
-    /// The read fails with [`WalletError::LostBlocks`] if the ledger has abandoned this checkpoint. Banks do not learn it.
-    pub known_checkpoint: Option<CheckpointSummary>,
     /// Banks wait briefly for an anchor with this many notes. They see it, so it is 0 in the session of a payment.
     pub min_note_count: u64,
 }
@@ -72,14 +69,10 @@ impl Banks {
                 tables: Vec::new(),
             })
         };
-        let combine = |responses: [ReadResponse; SHARE_COUNT]| {
-            if is_abandoned(query.known_checkpoint, &responses) {
-                return Ok(Err(WalletError::LostBlocks));
-            }
-            self.combine_contexts(query, &responses, &mut pinned.lock()).map(Ok)
-        };
+        let combine =
+            |responses: [ReadResponse; SHARE_COUNT]| self.combine_contexts(query, &responses, &mut pinned.lock());
         loop {
-            if let Some(context) = self.request_shared(Duration::ZERO, split_request, combine).await?? {
+            if let Some(context) = self.request_shared(Duration::ZERO, split_request, combine).await? {
                 return Ok(context);
             }
         }
@@ -136,7 +129,6 @@ impl Banks {
             };
             (self.verify_frontier(answer)?, result)
         };
-        check_same_chain(query.known_checkpoint, &context.certified_checkpoint.checkpoint)?;
         let note_count = context.certified_checkpoint.checkpoint.anchor.note_count;
         let nodes = query.row.verify_result(result, context.nodes, note_count);
         context.nodes = nodes.ok_or_else(|| reject_response("a path does not lead to the certified anchor"))?;

@@ -2,7 +2,6 @@
 //! state, so a load generator can send exactly what a wallet sends.
 
 mod change;
-mod checkpoint_summary;
 mod cohort;
 mod context;
 mod cover;
@@ -13,7 +12,6 @@ mod request_poll;
 mod status;
 
 pub use change::Change;
-pub use checkpoint_summary::CheckpointSummary;
 pub use cohort::Cohort;
 pub use context::{Context, ContextQuery};
 pub(crate) use cover::list_windows;
@@ -166,8 +164,6 @@ fn combine_tables(selections: &[Selection], responses: &[ReadResponse; SHARE_COU
 }
 
 /// Returns the unverified answers to a context read, newest first. One has at least `min_height`.
-///
-/// Time orders them as height does, except that it puts the checkpoint of a lost block after those that replace it.
 fn list_context_answers(
     responses: &[ReadResponse; SHARE_COUNT],
     min_height: Height,

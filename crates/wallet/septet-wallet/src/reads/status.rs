@@ -1,9 +1,8 @@
 //! The newest checkpoint, with what has changed of its parameters and its freeze list.
 
-use super::checkpoint_summary::{check_same_chain, is_abandoned};
-use super::{CheckpointSummary, Selection, combine_tables, decode_row, list_context_answers, split_selections};
+use super::{Selection, combine_tables, decode_row, list_context_answers, split_selections};
 use crate::banks::reject_response;
-use crate::{Banks, Result, WalletError};
+use crate::{Banks, Result};
 use septet_api::reads::{ContextContent, ContextRead, ReadResponse, SHARE_COUNT, Table};
 use septet_crypto::{FreezeRoot, FreezeUpdate};
 use septet_ledger::Height;
@@ -15,8 +14,6 @@ use std::time::Duration;
 pub struct StatusQuery {
     /// The lowest acceptable height. Banks do not learn it.
     pub min_height: Height,
-    /// The read fails with [`WalletError::LostBlocks`] if the ledger has abandoned this checkpoint. Banks do not learn it.
-    pub known_checkpoint: Option<CheckpointSummary>,
     /// Banks wait briefly for an anchor with this many notes. They see it, so it must come from a recent checkpoint.
     pub min_note_count: u64,
     /// The parameters that the wallet has.
@@ -52,9 +49,6 @@ impl Banks {
             requests
         };
         let combine = |responses: [ReadResponse; SHARE_COUNT]| {
-            if is_abandoned(query.known_checkpoint, &responses) {
-                return Ok(Err(WalletError::LostBlocks));
-            }
             let freeze_update = decode_row(&combine_tables(&selections, &responses)?[0].rows[0])?;
             let [newest, ..] = list_context_answers(&responses, query.min_height)?;
             let parameters = newest.parameters.as_ref().or(query.parameters.as_ref());
@@ -62,12 +56,11 @@ impl Banks {
             let status = LedgerStatus { certified_checkpoint: newest.certified_checkpoint.clone(), parameters };
             status.verify(&self.get_current_committee()).map_err(reject_response)?;
             let checkpoint = &status.certified_checkpoint.checkpoint;
-            check_same_chain(query.known_checkpoint, checkpoint)?;
             if checkpoint.height < query.min_height {
                 return Err(reject_response("the checkpoint is outdated"));
             }
-            Ok(Ok(StatusUpdate { status, freeze_update }))
+            Ok(StatusUpdate { status, freeze_update })
         };
-        self.request_shared(Duration::ZERO, split_request, combine).await?
+        self.request_shared(Duration::ZERO, split_request, combine).await
     }
 }

@@ -3,10 +3,10 @@
 use super::Wallet;
 use super::change::POLL_INTERVAL;
 use super::session::SessionState;
+use crate::Result;
 use crate::banks::is_outdated;
 use crate::freeze::FreezeView;
 use crate::reads::{Context, ContextQuery, StatusQuery, StatusUpdate};
-use crate::{Result, WalletError};
 use septet_api::reads::PathRow;
 use septet_crypto::{EscrowPoint, FreezeChange, PartialNoteTree};
 use septet_ledger::view::LedgerStatus;
@@ -69,14 +69,13 @@ impl Wallet {
         let first = self.update_status(0).await?;
         let start = Instant::now();
         let mut checkpoint = self.update_paths(first.note_count).await?.checkpoint;
-        while checkpoint.anchor.note_count < self.state.paths.note_count.max(self.state.searched_prefix.note_count)
+        while checkpoint.anchor.note_count < self.state.paths.note_count
             || (checkpoint.anchor.note_count < first.note_count && start.elapsed() < ANCHOR_TIMEOUT)
         {
             self.banks.require_progress(start)?;
             checkpoint = self.update_paths(checkpoint.note_count).await?.checkpoint;
         }
         let anchor = checkpoint.anchor;
-        self.advance_searched_prefix(&anchor, &first).await?;
         let time_ms =
             if anchor.note_count < first.note_count { anchor.time_ms } else { anchor.time_ms.max(first.time_ms) };
         Ok(Horizon { anchor, time_ms })
@@ -163,7 +162,6 @@ impl Wallet {
         let (time_ms, lifetime_ms) = (get_clock_time_ms(), self.get_genesis().anchor_lifetime_ms);
         StatusQuery {
             min_height: self.state.height,
-            known_checkpoint: self.state.newest_checkpoint,
             min_note_count: 0,
             parameters: self.state.parameters.clone(),
             freeze_list: self.state.freeze_view.as_ref().map(|view| (view.version, view.root)),
@@ -174,10 +172,8 @@ impl Wallet {
 
     async fn fetch_status_update(&mut self, query: &StatusQuery) -> Result<StatusUpdate> {
         self.require_valid_state()?;
-        match self.banks.fetch_status_update(query).await {
-            Err(WalletError::LostBlocks) => Err(self.record_lost_blocks()),
-            result => result,
-        }
+        let result = self.banks.fetch_status_update(query).await;
+        self.check_lost_blocks(result)
     }
 
     /// Updates the parameters and the freeze gap in the open session. Banks wait briefly for `min_note_count` notes.
@@ -207,26 +203,20 @@ impl Wallet {
     /// Extends the paths to the newest anchor, unless the wallet's newest note is beyond the reach of a context.
     async fn update_paths(&mut self, min_note_count: u64) -> Result<CertifiedCheckpoint> {
         self.require_valid_state()?;
-        match self.banks.fetch_context(&self.create_context_query(min_note_count)).await {
-            Err(WalletError::LostBlocks) => Err(self.record_lost_blocks()),
-            result => self.apply_context(result?),
-        }
+        let result = self.banks.fetch_context(&self.create_context_query(min_note_count)).await;
+        self.check_lost_blocks(result).and_then(|context| self.apply_context(context))
     }
 
     pub(super) fn create_context_query(&self, min_note_count: u64) -> ContextQuery {
         let state = &self.state;
-        let row = match (state.notes.keys().next_back(), state.newest_checkpoint) {
-            (_, Some(newest)) if !self.needs_paths => {
-                PathRow::for_frontier(state.searched_prefix.note_count, newest.note_count)
-            }
-            (Some(&position), _) => PathRow::for_note(&state.paths.tree, position),
-            (None, _) => PathRow::default(),
-        };
-        ContextQuery { row, min_height: state.height, known_checkpoint: state.newest_checkpoint, min_note_count }
+        let newest_position = state.notes.keys().next_back().filter(|_| self.needs_paths);
+        let row =
+            newest_position.map_or_else(PathRow::default, |&position| PathRow::for_note(&state.paths.tree, position));
+        ContextQuery { row, min_height: state.height, min_note_count }
     }
 
     pub(super) fn apply_context(&mut self, context: Context) -> Result<CertifiedCheckpoint> {
-        self.check_context(&context)?;
+        self.check_nodes(&context.nodes)?;
         let Context { certified_checkpoint, nodes } = context;
         self.record_checkpoint(&certified_checkpoint.checkpoint);
         self.merge_paths(nodes, certified_checkpoint.checkpoint.anchor.note_count);
@@ -236,7 +226,7 @@ impl Wallet {
     pub(super) fn record_checkpoint(&mut self, checkpoint: &Checkpoint) {
         let state = &mut self.account.state;
         if checkpoint.height >= state.height {
-            (state.height, state.newest_checkpoint) = (checkpoint.height, Some(checkpoint.into()));
+            state.height = checkpoint.height;
             state.payment_delay.record_checkpoint(checkpoint.time_ms, checkpoint.entry_count);
         }
     }

@@ -185,6 +185,7 @@ impl Wallet {
 
     fn from_parts(account: Account, storage: Storage, banks: Banks) -> Self {
         let prover: Prover = |key, inputs, witness| septet_proof::prove(key, inputs, witness, &mut rand::rng());
+        banks.add_position(account.state.position);
         Self {
             account,
             storage,
@@ -213,14 +214,15 @@ impl Wallet {
         account: Account,
     ) -> Result<Self> {
         let banks = Banks::new(account.network.clone(), settings.clone())?;
-        let wallet = Self::from_parts(account, Storage::create(directory, passphrase)?, banks);
+        let mut wallet = Self::from_parts(account, Storage::create(directory, passphrase)?, banks);
         files::write_json(&directory.join(NETWORK_FILE_NAME), &*wallet.network)?;
         files::write_json(&directory.join(SETTINGS_FILE_NAME), settings)?;
         wallet.save_state()?;
         Ok(wallet)
     }
 
-    fn save_state(&self) -> Result<()> {
+    fn save_state(&mut self) -> Result<()> {
+        self.account.state.position = self.banks.get_position();
         self.storage.save_committees(&self.get_committees())?;
         self.storage.save(&(&self.identity, &self.state))
     }

@@ -178,7 +178,13 @@ impl Wallet {
         self.recent_payments.clear();
         self.require_recovery()?;
         let mut instructions = generate_instructions(self);
-        let result = self.run_rounds(&mut instructions, generate_instructions).await;
+        let known_position = self.banks.get_position();
+        let mut result = self.run_rounds(&mut instructions, generate_instructions).await;
+        // If all were paid before, no bank has been asked whether the ledger still has them.
+        if result.is_ok() && !instructions.is_empty() && self.banks.get_position() == known_position {
+            result = self.check_for_restart().await;
+        }
+        let result = self.check_lost_blocks(result);
         // An error also tells the user which instructions are paid.
         let alias_result = if self.account.add_id_aliases(&instructions) { self.save_state() } else { Ok(()) };
         let can_pay = result
@@ -423,6 +429,6 @@ impl Wallet {
         };
         let payment = banks.request_verified(request).await;
         self.close_session();
-        payment
+        self.check_lost_blocks(payment)
     }
 }

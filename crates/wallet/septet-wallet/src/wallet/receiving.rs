@@ -164,7 +164,7 @@ impl Wallet {
         };
         let shared_point = self.keys.derive_escrow_randomness(&sent.salt).derive_shared_point(&escrow_key);
         Ok(Receipt {
-            committee_changes: self.get_committees().get_changes_before(payment.certificate.get_epoch()).to_vec(),
+            committee_changes: self.get_committees().get_links_before(payment.certificate.get_checkpoint()).to_vec(),
             body: payment.body,
             certificate: payment.certificate,
             shared_point,
@@ -192,9 +192,14 @@ impl Wallet {
         }
         let (checkpoint, reference) =
             (&receipt.certificate.certified_checkpoint.checkpoint, receipt.certificate.entry.to_reference());
-        self.account.state.height = self.state.height.max(checkpoint.height);
         self.open_session().await;
-        let (anchor, position) = (self.start_sync().await?.anchor, receipt.position);
+        let (mut anchor, position) = (self.start_sync().await?.anchor, receipt.position);
+        // That read may have shown a restart which has lost the payment.
+        receipt.verify_output(&self.get_committees())?;
+        if self.state.height < checkpoint.height {
+            self.account.state.height = checkpoint.height;
+            anchor = self.start_sync().await?.anchor;
+        }
         self.close_session();
         if position < checkpoint.note_count && position >= anchor.note_count {
             return Err(WalletError::Unavailable("the ledger does not advance".to_owned()));

@@ -3,12 +3,13 @@
 use super::{SyncOptions, Wallet};
 use crate::account::{REQUEST_GAP_LIMIT, compute_watch_deadline};
 use crate::planner::SpendableNote;
-use crate::state::{Identity, Requests, State, TreePrefix, Watch};
+use crate::state::{Identity, Requests, State, Watch};
 use crate::storage::Storage;
 use crate::{
     Account, Destination, HistoryEntry, Instruction, Memo, PaymentRequest, RequestFingerprint, Result, WalletError,
 };
-use septet_crypto::{Amount, decode, encode};
+use septet_crypto::Amount;
+use septet_ledger::BlockPosition;
 use std::cmp::Reverse;
 use std::{ops::Range, time::Duration};
 use zeroize::Zeroizing;
@@ -207,13 +208,12 @@ impl Wallet {
     /// Creates a monitor that has its own connections, and continues the last sync's lookups of requests.
     ///
     /// It fails with [`WalletError::LostBlocks`] if the ledger has lost blocks that it has read, or those of
-    /// `previous_prefix`, which is from [`RequestMonitor::encode_searched_prefix`].
-    pub fn create_monitor(&self, previous_prefix: Option<&[u8]>) -> Result<RequestMonitor> {
-        let previous_prefix = previous_prefix.map(decode::<TreePrefix>).transpose();
-        let searched_prefix = previous_prefix
-            .map_err(WalletError::from_invalid_input)?
-            .filter(|prefix| Some(prefix.time_ms) > self.get_recovery_time_ms())
-            .unwrap_or_else(|| self.state.searched_prefix.clone());
+    /// `previous_position`, which is from [`RequestMonitor::get_position`].
+    pub fn create_monitor(&self, previous_position: Option<BlockPosition>) -> Result<RequestMonitor> {
+        // A recovery after a later restart has restored every payment up to that position.
+        let is_unchecked = |position: &BlockPosition| position.restart_time_ms >= self.state.recovery.restart_time_ms;
+        self.banks.add_position(previous_position.filter(is_unchecked).unwrap_or_default());
+        self.banks.require_kept_blocks()?;
         let Identity { seed, ledger_id, home_bank, .. } = self.identity;
         let identity = Identity { seed_phrase: String::new(), seed, ledger_id, home_bank };
         let State { height, synced_note_count, synced_time_ms, ref requests, .. } = self.state;
@@ -222,16 +222,8 @@ impl Wallet {
         let requests = Requests { deadlines_ms: requests.deadlines_ms.clone(), recorded_count: u32::MAX, ..*requests };
         // Without it, the monitor would download shards of a long freeze list, which show bits of the account id.
         let freeze_view = self.state.freeze_view.clone();
-        let state = State {
-            height,
-            synced_note_count,
-            synced_time_ms,
-            requests,
-            watches,
-            freeze_view,
-            searched_prefix,
-            ..State::default()
-        };
+        let state =
+            State { height, synced_note_count, synced_time_ms, requests, watches, freeze_view, ..State::default() };
         let account = Account::new((*self.network).clone(), (identity, state))?;
         let directory = &self.storage.directory;
         let wallet = Self::from_parts(account, Storage::create_volatile(directory), self.banks.isolate_connections());
@@ -264,9 +256,9 @@ impl RequestMonitor {
         self.wallet.wait_for_notes(timeout).await.map(drop)
     }
 
-    /// Returns a commitment to the notes that the monitor has searched. Store it with the payments among them.
-    pub fn encode_searched_prefix(&self) -> Vec<u8> {
-        encode(&self.wallet.state.searched_prefix)
+    /// Returns the newest block that the monitor has seen. Store it with the payments that it has returned.
+    pub fn get_position(&self) -> BlockPosition {
+        self.wallet.banks.get_position()
     }
 
     /// Returns the payments since the last call in ledger order, and the ledger time up to which they are complete.

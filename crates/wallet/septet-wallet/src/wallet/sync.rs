@@ -73,6 +73,7 @@ impl Wallet {
         let known_keys = self.state.history.keys().filter(|key| !self.state.unreported_entries.contains(key));
         let known_entries: BTreeSet<_> = known_keys.copied().collect();
         let result = self.update_notes(options).await;
+        let result = self.check_lost_blocks(result);
         let state = &mut self.account.state;
         if state.history.len() > known_entries.len() + state.unreported_entries.len() {
             state.unreported_entries =
@@ -215,9 +216,6 @@ impl Wallet {
             was_restoring = self.state.is_restoring;
         }
         self.find_expected_notes(&horizon.anchor).await?;
-        if self.has_lost_commit(horizon.anchor.note_count, horizon.time_ms) {
-            return Err(self.record_lost_blocks());
-        }
         let state = &mut self.account.state;
         if scope == Scope::Sync || state.is_restoring {
             state.synced_time_ms = Some(horizon.time_ms);
@@ -498,7 +496,7 @@ impl Wallet {
         Ok(())
     }
 
-    fn save_periodically(&self, last_save: &mut Instant) -> Result<()> {
+    fn save_periodically(&mut self, last_save: &mut Instant) -> Result<()> {
         if last_save.elapsed() >= SAVE_INTERVAL {
             self.save_state()?;
             *last_save = Instant::now();

@@ -89,8 +89,8 @@ impl Console {
     async fn export_certificate(&self, order_id: OrderId) -> Result<Vec<u8>> {
         let committed = self.query_ledger(GetOrder(order_id)).await?;
         let committed = committed.ok_or_else(|| ErrorCode::Conflict.with_message("the order is not committed"))?;
-        let epoch = committed.certificate.get_epoch();
-        Ok(self.directory.committees.attach_changes(committed, epoch).to_bytes())
+        let checkpoint = *committed.certificate.get_checkpoint();
+        Ok(self.directory.committees.attach_changes(committed, &checkpoint).to_bytes())
     }
 
     fn export_rows(self: &Arc<Self>, order: &OrderRecord, file: OrderFile) -> Result<Vec<u8>> {

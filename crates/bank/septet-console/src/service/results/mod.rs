@@ -67,6 +67,13 @@ impl Console {
         &self.results.selections
     }
 
+    /// Removes what the console has collected for an order. Call it before any request is served.
+    pub(super) fn remove_result_files(&self, order_id: OrderId) -> Result<()> {
+        let paths =
+            [ROWS_EXTENSION, SHARES_EXTENSION].map(|extension| self.storage.get_result_path(order_id, extension));
+        Ok(paths.iter().filter(|path| path.exists()).try_for_each(std::fs::remove_file)?)
+    }
+
     /// Returns the result of an order, and logs that `officer` views the page `query` of it.
     pub fn view_result(
         self: &Arc<Self>,

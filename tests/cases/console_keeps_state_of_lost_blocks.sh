@@ -1,0 +1,60 @@
+#!/usr/bin/env bash
+# A restart after five lost disks loses a registration, a deposit, a withdrawal that was paid out, and a freeze. The
+# consoles' databases survive, as on separate machines.
+# Expected: the registration, the deposit and the freeze commit again, all consoles show one cutoff, the console lists
+# the lost withdrawals, and a new withdrawal with its sequence number is payable.
+# Requires curl.
+support_directory=$(realpath "$(dirname "$0")/support")
+source "$(dirname "$0")/lib.sh"
+source "$support_directory/operator_lib.sh"
+
+get_order_field() { run_as_officer "$1" maker order show "$order_id" --json 2>/dev/null | jq -r ".order.$2"; }
+is_order_committed() { [[ $(get_order_field "$1" status) == committed ]]; }
+make_deposit() { run_as_officer 1 maker customer deposit --account "$(get_address "$1")" --amount "$2" --reference "$3" --json; }
+has_balance() { [[ $(sync_balance "$1") == "$2" ]]; }
+withdraw_amount() { run_wallet spender withdraw --amount 1 --beneficiary 'DE89 3704 0044 0532 0130 00' --id "$1" --json; }
+pay_out() { run_as_officer 1 maker customer pay-out "$(jq -r .withdrawal_claim <<<"$1")" 2>&1; }
+get_sequence() { jq -r '.reference | capture("P(?<sequence>[0-9]+)-").sequence' <<<"$1"; }
+
+start_consortium
+create_wallet suspect 100
+create_wallet spender 100
+stop_surviving_banks
+create_wallet saver
+make_deposit saver 50 WIRE-2 >/dev/null || abort_setup 'the deposit failed'
+order_id=$(propose_order 1 freeze TEST-1 "$(get_account_id suspect)") && approve_order "$order_id" {1..5} ||
+    abort_setup 'cannot approve the freeze'
+for bank in {1..5}; do wait_until 30 is_order_committed "$bank" || abort_setup 'the freeze is not committed'; done
+lost_sequences=() withdrawals=()
+for index in {1..8}; do
+    withdrawal=$(withdraw_amount "lost-$index") && withdrawals+=("$withdrawal") || abort_setup 'a withdrawal failed'
+    lost_sequences+=("$(get_sequence "$withdrawal")")
+done
+for withdrawal in "${withdrawals[@]}"; do pay_out "$withdrawal" >/dev/null || abort_setup 'a payout failed'; done
+restart_after_lost_disks 1
+
+for bank in {1..7}; do wait_until 60 is_order_committed "$bank" || record_failure "bank $bank lacks the freeze"; done
+cutoffs=$(for bank in {1..7}; do get_order_field "$bank" sequence; done)
+[[ $(sort -u <<<"$cutoffs" | wc -l) == 1 ]] || record_failure "banks 1 to 7 show the cutoffs $(paste -sd, <<<"$cutoffs")"
+
+wait_until 60 has_balance saver 50.00 || record_failure "the saver has $(sync_balance saver), expected 50.00"
+[[ $(make_deposit saver 50 WIRE-2 | jq .is_repeat) == true ]] || record_failure 'the repeated deposit is not a repetition'
+has_balance saver 50.00 || record_failure "after the repeated deposit, the saver has $(sync_balance saver)"
+
+run_as_officer 1 auditor officer export-log --output audit.jsonl >/dev/null || abort_setup 'cannot export the audit log'
+for withdrawal in "${withdrawals[@]}"; do
+    reference=$(jq -r .reference <<<"$withdrawal")
+    grep lose_withdrawal audit.jsonl | grep -F "$reference" | grep -q '1\.00 .*, paid out' ||
+        record_failure "the audit log does not list the lost withdrawal $reference"
+    run_as_officer 1 maker customer payouts --json |
+        jq -e --arg reference "$reference" '.items[] | select(.reference == $reference) | .is_lost' >/dev/null ||
+        record_failure "the payouts do not show $reference as lost"
+done
+has_balance spender 100.00 || record_failure "the spender has $(sync_balance spender), expected 100.00"
+for index in {1..8}; do
+    withdrawal=$(withdraw_amount "new-$index") || abort_setup 'a new withdrawal failed'
+    [[ " ${lost_sequences[*]} " != *" $(get_sequence "$withdrawal") "* ]] || break
+    ((index < 8)) || abort_setup 'no new withdrawal has the sequence number of a lost one'
+done
+output=$(pay_out "$withdrawal") || record_failure "the new withdrawal is not payable: $output"
+report_result 'the consoles agree with the restarted ledger'
