@@ -25,8 +25,9 @@ make_deposit saver 50 WIRE-2 >/dev/null || abort_setup 'the deposit failed'
 order_id=$(propose_order 1 freeze TEST-1 "$(get_account_id suspect)") && approve_order "$order_id" {1..5} ||
     abort_setup 'cannot approve the freeze'
 for bank in {1..5}; do wait_until 30 is_order_committed "$bank" || abort_setup 'the freeze is not committed'; done
+# These cover more sequence numbers than the anchors and the repeated operations take after the restart.
 lost_sequences=() withdrawals=()
-for index in {1..8}; do
+for index in {1..24}; do
     withdrawal=$(withdraw_amount "lost-$index") && withdrawals+=("$withdrawal") || abort_setup 'a withdrawal failed'
     lost_sequences+=("$(get_sequence "$withdrawal")")
 done
@@ -51,10 +52,10 @@ for withdrawal in "${withdrawals[@]}"; do
         record_failure "the payouts do not show $reference as lost"
 done
 has_balance spender 100.00 || record_failure "the spender has $(sync_balance spender), expected 100.00"
-for index in {1..8}; do
+for index in {1..24}; do
     withdrawal=$(withdraw_amount "new-$index") || abort_setup 'a new withdrawal failed'
     [[ " ${lost_sequences[*]} " != *" $(get_sequence "$withdrawal") "* ]] || break
-    ((index < 8)) || abort_setup 'no new withdrawal has the sequence number of a lost one'
+    ((index < 24)) || abort_setup 'no new withdrawal has the sequence number of a lost one'
 done
 output=$(pay_out "$withdrawal") || record_failure "the new withdrawal is not payable: $output"
 report_result 'the consoles agree with the restarted ledger'
