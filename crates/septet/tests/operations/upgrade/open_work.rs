@@ -140,5 +140,8 @@ async fn opens_all_data_of_the_third_release() {
     restore_backups(&data);
     data.run("devnet up --directory devnet");
     data.provision_officers(1);
+    // The backup precedes the commit, which the console reads from the ledger after it has started.
+    std::fs::remove_file(data.directory.path().join("new-pending.certificate")).unwrap();
+    wait_for_commit(&data, "pending");
     assert_eq!(["pending", "draft"].map(|name| get_order_status(&data, 1, name)), ["committed", "draft"]);
 }
