@@ -187,8 +187,9 @@ class Wallet:
             self.clients.create_intent("withdrawal", self.name, None, random.randint(1, 999), beneficiary),
             random.random() < 0.5,
         )
+        words = ["withdraw", "--amount", format_amount(intent["amount"]), "--beneficiary", intent["memo"]]
         # After a freeze, the wallet would otherwise refuse withdrawals for longer than a run takes.
-        words = ["withdraw", "--allow-linking", "--amount", format_amount(intent["amount"]), "--beneficiary", intent["memo"]]
+        words.append("--allow-linking")
         self.execute_payment(words + ["--id", intent["memo"]] * has_id, [intent], has_id)
 
     def repeat_payment(self) -> None:
