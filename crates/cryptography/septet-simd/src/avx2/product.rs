@@ -36,10 +36,25 @@ struct Accumulator {
 }
 
 impl Accumulator {
+    /// Like [`Self::add_product`] for an empty sum. `HIGH_BIAS + LOW_BIAS` is exact, which saves the last addition.
     #[inline]
     #[target_feature(enable = "avx2,fma")]
-    fn new() -> Self {
-        Self { high: _mm256_set1_pd(HIGH_BIAS), low: _mm256_set1_pd(LOW_BIAS) }
+    fn from_product(left: __m256d, right: __m256d) -> Self {
+        let (mut high, mut low) = (_mm256_set1_pd(HIGH_BIAS), _mm256_set1_pd(HIGH_BIAS + LOW_BIAS));
+        // SAFETY: the instructions use only the named registers.
+        unsafe {
+            asm!(
+                "vfmadd231pd {high}, {left}, {right}",
+                "vsubpd {low}, {low}, {high}",
+                "vfmadd231pd {low}, {left}, {right}",
+                high = inout(ymm_reg) high,
+                low = inout(ymm_reg) low,
+                left = in(ymm_reg) left,
+                right = in(ymm_reg) right,
+                options(nomem, nostack),
+            );
+        }
+        Self { high, low }
     }
 
     /// Adds the product to `high`, which rounds it to a multiple of 2^48, and the exact rounding error to `low`.
@@ -81,20 +96,16 @@ fn assert_rounding_mode() {
 }
 
 define_outlined_kernels! {
-    pub fn multiply[const N: usize](left: &Digits<N>, right: &Digits<N>) -> Columns<N> {
-        let mut product = MaybeUninit::<Columns<N>>::uninit();
-        write_product::<N, false, false>(product.as_mut_ptr(), left, right);
-        product.assume_init()
-    }
-
-    pub fn square[const N: usize](digits: &Digits<N>) -> Columns<N> {
-        let mut product = MaybeUninit::<Columns<N>>::uninit();
-        write_product::<N, true, false>(product.as_mut_ptr(), digits, digits);
-        product.assume_init()
+    fn write_product[const N: usize, const IS_SQUARE: bool](
+        output: &mut MaybeUninit<Columns<N>>,
+        left: &Digits<N>,
+        right: &Digits<N>,
+    ) {
+        compute_columns::<N, IS_SQUARE, false>(output.as_mut_ptr(), left, right);
     }
 
     pub fn add_product[const N: usize](sum: &mut Columns<N>, left: &Digits<N>, right: &Digits<N>) {
-        write_product::<N, false, true>(sum, left, right);
+        compute_columns::<N, false, true>(sum, left, right);
     }
 
     /// Returns a value that is congruent to `columns / R` and differs from it by at most 2.251 times the modulus.
@@ -109,7 +120,7 @@ define_outlined_kernels! {
         });
 
         // The low half comes first, so that the rows of the high half overlap the latency of the quotient.
-        let mut sums = [Accumulator::new(); N];
+        let mut sums = [None; N];
         unroll!(row < N - 1, { add_row(&mut sums[..N / 2], digits[row], &M::FOLDING_FACTORS[row]) });
         let lowest = _mm256_add_epi64(columns[0][N - 1], add_constant(carry, -CARRY_BIAS));
         let quotient = compute_quotient::<M, N>(_mm256_add_epi64(lowest, get_low_part(&sums[0])));
@@ -135,16 +146,28 @@ define_outlined_kernels! {
 }
 
 define_inline_kernels! {
+    pub fn multiply[const N: usize](left: &Digits<N>, right: &Digits<N>) -> Columns<N> {
+        let mut product = MaybeUninit::uninit();
+        write_product::<N, false>(&mut product, left, right);
+        product.assume_init()
+    }
+
+    pub fn square[const N: usize](digits: &Digits<N>) -> Columns<N> {
+        let mut product = MaybeUninit::uninit();
+        write_product::<N, true>(&mut product, digits, digits);
+        product.assume_init()
+    }
+
     /// Adds the product to `output` if `IS_SUM`, and otherwise initializes all of `output` with it. If `IS_SQUARE`,
     /// `left` and `right` must be equal, and each cross product is computed once.
-    fn write_product[const N: usize, const IS_SQUARE: bool, const IS_SUM: bool](
+    fn compute_columns[const N: usize, const IS_SQUARE: bool, const IS_SUM: bool](
         output: *mut Columns<N>,
         left: &Digits<N>,
         right: &Digits<N>,
     ) {
         let mut high_part = _mm256_setzero_si256();
         unroll!(group < 2 * N / GROUP_SIZE, {
-            let mut sums = [Accumulator::new(); GROUP_SIZE];
+            let mut sums = [None; GROUP_SIZE];
             let mut loaded = [_mm256_setzero_pd(); N];
             unroll!(row < N, {
                 let (first_index, mut row_digit) = (if IS_SQUARE { row } else { 0 }, None);
@@ -160,7 +183,7 @@ define_inline_kernels! {
                             loaded[index] = ptr::read_volatile(&right[index]);
                         }
                         let factor = if IS_SQUARE && index > row { _mm256_add_pd(digit, digit) } else { digit };
-                        sums[offset].add_product(factor, loaded[index]);
+                        accumulate(&mut sums[offset], factor, loaded[index]);
                     }
                 }, 0 1 2 3);
             });
@@ -173,21 +196,31 @@ define_inline_kernels! {
         }, 0 1 2 3);
     }
 
+    /// The compiler knows at each call whether `sum` is empty.
+    fn accumulate[](sum: &mut Option<Accumulator>, left: __m256d, right: __m256d) {
+        match sum {
+            Some(sum) => sum.add_product(left, right),
+            None => *sum = Some(Accumulator::from_product(left, right)),
+        }
+    }
+
     /// Adds `digit * factors[i]` to each item `i` of `sums`.
-    fn add_row[](sums: &mut [Accumulator], digit: __m256d, factors: &[f64]) {
-        unroll!(index < sums.len(), { sums[index].add_product(digit, _mm256_set1_pd(factors[index])) });
+    fn add_row[](sums: &mut [Option<Accumulator>], digit: __m256d, factors: &[f64]) {
+        unroll!(index < sums.len(), { accumulate(&mut sums[index], digit, _mm256_set1_pd(factors[index])) });
     }
 
     fn add_constant[](integer: __m256i, constant: i64) -> __m256i {
         _mm256_add_epi64(integer, _mm256_set1_epi64x(constant))
     }
 
-    fn get_low_part[](sum: &Accumulator) -> __m256i {
+    fn get_low_part[](sum: &Option<Accumulator>) -> __m256i {
+        let Some(sum) = sum else { return _mm256_setzero_si256() };
         add_constant(_mm256_castpd_si256(sum.low), -LOW_BIAS.to_bits().cast_signed())
     }
 
     /// Returns the part that belongs to the next column.
-    fn get_high_part[](sum: &Accumulator) -> __m256i {
+    fn get_high_part[](sum: &Option<Accumulator>) -> __m256i {
+        let Some(sum) = sum else { return _mm256_setzero_si256() };
         add_constant(_mm256_castpd_si256(sum.high), -HIGH_BIAS.to_bits().cast_signed())
     }
 
