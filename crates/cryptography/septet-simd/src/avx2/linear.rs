@@ -78,7 +78,7 @@ define_inline_kernels! {
         _mm256_round_pd::<{ _MM_FROUND_TO_NEAREST_INT | _MM_FROUND_NO_EXC }>(_mm256_mul_pd(value, _mm256_set1_pd(factor)))
     }
 
-    /// Returns a congruent value of at most 0.51 times the modulus, from one of at most 43 times the modulus.
+    /// Returns a congruent value of at most 0.51 times the modulus, from one of at most 20 times the modulus.
     pub fn reduce[M: Modulus<N>, const N: usize](digits: &Digits<N>) -> Digits<N> {
         let quotient = round_product(digits[N - 1], 1.0 / M::DIGITS[N - 1]);
         let mut carry = _mm256_setzero_pd();

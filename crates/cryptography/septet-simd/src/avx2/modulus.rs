@@ -1,6 +1,9 @@
 //! The constants of each field as signed digits, derived from its modulus at compile time.
 
-use crate::modulus::{BaseModulus, PrimeField, Radix, ScalarModulus};
+use crate::{
+    MAX_PRODUCT_COUNT,
+    modulus::{BaseModulus, PrimeField, Radix, ScalarModulus},
+};
 
 pub const DIGIT_BITS: usize = 48;
 pub const HALF_RADIX: i64 = 1 << (DIGIT_BITS - 1);
@@ -10,8 +13,8 @@ pub const RADIX: Radix = Radix { limb_bits: DIGIT_BITS };
 ///
 /// Each constant's digits are at most 2^47 in magnitude, and each residue is at most half of the modulus in magnitude.
 pub trait Modulus<const N: usize>: PrimeField {
-    /// Whether `R` exceeds the modulus by so much that a reduced sum of products is as small as a reduced product.
-    const HAS_SMALL_SUMS: bool;
+    /// The largest number of products whose sum needs only the Montgomery reduction.
+    const MAX_SMALL_SUM_SIZE: usize;
 
     /// The modulus as unsigned limbs.
     const LIMBS: [i64; N] = RADIX.split_words(Self::WORDS);
@@ -34,12 +37,12 @@ pub trait Modulus<const N: usize>: PrimeField {
 
 // R / p is about 9.8.
 impl Modulus<8> for BaseModulus {
-    const HAS_SMALL_SUMS: bool = false;
+    const MAX_SMALL_SUM_SIZE: usize = 3;
 }
 
 // R / r is about 2^33.
 impl Modulus<6> for ScalarModulus {
-    const HAS_SMALL_SUMS: bool = true;
+    const MAX_SMALL_SUM_SIZE: usize = MAX_PRODUCT_COUNT;
 }
 
 /// Returns the same integer with every digit but the top one in `[-2^47, 2^47)`.

@@ -108,7 +108,7 @@ define_outlined_kernels! {
         compute_columns::<N, false, true>(sum, left, right);
     }
 
-    /// Returns a value that is congruent to `columns / R` and differs from it by at most 2.251 times the modulus.
+    /// Returns a value that is congruent to `columns / R`, and within the modulus of it.
     ///
     /// Each of the `N - 1` lowest digits is replaced by its product with a constant, which needs no quotient, so these
     /// rows are independent. One Montgomery step then removes the remaining digit.
@@ -138,10 +138,9 @@ define_outlined_kernels! {
         })
     }
 
-    /// Like [`divide_by_radix`], for a sum of products, whose quotient may be a larger multiple of the modulus.
-    pub fn reduce_sum[M: Modulus<N>, const N: usize](columns: &Columns<N>) -> Digits<N> {
-        let digits = divide_by_radix::<M, N>(columns);
-        if M::HAS_SMALL_SUMS { digits } else { linear::reduce::<M, N>(&digits) }
+    /// Like [`divide_by_radix`], for a sum that needs the linear reduction too.
+    fn reduce_large_sum[M: Modulus<N>, const N: usize](columns: &Columns<N>) -> Digits<N> {
+        linear::reduce::<M, N>(&divide_by_radix::<M, N>(columns))
     }
 }
 
@@ -156,6 +155,14 @@ define_inline_kernels! {
         let mut product = MaybeUninit::uninit();
         write_product::<N, true>(&mut product, digits, digits);
         product.assume_init()
+    }
+
+    /// Reduces a sum of `product_count` products of values.
+    pub fn reduce_sum[M: Modulus<N>, const N: usize](columns: &Columns<N>, product_count: usize) -> Digits<N> {
+        match product_count <= M::MAX_SMALL_SUM_SIZE {
+            true => divide_by_radix::<M, N>(columns),
+            false => reduce_large_sum::<M, N>(columns),
+        }
     }
 
     /// Adds the product to `output` if `IS_SUM`, and otherwise initializes all of `output` with it. If `IS_SQUARE`,

@@ -4,8 +4,8 @@ use std::{arch::x86_64::*, marker::PhantomData};
 
 use super::{
     define_outlined_kernels,
-    linear::{self, add_digits, subtract_digits},
-    product::{add_product, divide_by_radix, multiply, reduce_sum},
+    linear::{add_digits, subtract_digits},
+    product::{add_product, multiply, reduce_sum},
     vector::Vector,
 };
 use crate::{BaseLanes, Quadratic, lanes::assert_product_count, modulus::BaseModulus};
@@ -31,18 +31,18 @@ define_outlined_kernels! {
             *real = _mm256_sub_epi64(*real, *imaginary);
         }
         Quadratic::new(
-            Vector(reduce_sum::<BaseModulus, 8>(&reals), PhantomData),
-            Vector(reduce_sum::<BaseModulus, 8>(&sums), PhantomData),
+            Vector(reduce_sum::<BaseModulus, 8>(&reals, 2 * pairs.len()), PhantomData),
+            Vector(reduce_sum::<BaseModulus, 8>(&sums, 2 * pairs.len()), PhantomData),
         )
     }
 
     fn square[](value: &Quadratic<BaseVector>) -> Quadratic<BaseVector> {
         let (real, imaginary) = (&value.real.0, &value.imaginary.0);
-        let cross = divide_by_radix::<BaseModulus, 8>(&multiply(real, imaginary));
+        let doubled_product = multiply(&add_digits(real, real), imaginary);
         let difference_of_squares = multiply(&add_digits(real, imaginary), &subtract_digits(real, imaginary));
         Quadratic::new(
-            Vector(divide_by_radix::<BaseModulus, 8>(&difference_of_squares), PhantomData),
-            Vector(linear::add::<BaseModulus, 8>(&cross, &cross), PhantomData),
+            Vector(reduce_sum::<BaseModulus, 8>(&difference_of_squares, 1), PhantomData),
+            Vector(reduce_sum::<BaseModulus, 8>(&doubled_product, 2), PhantomData),
         )
     }
 }

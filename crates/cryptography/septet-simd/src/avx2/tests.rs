@@ -17,6 +17,8 @@ use crate::{
 };
 
 const MAX_DIGIT: i64 = HALF_RADIX + (1 << 12);
+/// The largest magnitude of a value, in multiples of the modulus.
+const MAX_VALUE: f64 = 1.6;
 const CASE_COUNT: usize = 4_000;
 
 fn join_digits(digits: &[f64]) -> BigInt {
@@ -41,13 +43,13 @@ impl<M: Modulus<N>, const N: usize> Reference<M, N> {
         let mut rows = [Row::default(); 4];
         value.scatter(&mut rows, |row| row);
         let integers = rows.map(|row| join_digits(&row.0.as_flattened()[..N]));
-        assert!(integers.iter().all(|integer| integer.magnitude() * 2u8 <= self.modulus.magnitude() * 7u8));
+        assert!(integers.iter().all(|integer| integer.magnitude() * 10u8 <= self.modulus.magnitude() * 16u8));
         integers
     }
 
     /// Equal signs give the largest columns, and digits next to 2^47 give the largest rounding errors and ties.
     fn generate_value(&self, rng: &mut StdRng) -> Vector<M, N> {
-        let max_top_digit = (3.5 * M::DIGITS[N - 1]) as i64 - 3;
+        let max_top_digit = (MAX_VALUE * M::DIGITS[N - 1]) as i64 - 3;
         let rows: [Row; 4] = array::from_fn(|_| {
             let (sign, pattern) = (if rng.random() { 1 } else { -1 }, rng.random_range(0..6));
             let mut row = Row::default();
@@ -89,8 +91,10 @@ fn check_prime_field<M: Modulus<N>, const N: usize>() {
         reference.assert_congruent(left.scale(MAX_SMALL_FACTOR), 0, |lane| &a[lane] * MAX_SMALL_FACTOR);
         reference.assert_congruent(left * right, radix_bits, |lane| &a[lane] * &b[lane]);
         reference.assert_congruent(left.square(), radix_bits, |lane| &a[lane] * &a[lane]);
-        let sum = Vector::sum_products(&[[&left, &right]; MAX_PRODUCT_COUNT]);
-        reference.assert_congruent(sum, radix_bits, |lane| &a[lane] * &b[lane] * MAX_PRODUCT_COUNT);
+        for count in [3, 4, 5, MAX_PRODUCT_COUNT] {
+            let sum = Vector::sum_products(&vec![[&left, &right]; count]);
+            reference.assert_congruent(sum, radix_bits, |lane| &a[lane] * &b[lane] * count);
+        }
         let elements: Vec<_> = left.to_elements().collect();
         reference.assert_congruent(Vector::from_fn(|lane| elements[lane]), 0, |lane| a[lane].clone());
         for (lane, integer) in a.iter().enumerate() {
@@ -110,11 +114,12 @@ fn check_constants<M: Modulus<N>, const N: usize>() {
     }
 
     // The inequalities of docs/arithmetic.md that depend on the modulus, in multiples of it.
-    let product_bound = 3.5 * 3.5 * (M::DIGITS[N - 1] + 1.0) / (1u64 << DIGIT_BITS) as f64;
-    assert!(product_bound + 2.251 <= 3.5);
-    let sum_bound = if M::HAS_SMALL_SUMS { 3.5 } else { 43.0 };
-    assert!(2.0 * MAX_PRODUCT_COUNT as f64 * product_bound + 2.251 <= sum_bound);
-    assert!(M::DIGITS[N - 1] > 29_000.0 && 43.0 * M::DIGITS[N - 1] < (1u64 << 51) as f64);
+    let folded_tops = M::FOLDING_FACTORS[..N - 1].iter().map(|digits| digits[N - 1].abs() + 1.0);
+    let reduction_bound = 0.501 + folded_tops.sum::<f64>() / M::DIGITS[N - 1] / 2.0;
+    let product_bound = MAX_VALUE * MAX_VALUE * (M::DIGITS[N - 1] + 1.0) / (1u64 << DIGIT_BITS) as f64;
+    assert!(reduction_bound + M::MAX_SMALL_SUM_SIZE as f64 * product_bound <= MAX_VALUE, "{reduction_bound}");
+    assert!(reduction_bound + 2.0 * MAX_PRODUCT_COUNT as f64 * product_bound <= 20.0);
+    assert!(M::DIGITS[N - 1] > 29_000.0 && MAX_VALUE * M::DIGITS[N - 1] < 0.33 * MAX_DIGIT as f64);
 }
 
 #[test]
@@ -141,7 +146,7 @@ fn is_exact_at_extreme_digits_in_quadratic_extension() {
         let parts = [(); 4].map(|()| reference.generate_value(&mut rng));
         let [a, b, c, d] = parts.map(|value| reference.read_lanes(value));
         let [left, right] = [Quadratic::new(parts[0], parts[1]), Quadratic::new(parts[2], parts[3])];
-        for count in [1, MAX_PRODUCT_COUNT] {
+        for count in [1, 2, 3, MAX_PRODUCT_COUNT] {
             let Quadratic { real, imaginary } = Quadratic::sum_products(&vec![[&left, &right]; count]);
             reference.assert_congruent(real, radix_bits, |lane| (&a[lane] * &c[lane] - &b[lane] * &d[lane]) * count);
             reference

@@ -23,7 +23,7 @@ const LANE_COUNT: usize = 4;
 
 /// Four elements of the field `M`. Every operation reduces its result, so term counts do not matter.
 ///
-/// Each digit is an integer of at most `2^47 + 2^12` in magnitude, and each value at most 3.5 times the modulus.
+/// Each digit is an integer of at most `2^47 + 2^12` in magnitude, and each value at most 1.6 times the modulus.
 #[derive(Clone, Copy)]
 #[repr(transparent)]
 pub struct Vector<M, const N: usize>(pub(super) Digits<N>, pub(super) PhantomData<M>);
@@ -234,14 +234,11 @@ impl<M: Modulus<N>, const N: usize> Lanes for Vector<M, N> {
     #[inline(always)]
     fn sum_products(pairs: &[[&Self; 2]]) -> Self {
         assert_product_count(pairs.len());
-        if let [[left, right]] = pairs {
-            return **left * **right;
-        }
         // SAFETY: `pairs` is not empty, so a `Vector` exists.
         unsafe {
             let mut sum = product::multiply(&pairs[0][0].0, &pairs[0][1].0);
             pairs[1..].iter().for_each(|[left, right]| product::add_product(&mut sum, &left.0, &right.0));
-            Self(product::reduce_sum::<M, N>(&sum), PhantomData)
+            Self(product::reduce_sum::<M, N>(&sum, pairs.len()), PhantomData)
         }
     }
 
