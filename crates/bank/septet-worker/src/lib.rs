@@ -5,6 +5,7 @@
 
 mod acknowledgements;
 mod admission;
+mod call_timing;
 mod congestion;
 mod control;
 mod credit;

@@ -4,7 +4,7 @@
 //! banks send only valid proofs, so a merged call fails only because of a faulty bank. Wallets' proofs are not merged
 //! with them, because anyone can submit an invalid one.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc};
 
 use futures::StreamExt as _;
 use metrics::{Counter, counter};
@@ -12,27 +12,24 @@ use parking_lot::Mutex;
 use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRng, SeedableRng as _};
 use septet_crypto::{BankId, Digest};
-use septet_link::{Environment, Watched, run_blocking, run_with_timeout};
+use septet_link::{Environment, Watched, run_blocking};
 use septet_proof::ProofHints;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::{
+    call_timing::{Load, wait_for_call},
     fair_queue::FairQueue,
     proof_keys::{ProofItem, ProofKeys},
 };
 
-/// A merged call starts as soon as this many proofs are queued.
-const MERGE_PROOF_COUNT: usize = 64;
-/// The longest wait for more batches to merge.
-const MERGE_DELAY: Duration = Duration::from_millis(2);
 /// A call takes no further batch once it has its thread's share of the queued proofs, within these limits.
 const MIN_TARGET_PROOF_COUNT: usize = 192;
 const MAX_TARGET_PROOF_COUNT: usize = 512;
 /// A call is split among idle threads in parts of at least this many proofs, while half of the threads stay idle.
 const MIN_PART_SIZE: usize = 32;
-/// Each further part saves less time and costs another fixed 0.55 ms, on cores that other processes may need.
+/// Each further part saves less time and costs another fixed 0.55 to 1.3 ms, on cores that other processes may need.
 const MAX_PART_COUNT: usize = 2;
-/// The verifier works on this many proofs at once, so a part's size is a multiple of it.
+/// The verifier works on up to this many proofs at once, so a part's size is a multiple of it.
 const LANE_COUNT: usize = 8;
 
 struct Job {
@@ -45,6 +42,8 @@ struct Job {
 pub struct Verifier {
     /// The credit windows bound this queue.
     jobs: Watched<FairQueue<Job>>,
+    /// The number of running calls for other banks' batches.
+    running_call_count: Watched<usize>,
     thread_count: usize,
     thread_permits: Arc<Semaphore>,
     wallet_counters: CallCounters,
@@ -57,6 +56,7 @@ impl Verifier {
         let rng = Mutex::new(ChaCha20Rng::from_rng(rng));
         Self {
             jobs: Watched::default(),
+            running_call_count: Watched::default(),
             thread_permits: Arc::new(Semaphore::new(thread_count)),
             thread_count,
             wallet_counters: CallCounters::register("wallet"),
@@ -77,7 +77,9 @@ impl Verifier {
         }
         let permit = self.acquire_thread().await;
         let verify_part = move |items: &[ProofItem], rng: &mut _| keys.verify_each_item(items, rng);
-        self.verify_in_parts(context, &self.wallet_counters, permit, &items.into(), verify_part).await.concat()
+        self.verify_in_parts(context, &self.wallet_counters, permit, MAX_PART_COUNT, &items.into(), verify_part)
+            .await
+            .concat()
     }
 
     /// Queues a batch from `sender`. The result is whether all its proofs are valid; dropping it cancels the job.
@@ -104,30 +106,42 @@ impl Verifier {
 
     /// Verifies the queued batches. `on_call` runs whenever some of them leave the queue.
     pub async fn dispatch_jobs(&self, context: &impl Environment, on_call: impl Fn()) -> Infallible {
-        let wait_for_proofs = |count| self.jobs.wait_until(move |jobs| (jobs.get_total_cost() >= count).then_some(()));
         let take_jobs = async |()| {
-            wait_for_proofs(1).await;
-            run_with_timeout(context, MERGE_DELAY, wait_for_proofs(MERGE_PROOF_COUNT)).await;
+            let max_part_count = match wait_for_call(context, &self.jobs, &self.running_call_count).await {
+                Load::Idle => MAX_PART_COUNT,
+                Load::Busy => 1,
+            };
             let permit = self.acquire_thread().await;
             let share = self.jobs.lock().get_total_cost() / self.thread_count;
             let jobs = self.jobs.lock_silently().pop_items(share.clamp(MIN_TARGET_PROOF_COUNT, MAX_TARGET_PROOF_COUNT));
             on_call();
-            Some(((jobs, permit), ()))
+            self.running_call_count.update(|count| *count += 1);
+            Some(((jobs, permit, max_part_count), ()))
+        };
+        let run_call = |(jobs, permit, max_part_count)| async move {
+            self.verify_jobs(context, jobs, permit, max_part_count).await;
+            self.running_call_count.update(|count| *count -= 1);
         };
         let calls = futures::stream::unfold((), take_jobs);
-        calls.for_each_concurrent(None, |(jobs, permit)| self.verify_jobs(context, jobs, permit)).await;
+        calls.for_each_concurrent(None, run_call).await;
         unreachable!("take_jobs always yields a call")
     }
 
     /// After a failed merged call, each batch is verified once more, alone and under its own keys.
-    async fn verify_jobs(&self, context: &impl Environment, mut jobs: Vec<Job>, permit: OwnedSemaphorePermit) {
+    async fn verify_jobs(
+        &self,
+        context: &impl Environment,
+        mut jobs: Vec<Job>,
+        permit: OwnedSemaphorePermit,
+        max_part_count: usize,
+    ) {
         jobs.retain(|job| !job.result_sender.is_closed());
         let Some(keys) = jobs.last().map(|job| job.keys.clone()) else { return };
         let item_counts: Vec<_> = jobs.iter().map(|job| job.items.len()).collect();
         let items: Arc<[_]> = jobs.iter_mut().flat_map(|job| std::mem::take(&mut job.items)).collect();
         let verify_part = move |items: &[ProofItem], rng: &mut _| keys.verify_relayed_items(items, rng);
-        let are_all_valid =
-            !self.verify_in_parts(context, &self.bank_counters, permit, &items, verify_part).await.contains(&false);
+        let results = self.verify_in_parts(context, &self.bank_counters, permit, max_part_count, &items, verify_part);
+        let are_all_valid = !results.await.contains(&false);
         if are_all_valid || jobs.len() == 1 {
             return jobs.into_iter().for_each(|job| _ = job.result_sender.send(are_all_valid));
         }
@@ -149,11 +163,12 @@ impl Verifier {
         context: &impl Environment,
         counters: &CallCounters,
         permit: OwnedSemaphorePermit,
+        max_part_count: usize,
         items: &Arc<[ProofItem]>,
         verify_part: impl Fn(&[ProofItem], &mut ChaCha20Rng) -> R + Clone + Send + 'static,
     ) -> Vec<R> {
         let mut permits = vec![permit];
-        while permits.len() < (items.len() / MIN_PART_SIZE).min(MAX_PART_COUNT)
+        while permits.len() < (items.len() / MIN_PART_SIZE).min(max_part_count)
             && self.thread_permits.available_permits() > self.thread_count / 2
             && let Ok(permit) = self.thread_permits.clone().try_acquire_owned()
         {
