@@ -16,6 +16,7 @@ others changed the specification.
 | The opening absorbed any flagged note | If an abandoned payment of the first circuit had shown that note's nullifier, the opening would name its sender. The attempt's request tag would then also name the sender of a later payment of that request. A burn had the same defect with its state nullifier, in both directions. | One rule for every nullifier that banks have seen. |
 | The migration imported the history before it closed the first circuit | An old copy could pay an id in between, and the new wallet would pay it again. | The history is completed last. |
 | "Linked to no other payment" was false for two copies of a wallet | The loser of a race shows the winner's state nullifier beside its own id nullifier. | Stated as a limit. Every id nullifier has it. |
+| A sweep appended one leaf | The store and the wallet's directories take an entry with one leaf for a registration or a deposit, and one with two for a payment. Sweeps would have filled the buckets of deposits, and no private lookup would have found their states. | A sweep appends an empty second leaf, which costs about 2% of the tree's capacity for the expected mix. The alternative was a new format of the note records and directories. |
 | The limits omitted the capacity for hold leaves, and what approvers learn | | Stated. |
 
 ## Attacks that failed
@@ -65,4 +66,4 @@ These are calculated from the proving times in [the circuits' entry](account-cir
 | 100 sales/s on 16 cores | Reachable. A sweep takes 1.5 core-seconds for 16 notes, so 16 cores absorb 170 notes/s. A chain waits for its commit and the next anchor, so the shop needs about 32 subaccounts. |
 | 10,000 payroll rows in 10 minutes | Reachable: 3,700 core-seconds, or 4 minutes. The employer first spreads the total over its subaccounts. |
 | Each id once, across copies and subaccounts | The id nullifier has no subaccount or state in it. |
-| A restore in 30 s | The state nullifiers of all 64 chains are predictable, so the lookups run in parallel. A wallet also needs each operation's balance and position ciphertexts, so a private lookup must return them. |
+| A restore in 30 s | The state nullifiers of all 64 chains are predictable, so the lookups run in parallel. A wallet also needs each operation's balance and position ciphertexts, which the ciphertexts of its leaves therefore include. |

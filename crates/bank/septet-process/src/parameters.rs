@@ -3,7 +3,8 @@
 use anyhow::{Context, Result, ensure};
 use septet_config::{BankDirectory, files};
 use septet_crypto::decode;
-use septet_proof::{ProvingKey, PublicInputs, VerifyingKey};
+use septet_ledger::CircuitKind;
+use septet_proof::{ProvingKey, VerifyingKey};
 
 /// Fails if the verifying key in genesis is degenerate, or a stored proving key does not have the hash in its name.
 ///
@@ -12,8 +13,12 @@ pub(crate) fn verify_proof_parameters(directory: &BankDirectory) -> Result<()> {
     if let Some(test_network) = &directory.genesis.test_network {
         let key: VerifyingKey =
             decode(&test_network.circuit.verifying_key).context("the genesis has invalid parameters")?;
-        let (count, expected) = (key.get_input_count(), PublicInputs::COUNT);
-        ensure!(count == expected, "the genesis has a verifying key for {count} public inputs, expected {expected}");
+        let (count, rule_version) = (key.get_input_count(), directory.genesis.format_version);
+        ensure!(
+            CircuitKind::find_by_input_count(count, rule_version).is_some(),
+            "the genesis has a verifying key for {count} public inputs, which no operation of rule version \
+             {rule_version} has"
+        );
     }
     files::create_private_directory(&directory.get_parameters_directory())?;
     for entry in std::fs::read_dir(directory.get_parameters_directory())? {

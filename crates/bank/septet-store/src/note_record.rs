@@ -3,7 +3,7 @@
 use crate::record_array::Record;
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{
-    Operation, OutputNote, PaymentBody, Sequence,
+    Operation, OutputNote, ProvenBody, Sequence,
     execution::{BlockResult, OperationSource},
     view::{BucketKey, NullifierPrefix, PaymentKey, TagPrefix},
 };
@@ -27,7 +27,7 @@ impl NoteRecord {
         let first_position = result.checkpoint.note_count - records.len() as u64;
         for entry in &result.entries {
             if let OperationSource::Block(index) = entry.source
-                && let Operation::Payment(body) = &result.recorded_block.operations[index]
+                && let Some(body) = result.recorded_block.operations[index].to_proven_body()
             {
                 let offset = (entry.first_note_position - first_position) as usize;
                 records[offset..offset + 2].clone_from_slice(&Self::list_for_payment(entry.entry.sequence, body));
@@ -38,18 +38,19 @@ impl NoteRecord {
 
     /// Returns what [`Self::list_for_block`] does for one entry, whose `operation` has created `outputs`.
     pub fn list_for_entry(sequence: Sequence, operation: &Operation, outputs: &[OutputNote]) -> Vec<Self> {
-        if let Operation::Payment(body) = operation {
+        if let Some(body) = operation.to_proven_body() {
             return Self::list_for_payment(sequence, body).into();
         }
         let keys = outputs.iter().map(|output| BucketKey::for_account(&output.tag));
         keys.map(|BucketKey(tag_prefix)| Self { tag_prefix, sequence, key_bytes: [0; 3] }).collect()
     }
 
-    fn list_for_payment(sequence: Sequence, body: &PaymentBody) -> [Self; 2] {
-        let PaymentKey { nullifier_prefix: NullifierPrefix([leading @ .., fourth, fifth]), tag_prefix } = body.into();
-        let key_bytes = [leading, [fourth, fifth, tag_prefix.1]];
+    fn list_for_payment(sequence: Sequence, body: ProvenBody) -> [Self; 2] {
+        let tags = body.list_outputs().map(|output| output.tag);
+        let NullifierPrefix([leading @ .., fourth, fifth]) = (&body.get_first_nullifier()).into();
+        let key_bytes = [leading, [fourth, fifth, TagPrefix::from(&tags[1]).1]];
         std::array::from_fn(|index| Self {
-            tag_prefix: BucketKey::for_payment(&body.outputs[index].tag).0,
+            tag_prefix: BucketKey::for_payment(&tags[index]).0,
             sequence,
             key_bytes: key_bytes[index],
         })

@@ -59,7 +59,7 @@ fn take_operations(queue: &mut VecDeque<QueuedOperation>) -> Option<Vec<QueuedOp
 impl<E: Environment> Worker<E> {
     pub(super) async fn submit_operation(&self, operation: Operation) -> WorkerResponse {
         let size = borsh::object_length(&operation).unwrap_or(usize::MAX);
-        if matches!(operation, Operation::Payment(_)) {
+        if operation.needs_proof() {
             return WorkerResponse::InvalidBatch(BatchError::WrongKind);
         } else if size > MAX_BATCH_BYTES {
             return WorkerResponse::InvalidBatch(BatchError::InvalidSize);

@@ -8,7 +8,7 @@ use septet_crypto::{BankId, encoding};
 use septet_ledger::{
     CommitteeChain, CommitteeSource as _,
     batch::{Batch, BatchError},
-    view::LedgerStatus,
+    view::{CertifiedMonthSchedule, LedgerStatus},
 };
 use septet_link::Environment;
 use tokio::sync::Mutex;
@@ -17,6 +17,8 @@ use super::proof_keys::ProofKeys;
 
 const PARTITION: &str = "evidence";
 const FORMAT_VERSION: u8 = 1;
+/// The format of evidence that ends with the monthly keys.
+const MONTH_KEYS_FORMAT_VERSION: u8 = 2;
 
 /// An invalid batch, with everything besides the committees that its verification needs.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -25,17 +27,27 @@ pub struct BatchEvidence {
     pub status: LedgerStatus,
     /// The batch as its origin signed it.
     pub batch: Batch,
+    /// The keys under which account operations and sweeps are verified, if the ledger has any.
+    #[borsh(skip)]
+    pub month_schedule: Option<CertifiedMonthSchedule>,
 }
 
 impl BatchEvidence {
     /// Returns the content of an evidence file.
     pub fn to_bytes(&self) -> Vec<u8> {
-        encoding::encode_versioned(FORMAT_VERSION, self)
+        match &self.month_schedule {
+            Some(schedule) => encoding::encode_versioned(MONTH_KEYS_FORMAT_VERSION, &(self, schedule)),
+            None => encoding::encode_versioned(FORMAT_VERSION, self),
+        }
     }
 
     /// Decodes an evidence file without verifying it.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, encoding::DecodeError> {
-        encoding::decode_versioned(FORMAT_VERSION, bytes)
+        if bytes.first() != Some(&MONTH_KEYS_FORMAT_VERSION) {
+            return encoding::decode_versioned(FORMAT_VERSION, bytes);
+        }
+        let (evidence, schedule): (Self, _) = encoding::decode_versioned(MONTH_KEYS_FORMAT_VERSION, bytes)?;
+        Ok(Self { month_schedule: Some(schedule), ..evidence })
     }
 
     /// Returns the rule that the origin provably broke by signing the batch with its key in the epoch of `status`.
@@ -54,7 +66,12 @@ impl BatchEvidence {
             Ok(operations) => operations,
             Err(defect) => return Ok(defect),
         };
-        let keys = ProofKeys::new(&self.status.parameters);
+        let months = self
+            .month_schedule
+            .as_ref()
+            .map(|certified| certified.verify(committees).map(|()| certified.schedule.clone()));
+        let months = months.transpose().context("the monthly keys are not certified")?;
+        let keys = ProofKeys::new(&self.status.parameters, months.unwrap_or_default());
         let items =
             keys.create_items(&operations, &self.batch.proofs).context("the parameters lack a payment's key")?;
         // Every version of an honest origin refuses a wallet's point outside G1, and 0.1.0 kept a batch for one.

@@ -21,7 +21,7 @@ use septet_api::{
 use septet_config::BankDirectory;
 use septet_crypto::Digest;
 use septet_http::{ConnectionHandle, SharedBody};
-use septet_ledger::{Payment, view};
+use septet_ledger::{ProvenOperation, view};
 use septet_link::Environment;
 use tokio::sync::{Mutex, Semaphore};
 
@@ -160,7 +160,7 @@ impl<E: Environment> Call<E> {
 
     async fn submit_payment(&self, uri: Uri, body: Body) -> Result<Response<Bytes>, ApiError> {
         let hold = parse_hold(uri.query())?;
-        let reservation = self.connection.reserve_bytes(Payment::WIRE_SIZE);
+        let reservation = self.connection.reserve_bytes(ProvenOperation::MAX_WIRE_SIZE);
         let payment = read_payment(body).await?;
         drop(reservation);
         let _permit = self.api.submission_permits.try_acquire().map_err(|_| ErrorCode::Overloaded)?;
@@ -222,9 +222,9 @@ fn count_share_bytes(request: &ReadRequest) -> usize {
     request.tables.iter().flat_map(|read| &read.shares).map(count_bytes).sum()
 }
 
-async fn read_payment(body: Body) -> Result<Payment, ApiError> {
-    let bytes = read_body(body, Payment::WIRE_SIZE, ErrorCode::MalformedPayment).await?;
-    Payment::from_bytes(&bytes).map_err(|error| ApiError::new(ErrorCode::MalformedPayment, error))
+async fn read_payment(body: Body) -> Result<ProvenOperation, ApiError> {
+    let bytes = read_body(body, ProvenOperation::MAX_WIRE_SIZE, ErrorCode::MalformedPayment).await?;
+    ProvenOperation::from_bytes(&bytes).map_err(|error| ApiError::new(ErrorCode::MalformedPayment, error))
 }
 
 /// Copies each frame, because a retained frame of one byte would keep a whole read buffer in memory.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use septet_crypto::FreezeRoot;
 use septet_ledger::{
-    Checkpoint, PaymentBody, Rejection, batch::MAX_BATCH_CLOCK_SKEW_MS, execution::MIN_ANCHOR_INTERVAL_MS,
+    Checkpoint, ProofContext, Rejection, batch::MAX_BATCH_CLOCK_SKEW_MS, execution::MIN_ANCHOR_INTERVAL_MS,
     view::LedgerStatus,
 };
 use septet_messages::validator::MAX_LAG_MS;
@@ -48,20 +48,20 @@ impl LedgerView {
         now_ms > self.received_at_ms + MAX_LAG_MS
     }
 
-    /// Returns whether `body` can have met `rejection` because it is proved against a later checkpoint than this one.
-    pub fn may_lag_behind(&self, body: &PaymentBody, rejection: Rejection, now_ms: u64) -> bool {
+    /// Returns whether a body with `context` can have met `rejection` because it is proved against a later checkpoint than this one.
+    pub fn may_lag_behind(&self, context: &ProofContext, rejection: Rejection, now_ms: u64) -> bool {
         let own_anchor_ms = self.get_checkpoint().anchor.time_ms;
         let latest_time_ms = now_ms.max(self.estimate_time_ms(now_ms)) + MAX_BATCH_CLOCK_SKEW_MS;
         match rejection {
             Rejection::UnknownAnchor => {
-                body.anchor_time_ms.is_multiple_of(MIN_ANCHOR_INTERVAL_MS)
-                    && (own_anchor_ms + 1..=latest_time_ms).contains(&body.anchor_time_ms)
+                context.anchor_time_ms.is_multiple_of(MIN_ANCHOR_INTERVAL_MS)
+                    && (own_anchor_ms + 1..=latest_time_ms).contains(&context.anchor_time_ms)
             }
             Rejection::StaleFreezeRoot => {
                 let known_roots = [Some(self.get_checkpoint().freeze_root), self.previous_freeze_root];
-                body.anchor_time_ms >= own_anchor_ms && !known_roots.contains(&Some(body.freeze_root))
+                context.anchor_time_ms >= own_anchor_ms && !known_roots.contains(&context.freeze_root)
             }
-            Rejection::UnknownCircuit => (own_anchor_ms..=latest_time_ms).contains(&body.anchor_time_ms),
+            Rejection::UnknownCircuit => (own_anchor_ms..=latest_time_ms).contains(&context.anchor_time_ms),
             _ => false,
         }
     }

@@ -14,7 +14,7 @@ use futures::{
 use septet_api::ErrorCode;
 use septet_crypto::MAX_FAULTY_BANKS;
 use septet_ledger::{
-    Operation, Payment, Rejection,
+    ProvenOperation, Rejection,
     batch::{BatchBuilder, BatchKind, MAX_BATCH_OPERATIONS},
     execution::Outcome,
 };
@@ -53,17 +53,17 @@ async fn wait_for_result(result: SharedResult, timeout: impl Future<Output = ()>
 
 impl<E: Environment> Worker<E> {
     /// Returns the certificate of `payment`, or the reason why it has none yet.
-    pub async fn submit_payment(&self, payment: Payment) -> PaymentResult {
-        self.submit_with_hold(payment, Duration::ZERO).await
+    pub async fn submit_payment(&self, payment: impl Into<ProvenOperation>) -> PaymentResult {
+        self.submit_with_hold(payment.into(), Duration::ZERO).await
     }
 
     /// Like [`Self::submit_payment`], but starts `payment` only if no other bank's batch brings it within `hold`.
-    pub async fn submit_with_hold(&self, payment: Payment, hold: Duration) -> PaymentResult {
-        if payment.body.ledger_id != self.config.get_genesis().get_ledger_id() {
+    pub async fn submit_with_hold(&self, payment: ProvenOperation, hold: Duration) -> PaymentResult {
+        if payment.get_body().get_context().ledger_id != self.config.get_genesis().get_ledger_id() {
             return Err(Rejection::WrongLedger.into());
         }
         let was_stalled = self.get_settling_view()?.is_stalled(self.get_time_ms());
-        let (body_hash, nullifier) = (payment.body.compute_hash(), payment.body.nullifiers[0]);
+        let (body_hash, nullifier) = (payment.get_operation().compute_hash(), payment.get_body().get_first_nullifier());
         if !hold.is_zero()
             && let Some(result) = self.submissions.find_result(&payment, body_hash)
         {
@@ -171,7 +171,7 @@ impl<E: Environment> Worker<E> {
         self.record_entry_delay(verification_time.duration_since(arrival_time).unwrap_or_default());
         let mut builder = BatchBuilder::new(BatchKind::Payments);
         for Submission { payment, .. } in &verified {
-            builder.add_operation(&Operation::Payment(payment.body.clone()), Some(payment.proof));
+            builder.add_operation(payment.get_operation(), Some(payment.proof));
         }
         let acknowledgement_time = OnceLock::new();
         let on_acknowledged = || {
@@ -179,7 +179,7 @@ impl<E: Environment> Worker<E> {
             self.submissions.acknowledge_group(id, verified.len(), self.get_time_ms());
         };
         // The other banks drop a stale batch from their backlog, so it may never be acknowledged.
-        let staleness = self.wait_until_rejected(&verified[0].payment.body);
+        let staleness = self.wait_until_rejected(verified.iter().map(|submission| submission.payment.get_operation()));
         let result = tokio::select! {
             biased;
             result = self.commit_batch(builder, hints, on_acknowledged) => result,
@@ -205,7 +205,7 @@ impl<E: Environment> Worker<E> {
         is_executed
     }
 
-    /// Returns the payments whose nullifier was already spent, since an earlier copy of the same payment may have spent it.
+    /// Returns the payments whose nullifier or id was already spent, since an earlier copy of the same payment may have spent it.
     fn apply_result(&self, submissions: Vec<Submission>, result: &BatchResult) -> Vec<Submission> {
         let (mut unresolved, mut committed_count) = (Vec::new(), 0);
         for (index, submission) in submissions.into_iter().enumerate() {

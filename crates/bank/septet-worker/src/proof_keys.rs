@@ -3,27 +3,55 @@
 use std::collections::BTreeMap;
 
 use rand_core::CryptoRng;
-use septet_crypto::{Digest, EscrowPoint};
-use septet_ledger::{Operation, PaymentBody, batch::BATCH_LIFETIME_MS, view::PublicParameters};
-use septet_proof::{Proof, ProofHints, PublicInputs, VerifyingKey};
+use septet_crypto::{Digest, EscrowPoint, FieldElement};
+use septet_ledger::{
+    Operation, ProvenBody,
+    batch::BATCH_LIFETIME_MS,
+    view::{MonthSchedule, PublicParameters},
+};
+use septet_proof::{AccountInputs, Instance, Proof, ProofHints, PublicInputs, SweepInputs, VerifyingKey};
+
+/// The public inputs of any operation. A proof is invalid under a key for another kind, whose number of inputs differs.
+#[derive(Clone)]
+#[expect(clippy::large_enum_variant, reason = "nearly every operation is a payment")]
+enum Statement {
+    Payment(PublicInputs),
+    Account(Box<AccountInputs>),
+    Sweep(Box<SweepInputs>),
+}
+
+impl Instance for Statement {
+    /// That of the largest kind.
+    const COUNT: usize = SweepInputs::COUNT;
+
+    fn list_elements(&self) -> Vec<FieldElement> {
+        match self {
+            Self::Payment(inputs) => inputs.list_elements(),
+            Self::Account(inputs) => inputs.list_elements(),
+            Self::Sweep(inputs) => inputs.list_elements(),
+        }
+    }
+}
 
 /// A proof with the statement that it must prove.
 pub struct ProofItem {
     circuit_version: u8,
-    statement: (PublicInputs, Proof),
+    body_hash: Digest,
+    statement: (Statement, Proof),
     /// Zeros unless the proof's origin has supplied them.
     pub hints: ProofHints,
 }
 
 impl ProofItem {
     pub fn get_body_hash(&self) -> Digest {
-        self.statement.0.binding
+        self.body_hash
     }
 }
 
-/// The decoded keys of a ledger. Neither the escrow key nor the key of a circuit version ever changes.
+/// The decoded keys of a ledger. The escrow key, and the key of a month or of a circuit version, never change.
 pub struct ProofKeys {
     escrow_key: Option<EscrowPoint>,
+    months: MonthSchedule,
     verifying_keys: BTreeMap<u8, VerifyingKey>,
     /// The block time after which the key of each retired circuit is dropped.
     expiry_times_ms: BTreeMap<u8, u64>,
@@ -31,12 +59,17 @@ pub struct ProofKeys {
 
 impl ProofKeys {
     /// A circuit whose key does not decode is treated as unknown.
-    pub fn new(parameters: &PublicParameters) -> Self {
+    pub fn new(parameters: &PublicParameters, months: MonthSchedule) -> Self {
         let keys = parameters
             .circuits
             .iter()
             .filter_map(|circuit| Some((circuit.circuit_version, septet_crypto::decode(&circuit.verifying_key).ok()?)));
-        Self { escrow_key: parameters.escrow_key, verifying_keys: keys.collect(), expiry_times_ms: BTreeMap::new() }
+        Self {
+            escrow_key: parameters.escrow_key,
+            months,
+            verifying_keys: keys.collect(),
+            expiry_times_ms: BTreeMap::new(),
+        }
     }
 
     /// Adds the verifying keys of `previous`, which keeps their tables.
@@ -65,18 +98,34 @@ impl ProofKeys {
     }
 
     /// Returns `None` if a key for `body` is missing.
-    pub fn create_item(&self, body: &PaymentBody, body_hash: Digest, proof: Proof) -> Option<ProofItem> {
-        let escrow_key = self.escrow_key.filter(|_| self.verifying_keys.contains_key(&body.circuit_version))?;
-        let statement = (body.to_public_inputs(body_hash, escrow_key), proof);
-        Some(ProofItem { circuit_version: body.circuit_version, statement, hints: ProofHints([0; Proof::SIZE]) })
+    pub fn create_item(&self, body: ProvenBody, body_hash: Digest, proof: Proof) -> Option<ProofItem> {
+        let circuit_version = body.get_context().circuit_version;
+        let escrow_key = self.escrow_key.filter(|_| self.verifying_keys.contains_key(&circuit_version))?;
+        let statement = match body {
+            ProvenBody::Payment(body) => Statement::Payment(body.to_public_inputs(body_hash, escrow_key)),
+            ProvenBody::Account(body) => {
+                let month_key = self.months.get_key(body.header.month)?;
+                Statement::Account(body.to_public_inputs(body_hash, escrow_key, month_key).into())
+            }
+            ProvenBody::Sweep(body) => {
+                let month_key = self.months.get_key(body.header.month)?;
+                Statement::Sweep(body.to_public_inputs(body_hash, escrow_key, month_key).into())
+            }
+        };
+        Some(ProofItem {
+            circuit_version,
+            body_hash,
+            statement: (statement, proof),
+            hints: ProofHints([0; Proof::SIZE]),
+        })
     }
 
     /// Pairs the decoded `operations` of a batch with its `proofs`. Returns `None` if a key is missing.
     pub fn create_items(&self, operations: &[Operation], proofs: &[Proof]) -> Option<Vec<ProofItem>> {
         let mut items = Vec::with_capacity(proofs.len());
         for operation in operations {
-            if let Operation::Payment(body) = operation {
-                items.push(self.create_item(body, body.compute_hash(), *proofs.get(items.len())?)?);
+            if let Some(body) = operation.to_proven_body() {
+                items.push(self.create_item(body, operation.compute_hash(), *proofs.get(items.len())?)?);
             }
         }
         Some(items)
@@ -107,7 +156,7 @@ impl ProofKeys {
 #[derive(Default)]
 struct CircuitGroup {
     indexes: Vec<usize>,
-    statements: Vec<(PublicInputs, Proof)>,
+    statements: Vec<(Statement, Proof)>,
 }
 
 fn group_by_circuit<'a>(items: impl IntoIterator<Item = &'a ProofItem>) -> BTreeMap<u8, CircuitGroup> {
@@ -129,7 +178,12 @@ mod tests {
 
     #[test]
     fn keeps_a_retired_key_only_for_the_lifetime_of_a_batch() {
-        let create_keys = || ProofKeys { escrow_key: None, verifying_keys: [].into(), expiry_times_ms: [].into() };
+        let create_keys = || ProofKeys {
+            escrow_key: None,
+            months: MonthSchedule::default(),
+            verifying_keys: [].into(),
+            expiry_times_ms: [].into(),
+        };
         let proving_key = generate_test_parameters(&Trapdoor::generate(&mut rand_chacha::ChaCha8Rng::seed_from_u64(0)));
         let mut keys = ProofKeys { verifying_keys: [(1, proving_key.verifying_key().clone())].into(), ..create_keys() };
         for (time_ms, is_expired) in [(5, false), (5 + BATCH_LIFETIME_MS, false), (6 + BATCH_LIFETIME_MS, true)] {

@@ -5,10 +5,7 @@ use std::sync::Arc;
 use futures::future::OptionFuture;
 use metrics::counter;
 use septet_crypto::{BankId, Digest, Signature};
-use septet_ledger::{
-    Operation,
-    batch::{Batch, BatchError, BatchHeader, BatchKind, MAX_BATCH_CLOCK_SKEW_MS},
-};
+use septet_ledger::batch::{Batch, BatchError, BatchHeader, BatchKind, MAX_BATCH_CLOCK_SKEW_MS};
 use septet_link::{Environment, run_blocking};
 use septet_messages::worker::{PackedBatch, WorkerResponse};
 use septet_proof::ProofHints;
@@ -114,16 +111,11 @@ impl<E: Environment> Worker<E> {
                 run_blocking(&self.context, move || batch.decode_operations()).await
             }
         };
-        let (mut items, first_body) = match operations {
-            Ok(operations) => (
-                keys.create_items(&operations, &batch.proofs)?,
-                match operations.first() {
-                    Some(Operation::Payment(body)) => Some(body.clone()),
-                    _ => None,
-                },
-            ),
+        let operations = match operations {
+            Ok(operations) => operations,
             Err(error) => return Some(Err(error)),
         };
+        let mut items = keys.create_items(&operations, &batch.proofs)?;
         items.iter_mut().zip(hints).for_each(|(item, hints)| item.hints = hints);
         self.peer_payments.lock().record_batch(peer_batch, items.iter().map(ProofItem::get_body_hash));
         // The verifier starts the write, so that the batches of one call share a sync.
@@ -132,9 +124,9 @@ impl<E: Environment> Worker<E> {
         if items.is_empty() {
             self.log.start_write();
         }
-        // An honest origin has checked all payments against one freeze root. A vote waits for a batch that a leader relays.
-        let first_body = first_body.as_ref().filter(|_| sender == batch.header.origin);
-        let staleness = OptionFuture::from(first_body.map(|body| self.wait_until_rejected(body)));
+        // A vote waits for a batch that a leader relays.
+        let is_from_origin = sender == batch.header.origin;
+        let staleness = OptionFuture::from(is_from_origin.then(|| self.wait_until_rejected(operations.iter())));
         let verify_and_sync = async {
             if !self.verifier.verify_batch(digest, sender, keys.clone(), items).await.ok()? {
                 return Some(Err(BatchError::InvalidProof));

@@ -5,10 +5,13 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 use parking_lot::Mutex;
 use septet_crypto::{Digest, FreezeRoot};
 use septet_ledger::{
-    CertifiedCheckpoint, CommitCertificate, Height, LedgerEntry, PaymentBody, Sequence,
+    CertifiedCheckpoint, CircuitKind, CommitCertificate, Height, LedgerEntry, Operation, Sequence,
     execution::Outcome,
     merkle_range::RangePaths,
-    view::{CheckPayments, GetStatus, LedgerStatus, PaymentCheck, PaymentProbe},
+    view::{
+        CheckPayments, GetMonthSchedule, GetStatus, LedgerStatus, MonthSchedule, PaymentCheck, PaymentProbe,
+        PublicParameters,
+    },
 };
 use septet_link::{Environment, Watched, run_blocking};
 use septet_messages::validator::{CertifiedResults, ExecutedBatch, ValidatorError};
@@ -136,13 +139,21 @@ impl<E: Environment> Worker<E> {
         self.context.sleep_until(min_time).await;
     }
 
-    /// Waits until a batch that starts now with `body` is not worth verifying, since execution would reject it.
-    pub(super) async fn wait_until_rejected(&self, body: &PaymentBody) {
-        self.wait_until_stale(body.freeze_root).await;
+    /// Waits until a batch that starts now with `operations` is not worth verifying, since execution would reject it.
+    ///
+    /// An honest origin has checked all operations against one freeze root, so the first that has a root decides.
+    pub(super) async fn wait_until_rejected<'a>(&self, mut operations: impl Iterator<Item = &'a Operation>) {
+        let Some((operation, body, freeze_root)) = operations.find_map(|operation| {
+            let body = operation.to_proven_body()?;
+            Some((operation, body, body.get_context().freeze_root?))
+        }) else {
+            return std::future::pending().await;
+        };
+        self.wait_until_stale(freeze_root).await;
         loop {
             // An unfreeze replaces the root too, but the previous one stays accepted.
             let next_replacement = self.ledger.replaced_freeze_root.wait_for_update();
-            let query = CheckPayments(vec![PaymentProbe::new(body, body.compute_hash())]);
+            let query = CheckPayments(vec![PaymentProbe::new(body, operation.compute_hash())]);
             let checks = self.get_own_validator().run_query(query, QUERY_TIMEOUT).await;
             if !matches!(checks.as_deref(), Ok([PaymentCheck::Admissible])) {
                 return;
@@ -171,6 +182,15 @@ impl<E: Environment> Worker<E> {
         Ok(())
     }
 
+    /// Returns at least the monthly keys that `parameters` commit to, unless none of their circuits needs any.
+    async fn fetch_month_schedule(&self, parameters: &PublicParameters) -> Result<MonthSchedule, ValidatorError> {
+        if parameters.circuits.iter().all(|circuit| circuit.get_kind() == CircuitKind::Payment) {
+            return Ok(MonthSchedule::default());
+        }
+        let certified = self.get_own_validator().run_query(GetMonthSchedule, QUERY_TIMEOUT).await?;
+        Ok(certified.map(|certified| certified.schedule).unwrap_or_default())
+    }
+
     async fn update_view(&self, results: &CertifiedResults) -> Result<(), ValidatorError> {
         let CertifiedResults { checkpoint: ref certified, is_lagging, execution_delay_ms, .. } = *results;
         let time_ms = certified.checkpoint.time_ms;
@@ -186,9 +206,10 @@ impl<E: Environment> Worker<E> {
             _ => {
                 let status = self.get_own_validator().run_query(GetStatus, QUERY_TIMEOUT).await?;
                 let parameters = status.parameters.clone();
+                let months = self.fetch_month_schedule(&parameters).await?;
                 let previous = self.ledger.get_last_view().map(|view| view.keys.clone());
                 let decode_keys =
-                    move || Arc::new(ProofKeys::new(&parameters).inherit_keys(previous.as_deref(), time_ms));
+                    move || Arc::new(ProofKeys::new(&parameters, months).inherit_keys(previous.as_deref(), time_ms));
                 (status, run_blocking(&self.context, decode_keys).await)
             }
         };

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use futures::{FutureExt as _, future::Shared};
 use septet_api::{ApiError, ErrorCode};
 use septet_crypto::{Digest, hash_value};
-use septet_ledger::{CommitCertificate, Payment, batch::MAX_BATCH_OPERATIONS};
+use septet_ledger::{CommitCertificate, ProvenOperation, batch::MAX_BATCH_OPERATIONS};
 use septet_link::Watched;
 use tokio::sync::oneshot;
 
@@ -21,7 +21,7 @@ pub type SharedResult = Shared<oneshot::Receiver<PaymentResult>>;
 
 /// An admitted payment. It occupies the window until it is passed to [`Submissions::complete_payment`].
 pub struct Submission {
-    pub payment: Payment,
+    pub payment: ProvenOperation,
     pub body_hash: Digest,
     /// Covers the proof too. Otherwise a copy with an invalid proof could decide the result of the valid payment.
     key: Digest,
@@ -49,7 +49,7 @@ struct State {
     queued_groups: VecDeque<Group>,
 }
 
-fn compute_key(payment: &Payment, body_hash: Digest) -> Digest {
+fn compute_key(payment: &ProvenOperation, body_hash: Digest) -> Digest {
     hash_value("septet/submission/v1", &(body_hash, payment.proof))
 }
 
@@ -62,7 +62,7 @@ impl Submissions {
     }
 
     /// Returns the result of an identical payment in flight.
-    pub fn find_result(&self, payment: &Payment, body_hash: Digest) -> Option<SharedResult> {
+    pub fn find_result(&self, payment: &ProvenOperation, body_hash: Digest) -> Option<SharedResult> {
         let key = compute_key(payment, body_hash);
         self.0.lock_silently().results.get(&key).cloned()
     }
@@ -70,7 +70,7 @@ impl Submissions {
     /// Queues `payment`, or joins an identical one in flight. Returns `None` if the window is full.
     pub fn admit_payment(
         &self,
-        payment: Payment,
+        payment: ProvenOperation,
         body_hash: Digest,
         backlog: Backlog,
         now: SystemTime,

@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use septet_api::ErrorCode;
+use septet_api::{ApiError, ErrorCode};
 use septet_crypto::{Digest, Nullifier};
 use septet_ledger::{
     Rejection,
@@ -50,15 +50,17 @@ impl<E: Environment> Worker<E> {
         }
         // Read before the query, so that the validator knows everything that this view does.
         let view = self.ledger.get_last_view().expect("a payment is admitted only after the first view");
-        let probes = submissions.iter().map(|item| PaymentProbe::new(&item.payment.body, item.body_hash)).collect();
+        let probes =
+            submissions.iter().map(|item| PaymentProbe::new(item.payment.get_body(), item.body_hash)).collect();
         let checks = self.get_own_validator().run_query(CheckPayments(probes), QUERY_TIMEOUT).await;
         let mut checks = checks.unwrap_or_default().into_iter();
         let find_result = |submission: &Submission| match checks.next().unwrap_or(PaymentCheck::Unknown) {
             PaymentCheck::Admissible => None,
             PaymentCheck::Committed(certificate) => Some(Ok(*certificate)),
+            PaymentCheck::RepeatedId(sequence) => Some(Err(ApiError::from_repeated_id(sequence))),
             PaymentCheck::Unknown => Some(Err(failure_code.into())),
             PaymentCheck::Rejected(cause)
-                if view.may_lag_behind(&submission.payment.body, cause, self.get_time_ms()) =>
+                if view.may_lag_behind(&submission.payment.get_body().get_context(), cause, self.get_time_ms()) =>
             {
                 Some(Err(ErrorCode::Unavailable.into()))
             }
@@ -83,7 +85,7 @@ impl<E: Environment> Worker<E> {
         let keys = self.ledger.get_last_view().expect("a payment is admitted only after the first view").keys.clone();
         let mut items = Vec::with_capacity(submissions.len());
         let add_item = |Submission { payment, body_hash, .. }: &Submission| {
-            items.push(keys.create_item(&payment.body, *body_hash, payment.proof)?);
+            items.push(keys.create_item(payment.get_body(), *body_hash, payment.proof)?);
             Some(items.len() - 1)
         };
         let item_indexes: Vec<_> = submissions.iter().map(add_item).collect();

@@ -23,6 +23,8 @@ const NAMED_CIRCUIT_FORMAT: u8 = 2;
 
 /// The largest number of input points: one for the constant 1, and one for each public input.
 const MAX_INPUT_POINTS: usize = 64;
+/// The size of the uncompressed points that precede the number of input points: three in G1 and three in G2.
+const FIXED_POINTS_SIZE: usize = 3 * 96 + 3 * 192;
 
 fn encode_header(circuit_hash: &Digest) -> Vec<u8> {
     if *circuit_hash == Circuit::FIRST.hash {
@@ -73,6 +75,13 @@ impl VerifyingKey {
     /// Returns [`Self::get_circuit_hash`] of the key that `bytes` encodes, without decoding its points.
     pub fn read_circuit_hash(mut bytes: &[u8]) -> Result<Digest, DecodeError> {
         read_header(&mut bytes).map_err(DecodeError::new)
+    }
+
+    /// Returns [`Self::get_input_count`] of the key that `bytes` encodes, without decoding its points.
+    pub fn read_input_count(mut bytes: &[u8]) -> Option<usize> {
+        read_header(&mut bytes).ok()?;
+        let point_count = u32::from_be_bytes(*bytes.get(FIXED_POINTS_SIZE..)?.first_chunk()?);
+        (point_count as usize).checked_sub(1)
     }
 
     /// Returns the number of public inputs. No proof is valid for an instance with another number.
@@ -136,7 +145,7 @@ impl BorshSerialize for VerifyingKey {
 impl BorshDeserialize for VerifyingKey {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         /// Uncompressed points and one length. The limit bounds the work that a false length can cause.
-        const MAX_SIZE: usize = (MAX_INPUT_POINTS + 3) * 96 + 3 * 192 + 4;
+        const MAX_SIZE: usize = FIXED_POINTS_SIZE + 4 + MAX_INPUT_POINTS * 96;
         let circuit_hash = read_header(reader)?;
         Ok(Self::new(circuit_hash, groth16::VerifyingKey::read(io::Read::take(reader, MAX_SIZE as u64))?)?)
     }

@@ -302,6 +302,8 @@ fn check_round_trip<W: Relation>(inputs: &W::Inputs, witness: &W) -> ProvingKey 
     let verifying_key: VerifyingKey = decode(&encode(key.verifying_key())).unwrap();
     assert_eq!((verifying_key.get_circuit_hash(), verifying_key.get_input_count()), (hash, W::Inputs::COUNT));
 
+    assert_eq!(VerifyingKey::read_input_count(&encode(&verifying_key)), Some(W::Inputs::COUNT));
+
     let (elements, proof) = (inputs.list_elements(), prove(&key, inputs, witness, &mut rng()).unwrap());
     let mut items = vec![(RawInstance(elements.clone()), proof), (RawInstance(elements[1..].to_vec()), proof)];
     for index in 0..elements.len() {

@@ -18,7 +18,7 @@ use hyper::{
 };
 use parking_lot::Mutex;
 use septet_crypto::Digest;
-use septet_ledger::{CommitCertificate, NoteTag, Payment, view::CommittedOperation};
+use septet_ledger::{CommitCertificate, NoteTag, Payment, ProvenOperation, view::CommittedOperation};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
@@ -184,6 +184,15 @@ impl ApiClient {
     /// Like [`Self::submit_payment`], but the bank starts `payment` only if no other bank has within `hold`.
     pub async fn submit_with_hold(&self, payment: &Payment, hold: Duration) -> Result<CommitCertificate, ClientError> {
         self.call_endpoint(&endpoint::PAYMENTS, &format_submission_path(hold), Some(payment.to_bytes())).await
+    }
+
+    /// Like [`Self::submit_with_hold`], for any operation with a proof.
+    pub async fn submit_operation(
+        &self,
+        operation: &ProvenOperation,
+        hold: Duration,
+    ) -> Result<CommitCertificate, ClientError> {
+        self.call_endpoint(&endpoint::PAYMENTS, &format_submission_path(hold), Some(operation.to_bytes())).await
     }
 
     /// Returns the bank's unverified answer to `query`.

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use septet_ledger::{Rejection, view::QueryError};
+use septet_ledger::{Rejection, Sequence, view::QueryError};
 use serde::{Deserialize, Serialize};
 
 macro_rules! define_error_codes {
@@ -38,14 +38,15 @@ define_error_codes! {
     NotFound = 404, "the bank has no resource at this path";
     MethodNotAllowed = 405, "the path does not support this HTTP method";
     SpentNullifier = 409, "another payment has spent one of the nullifiers";
+    RepeatedId = 409, "another operation of the account has the same id";
     StaleFreezeRoot = 409, "the bank does not accept the payment's freeze root";
     UnknownAnchor = 409, "the bank has no anchor with this time and root";
     ExpiredAnchor = 409, "the payment's anchor has expired";
     RetiredCircuit = 409, "five banks have retired the payment's circuit version";
-    RequestTooLarge = 413, "the request body is larger than a payment";
+    RequestTooLarge = 413, "the request body is larger than a sweep, the largest submission";
     WrongLedger = 422, "the payment is for another ledger";
     UnknownCircuit = 422, "the ledger has no parameters for the payment's circuit version";
-    DuplicateNullifier = 422, "both nullifiers of the payment are equal";
+    DuplicateNullifier = 422, "two nullifiers of the payment are equal";
     InvalidProof = 422, "the payment's proof is invalid";
     Rejected = 422, "execution rejected the payment for the cause in the message";
     Overloaded = 429, "the worker is at capacity and did not start the request";
@@ -80,12 +81,21 @@ pub struct ApiError {
     pub code: ErrorCode,
     /// The cause, for people. The wording is not stable.
     pub message: String,
+    /// With [`ErrorCode::RepeatedId`], the entry that has the id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sequence: Option<Sequence>,
 }
 
 impl ApiError {
     /// Creates an error with a more specific `message` than the description of `code`.
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        Self { code, message: message.to_string() }
+        Self { code, message: message.to_string(), sequence: None }
+    }
+
+    /// Returns the refusal of an account operation whose id the entry `sequence` has.
+    pub fn from_repeated_id(sequence: Sequence) -> Self {
+        let message = format!("entry {sequence} is another operation of the account with the same id");
+        Self { code: ErrorCode::RepeatedId, message, sequence: Some(sequence) }
     }
 }
 
@@ -99,7 +109,7 @@ impl From<Rejection> for ApiError {
     fn from(rejection: Rejection) -> Self {
         let code = match rejection {
             Rejection::WrongLedger => ErrorCode::WrongLedger,
-            Rejection::KeyNotReady => ErrorCode::KeyNotReady,
+            Rejection::KeyNotReady | Rejection::NoMonthKey => ErrorCode::KeyNotReady,
             Rejection::UnknownCircuit => ErrorCode::UnknownCircuit,
             Rejection::RetiredCircuit => ErrorCode::RetiredCircuit,
             Rejection::UnknownAnchor => ErrorCode::UnknownAnchor,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use septet_ledger::Payment;
+use septet_ledger::{Payment, ProvenOperation};
 use serde_json::{Value, json};
 
 use crate::{
@@ -58,7 +58,11 @@ fn describe_path(endpoint: &Endpoint) -> Value {
         "schema": { "type": "integer", "minimum": 0, "maximum": MAX_HOLD_MS, "default": 0 },
     }]);
     operation["responses"]["202"] = error_response;
-    operation["requestBody"] = describe_request_body(format!("`Payment`: exactly {} bytes.", Payment::WIRE_SIZE));
+    operation["requestBody"] = describe_request_body(format!(
+        "A `Payment` of exactly {} bytes, or an account operation or a sweep of at most {}.",
+        Payment::WIRE_SIZE,
+        ProvenOperation::MAX_WIRE_SIZE
+    ));
     json!({ "post": operation })
 }
 
@@ -86,6 +90,7 @@ fn describe_error_response() -> Value {
         "properties": {
             "code": { "type": "string", "oneOf": ErrorCode::ALL.iter().map(describe_code).collect::<Vec<_>>() },
             "message": { "type": "string" },
+            "sequence": { "type": "integer", "description": "With `repeated_id`, the entry that has the id." },
         },
     });
     json!({

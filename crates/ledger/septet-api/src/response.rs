@@ -28,11 +28,11 @@ pub(crate) fn decode_error(status: u16, body: &[u8]) -> ClientError {
     if status == REQUEST_TIMEOUT_STATUS {
         return ClientError::Transport("the request timed out at the bank".into());
     }
-    let Ok(ApiError { code, message }) = serde_json::from_slice(body) else {
+    let Ok(ApiError { code, message, sequence }) = serde_json::from_slice(body) else {
         return ClientError::InvalidResponse(format!("HTTP status {status} without a known error code"));
     };
     let characters = message.chars().filter(|character| matches!(character, ' '..='~'));
-    ApiError { code, message: characters.take(MAX_MESSAGE_CHARACTERS).collect() }.into()
+    ApiError { code, message: characters.take(MAX_MESSAGE_CHARACTERS).collect(), sequence }.into()
 }
 
 #[cfg(test)]

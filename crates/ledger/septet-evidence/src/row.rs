@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{AccountId, Amount, BankId, EscrowKeystream, EscrowPoint};
 use septet_escrow::IdentityRecord;
 use septet_ledger::view::ProvenEntry;
-use septet_ledger::{BankAction, Currency, Operation, PaymentReference, SignedAction};
+use septet_ledger::{BankAction, Currency, Operation, PaymentReference, ProvenBody, SignedAction};
 use septet_table::Cell;
 use serde::{Deserialize, Serialize};
 
@@ -78,10 +78,11 @@ impl Row {
     }
 
     fn decrypt_target(target: &ProvenEntry, shared_secret: &EscrowPoint, keystream: &EscrowKeystream) -> Result<Self> {
-        match &target.operation {
-            Operation::Payment(body) => {
+        let body = target.operation.to_proven_body();
+        match (&target.operation, body.and_then(ProvenBody::get_escrow)) {
+            (_, Some((escrow, _))) => {
                 let reference = target.entry.to_reference();
-                let plaintext = keystream.decrypt(&body.escrow);
+                let plaintext = keystream.decrypt(&escrow);
                 let plaintext =
                     plaintext.with_context(|| format!("payment {reference} was committed with a forged proof"))?;
                 Ok(Self::Payment {
@@ -90,10 +91,12 @@ impl Row {
                     sender: plaintext.sender,
                     recipient: plaintext.recipient,
                     amount: plaintext.amount,
-                    withdrawal_amount: body.withdrawal.map_or(Amount::ZERO, |withdrawal| withdrawal.amount.into()),
+                    withdrawal_amount: body
+                        .and_then(ProvenBody::get_withdrawal)
+                        .map_or(Amount::ZERO, |withdrawal| withdrawal.amount.into()),
                 })
             }
-            Operation::Bank(SignedAction { bank, action: BankAction::Register(registration), .. }) => {
+            (Operation::Bank(SignedAction { bank, action: BankAction::Register(registration), .. }), None) => {
                 Ok(Self::Identity {
                     account: AccountId::derive(&registration.account_key, *bank),
                     home_bank: *bank,

@@ -1,7 +1,6 @@
-//! The bodies of account operations and sweeps, as `docs/protocol/accounts.md` specifies them. No rule version accepts
-//! them yet, so they are not variants of [`crate::Operation`].
+//! The bodies of account operations and sweeps, as `docs/protocol/accounts.md` specifies them.
 
-use crate::operation::OPERATION_DOMAIN;
+use crate::operation::{ACCOUNT_VARIANT, OPERATION_DOMAIN, SWEEP_VARIANT};
 use crate::payment::{read_withdrawal, write_withdrawal};
 use crate::{OutputNote, Withdrawal};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,11 +10,6 @@ use septet_crypto::{
 };
 use septet_proof::{AccountInputs, AccountMode, AccountTransition, LedgerContext, SweepInputs, SweepTransition};
 use std::num::NonZeroU64;
-
-/// The first byte of an account operation's encoding as an operation.
-const ACCOUNT_VARIANT: u8 = 4;
-/// The first byte of a sweep's encoding as an operation.
-const SWEEP_VARIANT: u8 = 5;
 
 /// Size of a [`StateCiphertext`] in bytes.
 pub const STATE_CIPHERTEXT_SIZE: usize = 128;
@@ -134,6 +128,9 @@ pub struct SweepBody {
 }
 
 impl SweepBody {
+    /// Size of every encoded body in bytes.
+    pub const ENCODED_SIZE: usize = 1003;
+
     /// Returns the body hash, which excludes the malleable proof.
     pub fn compute_hash(&self) -> Digest {
         hash_value(OPERATION_DOMAIN, &(SWEEP_VARIANT, self))
@@ -149,7 +146,7 @@ impl SweepBody {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag};
+    use crate::{NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag, Operation};
     use septet_crypto::{BankId, decode, encode};
     use septet_proof::{generate_sample_account_operation, generate_sample_sweep};
 
@@ -200,6 +197,7 @@ mod tests {
                 [&bytes[75..107], &bytes[459..491]],
                 [inputs.transition.state_nullifier, inputs.id_nullifier].map(|key| encode(&key))
             );
+            assert_eq!(body.compute_hash(), Operation::Account(body.clone().into()).compute_hash());
             let expected = AccountInputs { mode, ..inputs.clone() };
             assert_eq!(body.to_public_inputs(inputs.binding, escrow_key, &month_key), expected);
         }
@@ -219,7 +217,8 @@ mod tests {
         let (header, transition) = (create_header(&inputs.context), inputs.transition.clone());
         let body = SweepBody { header, transition, state_ciphertext: STATE_CIPHERTEXT };
         let bytes = encode(&body);
-        assert_eq!((bytes.len(), decode(&bytes).as_ref()), (1003, Ok(&body)));
+        assert_eq!((bytes.len(), decode(&bytes).as_ref()), (SweepBody::ENCODED_SIZE, Ok(&body)));
+        assert_eq!(body.compute_hash(), Operation::Sweep(body.clone().into()).compute_hash());
         assert_eq!(body.to_public_inputs(inputs.binding, escrow_key, &month_key), inputs);
     }
 }

@@ -19,7 +19,7 @@ pub const MAX_BATCH_BYTES: usize = 4 << 20;
 pub enum BatchKind {
     /// Bank actions, orders and resolutions. Execution checks their signatures.
     Control,
-    /// Payments, each with a proof.
+    /// Payments, account operations and sweeps, each with a proof.
     Payments,
 }
 
@@ -128,7 +128,7 @@ impl BatchHeader {
         for _ in 0..operation_count {
             let operation =
                 Operation::deserialize(&mut bodies).map_err(|error| BatchError::Malformed(error.to_string()))?;
-            if matches!(operation, Operation::Payment(_)) != (self.kind == BatchKind::Payments) {
+            if operation.needs_proof() != (self.kind == BatchKind::Payments) {
                 return Err(BatchError::WrongKind);
             }
             operations.push(operation);

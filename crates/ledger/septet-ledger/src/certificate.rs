@@ -1,7 +1,7 @@
 //! Commit certificates: offline proof that an operation is in the ledger.
 
 use crate::{
-    CertifiedCheckpoint, Checkpoint, CommitteeEpoch, CommitteeSource, Height, PaymentBody, PaymentReference,
+    CertifiedCheckpoint, Checkpoint, CommitteeEpoch, CommitteeSource, Height, Operation, PaymentBody, PaymentReference,
     QuorumError, merkle_log,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -119,7 +119,21 @@ impl CommitCertificate {
         body: &PaymentBody,
     ) -> Result<(), CertificateError> {
         self.verify(committees, &body.compute_hash())?;
-        let (time_ms, anchor_time_ms) = (self.certified_checkpoint.checkpoint.time_ms, body.anchor_time_ms);
+        self.check_anchor_time(body.anchor_time_ms)
+    }
+
+    /// Like [`Self::verify_payment`], for any operation.
+    pub fn verify_operation(
+        &self,
+        committees: &impl CommitteeSource,
+        operation: &Operation,
+    ) -> Result<(), CertificateError> {
+        self.verify(committees, &operation.compute_hash())?;
+        operation.to_proven_body().map_or(Ok(()), |body| self.check_anchor_time(body.get_context().anchor_time_ms))
+    }
+
+    fn check_anchor_time(&self, anchor_time_ms: u64) -> Result<(), CertificateError> {
+        let time_ms = self.certified_checkpoint.checkpoint.time_ms;
         if time_ms < anchor_time_ms { Err(CertificateError::Backdated { time_ms, anchor_time_ms }) } else { Ok(()) }
     }
 

@@ -37,18 +37,17 @@ pub struct DisclosureTarget {
 }
 
 impl DisclosureTarget {
-    /// Returns the target that `operation` creates at `entry`, if it is a payment or a registration.
+    /// Returns the target that `operation` creates at `entry`, if it has an escrow or is a registration.
     pub fn from_operation(entry: &LedgerEntry, operation: &Operation) -> Option<Self> {
         match operation {
-            Operation::Payment(body) => Some(Self {
-                label: TargetLabel::Payment(entry.to_reference()),
-                ephemeral_key: body.escrow.ephemeral_key,
-            }),
             Operation::Bank(SignedAction { bank, action: BankAction::Register(registration), .. }) => Some(Self {
                 label: TargetLabel::Account(AccountId::derive(&registration.account_key, *bank)),
                 ephemeral_key: registration.identity.ephemeral_key,
             }),
-            _ => None,
+            _ => {
+                let (escrow, _) = operation.to_proven_body()?.get_escrow()?;
+                Some(Self { label: TargetLabel::Payment(entry.to_reference()), ephemeral_key: escrow.ephemeral_key })
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! The genesis file: the seven banks' public keys and the ledger's settings.
 
-use crate::{BankDescriptor, Committee, Currency, RuleVersion};
+use crate::{BankDescriptor, CircuitKind, Committee, Currency, RuleVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Amount, BANK_COUNT, BankId, Digest, LedgerId, encode, hash_value};
 use septet_proof::{CIRCUIT_VERSION, ProvingKey, VerifyingKey};
@@ -64,6 +64,13 @@ impl CircuitParameters {
     /// Returns the hash of the constraint system, or `None` if the verifying key has an unknown format.
     pub fn get_circuit_hash(&self) -> Option<Digest> {
         VerifyingKey::read_circuit_hash(&self.verifying_key).ok()
+    }
+
+    /// Returns the kind of operation that the key verifies. A key that only a test genesis can have counts as a payment's.
+    pub fn get_kind(&self) -> CircuitKind {
+        let input_count = VerifyingKey::read_input_count(&self.verifying_key);
+        let kind = input_count.and_then(|count| CircuitKind::find_by_input_count(count, RuleVersion::LATEST));
+        kind.unwrap_or(CircuitKind::Payment)
     }
 }
 

@@ -22,6 +22,7 @@ mod network;
 mod operation;
 mod order;
 mod payment;
+mod proven_operation;
 mod quorum;
 mod reference;
 mod rejection;
@@ -58,6 +59,7 @@ pub use order::{
     Order, OrderAction, OrderError, OrderKind, Recipients,
 };
 pub use payment::{NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag, OutputNote, Payment, PaymentBody, Withdrawal};
+pub use proven_operation::{CircuitKind, ProofContext, ProvenBody, ProvenOperation};
 pub use quorum::{Approvable, Approved, BankSignatures, QuorumError};
 pub use reference::PaymentReference;
 pub use rejection::Rejection;

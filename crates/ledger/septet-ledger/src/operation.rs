@@ -1,7 +1,8 @@
 //! The operations that the ledger orders.
 
 use crate::{
-    ApprovedOrder, ApprovedResolution, AuditAnchor, Committee, PaymentBody, ResolutionAction, RuleVersion, Sequence,
+    AccountBody, ApprovedOrder, ApprovedResolution, AuditAnchor, Committee, PaymentBody, ResolutionAction, RuleVersion,
+    Sequence, SweepBody,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
@@ -13,6 +14,10 @@ use septet_escrow::{BadShareEvidence, IdentityCiphertext};
 pub(crate) const OPERATION_DOMAIN: &str = "septet/operation/v1";
 /// The first byte of an encoded [`Operation::Payment`].
 pub(crate) const PAYMENT_VARIANT: u8 = 0;
+/// The same for [`Operation::Account`].
+pub(crate) const ACCOUNT_VARIANT: u8 = 4;
+/// The same for [`Operation::Sweep`].
+pub(crate) const SWEEP_VARIANT: u8 = 5;
 
 /// Creates an account at the signing bank, and its first note, which has the registration flag and no amount.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -136,6 +141,10 @@ pub enum Operation {
     Order(ApprovedOrder),
     /// A change of settings with five approvals.
     Resolution(ApprovedResolution),
+    /// A payment, opening or burn that consumes an account's state. Its proof is verified like a payment's.
+    Account(Box<AccountBody>),
+    /// The absorption of many notes into an account's state, also with a verified proof.
+    Sweep(Box<SweepBody>),
 }
 
 impl Operation {
@@ -148,6 +157,7 @@ impl Operation {
     pub fn get_min_rule_version(&self) -> RuleVersion {
         match self {
             Self::Payment(_) | Self::Order(_) => RuleVersion::V1,
+            Self::Account(_) | Self::Sweep(_) => RuleVersion::V4,
             Self::Bank(signed_action) => match signed_action.action {
                 BankAction::Register(_)
                 | BankAction::Deposit(_)
@@ -178,7 +188,7 @@ impl Operation {
     /// Returns the identity under which the operation applies at most once. It excludes signatures.
     pub fn compute_id(&self, ledger_id: &LedgerId) -> Digest {
         match self {
-            Self::Payment(body) => body.compute_hash(),
+            Self::Payment(_) | Self::Account(_) | Self::Sweep(_) => self.compute_hash(),
             Self::Bank(signed_action) => signed_action.action.compute_id(ledger_id, signed_action.bank),
             Self::Order(order) => order.content.compute_id().0,
             Self::Resolution(resolution) => crate::Approvable::compute_approval_digest(&resolution.content),

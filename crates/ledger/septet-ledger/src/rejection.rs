@@ -20,7 +20,7 @@ pub enum Rejection {
     ExpiredAnchor,
     #[error("a freeze has replaced freeze_root")]
     StaleFreezeRoot,
-    #[error("both nullifiers of the payment are equal")]
+    #[error("two nullifiers of the payment are equal")]
     DuplicateNullifier,
     #[error("another payment has spent one of the nullifiers")]
     SpentNullifier,
@@ -84,7 +84,7 @@ pub enum Rejection {
     EpochEnded,
     #[error("five banks have retired circuit_version")]
     RetiredCircuit,
-    #[error("circuit_version is the only accepted circuit, so no payment would be valid without it")]
+    #[error("circuit_version is the last accepted circuit with which its wallets can pay")]
     LastCircuit,
     #[error("circuit_version is not the one that follows the ledger's newest ceremony")]
     WrongCircuitVersion,
@@ -102,6 +102,14 @@ pub enum Rejection {
     WrongDirectoryVersion,
     #[error("the same block has verified another dealing of a monthly key; submit the dealing again")]
     DeferredDealing,
+    #[error("the key of circuit_version verifies another kind of operation")]
+    WrongCircuitKind,
+    #[error("the banks had no monthly key at the anchor's time")]
+    NoMonthKey,
+    #[error("month is not the anchor's month")]
+    WrongMonth,
+    #[error("the burn exceeds the amount that courts have seized from the account")]
+    ExcessBurn,
 }
 
 impl Rejection {

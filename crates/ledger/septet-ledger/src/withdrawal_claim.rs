@@ -1,6 +1,6 @@
 //! What a customer gives the paying bank to have a withdrawal paid out or returned.
 
-use crate::{PaymentBody, PaymentReference};
+use crate::{OutputNote, PaymentReference};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
     AccountId, Amount, DecodeError, Digest, FieldElement, Note, decode_bech32, encode_bech32, hash_value,
@@ -66,10 +66,10 @@ pub struct ReturnClaim {
 }
 
 impl ReturnClaim {
-    /// Returns whether the claim opens output 1 of `body`.
-    pub fn is_opening_of(&self, body: &PaymentBody) -> bool {
+    /// Returns whether the claim opens `output`, the escrowed output of its withdrawal.
+    pub fn is_opening_of(&self, output: &OutputNote) -> bool {
         let note = Note { owner: self.account_id, amount: Amount::ZERO, is_registered: false, blinding: self.blinding };
-        note.commit() == body.outputs[1].commitment
+        note.commit() == output.commitment
     }
 }
 

@@ -5,7 +5,7 @@ use super::directory::{DirectoryChanges, check_directory, describe_directory};
 use super::replacement::{MemberChanges, check_replacement, describe_replacement, propose_successor, wait_for_change};
 use crate::output::Output;
 use anyhow::{Context, Result, bail, ensure};
-use clap::{Args, Subcommand};
+use clap::{Args, Subcommand, ValueEnum};
 use jiff::Timestamp;
 use septet_config::{BankDirectory, SecretName, SecretStore, files};
 use septet_console::is_control_character;
@@ -130,6 +130,9 @@ pub enum Proposal {
         /// The next version, which `septet ceremony status` prints
         #[arg(long)]
         circuit_version: u8,
+        /// The circuit that gets parameters. The account and sweep circuits need rule version 4
+        #[arg(long, default_value = "payment")]
+        circuit: CircuitName,
     },
     /// Reject all later payments that use a circuit version. It cannot be added again
     CircuitRetirement {
@@ -393,8 +396,8 @@ impl Proposal {
                 ResolutionAction::RegisterCourtKey { court: court.clone(), court_key: *court_key }
             }
             &Self::CourtKeyRemoval { court_key, .. } => ResolutionAction::RemoveCourtKey { court_key },
-            &Self::Ceremony { circuit_version, .. } => {
-                ResolutionAction::OpenCeremony { circuit_version, circuit_hash: Circuit::LATEST.hash }
+            &Self::Ceremony { circuit_version, circuit, .. } => {
+                ResolutionAction::OpenCeremony { circuit_version, circuit_hash: circuit.to_circuit().hash }
             }
             &Self::CircuitRetirement { circuit_version, .. } => ResolutionAction::RetireCircuit { circuit_version },
             Self::ApprovalKey(_) => {
@@ -409,6 +412,24 @@ impl Proposal {
             }
         };
         options.write_proposal(&directory, |_| action, output)
+    }
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum CircuitName {
+    Payment,
+    Account,
+    Sweep,
+}
+
+impl CircuitName {
+    /// Returns the newest circuit of this kind.
+    fn to_circuit(self) -> Circuit {
+        match self {
+            Self::Payment => Circuit::FIRST,
+            Self::Account => Circuit::ACCOUNT,
+            Self::Sweep => Circuit::SWEEP,
+        }
     }
 }
 

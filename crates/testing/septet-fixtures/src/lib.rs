@@ -1,10 +1,12 @@
 //! The keys, genesis and signed operations that tests share. No product crate depends on it.
 
+mod accounts;
 mod consortium;
 mod operations;
 mod replacement;
 mod test_ledger;
 
+pub use accounts::*;
 pub use consortium::*;
 pub use operations::*;
 pub use replacement::*;

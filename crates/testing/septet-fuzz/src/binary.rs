@@ -11,7 +11,7 @@ use septet_api::reads::{ReadRequest, ReadResponse};
 use septet_crypto::{BankId, SealedBytes, SigningKey, decode, encode};
 use septet_escrow::{BadShareEvidence, Dealing};
 use septet_ledger::{
-    AccountBody, CertifiedRestart, ChainLink, CommitCertificate, Operation, Payment, SweepBody,
+    AccountBody, CertifiedRestart, ChainLink, CommitCertificate, Operation, Payment, ProvenOperation, SweepBody,
     batch::{Batch, BatchBuilder, BatchKind},
     view::{GetStatus, Query, QueryResult},
 };
@@ -32,6 +32,11 @@ pub const DECODERS: &[Decoder] = &[
         name: "payment",
         check_input: check_payment,
         generate_input: |rng| generate_value::<Payment>(rng).to_bytes(),
+    },
+    Decoder {
+        name: "proven_operation",
+        check_input: check_proven_operation,
+        generate_input: generate_proven_operation,
     },
     Decoder { check_input: check_certificate, ..describe_type::<CommitCertificate>("certificate") },
     Decoder { name: "batch", check_input: check_batch, generate_input: generate_batch },
@@ -81,6 +86,23 @@ fn check_payment(input: &[u8]) -> bool {
     true
 }
 
+fn check_proven_operation(input: &[u8]) -> bool {
+    let Ok(proven) = ProvenOperation::from_bytes(input) else { return false };
+    assert!(input.len() <= ProvenOperation::MAX_WIRE_SIZE && proven.to_bytes() == input);
+    black_box(proven.get_body().list_outputs());
+    true
+}
+
+fn generate_proven_operation(rng: &mut ChaCha8Rng) -> Vec<u8> {
+    let proof = generate_value(rng);
+    let proven: ProvenOperation = match rng.next_u32() % 3 {
+        0 => Payment { body: generate_value(rng), proof }.into(),
+        1 => (generate_value::<AccountBody>(rng), proof).into(),
+        _ => (generate_value::<SweepBody>(rng), proof).into(),
+    };
+    proven.to_bytes()
+}
+
 fn check_certificate(input: &[u8]) -> bool {
     let Some(certificate) = decode_canonical::<CommitCertificate>(input) else { return false };
     let _ = black_box(certificate.verify_inclusion(&certificate.entry.operation_hash));
@@ -92,14 +114,14 @@ fn check_batch(input: &[u8]) -> bool {
     let Some(batch) = decode_canonical::<Batch>(input) else { return false };
     let Ok(operations) = batch.decode_operations() else { return false };
     assert!(operations.iter().flat_map(encode).eq(batch.bodies));
-    let payment_count = operations.iter().filter(|operation| matches!(operation, Operation::Payment(_))).count();
+    let payment_count = operations.iter().filter(|operation| operation.needs_proof()).count();
     assert_eq!(payment_count, batch.proofs.len());
     true
 }
 
 fn generate_batch(rng: &mut ChaCha8Rng) -> Vec<u8> {
-    let operation = generate_value(rng);
-    let proof = matches!(operation, Operation::Payment(_)).then(|| generate_value(rng));
+    let operation: Operation = generate_value(rng);
+    let proof = operation.needs_proof().then(|| generate_value(rng));
     let mut builder = BatchBuilder::new(if proof.is_some() { BatchKind::Payments } else { BatchKind::Control });
     builder.add_operation(&operation, proof).add_operation(&operation, proof);
     encode(&builder.seal(&generate_value(rng), BankId::ALL[0], 0, &SigningKey::generate(rng)))

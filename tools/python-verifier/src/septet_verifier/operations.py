@@ -65,6 +65,20 @@ def read_payment(reader: Reader, genesis: Genesis) -> Payment:
     return payment
 
 
+def read_account_operation(reader: Reader, genesis: Genesis) -> Payment:
+    """Read a body of docs/protocol/accounts.md, "Encoding". An opening or a burn pays nothing to its own account."""
+    genesis.read_ledger_id(reader)
+    reader.read_array(171 - 32)  # The fields from circuit_version to the tracing tag.
+    ephemeral_key = read_point(reader)
+    reader.read_array(715 - 235)  # The fields from the balance ciphertext to the output.
+    ciphertext = [read_residue(reader, P) for _ in range(3)]
+    kind = reader.read_variant("the account operation's kind", range(3))
+    reader.read_array(32)  # The freeze root or the account.
+    withdrawal_amount = reader.read_integer(8) if kind == 0 else 0
+    reader.read_array([1 + 32, 64, 8][kind])  # The rest of the withdrawal, the tracing point or the burned amount.
+    return Payment(ephemeral_key, ciphertext, withdrawal_amount)
+
+
 def read_registration(reader: Reader) -> Registration:
     home_bank = reader.read_bank()
     reader.read_variant("the bank action's variant", [0])
@@ -124,15 +138,17 @@ def read_replacement(reader: Reader, genesis: Genesis) -> Replacement:
 
 
 def read_operation(reader: Reader, genesis: Genesis) -> Operation:
-    match reader.read_variant("the operation's variant", range(4)):
+    match reader.read_variant("the operation's variant", range(5)):
         case 0:
             return read_payment(reader, genesis)
         case 1:
             return read_registration(reader)
         case 2:
             return read_order(reader, genesis)
-        case _:
+        case 3:
             return read_replacement(reader, genesis)
+        case _:
+            return read_account_operation(reader, genesis)
 
 
 def read_committed_operations(reader: Reader, genesis: Genesis) -> list[tuple[Entry, Operation]]:

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_crypto::{Amount, Digest};
-use septet_ledger::{BankAction, LedgerEntry, Operation, PaymentReference, Sequence, view::GetWalletOperation};
+use septet_ledger::{BankAction, LedgerEntry, PaymentReference, Sequence, view::GetWalletOperation};
 
 use super::{
     Console, Officer, Permission,
@@ -41,7 +41,8 @@ const EARLIER_SETTLEMENT_ACTION: &str = "report_earlier_settlement";
 pub(super) struct Withdrawal {
     pub reference: PaymentReference,
     pub terms: septet_ledger::Withdrawal,
-    pub body: septet_ledger::PaymentBody,
+    /// The escrowed output, which a return claim opens.
+    pub output: septet_ledger::OutputNote,
 }
 
 fn read_open_payout(row: &Row<'_>) -> rusqlite::Result<OpenPayout> {
@@ -114,9 +115,13 @@ impl Console {
     pub(super) async fn find_withdrawal(&self, sequence: Sequence) -> Result<Option<Withdrawal>> {
         let Some(committed) = self.query_ledger(GetWalletOperation(sequence)).await? else { return Ok(None) };
         committed.verify(&self.directory.committees).map_err(anyhow::Error::from)?;
-        let Operation::Payment(payment) = committed.operation else { return Ok(None) };
+        let Some(body) = committed.operation.to_proven_body() else { return Ok(None) };
         let reference = committed.certificate.entry.to_reference();
-        Ok(payment.withdrawal.map(|terms| Withdrawal { reference, terms, body: payment }))
+        Ok(body.get_withdrawal().zip(body.get_escrow()).map(|(terms, (_, &output))| Withdrawal {
+            reference,
+            terms,
+            output,
+        }))
     }
 
     /// Records that the ledger noted a payout of `withdrawal` in `entry`, unless the database knows that.

@@ -127,7 +127,7 @@ impl Console {
         let withdrawal = self.load_claimed_withdrawal(reference).await?;
         let statuses = self.query_ledger(FindAccounts(vec![claim.account_id])).await?;
         require!(
-            claim.is_opening_of(&withdrawal.body) && statuses.iter().any(|status| status.is_registered),
+            claim.is_opening_of(&withdrawal.output) && statuses.iter().any(|status| status.is_registered),
             InvalidInput,
             "account {} did not make withdrawal {reference}",
             claim.account_id

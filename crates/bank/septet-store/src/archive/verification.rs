@@ -85,7 +85,7 @@ impl Verifier<'_> {
         let [ledger, history] = &mut position.frontiers;
         let entries = self.decode_entries(ledger.get_leaf_count())?;
         let entry_hashes = Vec::from_iter(entries.iter().map(|stored| stored.entry.compute_hash()));
-        let control_entries = entries.iter().filter(|stored| !matches!(stored.operation, Operation::Payment(_)));
+        let control_entries = entries.iter().filter(|stored| !stored.operation.needs_proof());
         let control_entries = Vec::from_iter(control_entries.map(|stored| stored.entry.sequence));
         position.control_entry_count += control_entries.len() as u64;
         let upper_nodes = [

@@ -5,8 +5,8 @@ use crate::{StoreError, archive::map_reads};
 use itertools::Itertools;
 use septet_crypto::{AccountId, EscrowPoint, OrderId};
 use septet_ledger::{
-    BankAction, Operation, PaymentReference, Rejection, Sequence, SignedAction,
-    execution::{IndexKey, KeyOrigin},
+    BankAction, Operation, PaymentReference, ProvenBody, Sequence, SignedAction,
+    execution::{IndexKey, KeyOrigin, Outcome},
     view::{
         AccountStatus, CertifiedKeyState, CertifiedMonthKeys, CertifiedMonthSchedule, CheckPayments,
         CommittedOperation, CommittedOrder, FindAccounts, FindOperations, FindRegistrations, GetCircuitHistory,
@@ -19,15 +19,16 @@ use septet_ledger::{
 impl Answer for CheckPayments {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<Self::Output> {
         check_item_count(self.0.len())?;
-        let origins =
-            view.find_keys(self.0.iter().flat_map(|probe| &probe.nullifiers).map(IndexKey::from_nullifier))?;
-        let check_payment = |(probe, &origins)| match view.check_payment(probe, origins) {
+        let origins = view.find_keys(self.0.iter().flat_map(|probe| &probe.keys).copied())?;
+        let mut origins = origins.as_slice();
+        let mut take_origins = |count| origins.split_off(..count).expect("the index answers for every key");
+        let check_payment = |probe: &PaymentProbe| match view.check_payment(probe, take_origins(probe.keys.len())) {
             Err(ReadError::Store(StoreError::HistoryUnavailable { .. } | StoreError::DamagedHistory { .. })) => {
                 Ok(PaymentCheck::Unknown)
             }
             result => result,
         };
-        self.0.iter().zip(origins.as_chunks().0).map(check_payment).collect()
+        self.0.iter().map(check_payment).collect()
     }
 }
 
@@ -169,21 +170,18 @@ impl CertifiedView {
         self.state.orders.iter().rfind(|summary| summary.order_id == order_id).map(|summary| summary.sequence)
     }
 
-    /// Checks the nullifiers first, so that a committed payment is recognized after its anchor has expired.
-    fn check_payment(&self, probe: &PaymentProbe, origins: [Option<KeyOrigin>; 2]) -> ReadResult<PaymentCheck> {
-        if origins == [None, None] {
-            return Ok(self
-                .state
-                .check_payment(probe)
-                .map_or_else(PaymentCheck::Rejected, |()| PaymentCheck::Admissible));
-        }
-        if let Some(KeyOrigin::Entry(sequence)) = origins[0] {
+    fn check_payment(&self, probe: &PaymentProbe, origins: &[Option<KeyOrigin>]) -> ReadResult<PaymentCheck> {
+        if let Some(&Some(KeyOrigin::Entry(sequence))) = origins.first() {
             let entry = self.tables.read_entry(sequence)?.entry;
             if entry.operation_hash == probe.body_hash {
                 return Ok(PaymentCheck::Committed(self.build_certificate(entry)?.into()));
             }
         }
-        Ok(PaymentCheck::Rejected(Rejection::SpentNullifier))
+        Ok(match self.state.predict_outcome(probe, origins) {
+            Outcome::Accepted { .. } | Outcome::Queued => PaymentCheck::Admissible,
+            Outcome::Duplicate { sequence } => PaymentCheck::RepeatedId(sequence),
+            Outcome::Rejected(cause) => PaymentCheck::Rejected(cause),
+        })
     }
 
     fn resolve_reference(&self, reference: PaymentReference) -> ReadResult<Result<EscrowPoint, ReferenceError>> {
@@ -191,10 +189,10 @@ impl CertifiedView {
             return Ok(Err(ReferenceError::UnknownSequence));
         }
         let (entry, operation) = self.read_operation(reference.sequence)?;
-        Ok(match operation {
-            Operation::Payment(body) if entry.to_reference() == reference => Ok(body.escrow.ephemeral_key),
-            Operation::Payment(_) => Err(ReferenceError::WrongChecksum),
-            _ => Err(ReferenceError::NotPayment),
+        Ok(match operation.to_proven_body().and_then(ProvenBody::get_escrow) {
+            Some((escrow, _)) if entry.to_reference() == reference => Ok(escrow.ephemeral_key),
+            Some(_) => Err(ReferenceError::WrongChecksum),
+            None => Err(ReferenceError::NotPayment),
         })
     }
 

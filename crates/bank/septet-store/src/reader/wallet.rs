@@ -114,7 +114,7 @@ fn find_page_end(
 }
 
 impl CertifiedView {
-    /// Returns an upper bound of the registrations and deposits at `positions`: only a payment creates two notes.
+    /// Returns an upper bound of the registrations and deposits at `positions`: only an operation with a proof creates two notes.
     fn bound_public_notes(&self, positions: Range<u64>) -> ReadResult<u64> {
         if positions.is_empty() {
             return Ok(0);
@@ -219,19 +219,19 @@ impl Answer for FindPayment {
 
 impl Answer for GetWalletOperation {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<Option<CommittedOperation>> {
-        // A payment is the largest wallet operation. The size check keeps a public query from reading a large order.
-        let max_size = 1 + septet_ledger::PaymentBody::ENCODED_SIZE as u32;
+        // A sweep is the largest wallet operation. The size check keeps a public query from reading a large order.
+        let max_size = septet_ledger::ProvenOperation::MAX_OPERATION_SIZE as u32;
         let is_fetched = view.fetched_entries.contains_key(&self.0);
         if !view.is_certified(self.0) || !is_fetched && view.tables.entries.read_record(self.0.0)?.body_size > max_size
         {
             return Ok(None);
         }
         let committed = view.read_committed_operation(self.0)?;
-        let is_wallet_operation = matches!(
-            committed.operation,
-            Operation::Payment(_)
-                | Operation::Bank(SignedAction { action: BankAction::Register(_) | BankAction::Deposit(_), .. })
-        );
+        let is_wallet_operation = committed.operation.needs_proof()
+            || matches!(
+                committed.operation,
+                Operation::Bank(SignedAction { action: BankAction::Register(_) | BankAction::Deposit(_), .. })
+            );
         Ok(is_wallet_operation.then_some(committed))
     }
 }

@@ -1,5 +1,6 @@
 //! The execution rules, queries, recovery and state transfer, through the store's public interface.
 
+mod accounts;
 mod archive;
 mod archived_snapshots;
 mod bank_actions;

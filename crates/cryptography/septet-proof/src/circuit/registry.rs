@@ -23,20 +23,18 @@ impl Circuit {
         hash: Digest(*b"\x92\x5a\x3c\x77\xc4\xc9\xe0\x11\x7a\x5c\x5f\x4f\x4e\x08\xc1\x3c\x0c\x1b\xd2\x13\x7f\x81\xf9\x04\xf2\x2e\xd7\x96\x7e\xd6\xf4\x14"),
         synthesize_system: ConstraintSystem::synthesize,
     };
-    /// The circuit of account operations, which no rule version accepts yet.
+    /// The circuit of account operations, from rule version 4.
     pub const ACCOUNT: Self = Self {
         hash: Digest(*b"\xf9\xcf\x1a\x04\x89\x5a\xd4\xfe\xe7\x7e\x66\xac\x8b\xfd\xa9\x78\xab\xb8\xd4\xe3\x76\x17\x18\x5a\x12\xce\xa2\xce\x65\x74\x75\xd9"),
         synthesize_system: ConstraintSystem::synthesize_account,
     };
-    /// The circuit of sweeps, which no rule version accepts yet.
+    /// The circuit of sweeps, from rule version 4.
     pub const SWEEP: Self = Self {
         hash: Digest(*b"\x4c\x26\x21\xc1\xa7\x14\x7e\x69\x81\x0e\xdf\x3c\x80\xcd\xf0\xa2\x3d\xed\x87\xd1\xbe\x81\xe9\x51\x00\x42\xb0\x8f\x8c\xba\xbd\x99"),
         synthesize_system: ConstraintSystem::synthesize_sweep,
     };
     /// Every circuit that a ledger can accept, oldest first. A correction is a new element, and changes no earlier one.
-    pub const SUPPORTED: &[Self] = &[Self::FIRST];
-    /// The circuit that a new ceremony is proposed for.
-    pub const LATEST: Self = Self::SUPPORTED[Self::SUPPORTED.len() - 1];
+    pub const SUPPORTED: &[Self] = &[Self::FIRST, Self::ACCOUNT, Self::SWEEP];
 
     /// Returns the supported circuit with `hash`.
     pub fn find_supported(hash: &Digest) -> Result<&'static Self, UnsupportedCircuit> {
@@ -50,7 +48,7 @@ mod tests {
 
     #[test]
     fn names_each_circuit_by_the_hash_of_its_matrices() {
-        for circuit in Circuit::SUPPORTED.iter().chain(&[Circuit::ACCOUNT, Circuit::SWEEP]) {
+        for circuit in Circuit::SUPPORTED {
             assert_eq!((circuit.synthesize_system)().compute_hash(), circuit.hash);
         }
     }

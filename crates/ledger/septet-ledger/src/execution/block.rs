@@ -53,7 +53,8 @@ pub enum BlockError {
 pub enum Outcome {
     /// The operation is now the ledger's entry `sequence`.
     Accepted { sequence: Sequence },
-    /// Entry `sequence` has already applied this bank action, order or resolution, possibly with other signatures.
+    /// Entry `sequence` has already applied this bank action, order or resolution, possibly with other signatures. For
+    /// an account operation, that entry has spent its id nullifier.
     Duplicate { sequence: Sequence },
     /// The order will be sequenced at the end of the current freeze interval.
     Queued,

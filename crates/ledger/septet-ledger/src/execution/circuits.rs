@@ -1,10 +1,10 @@
 //! The rules that open a ceremony, add its circuit and retire another.
 
 use super::{LedgerState, state::require};
-use crate::{CircuitParameters, Rejection, RuleVersion, Sequence};
+use crate::{CircuitKind, CircuitParameters, Rejection, RuleVersion, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BANK_COUNT, BankId, Digest};
-use septet_proof::{CIRCUIT_VERSION, PublicInputs, VerifyingKey, circuit::Circuit};
+use septet_proof::{CIRCUIT_VERSION, VerifyingKey, circuit::Circuit};
 use serde::Serialize;
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -66,9 +66,9 @@ impl CircuitHistory {
 }
 
 impl LedgerState {
-    pub(super) fn check_circuit(&self, circuit_version: u8) -> Result<(), Rejection> {
+    pub(super) fn get_circuit_kind(&self, circuit_version: u8) -> Result<CircuitKind, Rejection> {
         match self.parameters.get_circuit(circuit_version) {
-            Some(_) => Ok(()),
+            Some(circuit) => Ok(circuit.get_kind()),
             None if self.extension.circuits.retirements.contains_key(&circuit_version) => {
                 Err(Rejection::RetiredCircuit)
             }
@@ -102,8 +102,8 @@ impl LedgerState {
         require(self.parameters.get_circuit(circuit.circuit_version).is_none(), Rejection::InvalidResolution)?;
         let key: VerifyingKey =
             septet_crypto::decode(&circuit.verifying_key).map_err(|_| Rejection::InvalidResolution)?;
-        // Every rule version so far accepts only operations with the first circuit's public inputs.
-        require(key.get_input_count() == PublicInputs::COUNT, Rejection::InvalidResolution)?;
+        let kind = CircuitKind::find_by_input_count(key.get_input_count(), self.get_rule_version());
+        require(kind.is_some(), Rejection::InvalidResolution)?;
         if self.get_rule_version() >= RuleVersion::V2 {
             let expected = self.find_open_ceremony().map(|opening| (opening.circuit_version, opening.circuit_hash));
             require(expected == Some((circuit.circuit_version, key.get_circuit_hash())), Rejection::NoSuchCeremony)?;
@@ -117,8 +117,20 @@ impl LedgerState {
 
     /// Applies to the next entry, within the same block too.
     pub(super) fn retire_circuit(&mut self, circuit_version: u8) -> Result<(), Rejection> {
-        self.check_circuit(circuit_version)?;
-        require(self.parameters.circuits.len() > 1, Rejection::LastCircuit)?;
+        let has_other_circuit = |kind| {
+            let mut circuits = self.parameters.circuits.iter();
+            circuits.any(|circuit| circuit.circuit_version != circuit_version && circuit.get_kind() == kind)
+        };
+        // A note can be absorbed into a state, but only an account circuit can spend a state.
+        let has_successor = match self.get_circuit_kind(circuit_version)? {
+            CircuitKind::Payment => {
+                let has_month_key = self.find_month_key(self.checkpoint.anchor.time_ms).is_some();
+                has_other_circuit(CircuitKind::Payment) || has_other_circuit(CircuitKind::Account) && has_month_key
+            }
+            CircuitKind::Account => has_other_circuit(CircuitKind::Account),
+            CircuitKind::Sweep => true,
+        };
+        require(has_successor, Rejection::LastCircuit)?;
         let sequence = self.get_next_sequence();
         Arc::make_mut(&mut self.parameters).circuits.retain(|circuit| circuit.circuit_version != circuit_version);
         Arc::make_mut(&mut self.extension.circuits).retirements.insert(circuit_version, sequence);

@@ -90,7 +90,7 @@ impl Executor {
             let prepared = prepared_operations.next().expect("every operation was prepared");
             let key_count = prepared.get_lookup_keys().len();
             let origins = origins.split_off(..key_count).expect("the index answers for every key");
-            if !matches!(operation, Operation::Payment(_)) {
+            if !operation.needs_proof() {
                 // A change of the committee reads the Merkle log.
                 hash_entries(&mut self.state.ledger, &mut result);
             }
@@ -113,7 +113,7 @@ impl Executor {
         rule_version: RuleVersion,
         verification: Verification,
     ) -> Vec<PreparedOperation> {
-        let signed_count = operations.iter().filter(|operation| !matches!(operation, Operation::Payment(_))).count();
+        let signed_count = operations.iter().filter(|operation| !operation.needs_proof()).count();
         let task_count = operations.len() / MIN_PAYMENTS_PER_TASK + signed_count / MIN_SIGNED_OPERATIONS_PER_TASK;
         let tasks = operations.par_iter().with_min_len(operations.len() / task_count.max(1));
         tasks.map(|operation| self.prepare_operation(operation, rule_version, verification)).collect()

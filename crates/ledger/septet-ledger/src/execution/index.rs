@@ -2,7 +2,7 @@
 
 use super::BlockError;
 use crate::{Deposit, Sequence};
-use septet_crypto::{AccountId, BankId, Digest, Nullifier, hash_value};
+use septet_crypto::{AccountId, BankId, Digest, Nullifier, TracingTag, hash_value};
 use std::collections::BTreeMap;
 
 /// The first 16 bytes, in big endian, of a nullifier, of a hash of an account id, or of an operation id.
@@ -30,6 +30,17 @@ impl IndexKey {
     /// Returns the key that marks `nullifier` as spent.
     pub fn from_nullifier(nullifier: &Nullifier) -> Self {
         Self(truncate_hash(nullifier.0.as_bytes()) & !1)
+    }
+
+    /// Returns the key under which a court finds the operation with `tag`. The circuits compute a tag as they compute a
+    /// nullifier, so both have one kind of key.
+    pub fn from_tracing_tag(tag: &TracingTag) -> Self {
+        Self::from_nullifier(&Nullifier(tag.0))
+    }
+
+    /// Returns the key of the opening of `account`, whose body has the account's tracing point.
+    pub fn from_opening(account: &AccountId) -> Self {
+        Self::from_operation_id(&hash_value("septet/opening-index/v1", account))
     }
 
     /// Returns the key that marks `account` as registered.

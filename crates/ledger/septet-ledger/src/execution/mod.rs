@@ -18,6 +18,7 @@ mod month_keys;
 mod month_schedule;
 mod note_tree;
 mod preparation;
+mod proven_rules;
 mod rules;
 mod state;
 
@@ -34,5 +35,6 @@ pub(crate) use month_keys::combine_month_hashes;
 pub use month_keys::{MONTH_GENERATION_INTERVAL_MS, MONTHS_AHEAD, MonthKeys, MonthSharing, combine_key_hashes};
 pub use month_schedule::{MonthSchedule, ScheduledMonth};
 pub use preparation::{Verification, list_outputs};
+pub use proven_rules::PaymentProbe;
 pub(crate) use state::require;
-pub use state::{Blame, LedgerState, OrderSummary, PaymentProbe, PublicParameters};
+pub use state::{Blame, LedgerState, OrderSummary, PublicParameters};

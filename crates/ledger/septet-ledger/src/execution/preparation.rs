@@ -1,8 +1,8 @@
 //! The work on an operation that does not depend on the others in its block, and so runs in parallel.
 
-use super::IndexKey;
+use super::{IndexKey, proven_rules::PublicAction};
 use crate::{
-    BankAction, Committee, NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag, Operation, OutputNote, Rejection,
+    BankAction, Committee, NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag, Operation, OutputNote, ProvenBody, Rejection,
     RuleVersion, SignedAction, execution::state::require,
 };
 use septet_crypto::{AccountId, BANK_COUNT, Digest, Note, NoteCommitment, PublicKey, derive_account_tag};
@@ -20,14 +20,15 @@ pub enum Verification {
 pub(super) struct PreparedOperation {
     pub hash: Digest,
     pub id: Digest,
-    /// A payment's two nullifiers. Otherwise the operation id, then the account of a registration or deposit, or the id
+    /// The keys of a proven body. Otherwise the operation id, then the account of a registration or deposit, or the id
     /// of a conflicting operation. From rule version 2, a deposit's third key is that of its `deposit_id`. From version 3,
     /// its fourth is that of the id's prefix.
     pub keys: SmallVec<[IndexKey; 2]>,
     pub outputs: SmallVec<[(NoteCommitment, NoteTag); 2]>,
     pub authorization: Result<(), Rejection>,
     is_recorded_payment: bool,
-    has_conflicting_id: bool,
+    /// Whether the last key is that of another operation: a conflicting one, or an opening's registration.
+    has_foreign_key: bool,
 }
 
 impl PreparedOperation {
@@ -40,10 +41,11 @@ impl PreparedOperation {
         verification: Verification,
     ) -> Self {
         let hash = operation.compute_hash();
+        let proven_body = operation.to_proven_body();
         let public_note = get_public_note(operation);
         let account = public_note.map(|note| note.owner);
-        let (id, mut keys): (_, SmallVec<_>) = if let Operation::Payment(body) = operation {
-            (hash, body.nullifiers.each_ref().map(IndexKey::from_nullifier).into())
+        let (id, mut keys): (_, SmallVec<_>) = if let Some(body) = proven_body {
+            (hash, body.list_keys())
         } else {
             let id = operation.compute_id(&committee.get_ledger_id());
             let account_key = account.as_ref().map(IndexKey::from_account);
@@ -64,7 +66,8 @@ impl PreparedOperation {
             Verification::Recorded => Ok(()),
         };
         let outputs = build_outputs(operation, public_note).iter().map(|note| (note.commitment, note.tag)).collect();
-        let is_recorded_payment = verification == Verification::Recorded && matches!(operation, Operation::Payment(_));
+        let is_opening = proven_body.and_then(ProvenBody::get_public_action) == Some(PublicAction::Opening);
+        let is_recorded_payment = verification == Verification::Recorded && proven_body.is_some() && !is_opening;
         Self {
             hash,
             id,
@@ -72,13 +75,13 @@ impl PreparedOperation {
             outputs,
             authorization,
             is_recorded_payment,
-            has_conflicting_id: conflicting_id.is_some(),
+            has_foreign_key: conflicting_id.is_some() || is_opening,
         }
     }
 
     /// Returns the keys that are in the index once the operation is accepted.
     pub fn get_own_keys(&self) -> &[IndexKey] {
-        &self.keys[..self.keys.len() - usize::from(self.has_conflicting_id)]
+        &self.keys[..self.keys.len() - usize::from(self.has_foreign_key)]
     }
 
     /// Returns the keys that earlier blocks may hold. A payment is recorded only if its nullifiers were unspent.
@@ -96,8 +99,8 @@ pub fn list_outputs(operation: &Operation) -> Vec<OutputNote> {
 }
 
 fn build_outputs(operation: &Operation, public_note: Option<Note>) -> SmallVec<[OutputNote; 2]> {
-    if let Operation::Payment(body) = operation {
-        return body.outputs.into();
+    if let Some(body) = operation.to_proven_body() {
+        return body.list_outputs().into();
     }
     let Some(note) = public_note else { return SmallVec::new() };
     let mut ciphertext = NoteCiphertext([0; NOTE_CIPHERTEXT_SIZE]);
@@ -130,7 +133,7 @@ pub(super) fn verify_authorization(
 ) -> Result<(), Rejection> {
     let to_rejection = |_| Rejection::InsufficientApprovals;
     match operation {
-        Operation::Payment(_) => Ok(()),
+        Operation::Payment(_) | Operation::Account(_) | Operation::Sweep(_) => Ok(()),
         Operation::Order(order) => order.verify_approvals(approval_keys).map_err(to_rejection),
         Operation::Resolution(resolution) => resolution.verify_approvals(approval_keys).map_err(to_rejection),
         Operation::Bank(signed_action) => {

@@ -2,16 +2,16 @@
 //! invalid evidence is recorded against its bank.
 
 use super::{
-    Blame, KeyOrigin, KeyState, LedgerState, OrderSummary, Outcome, PaymentProbe, combine_key_hashes,
+    Blame, KeyOrigin, KeyState, LedgerState, OrderSummary, Outcome, combine_key_hashes,
     freeze_run::FreezeRun,
     preparation::{PreparedOperation, verify_authorization},
     state::require,
 };
 use crate::{
     ApprovedOrder, ApprovedResolution, BankAction, CommitteeEpoch, Genesis, KeyId, Operation, Order, OrderAction,
-    PaymentBody, Rejection, Resolution, ResolutionAction, RuleActivation, RuleVersion, ServiceDirectory, SignedAction,
+    Rejection, Resolution, ResolutionAction, RuleActivation, RuleVersion, ServiceDirectory, SignedAction,
 };
-use septet_crypto::{BankId, Digest, LedgerId, OrderId, PublicKey};
+use septet_crypto::{BankId, LedgerId, OrderId, PublicKey};
 use septet_escrow::{BadShareEvidence, CHUNK_SIZE};
 use std::sync::Arc;
 
@@ -27,9 +27,10 @@ impl LedgerState {
         prepared: &PreparedOperation,
         origins: &[Option<KeyOrigin>],
     ) -> Result<Outcome, Rejection> {
-        if !matches!(operation, Operation::Payment(_))
-            && let Some(KeyOrigin::Entry(sequence)) = origins[0]
-        {
+        if let Some(body) = operation.to_proven_body() {
+            return self.apply_proven_body(body, &prepared.keys, origins);
+        }
+        if let Some(KeyOrigin::Entry(sequence)) = origins[0] {
             return Ok(Outcome::Duplicate { sequence });
         }
         require(operation.get_min_rule_version() <= self.get_rule_version(), Rejection::InactiveRule)?;
@@ -42,7 +43,7 @@ impl LedgerState {
         require(origins.iter().skip(2).all(Option::is_none), Rejection::RepeatedDepositId)?;
         let has_present_key = origins.iter().any(Option::is_some);
         match operation {
-            Operation::Payment(body) => self.apply_payment(body, prepared.hash, has_present_key),
+            Operation::Payment(_) | Operation::Account(_) | Operation::Sweep(_) => unreachable!("it needs a proof"),
             Operation::Bank(signed_action) => self.apply_bank_action(genesis, signed_action, has_present_key),
             Operation::Order(order) => self.submit_order(OrderId(prepared.id), order, has_present_key),
             Operation::Resolution(resolution) => self.apply_resolution(genesis, resolution),
@@ -70,15 +71,6 @@ impl LedgerState {
             Arc::make_mut(&mut self.freezes).set_interval(run.get_interval_ms(genesis.freeze_interval_ms));
             self.extension.freeze_run = Some(run);
         }
-    }
-
-    fn apply_payment(&mut self, body: &PaymentBody, body_hash: Digest, is_spent: bool) -> Result<Outcome, Rejection> {
-        require(!is_spent, Rejection::SpentNullifier)?;
-        self.check_payment(&PaymentProbe::new(body, body_hash))?;
-        if let Some(withdrawal) = &body.withdrawal {
-            self.issuance[withdrawal.paying_bank.to_index()].withdrawn += u128::from(withdrawal.amount.get());
-        }
-        Ok(self.accept_operation())
     }
 
     /// `has_present_key` tells whether the action's account is registered, or the order that it revokes is committed.
@@ -281,7 +273,7 @@ impl LedgerState {
         require(self.checkpoint.time_ms <= approval_deadline_ms, Rejection::ExpiredApprovals)
     }
 
-    fn accept_operation(&self) -> Outcome {
+    pub(super) fn accept_operation(&self) -> Outcome {
         Outcome::Accepted { sequence: self.get_next_sequence() }
     }
 }

@@ -2,14 +2,11 @@
 
 use super::{Block, BlockError, FreezeState, Issuance, KeyState, StateExtension, anchors::Anchors};
 use crate::{
-    Anchor, Checkpoint, CircuitParameters, CommitteeEpoch, Genesis, Height, OrderKind, PaymentBody, Rejection,
-    RuleVersion, Sequence, merkle_log::Frontier,
+    Anchor, Checkpoint, CircuitParameters, CommitteeEpoch, Genesis, Height, OrderKind, RuleVersion, Sequence,
+    merkle_log::Frontier,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{
-    BANK_COUNT, BankId, Digest, EscrowPoint, FreezeRoot, KeyEpoch, LedgerId, NoteFrontier, NoteRoot, Nullifier,
-    OrderId, PublicKey, hash_value,
-};
+use septet_crypto::{BANK_COUNT, BankId, Digest, EscrowPoint, KeyEpoch, NoteFrontier, OrderId, PublicKey, hash_value};
 use serde::Serialize;
 use std::sync::Arc;
 
@@ -62,28 +59,6 @@ pub struct Blame {
     pub epoch: KeyEpoch,
     /// The entry that holds the evidence.
     pub sequence: Sequence,
-}
-
-/// The fields of a payment that decide whether execution accepts it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct PaymentProbe {
-    /// The result of [`PaymentBody::compute_hash`].
-    pub body_hash: Digest,
-    /// The nullifiers of both inputs.
-    pub nullifiers: [Nullifier; 2],
-    ledger_id: LedgerId,
-    circuit_version: u8,
-    anchor_time_ms: u64,
-    anchor: NoteRoot,
-    freeze_root: FreezeRoot,
-}
-
-impl PaymentProbe {
-    /// Returns the probe of `body`, whose hash is `body_hash`.
-    pub fn new(body: &PaymentBody, body_hash: Digest) -> Self {
-        let PaymentBody { nullifiers, ledger_id, circuit_version, anchor_time_ms, anchor, freeze_root, .. } = *body;
-        Self { body_hash, nullifiers, ledger_id, circuit_version, anchor_time_ms, anchor, freeze_root }
-    }
 }
 
 /// The state after one block. A clone is cheap, because it shares the large parts until they change.
@@ -177,17 +152,6 @@ impl LedgerState {
     /// Returns the rule version of the last executed block, or of the block that is being executed.
     pub fn get_rule_version(&self) -> RuleVersion {
         self.extension.rules.current
-    }
-
-    /// Checks every rule for a payment except that its nullifiers are unspent.
-    pub fn check_payment(&self, payment: &PaymentProbe) -> Result<(), Rejection> {
-        require(payment.ledger_id == self.checkpoint.ledger_id, Rejection::WrongLedger)?;
-        require(self.parameters.escrow_key.is_some(), Rejection::KeyNotReady)?;
-        self.check_circuit(payment.circuit_version)?;
-        let [first_key, second_key] = payment.nullifiers.each_ref().map(super::IndexKey::from_nullifier);
-        require(first_key != second_key, Rejection::DuplicateNullifier)?;
-        self.anchors.check_anchor(payment.anchor_time_ms, payment.anchor, self.checkpoint.time_ms)?;
-        require(self.freezes.accepts_root(&payment.freeze_root), Rejection::StaleFreezeRoot)
     }
 
     pub(super) fn check_successor(&self, block: &Block) -> Result<(), BlockError> {

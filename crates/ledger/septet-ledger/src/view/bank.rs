@@ -3,6 +3,7 @@
 use super::{AnswerError, KeyState, LedgerStatus, PaymentProbe};
 use crate::{
     ApprovedOrder, CertificateError, CommitCertificate, CommitteeSource, Operation, PaymentReference, Rejection,
+    Sequence,
     execution::{combine_key_hashes, require},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -24,6 +25,8 @@ pub enum PaymentCheck {
     Rejected(Rejection),
     /// A nullifier is spent by an entry that this bank cannot read at present, which may be this very payment.
     Unknown,
+    /// This entry, which is another operation, has spent the id nullifier.
+    RepeatedId(Sequence),
 }
 
 /// Asks for bank actions, orders or resolutions by their [ids](Operation::compute_id).

@@ -41,7 +41,7 @@ impl BucketKey {
     /// Returns the key and the entry of each note of a block.
     pub fn list_for_block(result: &BlockResult) -> impl Iterator<Item = (Self, Sequence)> {
         result.notes.chunk_by(|note, next| note.1 == next.1).flat_map(|notes| {
-            // A registration or a deposit creates one note, and a payment two.
+            // A registration or a deposit creates one note, and an operation with a proof two.
             let get_key = if notes.len() == 1 { Self::for_account } else { Self::for_payment };
             notes.iter().map(move |(tag, sequence)| (get_key(tag), *sequence))
         })
@@ -158,7 +158,7 @@ pub struct GetFreezeExcerpt {
     pub shard_count: u8,
 }
 
-/// Asks for the payment that spent a nullifier.
+/// Asks for the operation that spent a nullifier. A tracing tag in place of the nullifier finds its operation too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FindPayment(pub Nullifier);
 
@@ -173,7 +173,7 @@ pub enum NullifierStatus {
     SpentInBaseState,
 }
 
-/// Asks for an entry. The result is `None` unless it is a payment, a registration or a deposit.
+/// Asks for an entry. The result is `None` unless it has a proof, or is a registration or a deposit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GetWalletOperation(pub Sequence);
 
@@ -193,9 +193,6 @@ pub struct CommittedOperation {
 impl CommittedOperation {
     /// Checks that the ledger of `committees` committed the operation.
     pub fn verify(&self, committees: &impl CommitteeSource) -> Result<(), CertificateError> {
-        match &self.operation {
-            Operation::Payment(body) => self.certificate.verify_payment(committees, body),
-            operation => self.certificate.verify(committees, &operation.compute_hash()),
-        }
+        self.certificate.verify_operation(committees, &self.operation)
     }
 }

@@ -1,5 +1,6 @@
 //! The execution rules, on an executor without a store.
 
+mod accounts;
 mod freezes;
 mod keys;
 mod memory_bank;

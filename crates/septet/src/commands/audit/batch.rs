@@ -8,7 +8,11 @@ use clap::Args;
 use septet_config::files;
 use septet_crypto::{BankId, Digest};
 use septet_evidence::{LedgerSource, format_time};
-use septet_ledger::{CommitteeChain, Role, batch::Batch, view::GetStatus};
+use septet_ledger::{
+    CommitteeChain, Role,
+    batch::Batch,
+    view::{GetMonthSchedule, GetStatus},
+};
 use septet_messages::worker::{WorkerPool, WorkerRequest, WorkerResponse};
 use septet_process::BankConnection;
 use septet_worker::BatchEvidence;
@@ -55,13 +59,15 @@ pub struct ListOptions {
 impl ListOptions {
     pub fn run(self, output: Output) -> Result<()> {
         let directory = self.bank.open()?;
-        let (status, batches) = BankConnection::run(&directory, Role::Console, async |connection| {
-            Ok((connection.validator.query(GetStatus).await?, fetch_batches(&connection.workers).await?))
+        let (status, month_schedule, batches) = BankConnection::run(&directory, Role::Console, async |connection| {
+            let (status, month_schedule) =
+                (connection.validator.query(GetStatus).await?, connection.validator.query(GetMonthSchedule).await?);
+            Ok((status, month_schedule, fetch_batches(&connection.workers).await?))
         })?;
         self.output_directory.as_deref().map(files::create_private_directory).transpose()?;
         let (mut findings, mut unverified, mut notes) = (Vec::new(), Vec::new(), Vec::new());
         for ((bank, digest), batch) in batches {
-            let evidence = BatchEvidence { status: status.clone(), batch };
+            let evidence = BatchEvidence { status: status.clone(), batch, month_schedule: month_schedule.clone() };
             let file = self.output_directory.as_ref().map(|path| path.join(format!("bank-{bank}-{digest}.batch")));
             let finding = match Finding::from_evidence(&evidence, &directory.committees, file) {
                 Ok(finding) => finding,

@@ -97,7 +97,7 @@ async fn keeps_invalid_batch_as_evidence_and_frames_no_bank() {
         (&status, foreign_batch, "signature is invalid"),
     ] {
         let path = run.devnet.get_bank(BANKS[0]).path.join("false.batch");
-        std::fs::write(path, BatchEvidence { status: status.clone(), batch }.to_bytes()).unwrap();
+        std::fs::write(path, BatchEvidence { status: status.clone(), batch, month_schedule: None }.to_bytes()).unwrap();
         let error = &verify_file(BANKS[0], "false.batch")["error"];
         assert!(error["code"] == "invalid_evidence" && error.to_string().contains(expected), "{error}");
     }
@@ -105,7 +105,8 @@ async fn keeps_invalid_batch_as_evidence_and_frames_no_bank() {
     // Release 0.1.0 signed a batch with its origin's acknowledgement.
     let verify_acknowledged = |batch: Batch| {
         let signature = batch.header.sign_acknowledgement(&payment.body.ledger_id, &sender.config.signing_key);
-        let evidence = BatchEvidence { status: status.clone(), batch: Batch { signature, ..batch } };
+        let evidence =
+            BatchEvidence { status: status.clone(), batch: Batch { signature, ..batch }, month_schedule: None };
         evidence.verify(&run.devnet.banks[0].committees, &mut rand::rng()).ok()
     };
     assert_eq!(verify_acknowledged(sender.seal_payment(&payment)), None);

@@ -178,7 +178,7 @@ impl Wallet {
         self.prover = prover;
     }
 
-    /// Declares the circuits of the function given to [`Self::set_prover`], if they are not [`Circuit::SUPPORTED`].
+    /// Declares the circuits of the function given to [`Self::set_prover`], if they are not [`Circuit::FIRST`] alone.
     pub fn set_circuit_hashes(&mut self, circuit_hashes: Vec<Digest>) {
         self.circuit_hashes = circuit_hashes;
     }
@@ -198,7 +198,7 @@ impl Wallet {
             recent_payments: BTreeMap::new(),
             proving_key: None,
             prover,
-            circuit_hashes: Circuit::SUPPORTED.iter().map(|circuit| circuit.hash).collect(),
+            circuit_hashes: [Circuit::FIRST.hash].into(),
             delivers_receipts: false,
             allows_linking: false,
             needs_paths: true,
