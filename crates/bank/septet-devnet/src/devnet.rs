@@ -32,7 +32,7 @@ pub struct DevnetOptions<'a> {
     pub seed: Option<u64>,
     /// Whether the workers serve wallets with TLS, as those of a production network do.
     pub has_wallet_tls: bool,
-    /// The first loopback port of the relays. `None` gives a network without a service directory.
+    /// The first loopback port of the relays and the mailbox hosts. `None` gives a network without a service directory.
     pub service_base_port: Option<u16>,
     /// Changes the default genesis.
     pub edit_genesis: Box<dyn FnOnce(&mut GenesisContent) + 'a>,

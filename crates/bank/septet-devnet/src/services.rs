@@ -8,6 +8,7 @@ use septet_crypto::BankId;
 use septet_ledger::{
     BankEntry, DirectoryEntry, DirectoryProof, ResolutionAction, Role, ServiceDirectory, view::GetDirectory,
 };
+use septet_mailbox_host::HostConfig;
 use septet_oblivious::{KeyFile, get_time_ms};
 use septet_process::{BankConnection, ProcessState, probe_endpoint, spawn_child};
 use septet_relay::{ClientLimits, RelayConfig};
@@ -21,8 +22,10 @@ use std::{
 };
 
 const RELAY_NAMES: [&str; 2] = ["relay-1", "relay-2"];
+const HOST_NAMES: [&str; 2] = ["host-1", "host-2"];
+const NETWORK_FILE: &str = "../network.json";
 /// The number of consecutive ports that the services use: one for clients and one for metrics each.
-pub const SERVICE_PORT_COUNT: usize = 2 * RELAY_NAMES.len();
+pub const SERVICE_PORT_COUNT: usize = 2 * (RELAY_NAMES.len() + HOST_NAMES.len());
 const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -86,11 +89,21 @@ pub(crate) fn create_services(
     for name in RELAY_NAMES {
         let (relay_path, listen, metrics_listen) = (path.join(name), take_address()?, take_address()?);
         if !RelayConfig::exists(&relay_path) {
-            let (name, network_file, client_limits) = (name.into(), "../network.json".into(), ClientLimits::default());
+            let (name, network_file, client_limits) = (name.into(), NETWORK_FILE.into(), ClientLimits::default());
             let config = RelayConfig { name, listen, metrics_listen, network_file, tls: None, client_limits };
             config.create_relay(&relay_path, &format!("http://{listen}"), rng)?;
         }
         entries.push(files::read_json(&relay_path.join(DirectoryEntry::FILE_NAME))?);
+    }
+    for name in HOST_NAMES {
+        let (host_path, listen, metrics_listen) = (path.join(name), take_address()?, take_address()?);
+        if !HostConfig::exists(&host_path) {
+            let mut config = HostConfig::new(name.into(), listen, metrics_listen, NETWORK_FILE.into());
+            // A test network stores little, and must start on a small disk.
+            config.limits.min_free_bytes = 0;
+            config.create_host(&host_path, &format!("http://{listen}"), time_ms, rng)?;
+        }
+        entries.push(files::read_json(&host_path.join(DirectoryEntry::FILE_NAME))?);
     }
     Ok(ServiceDirectory::from_entries(version, entries)?)
 }
@@ -103,7 +116,13 @@ impl Devnet {
             let RelayConfig { name, listen, metrics_listen, .. } = RelayConfig::read(&path)?;
             Ok(Service { role: "relay", name, address: listen, metrics_address: metrics_listen, path })
         };
-        paths.map(read_relay).collect()
+        let host_paths =
+            HOST_NAMES.into_iter().map(|name| self.path.join(name)).filter(|path| HostConfig::exists(path));
+        let read_host = |path: PathBuf| {
+            let HostConfig { name, listen, metrics_listen, .. } = HostConfig::read(&path)?;
+            Ok(Service { role: "mailbox", name, address: listen, metrics_address: metrics_listen, path })
+        };
+        paths.map(read_relay).chain(host_paths.map(read_host)).collect()
     }
 
     /// Creates the services of a network that has no directory, and returns the one for [`Self::publish_directory`].

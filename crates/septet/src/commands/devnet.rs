@@ -1,4 +1,4 @@
-//! `septet devnet`: seven banks and two relays on this machine, in the background.
+//! `septet devnet`: seven banks, two relays and two mailbox hosts on this machine, in the background.
 
 use super::{bank::status::print_statuses, genesis::GenesisSummary};
 use crate::output::Output;
@@ -57,7 +57,7 @@ enum Action {
 
 #[derive(Args)]
 struct UpOptions {
-    /// First of the consecutive loopback ports, 74 with one worker per bank [default: 7700]
+    /// First of the consecutive loopback ports, 78 with one worker per bank [default: 7700]
     #[arg(long)]
     base_port: Option<u16>,
     /// Workers per bank [default: 1]
@@ -173,7 +173,7 @@ fn spawn_supervisor(path: &Path) -> Result<Child> {
 
 async fn start_devnet(devnet: Devnet, output: Output) -> Result<()> {
     let progress = output.start_progress("Starting seven banks", None);
-    // A devnet of an earlier release gets its relays now, and their directory once the newest rules apply.
+    // A devnet of an earlier release gets its services now, and their directory once the newest rules apply.
     let config = &devnet.banks[0].config;
     let new_directory =
         devnet.create_missing_services(get_service_base_port(config.validator.listen.port(), config.workers.len()))?;

@@ -13,6 +13,7 @@ mod devnet;
 mod directory;
 mod genesis;
 mod key;
+mod mailbox;
 mod officer;
 mod order;
 mod recovery;
@@ -49,6 +50,9 @@ pub enum Command {
     /// Set up and run a relay, which hides wallets' addresses from the banks
     #[command(subcommand)]
     Relay(relay::RelayCommand),
+    /// Set up and run a mailbox host, which delivers payments to wallets
+    #[command(subcommand)]
+    Mailbox(mailbox::MailboxCommand),
     /// Show and export the relays, the mailbox hosts and the gateway keys that the ledger certifies
     #[command(subcommand)]
     Directory(directory::DirectoryCommand),
@@ -92,6 +96,7 @@ impl Command {
             Self::Bank(command) => command.run(output),
             Self::Console(command) => command.run(output),
             Self::Relay(command) => command.run(output),
+            Self::Mailbox(command) => command.run(output),
             Self::Directory(command) => command.run(output),
             Self::Committee(command) => command.run(output),
             Self::Genesis(command) => command.run(output),

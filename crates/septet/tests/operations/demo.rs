@@ -26,6 +26,6 @@ fn cleans_up_and_fails_when_interrupted() {
     BufReader::new(demo.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
     let running_count = count_processes(directory.path());
     kill_process(Pid::from_child(&demo), Signal::INT).unwrap();
-    assert_eq!((demo.wait().unwrap().code(), running_count), (Some(1), 31));
+    assert_eq!((demo.wait().unwrap().code(), running_count), (Some(1), 33));
     assert_eq!((count_processes(directory.path()), fs::read_dir(&directory).unwrap().count()), (0, 0));
 }

@@ -101,7 +101,7 @@ fn keeps_state_and_resolutions_across_a_restart() {
     assert_fails(devnet.get_path(), &format!("resolution submit uncommitted.json {BANK}"), "is not committed: ");
 
     assert_eq!(devnet.run("devnet down")["was_running"], true);
-    assert_fails(devnet.get_path(), "devnet status", "30 of 30 processes are not ready");
+    assert_fails(devnet.get_path(), "devnet status", "32 of 32 processes are not ready");
     assert_eq!(devnet.run("devnet up")["network"]["ledger_id"], ledger_id);
     assert_fails(devnet.get_path(), &format!("{deposit} --amount 40.01 --reference second"), "issuance limit");
     devnet.run(&format!("{deposit} --amount 40 --reference third"));

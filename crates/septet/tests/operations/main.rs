@@ -4,6 +4,7 @@ mod ceremony;
 mod consortium;
 mod demo;
 mod devnet;
+mod mailboxes;
 mod readiness;
 mod relays;
 mod systemd;

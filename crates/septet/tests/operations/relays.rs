@@ -19,9 +19,9 @@ use std::{fs, time::Duration};
 use tokio::{net::TcpListener, process::Command, time::timeout};
 
 const NETWORK: &str = "--network .septet/devnet/network.json";
-const TIMEOUT: Duration = Duration::from_secs(300);
+pub const TIMEOUT: Duration = Duration::from_secs(300);
 
-async fn retry_until_some<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+pub async fn retry_until_some<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
     let retry = async {
         loop {
             match attempt().await {
@@ -34,7 +34,7 @@ async fn retry_until_some<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
 }
 
 /// Returns a payment with a real proof that no bank has seen.
-async fn prepare_payment(devnet: &TestDevnet) -> Payment {
+pub async fn prepare_payment(devnet: &TestDevnet) -> Payment {
     devnet.run(&format!("{} --amount 60 --reference first", devnet.register_wallet()));
     let mut wallet = Wallet::open(&devnet.get_path().join("septet-wallet"), "test passphrase").unwrap();
     retry_until_some(async || {
@@ -46,17 +46,17 @@ async fn prepare_payment(devnet: &TestDevnet) -> Payment {
     wallet.prepare_payment(&Instruction::for_request(&request, None).unwrap()).await.unwrap()
 }
 
-fn read_network(devnet: &TestDevnet) -> NetworkFile {
+pub fn read_network(devnet: &TestDevnet) -> NetworkFile {
     Devnet::open(&devnet.get_path().join(".septet/devnet")).unwrap().network
 }
 
 /// The client tries a second relay only after a failure.
-fn create_client(network: &NetworkFile) -> ObliviousClient {
+pub fn create_client(network: &NetworkFile) -> ObliviousClient {
     let options = RelayOptions { hedge_delay: TIMEOUT, ..RelayOptions::new(None).unwrap() };
     ObliviousClient::new(Discovery::from_network(network).unwrap().unwrap(), options)
 }
 
-fn select_worker(bank_index: usize) -> Destination {
+pub fn select_worker(bank_index: usize) -> Destination {
     Destination::Worker { bank: BankId::ALL[bank_index], worker_index: 0 }
 }
 

@@ -66,7 +66,7 @@ pub const DECODERS: &[Decoder] = &[
     describe_type::<<CustodianProtocol as Protocol>::Response>("custodian_response"),
 ];
 
-const fn describe_type<T: BorshSerialize + BorshDeserialize>(name: &'static str) -> Decoder {
+pub const fn describe_type<T: BorshSerialize + BorshDeserialize>(name: &'static str) -> Decoder {
     Decoder {
         name,
         check_input: |input| decode_canonical::<T>(input).is_some(),

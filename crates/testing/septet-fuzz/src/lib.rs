@@ -7,6 +7,7 @@ mod bundles;
 mod frames;
 mod generator;
 mod ledger;
+mod mailbox;
 mod oblivious;
 mod store;
 mod text;
@@ -29,5 +30,6 @@ pub const LEDGER_DECODERS: &[Decoder] = &[store::DECODER, bundles::EVIDENCE_DECO
 
 /// Lists every decoder.
 pub fn list_decoders() -> Vec<Decoder> {
-    [binary::DECODERS, frames::DECODERS, oblivious::DECODERS, text::DECODERS, LEDGER_DECODERS].concat()
+    [binary::DECODERS, frames::DECODERS, mailbox::DECODERS, oblivious::DECODERS, text::DECODERS, LEDGER_DECODERS]
+        .concat()
 }

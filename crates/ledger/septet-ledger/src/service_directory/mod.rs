@@ -43,7 +43,7 @@ pub struct HostEntry {
     pub url: String,
     /// The PEM root certificate of `url`, unless a public authority issued its certificate.
     pub tls_certificate: Option<String>,
-    /// Verifies the host's statements.
+    /// The owners of mailboxes authenticate their requests to this key.
     pub signing_key: PublicKey,
     /// The host's gateway keys.
     pub key_schedule: KeySchedule,

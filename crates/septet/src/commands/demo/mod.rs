@@ -49,7 +49,7 @@ async fn run_step<T>(output: Output, title: &str, step: impl Future<Output = Res
 async fn run_steps(path: &Path, output: Output) -> Result<()> {
     let ports = PortReservation::acquire()?;
     let (devnet, mut cluster, _services) =
-        run_step(output, "Start seven banks and two relays", start_banks(path, &ports)).await?;
+        run_step(output, "Start seven banks, two relays and two mailbox hosts", start_banks(path, &ports)).await?;
     let devnet = &devnet;
     let (mut payer, mut payee) = run_step(output, "Open and fund wallets", payments::open_wallets(devnet)).await?;
     let step = payments::pay_request(devnet, &mut payer, &mut payee);

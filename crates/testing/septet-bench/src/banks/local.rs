@@ -58,7 +58,7 @@ pub struct LocalOptions {
 pub struct LocalBanks {
     /// The processes, for faults that no workload action describes.
     pub cluster: Mutex<Cluster>,
-    /// The relays, if the workload uses them.
+    /// The relays and the mailbox hosts, if the workload uses relays.
     pub services: Mutex<ServiceCluster>,
     /// The Byzantine processes with the keys of replaced operators.
     replaced_operators: Mutex<Cluster>,

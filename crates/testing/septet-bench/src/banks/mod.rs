@@ -69,7 +69,7 @@ pub fn create_network(
             septet_store::link_base(base_directory, &validator::get_store_directory(bank))?;
         }
     }
-    devnet.list_services()?.iter().try_for_each(lift_client_limits)?;
+    devnet.list_services()?.iter().filter(|service| service.role == "relay").try_for_each(lift_client_limits)?;
     successors::prepare_replacements(&devnet, workload, &layouts)?;
     Ok(devnet)
 }

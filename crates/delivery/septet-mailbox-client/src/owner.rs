@@ -1,0 +1,161 @@
+//! How an owner reads and updates its mailbox at one host.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering},
+    },
+    time::Duration,
+};
+
+use septet_api::{
+    ClientOptions,
+    transport::{Connection, Dialer, Route},
+};
+use septet_crypto::DecodeError;
+use septet_ledger::{HOSTS_PER_MAILBOX, HostEntry};
+use septet_mailbox::{
+    Cursor, Inbox, MAX_WAIT_MS, Mailbox, OwnerCommand, OwnerKey, OwnerRequest, OwnerResponse, RefusalCode,
+    SealedSnapshot, Snapshot,
+};
+use septet_oblivious::{get_time_ms, message::MAX_RESPONSE_BYTES, send_bounded_request};
+
+use crate::{HostError, MailboxClient, decode_response, encode_request};
+
+/// A request can be stale once, and can be a replay once for each of two slow relays.
+const MAX_ATTEMPT_COUNT: usize = 4;
+/// The time for a response, after the wait that the request names.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The owner's access to its mailbox at one host.
+pub struct OwnerSession {
+    client: MailboxClient,
+    key: OwnerKey,
+    host: HostEntry,
+    mailbox: Mailbox,
+    direct_connection: Option<Connection>,
+    /// A time that the host accepts, minus this machine's.
+    clock_offset_ms: AtomicI64,
+}
+
+impl MailboxClient {
+    /// Returns a session with each host of the address of `key`. Each has its own cursor and its own copies.
+    pub fn open_sessions(&self, key: &OwnerKey) -> Result<[OwnerSession; HOSTS_PER_MAILBOX], HostError> {
+        Ok(self.select_hosts(key.get_encryption_key())?.map(|host| self.open_session(key, host)))
+    }
+
+    /// Returns a session with any `host`, such as one that held the mailbox under an earlier directory.
+    pub fn open_session(&self, key: &OwnerKey, host: HostEntry) -> OwnerSession {
+        let mailbox = key.to_mailbox(self.get_ledger_id(), &host.name);
+        OwnerSession {
+            client: self.clone(),
+            key: key.clone(),
+            host,
+            mailbox,
+            direct_connection: None,
+            clock_offset_ms: 0.into(),
+        }
+    }
+}
+
+impl OwnerSession {
+    /// Returns the host's name, under which a wallet stores its cursor.
+    pub fn get_host_name(&self) -> &str {
+        &self.host.name
+    }
+
+    /// Makes the session reach its host with `dialer` and without a relay, as a shop does. The host sees that connection.
+    pub fn connect_directly(mut self, dialer: Arc<dyn Dialer>) -> Result<Self, HostError> {
+        let root_certificates = self.host.tls_certificate.clone().map(String::into_bytes);
+        let options = ClientOptions { allow_direct_connection: true, root_certificates, ..Default::default() };
+        let route = Route::new(&self.host.url, &options, dialer);
+        let route = route.map_err(|cause| HostError::Unreachable { host: self.host.name.clone(), cause })?;
+        self.direct_connection = Some(Connection::new(route.into()));
+        Ok(self)
+    }
+
+    /// Returns the messages after `cursor`. If there is none, the host waits for one for `wait_time`, up to 15 s.
+    pub async fn read_messages(&self, cursor: Cursor, wait_time: Duration) -> Result<Inbox, HostError> {
+        let wait_ms = wait_time.as_millis().min(MAX_WAIT_MS.into()) as u32;
+        match self.run_command(OwnerCommand::Read { cursor, wait_ms }, Duration::from_millis(wait_ms.into())).await? {
+            OwnerResponse::Page(page) => Ok(self.key.open_page(&self.mailbox, cursor, &page)),
+            _ => Err(self.create_mismatch_error()),
+        }
+    }
+
+    /// Deletes the messages before `cursor`. A wallet calls it only when it no longer needs them for a restore.
+    pub async fn acknowledge_messages(&self, cursor: Cursor) -> Result<(), HostError> {
+        self.update_mailbox(None, Some(cursor)).await
+    }
+
+    /// Stores `snapshot`, and deletes the messages before `acknowledged`, which it must include.
+    ///
+    /// Nothing changes if another copy of the wallet has stored that version or a higher one.
+    pub async fn store_snapshot(&self, snapshot: &Snapshot, acknowledged: Option<Cursor>) -> Result<(), HostError> {
+        let sealed = self.key.seal_snapshot(&self.mailbox, snapshot, &mut rand::rng())?;
+        self.update_mailbox(Some(sealed), acknowledged).await
+    }
+
+    /// Returns the host's snapshot. It is the owner's, but possibly not the newest.
+    pub async fn read_snapshot(&self) -> Result<Option<Snapshot>, HostError> {
+        let OwnerResponse::Snapshot(sealed) = self.run_command(OwnerCommand::ReadSnapshot, Duration::ZERO).await?
+        else {
+            return Err(self.create_mismatch_error());
+        };
+        let snapshot = sealed.map(|sealed| self.key.open_snapshot(&self.mailbox, &sealed)).transpose();
+        snapshot.map_err(|error| HostError::from_invalid_response(&self.host.name, error))
+    }
+
+    async fn update_mailbox(
+        &self,
+        snapshot: Option<SealedSnapshot>,
+        acknowledged: Option<Cursor>,
+    ) -> Result<(), HostError> {
+        let response = self.run_command(OwnerCommand::Update { snapshot, acknowledged }, Duration::ZERO).await?;
+        if response == OwnerResponse::Updated { Ok(()) } else { Err(self.create_mismatch_error()) }
+    }
+
+    fn create_mismatch_error(&self) -> HostError {
+        HostError::from_invalid_response(&self.host.name, DecodeError::new("it answers another command"))
+    }
+
+    async fn run_command(&self, command: OwnerCommand, wait_time: Duration) -> Result<OwnerResponse, HostError> {
+        let time_limit = wait_time + RESPONSE_TIMEOUT;
+        let mut client =
+            if wait_time.is_zero() { self.client.clone() } else { self.client.with_hedge_delay(time_limit) };
+        for remaining_count in (0..MAX_ATTEMPT_COUNT).rev() {
+            let time_ms = get_time_ms().saturating_add_signed(self.clock_offset_ms.load(Ordering::Relaxed));
+            let request = self.key.authenticate_command(
+                self.mailbox.ledger_id,
+                &self.host,
+                command.clone(),
+                time_ms,
+                &mut rand::rng(),
+            )?;
+            let result = match &self.direct_connection {
+                Some(connection) => {
+                    let response = send_bounded_request(
+                        connection,
+                        encode_request(&request),
+                        MAX_RESPONSE_BYTES,
+                        time_limit,
+                        |_| Ok(()),
+                    );
+                    decode_response::<OwnerRequest>(&self.host.name, response.await)
+                }
+                None => client.send_request(&self.host.name, &request).await,
+            };
+            let (Err(HostError::Refused { refusal, .. }), 1..) = (&result, remaining_count) else { return result };
+            match (refusal.code, refusal.time_ms) {
+                (RefusalCode::StaleRequest, Some(time_ms)) => {
+                    self.clock_offset_ms
+                        .store(time_ms.checked_signed_diff(get_time_ms()).unwrap_or_default(), Ordering::Relaxed);
+                }
+                // A slow relay has delivered the request too. The next attempt must not overtake itself again.
+                (RefusalCode::ReplayedRequest, _) => client = client.with_hedge_delay(time_limit),
+                _ => return result,
+            }
+        }
+        unreachable!("the last attempt returns its result")
+    }
+}

@@ -1,0 +1,7 @@
+//! Two hosts, a relay and the client, on mock banks.
+
+mod bank;
+mod costs;
+mod delivery;
+mod ledger;
+mod network;
