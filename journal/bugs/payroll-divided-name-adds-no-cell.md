@@ -19,3 +19,5 @@ Each sign alone [has refused valid files](payroll-title-refuses-valid-file.md). 
 **Limit.** A shift with at most one sign is [an open bug](payroll-shifted-row-resembles-valid-row.md). Later fixes added [signs](payroll-split-gross-amount-is-paid.md) and [exceptions](payroll-word-among-numbers-refuses-valid-file.md).
 
 **Test.** `refuses_a_divided_text_that_adds_no_cell`, all of whose files were paid without the fix, `refuses_a_divided_text_before_an_invalid_amount` and `reads_texts_that_no_delimiter_has_divided`.
+
+The rules that guessed whether cells had shifted, and their tests, were later replaced by [the confirmation of ambiguous files](../ambiguous-input.md#tests).

@@ -10,3 +10,5 @@ it has further digits or is an ordinal's. Three digits with decimals are ambiguo
 is refused.
 
 Tests: `refuses_number_split_by_unquoted_comma` and `refuses_a_number_whose_format_has_a_condition_and_an_empty_section`.
+
+The rules that guessed whether cells had shifted, and their tests, were later replaced by [the confirmation of ambiguous files](../ambiguous-input.md#tests).

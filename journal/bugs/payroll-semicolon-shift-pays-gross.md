@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** Such a file is exempt only if all its rows have a spaced name. If all of them are shifted, that is [the open bug](payroll-shifted-row-resembles-valid-row.md).
 
 **Test.** The semicolon file of `refuses_a_divided_value_before_a_displaced_amount`, which fails without the fix.
+
+The rules that guessed whether cells had shifted, and their tests, were later replaced by [the confirmation of ambiguous files](../ambiguous-input.md#tests).

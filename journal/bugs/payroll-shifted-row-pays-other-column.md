@@ -18,3 +18,5 @@ have `EUR 980`, and [refused valid files](payroll-title-refuses-valid-file.md).
 A shift that an omitted cell absorbs was [a separate bug](payroll-divided-name-adds-no-cell.md).
 
 **Test.** `refuses_a_ragged_file_whose_amount_may_be_shifted`. Most of its files were seen to be paid by an earlier version. `refuses_a_shifted_row_whose_own_amount_is_invalid` failed while only valid amounts counted.
+
+The rules that guessed whether cells had shifted, and their tests, were later replaced by [the confirmation of ambiguous files](../ambiguous-input.md#tests).

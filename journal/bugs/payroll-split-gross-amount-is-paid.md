@@ -13,3 +13,5 @@ and a number follows the amount in a column that has none in those rows. For gro
 **Cost.** [Some valid files](payroll-refuses-spreadsheet-export.md) are refused. The error gives the remedy. [Some shifts remain undetected](payroll-shifted-row-resembles-valid-row.md).
 
 **Test.** `refuses_a_divided_value_before_a_displaced_amount`.
+
+The rules that guessed whether cells had shifted, and their tests, were later replaced by [the confirmation of ambiguous files](../ambiguous-input.md#tests).

@@ -10,3 +10,5 @@ After a first fix, so did a cell that starts with a space.
 **Fix.** It applies only if a payment row has another width than the header, and uses the payroll's parser of amounts.
 
 **Test.** `reads_a_rectangular_file_as_it_is` and `reads_a_ragged_file_whose_amount_cannot_be_shifted`.
+
+The rules that guessed whether cells had shifted, and their tests, were later replaced by [the confirmation of ambiguous files](../ambiguous-input.md#tests).

@@ -8,3 +8,5 @@ The guard against split numbers expected bare digits. It now ignores anything be
 last. A memo such as `13th salary` still passes.
 
 Test: `refuses_number_split_by_unquoted_comma`.
+
+The rules that guessed whether cells had shifted, and their tests, were later replaced by [the confirmation of ambiguous files](../ambiguous-input.md#tests).

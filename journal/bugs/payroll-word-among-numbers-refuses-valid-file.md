@@ -14,3 +14,5 @@ unless it is comma-separated and could have omitted a cell. Only the ledger's co
 A shifted row whose own amount has another currency's code is refused only if it has another sign.
 
 **Test.** `reads_padded_cells_and_regular_rows`.
+
+The rules that guessed whether cells had shifted, and their tests, were later replaced by [the confirmation of ambiguous files](../ambiguous-input.md#tests).

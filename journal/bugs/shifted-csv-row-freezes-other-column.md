@@ -15,3 +15,5 @@ A third model found rows that are as wide as the others, that have two senders, 
 marks it, if it is wider than the header, or lacks a preceding target and has a later one. Without that space, such a row is read as written.
 
 **Test.** `reports_a_row_whose_cells_an_unquoted_delimiter_has_shifted` and `reports_a_list_row_with_a_delimiter_inside_a_value`, which failed without the fix.
+
+The rules that guessed whether cells had shifted, and their tests, were later replaced by [the confirmation of ambiguous files](../ambiguous-input.md#tests).

@@ -15,3 +15,5 @@ and took a title or the second line of a quoted cell for that header.
 an unquoted comma. The message now also says to give each row as many cells as the header.
 
 **Test.** `reads_a_wide_list_row_without_a_sender` and `selects_the_delimiter_of_the_header_despite_commas_in_titles`, which failed without the fix.
+
+The rules that guessed whether cells had shifted, and their tests, were later replaced by [the confirmation of ambiguous files](../ambiguous-input.md#tests).
