@@ -4,13 +4,13 @@ use std::{sync::atomic::Ordering, time::Duration};
 
 use futures::future::try_join_all;
 use septet_crypto::{
-    AccountId, Amount, BankId, Digest, EscrowCiphertext, EscrowRandomness, Note, NoteCommitment, Nullifier,
-    PartialNoteTree, Signature,
+    AccountId, Amount, BankId, Digest, EscrowRandomness, FieldElement, Note, Nullifier, PartialNoteTree, Signature,
+    decode, encode,
 };
 use septet_fixtures::certify_checkpoint;
 use septet_ledger::{
-    Checkpoint, CommitCertificate, LedgerEntry, NoteCiphertext, NoteTag, Operation, OutputNote, PaymentBody, Sequence,
-    merkle_log::compute_path_root, view::CommittedOperation,
+    AccountKind, Checkpoint, CommitCertificate, LedgerEntry, NoteCiphertext, NoteTag, Operation, OutputNote,
+    STATE_CIPHERTEXT_SIZE, Sequence, merkle_log::compute_path_root, view::CommittedOperation,
 };
 use septet_mailbox::{
     Continuity, Cursor, MAX_SNAPSHOT_CONTENT_SIZE, MailboxError, Message, NoteLocation, Notice, OwnerKey, Receipt,
@@ -22,7 +22,7 @@ use tokio::runtime::Handle;
 
 use crate::{
     bank::derive_leaf,
-    network::{Network, TIMEOUT, create_client},
+    network::{Network, TIMEOUT, create_client, require_send},
 };
 
 pub fn create_notice(amount: u64) -> Message {
@@ -35,25 +35,17 @@ pub fn create_notice(amount: u64) -> Message {
     })
 }
 
-/// Returns the receipt of a payment whose output is at `position`. It is the last of `2^path_length` entries.
+/// Returns the receipt of an account operation whose output is at `position`. It is the last of `2^path_length` entries.
 pub fn create_receipt(checkpoint: Checkpoint, position: u64, path_length: usize) -> Receipt {
-    let create_output = |commitment: NoteCommitment| OutputNote {
-        commitment,
-        tag: NoteTag([0; 16]),
-        ciphertext: NoteCiphertext([0; _]),
-    };
-    let ephemeral_key = EscrowRandomness::from_uniform_bytes(&[1; 64]).derive_ephemeral_key();
-    let operation = Operation::Payment(PaymentBody {
-        ledger_id: checkpoint.ledger_id,
-        circuit_version: 1,
-        anchor_time_ms: 0,
-        anchor: checkpoint.anchor.root,
-        freeze_root: checkpoint.freeze_root,
-        nullifiers: [Nullifier(position.into()); 2],
-        outputs: [position - 1, position].map(derive_leaf).map(create_output),
-        escrow: EscrowCiphertext { ephemeral_key, elements: [0.into(); 3] },
-        withdrawal: None,
-    });
+    let (ephemeral_key, element) =
+        (EscrowRandomness::from_uniform_bytes(&[1; 64]).derive_ephemeral_key(), FieldElement::from(position));
+    let header = (checkpoint.ledger_id, 2u8, 0u64, checkpoint.anchor.root, 0u16);
+    let transition = ([element, derive_leaf(position - 1).0, element], ephemeral_key, [element; 3]);
+    let output =
+        OutputNote { commitment: derive_leaf(position), tag: NoteTag([0; 16]), ciphertext: NoteCiphertext([0; _]) };
+    let kind = AccountKind::Private { freeze_root: checkpoint.freeze_root, withdrawal: None };
+    let body = encode(&(header, transition, [0u8; STATE_CIPHERTEXT_SIZE], element, output, [element; 3], kind));
+    let operation = Operation::Account(decode(&body).unwrap());
     let (entry_count, path) = (1 << path_length, vec![Digest([9; 32]); path_length]);
     let entry =
         LedgerEntry { sequence: Sequence(entry_count - 1), time_ms: 0, operation_hash: operation.compute_hash() };
@@ -71,7 +63,7 @@ pub fn create_receipt(checkpoint: Checkpoint, position: u64, path_length: usize)
 
 async fn deliver_message(network: &Network, key: &OwnerKey, message: &Message) {
     let mut delivery = network.client.prepare_delivery(key.get_encryption_key(), message).unwrap();
-    network.client.deliver_message(&mut delivery, TIMEOUT).await.unwrap();
+    require_send(network.client.deliver_message(&mut delivery, TIMEOUT)).await.unwrap();
     assert!(delivery.is_complete());
 }
 
@@ -98,14 +90,14 @@ async fn finds_five_old_payments_in_under_100_kb() {
         .await
         .unwrap();
     assert_eq!((&inboxes[0].messages, inboxes[0].messages.len()), (&inboxes[1].messages, 10));
-    let context = client.fetch_context(0).await.unwrap();
+    let context = require_send(client.fetch_context(0)).await.unwrap();
     let mut found_positions = Vec::new();
     for message in &inboxes[0].messages {
         if let Message::Receipt(receipt) = message {
             let commitment = receipt.verify(&committees).unwrap().commitment;
             let witness =
                 client.find_witness(&context, &receipt.committed.certificate, commitment, receipt.location.as_ref());
-            found_positions.push(witness.await.unwrap().path.position);
+            found_positions.push(require_send(witness).await.unwrap().path.position);
         }
     }
     let size = network.transferred_size.load(Ordering::Relaxed);

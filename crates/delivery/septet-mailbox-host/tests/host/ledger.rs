@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 
 use crate::{
     bank::derive_leaf,
-    network::{Forgery, HOST_NAMES, Network, change_response},
+    network::{Forgery, HOST_NAMES, Network, change_response, require_send},
 };
 
 fn derive_account(index: u64) -> AccountId {
@@ -87,7 +87,7 @@ async fn serves_the_freeze_list_and_its_changes() {
         network.ledger.send_modify(|ledger| ledger.append_block(0..0, &changes));
         let context = network.wait_for_context().await;
         network.transferred_size.store(0, Ordering::Relaxed);
-        let new_view = network.client.fetch_freeze_view(&context, &account, view.as_ref()).await.unwrap();
+        let new_view = require_send(network.client.fetch_freeze_view(&context, &account, view.as_ref())).await.unwrap();
         let root = new_view.gap.as_ref().and_then(|gap| gap.compute_root());
         assert_eq!(root, has_gap.then_some(context.get_checkpoint().freeze_root));
         let has_downloaded_shards = network.transferred_size.load(Ordering::Relaxed) > 64 << 10;
@@ -120,7 +120,10 @@ async fn detects_each_lie_of_a_host_and_uses_the_other() {
     assert_eq!(response.verify(&committee), Err(MailboxError::Uncertified("frontier")));
     for _ in 0..16 {
         assert_eq!(client.fetch_context(0).await.as_ref(), Ok(&expected));
-        assert_eq!(client.fetch_parameters(&expected).await.unwrap(), network.ledger.borrow().status.parameters);
+        assert_eq!(
+            require_send(client.fetch_parameters(&expected)).await.unwrap(),
+            network.ledger.borrow().status.parameters
+        );
         client.fetch_witness(&expected, 700, derive_leaf(700), &PartialNoteTree::default()).await.unwrap();
         assert_eq!(client.fetch_freeze_view(&expected, &derive_account(3), None).await.unwrap().gap, None);
     }

@@ -198,3 +198,8 @@ pub fn change_response<R: HostRequest>(path: &str, body: &mut Vec<u8>, change: i
         *body = R::encode_response(&response);
     }
 }
+
+/// A wallet runs the client's futures as tasks of a runtime with several threads.
+pub fn require_send<F: Future + Send>(future: F) -> F {
+    future
+}
