@@ -23,6 +23,7 @@ tests:
       - { series: 'septet_http_evicted_connections_total{cause="drained"}', values: 3x90 }
       - { series: 'septet_tls_certificate_expiry_time_seconds', values: 2e6x90 }
       - { series: 'septet_custodian_has_key_share', values: 1x90 }
+      - { series: 'septet_custodian_month_keys', values: 13x90 }
       - { series: 'septet_custodian_bad_dealings', values: 0x90 }
       - { series: 'septet_console_waiting_orders{awaited_role="maker"}', values: 0x90 }
       - { series: 'septet_console_due_orders', values: 0x90 }
@@ -93,6 +94,19 @@ tests:
           - { labels: '{alertname="SeptetOrderAwaitsApproval"}', value: 1 }
           - { labels: '{alertname="SeptetOrderDue"}', value: 1 }
           - { labels: '{alertname="SeptetConsoleTaskFails"}', value: 1 }
+
+  - name: monthly keys alert if generation stops, but not while a new ledger generates them
+    interval: 4m
+    input_series:
+      - { series: 'septet_custodian_month_keys', values: 1x89 7x89 13x179 12x420 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 47h
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 49h
+        exp_samples:
+          - { labels: '{alertname="SeptetFewMonthlyKeys"}', value: 1 }
 
   - name: each invalid dealing alerts for one day
     interval: 4m

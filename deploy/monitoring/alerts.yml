@@ -122,6 +122,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The custodian has no key share. Run septet key status."
+      # A new ledger takes 12 hours to get the keys of the current month and the next twelve.
+      - alert: SeptetFewMonthlyKeys
+        expr: septet_custodian_month_keys < 13
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: "Only {{ $value }} of the 13 monthly keys for the coming year exist. Run septet key status."
       # The ledger's count never decreases, so this alert ends a day after the count rises.
       - alert: SeptetInvalidDealing
         expr: >-

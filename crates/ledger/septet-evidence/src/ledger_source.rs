@@ -3,8 +3,9 @@
 use anyhow::{Context, Result, ensure};
 use septet_crypto::{Digest, OrderId};
 use septet_ledger::view::{
-    CertifiedKeyState, FindRegistrations, GetCommitteeChanges, GetEntries, GetKeyState, GetOrder, GetStatus,
-    ListResolutions, ProvenEntries, ProvenEntry, ReferenceError, ResolveReferences, TypedQuery,
+    CertifiedKeyState, CertifiedMonthKeys, FindRegistrations, GetCommitteeChanges, GetEntries, GetKeyState,
+    GetMonthKeys, GetOrder, GetStatus, ListResolutions, ProvenEntries, ProvenEntry, ReferenceError, ResolveReferences,
+    TypedQuery,
 };
 use septet_ledger::{
     Approved, CommitteeChain, CommitteeSource, DisclosureTarget, Operation, ResolutionAction, Sequence, TargetLabel,
@@ -149,8 +150,18 @@ pub async fn fetch_key_state(
     Ok(certified)
 }
 
+/// Fetches and verifies the key state together with the monthly keys.
+pub async fn fetch_month_keys(
+    ledger: &impl LedgerSource,
+    committees: &(impl CommitteeSource + Sync),
+) -> Result<CertifiedMonthKeys> {
+    let certified = ledger.query(GetMonthKeys).await?;
+    certified.verify(committees).context("the validator's key state is not certified")?;
+    Ok(certified)
+}
+
 /// Fetches and verifies the key state, unless its hash is still `known_hash`.
-pub async fn fetch_key_state_update(
+pub(crate) async fn fetch_key_state_update(
     ledger: &impl LedgerSource,
     committees: &(impl CommitteeSource + Sync),
     known_hash: Digest,

@@ -20,8 +20,8 @@ pub use bundle::{BundleHeader, BundleReport, ChunkEvidence, open_bundle, verify_
 pub use chunk::is_target_of;
 pub use collector::{Collector, Event, Recipient};
 pub use ledger_source::{
-    LedgerSource, PrivateLedger, TargetError, fetch_key_state, fetch_key_state_update, fetch_order_proof,
-    fetch_resolutions, resolve_targets, update_committees,
+    LedgerSource, PrivateLedger, TargetError, fetch_key_state, fetch_month_keys, fetch_order_proof, fetch_resolutions,
+    resolve_targets, update_committees,
 };
 pub use order::{ApprovedKeys, VerifiedOrder, has_successor_since};
 pub use row::{Row, format_time, is_control_character};

@@ -47,7 +47,9 @@ async fn reveals_payment_from_before_resharing() {
 
 /// Banks 1 to 5 replace their decryption keys, and banks 6 and 7 keep theirs.
 async fn replace_keys_and_reshare(consortium: &Consortium) {
-    let old_key_set = consortium.run_command(1, "key status").await["key_set"].take();
+    let mut old_status = consortium.run_command(1, "key status").await;
+    let (old_key_set, first_month) = (old_status["key_set"].take(), old_status["month_keys"]["month_in_use"].take());
+    assert!(first_month.is_string());
     consortium.run_command(1, "key backup --output old.backup").await;
     let unconfirmed_proposal = "key propose --backup old.backup --output refused.json";
     consortium.assert_command_fails(1, unconfirmed_proposal, "no new decryption key").await;
@@ -73,7 +75,9 @@ async fn replace_keys_and_reshare(consortium: &Consortium) {
         if has_old_key == [false, false, false, false, false, true, true] { Ok(()) } else { Err(has_old_key) }
     })
     .await;
-    let key_set = consortium.run_command(1, "key status").await["key_set"].take();
+    let status = consortium.run_command(1, "key status").await;
+    let (key_set, month_keys) = (&status["key_set"], &status["month_keys"]);
+    assert_eq!((&month_keys["months"][0], &month_keys["reshare_count"]), (&first_month, &json!(0)));
     assert_eq!((&key_set["epoch"], &key_set["public_key"]), (&json!(1), &old_key_set["public_key"]));
     assert!((0..7).all(|index| key_set["public_shares"][index] != old_key_set["public_shares"][index]));
     consortium.assert_command_fails(1, repeated_proposal, "no new decryption key").await;

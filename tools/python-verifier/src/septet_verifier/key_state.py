@@ -48,7 +48,7 @@ def read_key_state_hash(reader: Reader, parameters_hash: bytes) -> bytes:
 
 
 def read_certified_public_shares(reader: Reader, genesis: Genesis) -> PublicShares:
-    """Read `KeyState ‖ CertifiedCheckpoint ‖ Parameters`, and verify that the checkpoint commits to the key state."""
+    """Read a `CertifiedKeyState`, and verify that the checkpoint commits to the key state."""
     start_offset = reader.offset
     reader.read_array(ENCRYPTION_KEYS_SIZE)
     public_shares = dict(reader.read_list(read_completed_epoch))
@@ -57,5 +57,8 @@ def read_certified_public_shares(reader: Reader, genesis: Genesis) -> PublicShar
     digest = compute_hash("septet/key-state/v1", reader.get_bytes_since(start_offset))
     checkpoint = read_certified_checkpoint(reader, genesis)
     key_state_hash = read_key_state_hash(reader, checkpoint.parameters_hash)
+    if digest != key_state_hash:
+        # The ledger has monthly keys, whose hash follows (docs/protocol/monthly-keys.md, "Commitment").
+        digest = compute_hash("septet/key-state/v2", digest + reader.read_array(32))
     require(digest == key_state_hash, "the key state does not have the certified key_state_hash")
     return public_shares

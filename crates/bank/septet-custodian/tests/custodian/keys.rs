@@ -164,18 +164,22 @@ fn refuses_resharing_that_only_validators_signed() {
         };
         let open = Some(OpenEpoch { generation: KeyGeneration::new(context).unwrap(), dealing_sequences: Vec::new() });
         let key_state = KeyState { open, ..(*state.keys).clone() };
-        let parameters = PublicParameters { key_state_hash: key_state.compute_hash(), ..(*state.parameters).clone() };
+        let month_keys = MonthKeys::clone(&state.extension.month_keys);
+        let month_keys_hash = month_keys.compute_hash();
+        let key_state_hash = execution::combine_key_hashes(key_state.compute_hash(), month_keys_hash);
+        let parameters = PublicParameters { key_state_hash, ..(*state.parameters).clone() };
         let checkpoint =
             Checkpoint { height: Height(1 << 40), parameters_hash: parameters.compute_hash(), ..state.checkpoint };
         let status = LedgerStatus { certified_checkpoint: network.ledger.certify_checkpoint(checkpoint), parameters };
-        let forged = CertifiedKeyState { key_state, status, month_keys_hash: None };
+        let forged =
+            CertifiedMonthKeys { month_keys, epochs: CertifiedKeyState { key_state, status, month_keys_hash } };
         forged.verify(network.ledger.get_committees()).unwrap();
 
         let attempt_count = Arc::new(AtomicUsize::new(0));
         let counter = attempt_count.clone();
         *network.faults.edit_answer.write() = Some(Box::new(move |bank, query, answer| match query {
-            Query::GetStatus(_) => *answer = Ok(GetStatus::wrap_output(forged.status.clone())),
-            Query::GetKeyState(_) => *answer = Ok(GetKeyState::wrap_output(forged.clone())),
+            Query::GetStatus(_) => *answer = Ok(GetStatus::wrap_output(forged.epochs.status.clone())),
+            Query::GetMonthKeys(_) => *answer = Ok(GetMonthKeys::wrap_output(forged.clone())),
             Query::ListResolutions(_) if bank.get() == 1 => drop(counter.fetch_add(1, Ordering::Relaxed)),
             _ => {}
         }));

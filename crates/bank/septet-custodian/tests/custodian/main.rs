@@ -5,4 +5,5 @@ mod collection;
 mod evidence;
 mod keys;
 mod mock_ledger;
+mod month_keys;
 mod network;

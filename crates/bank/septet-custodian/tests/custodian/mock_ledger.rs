@@ -58,9 +58,18 @@ impl MockLedger {
     }
 
     pub fn execute_block(&self, operations: Vec<Operation>) -> (u64, Vec<Outcome>) {
+        self.execute_block_after(1_000, operations)
+    }
+
+    pub fn execute_block_after(&self, delay_ms: u64, operations: Vec<Operation>) -> (u64, Vec<Outcome>) {
         let mut store = self.store.lock();
         let height = store.get_checkpoint().height + 1;
-        let block = Block { height, time_ms: 1_000 * height.0, consensus_data: Vec::new(), operations };
+        let block = Block {
+            height,
+            time_ms: store.get_checkpoint().time_ms + delay_ms,
+            consensus_data: Vec::new(),
+            operations,
+        };
         let executed = store.execute_blocks(vec![block]).unwrap().remove(0);
         self.reader.record_certified(self.certify_checkpoint(executed.checkpoint)).unwrap();
         (executed.checkpoint.time_ms, executed.outcomes)
@@ -146,7 +155,7 @@ impl MockLedger {
     pub fn sign_action(&self, bank: BankId, action: BankAction) -> Operation {
         let secrets = &self.banks[bank.to_index()].secrets;
         let key = match action {
-            BankAction::Deal { .. } => secrets.read_signing_key(Role::Custodian),
+            BankAction::Deal { .. } | BankAction::DealMonth { .. } => secrets.read_signing_key(Role::Custodian),
             _ => secrets.read_approval_key(),
         };
         Operation::Bank(SignedAction::sign(&self.genesis.get_ledger_id(), bank, action, &key.unwrap()))

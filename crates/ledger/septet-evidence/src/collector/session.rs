@@ -6,7 +6,9 @@ use crate::chunk::{JudgedChunk, decrypt_rows};
 use crate::ledger_source::fetch_target_entries;
 use crate::sealed_bundle::{RecordKey, SealedBundle};
 use crate::summary::Verdict;
-use crate::{LedgerSource, Summary, VerifiedOrder, fetch_key_state, fetch_key_state_update, fetch_order_proof};
+use crate::{
+    LedgerSource, Summary, VerifiedOrder, fetch_key_state, fetch_order_proof, ledger_source::fetch_key_state_update,
+};
 use anyhow::{Context, Result, ensure};
 use futures::{TryStreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;

@@ -64,7 +64,7 @@ fn propose_key(
     output: Output,
 ) -> Result<()> {
     let directory = options.bank.open()?;
-    let (bank, state) = (directory.get_bank(), status::read_key_state(&directory)?);
+    let (bank, state) = (directory.get_bank(), status::read_keys(&directory)?.epochs.key_state);
     let open_context = state.open.as_ref().map(|open| open.generation.get_context());
     let contexts = state.completed.iter().map(|epoch| &epoch.context).chain(open_context);
     let ledger_keys = contexts.map(|context| &context.encryption_keys).chain([&state.encryption_keys]);
