@@ -155,10 +155,7 @@ impl<E: Environment> KeyManager<E> {
         };
         let query = GetEntries { sequences: current.dealing_sequences.clone(), certified_checkpoint: None };
         let entries = self.validator.query(query).await?.entries.into_iter();
-        let dealings = Vec::from_iter(entries.filter_map(|entry| match entry.operation {
-            Operation::Bank(action) => action.into_dealing(),
-            _ => None,
-        }));
+        let dealings = Vec::from_iter(entries.filter_map(|entry| entry.operation.into_dealing()));
         let context = current.context.clone();
         let share = run_blocking(&self.context, move || KeyShare::recover(&context, &dealings, bank, &key)).await?;
         ensure!(*share.get_key_set() == current.key_set, "the validator's dealings do not give the certified key set");

@@ -94,14 +94,6 @@ pub(crate) fn compute_action_digest(ledger_id: &LedgerId, bank: BankId, action: 
 }
 
 impl SignedAction {
-    /// Returns the dealer and the encoded dealing, if the action is a dealing of any key.
-    pub fn into_dealing(self) -> Option<(BankId, Vec<u8>)> {
-        let (BankAction::Deal { dealing, .. } | BankAction::DealMonth { dealing, .. }) = self.action else {
-            return None;
-        };
-        Some((self.bank, dealing))
-    }
-
     /// Signs `action` for `bank`.
     pub fn sign(ledger_id: &LedgerId, bank: BankId, action: BankAction, key: &SigningKey) -> Self {
         Self { bank, signature: key.sign(&compute_action_digest(ledger_id, bank, &action)), action }
@@ -151,6 +143,13 @@ impl Operation {
     /// Returns the hash of every encoded byte, signatures included.
     pub fn compute_hash(&self) -> Digest {
         hash_value(OPERATION_DOMAIN, self)
+    }
+
+    /// Returns the dealer and the encoded dealing, if the operation is a dealing of any key.
+    pub fn into_dealing(self) -> Option<(BankId, Vec<u8>)> {
+        let Self::Bank(SignedAction { bank, action, .. }) = self else { return None };
+        let (BankAction::Deal { dealing, .. } | BankAction::DealMonth { dealing, .. }) = action else { return None };
+        Some((bank, dealing))
     }
 
     /// Returns the first rule version under which execution can accept the operation.

@@ -126,10 +126,10 @@ pub fn recover_share_of(
     owner: BankId,
     key: &DecryptionKey,
 ) -> KeyShare {
-    let dealings = epoch.dealing_sequences.iter().map(|&sequence| match ledger.get_operation(sequence) {
-        Operation::Bank(action) => action.into_dealing().expect("the entry is a dealing"),
-        _ => panic!("entry {sequence} is not a dealing"),
-    });
+    let dealings = epoch
+        .dealing_sequences
+        .iter()
+        .map(|&sequence| ledger.get_operation(sequence).into_dealing().expect("the entry is a dealing"));
     let share = KeyShare::recover(&epoch.context, &Vec::from_iter(dealings), owner, key).unwrap();
     assert_eq!(share.get_key_set(), &epoch.key_set);
     share

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context as _, Result, ensure};
-use septet_crypto::{BankId, EscrowKeystream, KeyEpoch, QUORUM};
+use septet_crypto::{BankId, EscrowKeystream, QUORUM};
 use septet_escrow::{ChunkHeader, SealedChunk, VerifiedShares, combine_shares};
 use septet_fixtures::{derive_link_key, derive_result_key};
 use septet_ledger::{
     Disclosure, DisclosureTarget, LedgerEntry, Operation, OrderAction, OrderKind, Recipients, Role, Sequence,
-    view::{GetKeyState, ListEntries},
+    view::ListEntries,
 };
 use septet_link::Client;
 use septet_messages::custodian::{CustodianProtocol, ShareRecipient, ShareRefusal, ShareRequest};
@@ -83,8 +83,9 @@ pub async fn read_ledger(cluster: &Cluster, bank: BankId, entry_count: usize) ->
     Ok(entries)
 }
 
-/// Checks that no custodian answers before a reveal commits, and that all seven then supply shares that decrypt.
+/// Checks the keys, that no custodian answers before a reveal commits, and that all seven then supply shares that decrypt.
 pub async fn check_reveal(clients: &Clients) -> Result<()> {
+    let key_set = &crate::keys::check_keys(&clients.cluster).await?;
     let acknowledgements = clients.acknowledgements.lock().clone();
     let payments: Vec<_> =
         acknowledgements.iter().filter(|payment| payment.plaintext.is_some()).take(REVEALED_PAYMENT_COUNT).collect();
@@ -96,10 +97,7 @@ pub async fn check_reveal(clients: &Clients) -> Result<()> {
     let chunk_digest = disclosure.chunk_digests[0];
     let order = clients.create_order(OrderAction::Reveal(disclosure));
     let cluster = &clients.cluster;
-    let read_key_state =
-        async || cluster.validators[RECIPIENT.to_index()].run_query(GetKeyState, QUERY_TIMEOUT).await.ok();
-    let completed = cluster.wait_for("the key state", read_key_state).await?.key_state.completed.remove(0);
-    let (order_id, epoch, targets) = (order.compute_id(), KeyEpoch(0), DisclosureTarget::build_chunk(&targets)?);
+    let (order_id, epoch, targets) = (order.compute_id(), key_set.epoch, DisclosureTarget::build_chunk(&targets)?);
     let request = ShareRequest { order_id, recipient: ShareRecipient::CallingBank, epoch, chunk_index: 0, targets };
     for bank in BankId::ALL {
         let response = cluster.wait_for("a refusal", async || request_shares(cluster, bank, &request).await).await?;
@@ -122,7 +120,7 @@ pub async fn check_reveal(clients: &Clients) -> Result<()> {
         shares.push(chunk.verify(
             &header,
             &request.targets,
-            &completed.key_set,
+            key_set,
             &COMMITTEES.get_newest().get_bank(bank).custodian_key,
         )?);
     }

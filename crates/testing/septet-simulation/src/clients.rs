@@ -182,7 +182,7 @@ impl Clients {
         self.start_task(async move { clients.commit_order(order).await });
     }
 
-    fn start_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+    pub(crate) fn start_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.tasks.lock().push(self.cluster.context.child("client").spawn(|_| task));
     }
 
@@ -217,7 +217,10 @@ impl Clients {
         let approvers = BankId::ALL.sample(&mut self.cluster.context.child("rng"), QUORUM);
         let approvals =
             approvers.map(|&bank| (bank, order.sign_approval(&derive_signing_key("approval", bank)))).collect();
-        let operation = Operation::Order(Approved { content: order, approvals });
+        self.commit_operation(Operation::Order(Approved { content: order, approvals })).await;
+    }
+
+    pub(crate) async fn commit_operation(&self, operation: Operation) {
         loop {
             let bank = self.draw_bank();
             let (context, key) =
@@ -236,7 +239,7 @@ impl Clients {
                         plaintext: None,
                     });
                 }
-                Err(error) => tracing::debug!(%error, "an order attempt failed"),
+                Err(error) => tracing::debug!(%error, "a submission failed"),
             }
             self.cluster.context.sleep(RETRY_DELAY).await;
         }

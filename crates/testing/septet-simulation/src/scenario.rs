@@ -13,6 +13,8 @@ use septet_crypto::{BANK_COUNT, BankId, MAX_FAULTY_BANKS, QUORUM};
 use crate::{Clients, Cluster, CrashKind, DiskImages, InitialState, ProcessId, RunSummary, run_simulation};
 
 const STEP_COUNT: usize = 16;
+/// One seed in this many applies its faults to a resharing of the escrow key and the monthly key.
+const RESHARING_SEED_INTERVAL: u64 = 8;
 /// One seed in this many applies its faults to key generation, which takes most of the CPU time of such a run.
 const GENESIS_SEED_INTERVAL: u64 = 16;
 /// One seed in this many continues with the loss of three or more disks, and with an all-bank restart.
@@ -25,6 +27,9 @@ pub fn run_random_scenario(seed: u64) -> Result<RunSummary> {
     let initial_state =
         if seed.is_multiple_of(GENESIS_SEED_INTERVAL) { InitialState::Genesis } else { InitialState::KeyGenerated };
     run_simulation(seed, initial_state, async |cluster, clients| {
+        if seed % RESHARING_SEED_INTERVAL == 4 {
+            clients.start_resharing();
+        }
         let rng = cluster.context.child("rng");
         let mut scenario =
             Scenario { cluster, clients, rng, recovering_banks: BTreeSet::new(), backup: DiskImages::default() };

@@ -19,10 +19,7 @@ fn find_share_epoch(network: &Network, month: Month, bank: BankId, key: &Decrypt
     let state = network.ledger.get_state();
     let sharing = state.extension.month_keys.find_sharing(&state.keys, month).unwrap();
     let query = GetEntries { sequences: sharing.dealing_sequences, certified_checkpoint: None };
-    let dealings = run_query(network, query).entries.into_iter().filter_map(|entry| match entry.operation {
-        Operation::Bank(action) => action.into_dealing(),
-        _ => None,
-    });
+    let dealings = run_query(network, query).entries.into_iter().filter_map(|entry| entry.operation.into_dealing());
     let share = KeyShare::recover(&sharing.context, &Vec::from_iter(dealings), bank, key).ok()?;
     assert_eq!(share.get_key_set().public_key, *state.extension.month_keys.schedule.get_key(month)?.get_public_key());
     Some(share.get_key_set().epoch)
