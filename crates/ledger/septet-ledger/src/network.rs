@@ -1,6 +1,6 @@
 //! What a wallet must know of a ledger before it can ask a bank.
 
-use crate::{CertificateError, ChainLink, CommitteeChain, Genesis, view::AnswerError};
+use crate::{CertificateError, ChainLink, CommitteeChain, Genesis};
 use septet_crypto::{BANK_COUNT, decode, encode};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
@@ -54,8 +54,8 @@ impl NetworkFile {
                 self.tls_certificates[replacement.bank.to_index()].clone_from(&endpoints.tls_certificate);
             }
         }
-        let is_lost = |error| matches!(error, AnswerError::Certificate(CertificateError::LostBlock { .. }));
-        if self.verify_directory(&chain).is_err_and(is_lost) {
+        // The error is not `LostBlock` if the restart has also replaced the links that led to the certificate.
+        if has_changed && self.verify_directory(&chain).is_err() {
             self.directory = None;
         }
         self.committee_changes = chain.get_links().to_vec();

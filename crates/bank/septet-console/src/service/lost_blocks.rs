@@ -48,6 +48,8 @@ impl Console {
         let Some(Sequence(first_sequence)) = restarts.map(|restart| restart.first_uncertain_sequence).min() else {
             return Ok(());
         };
+        // The roots of the chain say nothing of the records that followed a restart which it no longer has.
+        let first_sequence = if committees.has_replaced_restart(known_time_ms) { 0 } else { first_sequence };
         let operations = self.find_corrections("operation_id", "operations", first_sequence).await?;
         let orders = self.find_corrections("order_id", "orders", first_sequence).await?;
         let lost_withdrawals = self.list_lost_withdrawals(first_sequence).await?;

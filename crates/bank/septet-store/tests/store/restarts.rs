@@ -7,14 +7,19 @@ use septet_fixtures::{
 };
 use septet_ledger::{
     BlockPosition, CertificateError, CertifiedCheckpoint, ChainLink, Checkpoint, CommitCertificate, CommitteeChain,
-    CommitteeChange, CommitteeEpoch, Height, LedgerEntry, NewKeys, Operation, Restart, Role, Sequence,
-    execution::Executor,
+    CommitteeChange, CommitteeEpoch, DirectoryProof, Height, LedgerEntry, NetworkFile, NewKeys, Operation, Resolution,
+    ResolutionAction, Restart, Role, Sequence, execution::Executor, view::CommittedOperation,
 };
+
+use crate::service_directory::create_directory;
 
 /// Returns a checkpoint with the signatures of banks that know `chain`.
 fn certify_block(chain: &CommitteeChain, height: u64, time_ms: u64) -> CertifiedCheckpoint {
     let initial = Executor::new(chain.get_genesis().clone(), Default::default()).get_state().checkpoint;
-    let checkpoint = Checkpoint { height: Height(height), time_ms, ..initial };
+    certify_checkpoint(chain, Checkpoint { height: Height(height), time_ms, ..initial })
+}
+
+fn certify_checkpoint(chain: &CommitteeChain, checkpoint: Checkpoint) -> CertifiedCheckpoint {
     let digest = checkpoint.compute_signed_digest(chain);
     let sign_digest = |&bank| (bank, derive_link_key(bank, Role::Validator).sign(&digest));
     CertifiedCheckpoint { checkpoint, signatures: BankId::ALL[..QUORUM].iter().map(sign_digest).collect() }
@@ -68,6 +73,44 @@ fn replaces_a_lost_restart_only_with_a_later_one() {
     let certified = certify_block(&lost, 11, 550);
     assert!(certified.verify(&current).is_err());
     assert!(BlockPosition::new(&certified.checkpoint, &lost).is_lost(&current));
+}
+
+/// The banks have found the disks whose loss the first restart answered, so the second root is the higher one.
+#[test]
+fn loses_the_blocks_of_a_replaced_restart_below_the_new_root() {
+    let founding = CommitteeChain::new(create_genesis(None));
+    let (replaced, current) = (append_restart(&founding, 10, 500), append_restart(&founding, 20, 600));
+    for (height, expected) in [(10, false), (11, true), (20, true)] {
+        let position = BlockPosition::new(&certify_block(&replaced, height, 550).checkpoint, &replaced);
+        assert_eq!(position.is_lost(&current), expected, "height {height}");
+        assert!(!position.is_lost(&founding), "a chain that is only outdated has lost height {height}");
+    }
+}
+
+#[test]
+fn removes_a_directory_of_a_replaced_restart_from_a_network_file() {
+    let founding = CommitteeChain::new(create_genesis(None));
+    let replaced = append_restart(&founding, 10, 500);
+    let action = ResolutionAction::SetDirectory(create_directory(1, &["a", "b"]));
+    let replacement = create_replacement(founding.get_newest(), BankId::ALL[0], NewKeys::default());
+    let operation = Operation::Resolution(add_approvals(Resolution { action, ..replacement }));
+    let entry = LedgerEntry { sequence: Sequence(0), time_ms: 550, operation_hash: operation.compute_hash() };
+    let block = certify_block(&replaced, 11, 550).checkpoint;
+    let checkpoint = Checkpoint { entry_count: 1, ledger_root: entry.compute_hash(), ..block };
+    let certified_checkpoint = certify_checkpoint(&replaced, checkpoint);
+    let certificate = CommitCertificate { entry, path: Vec::new(), certified_checkpoint };
+    let network = NetworkFile {
+        wallet_urls: Default::default(),
+        tls_certificates: Default::default(),
+        genesis: founding.get_genesis().clone(),
+        directory: Some(DirectoryProof::Resolution(CommittedOperation { operation, certificate }.into())),
+        committee_changes: replaced.get_links().to_vec(),
+    };
+    for (previous, expected_version) in [(&replaced, Some(1)), (&founding, None)] {
+        let (mut network, chain) = (network.clone(), append_restart(previous, 20, 600));
+        network.apply_changes(&chain).unwrap();
+        assert_eq!(network.verify_directory(&chain).unwrap().map(|directory| directory.version), expected_version);
+    }
 }
 
 #[test]

@@ -10,7 +10,7 @@ use septet_ledger::{
     RuleVersion, ServiceDirectory, view::GetDirectory,
 };
 
-fn create_directory(version: u32, relay_names: &[&str]) -> ServiceDirectory {
+pub fn create_directory(version: u32, relay_names: &[&str]) -> ServiceDirectory {
     let key_schedule = KeySchedule { first_day: 0, key_count: 1, root: Digest::default() };
     let create_relay =
         |name: &&str| RelayEntry { name: (*name).into(), url: "https://relay.example".into(), tls_certificate: None };

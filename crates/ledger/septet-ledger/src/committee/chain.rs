@@ -148,6 +148,13 @@ impl CommitteeChain {
         self.list_restarts().filter(move |restart| restart.time_ms > time_ms)
     }
 
+    /// Returns whether a later restart has replaced the one with `time_ms`, and so has lost all blocks above that one's
+    /// root, however high its own root is.
+    pub fn has_replaced_restart(&self, time_ms: u64) -> bool {
+        (1..self.get_restart_time_ms()).contains(&time_ms)
+            && self.list_restarts().all(|restart| restart.time_ms != time_ms)
+    }
+
     /// Lists the restarts that precede the present block in place of `checkpoint`, newest first. The first led to it.
     pub(crate) fn list_restarts_before(&self, checkpoint: &Checkpoint) -> impl Iterator<Item = &Restart> {
         self.list_restarts().rev().filter(|restart| restart.precedes(checkpoint))

@@ -27,6 +27,7 @@ impl BlockPosition {
     /// Returns whether a restart of `committees` has lost the block.
     pub fn is_lost(&self, committees: &CommitteeChain) -> bool {
         let mut later_restarts = committees.list_restarts_after(self.restart_time_ms);
-        self.height > Height::ZERO && later_restarts.any(|restart| !restart.keeps_block(self.height, self.time_ms))
+        let is_dropped = later_restarts.any(|restart| !restart.keeps_block(self.height, self.time_ms));
+        self.height > Height::ZERO && (is_dropped || committees.has_replaced_restart(self.restart_time_ms))
     }
 }
