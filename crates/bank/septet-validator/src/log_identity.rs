@@ -22,7 +22,10 @@ pub async fn check_log_identity(context: impl Environment, data_directory: &Path
         return Ok(());
     }
     if !expected.is_empty() {
-        tracing::warn!("the consensus log is a copy, so this validator votes once five others have finalized a block");
+        tracing::warn!(
+            "the consensus log is a copy, so this validator votes once five others have finalized a block; if three or \
+             more banks have copies, the ledger stays stopped until all seven operators run `septet recovery restart`"
+        );
         let (mut writer, _) = LogWriter::open(context).await?;
         writer.get_log().change_state(VoteState::mark_outdated);
         writer.write_records().await?;
