@@ -10,4 +10,4 @@ Status: open
 - **What remains:** A restart under version 0.3.0 or earlier has no link. A wallet that saw blocks which it lost, and that has not synced since, notices only if certified tree nodes contradict its own.
 - **Why no fix exists:** The loss needs five lost disks, which is beyond two faulty banks, and the ledger has no record of it. Restoring every converted wallet would show banks the payments of all of them, to cover a loss that the operators know of and can announce.
 - **Workaround:** Restore the wallet from its seed phrase.
-- **Test:** `recognizes_a_lost_block_that_a_converted_file_has_seen` for restarts with a link. None for the rest, which needs the earlier programs.
+- **Test:** `recognizes_a_lost_block_that_a_converted_file_has_seen` for restarts with a link. The case `wallet_misses_loss_without_link` is expected to fail: its payee has 0.00 of 3.00.

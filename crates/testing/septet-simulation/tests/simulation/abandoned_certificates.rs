@@ -284,9 +284,20 @@ fn imports_no_abandoned_blocks_although_every_peer_supplies_them() {
     }
 }
 
-/// Banks 1 to 5 return to earlier disks of the same epoch, and certify other blocks than banks 6 and 7 have.
 #[test]
 fn halts_at_a_fork_within_the_epoch_of_a_restart() {
+    check_fork_halts(false);
+}
+
+#[test]
+fn halts_at_a_fork_that_finalizations_show() {
+    check_fork_halts(true);
+}
+
+/// Banks 1 to 5 return to earlier disks of the same epoch, and certify other blocks than banks 6 and 7 have.
+///
+/// They show those two their finalizations if `shows_finalizations` is true, and otherwise a conflicting certificate.
+fn check_fork_halts(shows_finalizations: bool) {
     run_scenario(0, async |cluster, _| {
         abandon_blocks(cluster, Duration::from_secs(15), 0).await?;
         cluster.context.sleep(Duration::from_secs(2)).await;
@@ -301,11 +312,14 @@ fn halts_at_a_fork_within_the_epoch_of_a_restart() {
         let status = cluster.get_validator(BANKS[1]).run_query(GetStatus, Duration::from_secs(1)).await?;
         let certified = Arc::new(status.certified_checkpoint);
         wait_until_certified(cluster, height + 10).await?;
-        // Without finalizations, only the certificates show the fork. Those of banks 6 and 7 would halt the others too.
-        cluster
-            .filter_messages(|sender, recipient, _| !BANKS[5..].contains(&sender) && !BANKS[5..].contains(&recipient));
+        // The finalizations and certificates of banks 6 and 7 would halt the others too.
+        cluster.filter_messages(move |sender, recipient, _| {
+            !BANKS[5..].contains(&sender) && (shows_finalizations || !BANKS[5..].contains(&recipient))
+        });
         BANKS[5..].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(FixedCertificate(None))));
-        BANKS[..5].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(ForkCertificate(certified.clone()))));
+        let hooks: Arc<dyn Hooks> =
+            if shows_finalizations { Arc::new(FixedCertificate(None)) } else { Arc::new(ForkCertificate(certified)) };
+        BANKS[..5].iter().for_each(|&bank| cluster.set_hooks(bank, hooks.clone()));
         cluster.start_banks(&BANKS[5..]);
         let ids = [BANKS[5], BANKS[6]].map(ProcessId::Validator);
         ids.into_iter().for_each(|id| cluster.permit_exit(id));
