@@ -17,8 +17,9 @@ A rejection also binds its reference: no maker makes that transfer alone afterwa
 | A flagged payout record | Other banks would see each rejection, and it cannot name a deposit's reference |
 | The 32 bytes that an audit anchor has for a revocation | Chosen. They hold the request's number and keyed hashes of the reference and the officer, and are encrypted |
 
-If two checkers at two consoles approve and reject one request at the same moment, the approval can win. The rejection checks the
-ledger again after its anchor, and reports that if the transfer has committed by then.
+If two checkers at two consoles approve and reject one request, the rejection wins unless the approved transfer is already on its way
+to the ledger. The rejection checks the ledger again after its anchor, and reports that if the transfer has committed by then.
+[console-review.md](console-review.md) has the case that led to this rule.
 
 ## Beneficiaries
 

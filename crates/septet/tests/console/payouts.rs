@@ -164,7 +164,7 @@ fn count_audit_gaps(directory: &BankDirectory) -> u64 {
 }
 
 /// Like [`start_standby`], and waits until the first console has read the anchor with which the standby starts.
-async fn start_detected_standby(consoles: &Consoles) -> Standby {
+pub async fn start_detected_standby(consoles: &Consoles) -> Standby {
     let standby = start_standby(consoles).await;
     wait_until("the console detects its standby", async || count_audit_gaps(&consoles.devnet.banks[0]) > 0).await;
     standby
@@ -229,38 +229,59 @@ async fn repeats_nothing_that_standby_console_did() {
     wait_for_states(&consoles, &[PayoutState::Uncertain; 3]).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn reports_a_payout_and_a_deposit_of_two_simultaneous_consoles_once() {
-    let mut consoles = start_with_payments().await;
-    let [claim] = create_claims(&consoles, ["1"]).await;
-    let account_id = consoles.register_customer(2).await;
-    let deposit = DepositRequest { reference: "D-2".into(), account_id, amount: Amount(5) };
-    let standby = start_detected_standby(&consoles).await;
-    let count_gaps = || [&consoles.devnet.banks[0], &standby.directory].map(count_audit_gaps);
-    let gap_counts = count_gaps();
+/// Makes both consoles store the payout of `claim` and `deposit` before either commits, and returns the payouts' codes.
+async fn submit_at_both_consoles(
+    consoles: &mut Consoles,
+    standby: &Standby,
+    claim: &WithdrawalClaim,
+    deposit: &DepositRequest,
+) -> Vec<Option<ErrorCode>> {
     let makers = [consoles.get_maker(1).clone(), standby.maker.clone()];
     let worker = septet_devnet::ProcessId::new(to_bank(1), septet_ledger::Role::Worker);
     consoles.cluster.kill_processes(|process| process == worker);
     let start_worker = async {
         for directory in [&consoles.devnet.banks[0], &standby.directory] {
             let records = septet_console::open_records(directory).unwrap();
-            let sql = "SELECT 1 FROM open_payouts, deposits WHERE deposits.reference = 'D-2'";
-            wait_until(sql, async || records.prepare(sql).unwrap().exists(()).unwrap()).await;
+            let sql =
+                "SELECT 1 FROM open_payouts, deposits WHERE open_payouts.reference = ? AND deposits.reference = ?";
+            let references = (claim.reference.to_string(), &deposit.reference);
+            wait_until(sql, async || records.prepare(sql).unwrap().exists(references.clone()).unwrap()).await;
         }
         consoles.cluster.start_process(worker).unwrap();
     };
     let (payouts, deposits, ()) = tokio::join!(
-        futures::future::join_all(makers.iter().map(|maker| maker.pay_out_withdrawal(&claim))),
-        futures::future::join_all(makers.iter().map(|maker| maker.make_deposit(&deposit))),
+        futures::future::join_all(makers.iter().map(|maker| maker.pay_out_withdrawal(claim))),
+        futures::future::join_all(makers.iter().map(|maker| maker.make_deposit(deposit))),
         start_worker
     );
-    let mut codes = Vec::from_iter(payouts.into_iter().map(get_error_code));
     let mut repeat_flags = Vec::from_iter(deposits.into_iter().map(|deposit| deposit.unwrap().is_repeat));
-    codes.sort_by_key(Option::is_some);
     repeat_flags.sort_unstable();
-    assert_eq!((codes[1], repeat_flags), (Some(ErrorCode::AlreadyPaidOut), vec![false, true]));
-    // A periodic anchor of one console makes the open payout uncertain at the other.
-    assert!(codes[0].is_none() || (codes[0] == codes[1] && count_gaps() != gap_counts), "{codes:?}");
+    assert_eq!(repeat_flags, [false, true]);
+    let mut codes = Vec::from_iter(payouts.into_iter().map(get_error_code));
+    codes.sort_by_key(Option::is_some);
+    codes
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_a_payout_and_a_deposit_of_two_simultaneous_consoles_once() {
+    let mut consoles = start_with_payments().await;
+    let claims = create_claims(&consoles, ["1"; 5]).await;
+    let account_id = consoles.register_customer(2).await;
+    let standby = start_detected_standby(&consoles).await;
+    let directories = [consoles.devnet.banks[0].clone(), standby.directory.clone()];
+    // A periodic anchor of one console makes the open payout uncertain at the other, so only a race without one shows
+    // that the ledger's entry alone selects exactly one console.
+    for (index, claim) in claims.iter().enumerate() {
+        let deposit = DepositRequest { reference: format!("RACE-{index}"), account_id, amount: Amount(5) };
+        let gap_counts = directories.each_ref().map(count_audit_gaps);
+        let codes = submit_at_both_consoles(&mut consoles, &standby, claim, &deposit).await;
+        assert_eq!(codes[1], Some(ErrorCode::AlreadyPaidOut));
+        if directories.each_ref().map(count_audit_gaps) == gap_counts {
+            return assert_eq!(codes[0], None);
+        }
+        assert!(codes[0].is_none_or(|code| code == ErrorCode::AlreadyPaidOut), "{codes:?}");
+    }
+    panic!("an anchor has interrupted each of {} races", claims.len());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -15,7 +15,7 @@ use super::{
     deposit_references::contains_deposit_id,
     jobs::Job,
     normalize_text,
-    request_states::{DecisionSource, decide_request},
+    request_states::{DecisionSource, decide_request, overrule_approval},
     to_ledger_error,
     transfers::Authorization,
 };
@@ -122,7 +122,7 @@ impl Console {
         Ok(contains_deposit_id(folded_id.as_slice(), deposit.deposit_id))
     }
 
-    /// Removes a stored deposit whose reference another one has. The caller removes its operation.
+    /// Removes a stored deposit that must not be submitted. The caller removes its operation.
     pub(super) fn discard_deposit(&self, connection: &Connection, transfer: &Transfer) -> Result<()> {
         let Transfer { reference, payee, amount, .. } = transfer;
         connection.execute("DELETE FROM deposits WHERE reference = ?", [reference])?;
@@ -130,7 +130,8 @@ impl Console {
         self.get_audit_writer().log_console_action(connection, "discard_deposit", payee, detail)
     }
 
-    /// Compares a stored deposit with the current ledger, on which a lost or a second database may have used its reference.
+    /// Compares a stored deposit with the current ledger, on which a lost or a second database may have used its reference,
+    /// or rejected its request.
     ///
     /// Fails with [`create_discard_error`] if it removes the operation. If the ledger has refused the id of a deposit
     /// whose reference is unused, an operation with a new id replaces it.
@@ -156,12 +157,14 @@ impl Console {
             let transfer =
                 Transfer { kind: TransferKind::Deposit, reference, payee: account_id.clone(), amount: deposit.amount };
             let reference = &transfer.reference;
-            let is_used = self.has_committed_deposit(connection, &transfer)?;
-            if !is_used && !is_id_refused {
+            let rejection = self.find_overruling_rejection(connection, transfer.kind, reference)?;
+            rejection.as_ref().map(|rejection| overrule_approval(connection, rejection)).transpose()?;
+            let is_void = rejection.is_some() || self.has_committed_deposit(connection, &transfer)?;
+            if !is_void && !is_id_refused {
                 return Ok(true);
             }
             let deposit_id = self.derive_second_deposit_id(connection, reference)?;
-            if is_used || deposit_id == deposit.deposit_id {
+            if is_void || deposit_id == deposit.deposit_id {
                 self.discard_deposit(connection, &transfer)?;
             } else {
                 let id = self.insert_operation(connection, BankAction::Deposit(Deposit { deposit_id, ..*deposit }))?;

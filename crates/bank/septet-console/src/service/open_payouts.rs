@@ -23,8 +23,8 @@ use crate::{
     ConsoleError, ErrorCode, Result,
     error::require,
     model::{
-        OpenPayout, Page, PageQuery, Payout, PayoutCompletion, PayoutFinding, PayoutState, RequestOutcome,
-        TransferKind, UNKNOWN_TEXT,
+        OpenPayout, Page, PageQuery, Payout, PayoutCompletion, PayoutFinding, PayoutState, RequestDecision,
+        RequestOutcome, TransferKind, UNKNOWN_TEXT,
     },
     storage::{RowExt as _, Search, query_rows},
     time::{format_time_with_seconds, get_time_ms},
@@ -226,6 +226,12 @@ impl Console {
         officer.check_permission(Permission::ViewCustomers)?;
         self.log_view(officer, "view_open_payout", reference, "")?;
         self.storage.records.read(|connection| load_open_payout(connection, reference))
+    }
+
+    /// Returns another console's rejection of the request that this console has approved for the payout of `reference`.
+    pub fn find_payout_rejection(&self, reference: PaymentReference) -> Result<Option<RequestDecision>> {
+        let text = reference.to_string();
+        self.storage.records.read(|connection| self.find_overruling_rejection(connection, TransferKind::Payout, &text))
     }
 
     /// Completes an open payout. It succeeds once, and the officer then pays unless its finding says that it was sent.

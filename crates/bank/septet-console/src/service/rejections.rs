@@ -1,6 +1,9 @@
 //! Keeps the rejections of transfer requests in anchors, where restored and standby consoles find them.
 //!
 //! The anchor names the reference as well as the request, because a backup can be older than the request itself.
+//!
+//! A console can store an approval and stop before it submits the transfer. Its standby then has the request as waiting,
+//! and can confirm a rejection. Such a rejection overrules the approval, unless the ledger has the transfer before it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, OptionalExtension as _, Row};
@@ -8,12 +11,14 @@ use septet_crypto::{Digest, decode, encode};
 
 use super::{
     Console,
+    payout_notes::create_return_note,
+    payouts::parse_payout_reference,
     request_states::{DecisionSource, decide_request, find_request, read_decision},
 };
 use crate::{
     Result,
     matching::derive_identity_key,
-    model::{RequestDecision, RequestOutcome, Transfer, UNKNOWN_TEXT},
+    model::{RequestDecision, RequestOutcome, Transfer, TransferKind, TransferRequest, UNKNOWN_TEXT},
     storage::query_rows,
 };
 
@@ -37,8 +42,8 @@ fn truncate_hashes<const N: usize>(hashes: Vec<Digest>) -> Vec<[u8; N]> {
 
 impl Console {
     /// Returns one hash for each hashing key, the current one first. No spelling of the reference changes them.
-    fn list_reference_hashes(&self, transfer: &Transfer) -> Vec<[u8; 12]> {
-        let value = (transfer.kind.to_string(), derive_identity_key(&transfer.reference));
+    fn list_reference_hashes(&self, kind: TransferKind, reference: &str) -> Vec<[u8; 12]> {
+        let value = (kind.to_string(), derive_identity_key(reference));
         truncate_hashes(self.storage.key.list_hashes(REFERENCE_DOMAIN, &value))
     }
 
@@ -50,7 +55,7 @@ impl Console {
         let rejection = AnchoredRejection {
             tag: REJECTION_TAG,
             request_number: decision.request_number.cast_signed(),
-            reference_hash: self.list_reference_hashes(transfer)[0],
+            reference_hash: self.list_reference_hashes(transfer.kind, &transfer.reference)[0],
             officer_hash: self.list_officer_hashes(&decision.officer)[0],
         };
         Digest(encode(&rejection).try_into().expect("the fields have 32 bytes"))
@@ -65,23 +70,58 @@ impl Console {
         let usernames: Vec<String> = query_rows(connection, "SELECT username FROM officers", (), |row| row.get(0))?;
         let officer = usernames.iter().find(|name| self.list_officer_hashes(name).contains(&rejection.officer_hash));
         let officer = officer.map_or(UNKNOWN_TEXT, String::as_str);
-        let state = find_request(connection, request_number)?
-            .filter(|(request, _)| self.list_reference_hashes(&request.transfer).contains(&rejection.reference_hash));
+        let state = find_request(connection, request_number)?.filter(|(TransferRequest { transfer, .. }, _)| {
+            self.list_reference_hashes(transfer.kind, &transfer.reference).contains(&rejection.reference_hash)
+        });
         match state {
-            Some((_, Some(_))) => return Ok(()),
+            Some((_, Some(RequestDecision { outcome: RequestOutcome::Rejected, .. }))) => return Ok(()),
             Some((_, None)) => {
                 let source = DecisionSource::Ledger { officer, time_ms };
                 decide_request(connection, request_number, RequestOutcome::Rejected, source)?;
             }
-            None => {
+            approved_or_lost => {
                 let sql = "INSERT OR IGNORE INTO recovered_rejections VALUES (?, ?, ?, ?)";
                 if connection.execute(sql, (rejection.reference_hash, request_number, officer, time_ms))? == 0 {
                     return Ok(());
                 }
+                approved_or_lost.map(|(request, _)| self.suspend_transfer(connection, &request)).transpose()?;
             }
         }
         let detail = format!("rejected by {officer}");
         self.get_audit_writer().log_console_action(connection, "recover_rejection", request_number, detail)
+    }
+
+    /// Stops the steps of the approved `request` that do not call [`Self::find_overruling_rejection`].
+    fn suspend_transfer(&self, connection: &Connection, request: &TransferRequest) -> Result<()> {
+        let sql = "UPDATE open_payouts SET is_uncertain = TRUE WHERE request_number = ?";
+        connection.execute(sql, [request.request_number])?;
+        if request.transfer.kind == TransferKind::Return {
+            let note = create_return_note(parse_payout_reference(&request.transfer)?, request.payout_note_count);
+            let operation_id = note.compute_id(&self.genesis.get_ledger_id(), self.bank);
+            let sql = "DELETE FROM operations WHERE operation_id = ? AND sequence ISNULL";
+            connection.execute(sql, [operation_id.to_string()])?;
+        }
+        Ok(())
+    }
+
+    /// Returns another console's rejection of the newest request for `reference`, which this console has approved.
+    pub(super) fn find_overruling_rejection(
+        &self,
+        connection: &Connection,
+        kind: TransferKind,
+        reference: &str,
+    ) -> Result<Option<RequestDecision>> {
+        let sql = "SELECT 'rejected' AS state, rejection.*
+                   FROM recovered_rejections AS rejection CROSS JOIN decided_requests AS request USING (request_number)
+                   WHERE reference_hash = ?1 AND request.state = 'approved' AND reference = ?2 AND NOT EXISTS (
+                       SELECT 1 FROM decided_requests
+                       WHERE request_number > request.request_number AND kind = request.kind AND reference = ?2
+                   )";
+        let mut rejections = Vec::new();
+        for hash in self.list_reference_hashes(kind, reference) {
+            rejections.extend(query_rows(connection, sql, (hash, reference), read_decision)?);
+        }
+        Ok(rejections.pop().flatten())
     }
 
     /// Rejects every waiting request, because an anchor under a lost result key can have the rejection of any of them.
@@ -105,7 +145,7 @@ impl Console {
                    ORDER BY decided_ms DESC LIMIT 1";
         let values = (transfer.kind.to_string(), derive_identity_key(&transfer.reference));
         let mut rejections = Vec::from_iter(connection.query_one(sql, values, read_row).optional()?);
-        for hash in self.list_reference_hashes(transfer) {
+        for hash in self.list_reference_hashes(transfer.kind, &transfer.reference) {
             let sql = "SELECT 'rejected' AS state, * FROM recovered_rejections WHERE reference_hash = ?";
             rejections.extend(query_rows(connection, sql, [hash], read_row)?);
         }

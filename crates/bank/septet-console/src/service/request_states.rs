@@ -1,6 +1,7 @@
 //! The states of a transfer request, and the only code that changes them.
 //!
-//! A request waits until it is approved or rejected. A decision is final, and stays stored with its officer.
+//! A request waits until it is approved or rejected. A decision stays stored with its officer, and is final unless
+//! [`super::rejections`] finds that two consoles have decided the request differently.
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
 
@@ -140,4 +141,10 @@ pub(super) fn decide_request(
         connection.execute("DELETE FROM transfer_requests WHERE request_number = ?", [request_number])?;
     }
     Ok(transition)
+}
+
+/// Replaces the approval of a request with the `rejection` of another console. The caller discards its transfer.
+pub(super) fn overrule_approval(connection: &Connection, rejection: &RequestDecision) -> Result<()> {
+    let sql = "UPDATE decided_requests SET state = 'rejected', decider = ?, decided_ms = ? WHERE request_number = ?";
+    Ok(connection.execute(sql, (&rejection.officer, rejection.time_ms, rejection.request_number)).map(drop)?)
 }

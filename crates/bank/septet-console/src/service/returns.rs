@@ -16,7 +16,7 @@ use super::{
     operations::SUBMIT_TIMEOUT,
     payout_notes::create_return_note,
     payouts::parse_payout_reference,
-    request_states::{DecisionSource, decide_request, find_waiting_request, insert_request},
+    request_states::{DecisionSource, decide_request, find_waiting_request, insert_request, overrule_approval},
     to_ledger_error,
     transfers::Authorization,
 };
@@ -202,28 +202,39 @@ impl Console {
 
     /// Commits the note of the stored return of `reference`, whose deposit may be submitted only if this succeeds.
     ///
-    /// Fails with [`create_discard_error`] if it removes the return, because a payout precedes the note, or because the
-    /// ledger has lost the withdrawal.
+    /// Fails with [`create_discard_error`] if it removes the return, because a payout or a rejection precedes the note,
+    /// or because the ledger has lost the withdrawal.
     pub(super) async fn confirm_stored_return(&self, reference: PaymentReference, operation_id: Digest) -> Result<()> {
         let (records, text) = (&self.storage.records, reference.to_string());
         let sql = "SELECT payout_note_count FROM returns WHERE reference = ?";
         let note_count =
             records.read(|connection| Ok(connection.query_one(sql, [&text], |row| row.get(0)).optional()?));
         let note = create_return_note(reference, note_count?.ok_or_else(create_discard_error)?);
-        self.wait_for_current_ledger().await?;
+        self.read_current_actions().await?;
+        let find_rejection =
+            |connection: &Connection| self.find_overruling_rejection(connection, TransferKind::Return, &text);
         let mut effective_entry = None;
         if self.find_withdrawal(reference.sequence).await?.is_some_and(|found| found.reference == reference) {
-            records.write(|connection| self.insert_operation(connection, note.clone()))?;
-            self.workers.submit_operation(self.sign_action(note)?, SUBMIT_TIMEOUT).await.map_err(to_ledger_error)?;
-            self.read_current_actions().await?;
+            if records.read(find_rejection)?.is_none() {
+                records.write(|connection| self.insert_operation(connection, note.clone()))?;
+                self.workers
+                    .submit_operation(self.sign_action(note)?, SUBMIT_TIMEOUT)
+                    .await
+                    .map_err(to_ledger_error)?;
+                self.read_current_actions().await?;
+            }
             effective_entry = self.find_effective_return(reference).await?;
         }
         records.write(|connection| {
-            if let Some(entry) = effective_entry {
+            let rejection = find_rejection(connection)?;
+            if let Some(entry) = effective_entry
+                && rejection.as_ref().is_none_or(|rejection| rejection.time_ms >= Some(entry.time_ms))
+            {
                 return close_payout_of_return(connection, reference, entry.time_ms).map(Ok);
             }
             if connection.execute("DELETE FROM returns WHERE reference = ? AND NOT is_effective", [&text])? > 0 {
                 connection.execute("DELETE FROM operations WHERE operation_id = ?", [operation_id.to_string()])?;
+                rejection.map(|rejection| overrule_approval(connection, &rejection)).transpose()?;
                 self.get_audit_writer().log_console_action(connection, "discard_return", reference, "")?;
             }
             Ok(Err(create_discard_error()))

@@ -237,17 +237,20 @@ impl Console {
         let (request, decision) = self.load_current_request(request_number).await?;
         select_transition(decision.as_ref(), RequestOutcome::Approved)?;
         let (authorization, transfer) = (Authorization::Checker(officer, &request), &request.transfer);
-        match transfer.kind {
-            TransferKind::Deposit => {
-                self.execute_deposit(authorization, transfer, Default::default()).await.map(drop)?
-            }
-            TransferKind::Return => self.execute_return(officer, &request).await?,
+        let result = match transfer.kind {
+            TransferKind::Deposit => self.execute_deposit(authorization, transfer, Default::default()).await.map(drop),
+            TransferKind::Return => self.execute_return(officer, &request).await,
             TransferKind::Payout => {
                 let transfer = self.execute_payout(authorization, transfer).await?.into();
                 return Ok(TransferApproval { transfer, earlier_approval: None });
             }
+        };
+        if result.is_err() {
+            // The cause can be a rejection that has overruled the approval.
+            let (_, decision) = self.storage.records.read(|connection| load_request(connection, request_number))?;
+            select_transition(decision.as_ref(), RequestOutcome::Approved)?;
         }
-        Ok(TransferApproval { transfer: request.transfer, earlier_approval: decision })
+        result.map(|()| TransferApproval { transfer: request.transfer, earlier_approval: decision })
     }
 
     /// Fails if the ledger shows that `transfer` was made.

@@ -110,6 +110,9 @@ fn render_open_payout(
     let maker = payout.maker.as_deref().unwrap_or(UNKNOWN_TEXT);
     let content = html! {
         (render_error(error))
+        @if let Some(rejection) = session.console.find_payout_rejection(reference)? {
+            p.notice.error { "At another console, " (rejection) ". Ask that officer before you pay." }
+        }
         dl.card.details {
             dt { "Withdrawal" } dd { code { (reference) } " " (render_state(&payout)) }
             dt { "Amount" } dd { strong { (format_money(&session.console.genesis.currency, payout.amount)) } }

@@ -24,7 +24,7 @@ WHERE request_number NOTNULL;
 CREATE INDEX rejections_by_reference ON decided_requests (kind, identity_key) WHERE state = 'rejected';
 CREATE INDEX unanchored_rejections ON decided_requests (request_number) WHERE needs_anchor;
 
--- Rejections that only an anchor has, because their requests are newer than the backup.
+-- Rejections that only an anchor has, because their requests are newer than the backup, or approved in this database.
 CREATE TABLE recovered_rejections (
     reference_hash BLOB NOT NULL,
     request_number INTEGER NOT NULL,
