@@ -120,6 +120,25 @@ fn read_id(text: &str) -> Option<Reading> {
     (is_mistyped_id || is_mistyped_address).then(|| Err(cause.into()))
 }
 
+/// Joins each run of `words` that is an id in groups, so that it is one word among any others.
+pub(super) fn join_id_groups(words: &[&str]) -> Vec<String> {
+    let read_group = |word: &str| {
+        let digits = word.trim_matches(is_separator).to_lowercase();
+        let digits = digits.strip_prefix("0x").unwrap_or(&digits);
+        (is_hexadecimal(digits) && (1..ID_LENGTH - 1).contains(&digits.len())).then(|| digits.to_owned())
+    };
+    let mut joined_words = Vec::new();
+    for run in words.chunk_by(|first, second| read_group(first).is_some() && read_group(second).is_some()) {
+        let digits: String = run.iter().copied().filter_map(read_group).collect();
+        if digits.len() > MAX_IBAN_LENGTH {
+            joined_words.push(digits);
+        } else {
+            joined_words.extend(run.iter().map(ToString::to_string));
+        }
+    }
+    joined_words
+}
+
 /// Reads `text` as one identifier, whatever its letter case, spaces, surrounding punctuation or abbreviated end.
 ///
 /// Returns `None` if it is not meant as one.
@@ -129,6 +148,12 @@ pub(super) fn read_identifier(text: &str) -> Option<Reading> {
     let text = text.split_once("...").map_or(text, |(start, _)| start);
     let letters = text.replace(is_separator, "");
     if letters.starts_with(ADDRESS_START) {
+        // Only the checksum of a whole address tells whether a further word continues it.
+        let is_word_separator = |character: char| character.is_whitespace() || character.is_ascii_punctuation();
+        if letters.len() <= MAX_ADDRESS_PREFIX_LENGTH && text.trim_end_matches(is_separator).contains(is_word_separator)
+        {
+            return Some(Err("the start of an address has spaces or other text; enter it alone, as one word".into()));
+        }
         return Some(read_address(&letters));
     }
     read_reference(text).or_else(|| read_id(text))

@@ -5,7 +5,7 @@ use septet_crypto::{AccountId, Amount};
 use septet_ledger::{AmountError, Currency, PaymentReference, TargetLabel};
 
 use super::{
-    identifiers::{Identifier, MIN_ID_PREFIX_LENGTH, MIN_UNMISTAKABLE_ID_LENGTH, read_identifier},
+    identifiers::{Identifier, MIN_ID_PREFIX_LENGTH, MIN_UNMISTAKABLE_ID_LENGTH, join_id_groups, read_identifier},
     words::{MAX_TERM_LENGTH, Spelling, list_spellings, spell_identity},
 };
 use crate::{
@@ -66,7 +66,8 @@ fn list_identifiers(search: &str) -> (Vec<Identifier>, Option<String>) {
         return (vec![identifier], None);
     }
     let words = search.split(|character: char| character.is_whitespace() || WORD_SEPARATORS.contains(&character));
-    let readings: Vec<_> = words.filter_map(read_identifier).collect();
+    let words = join_id_groups(&Vec::from_iter(words.filter(|word| !word.is_empty())));
+    let readings: Vec<_> = words.iter().filter_map(|word| read_identifier(word)).collect();
     let identifiers: Vec<_> = readings.iter().flatten().cloned().collect();
     let defect = match identifiers.iter().filter(|identifier| identifier.is_whole()).count() {
         0 if !search.contains(char::is_alphanumeric) => Some("the search text has no letter or digit".into()),
@@ -178,7 +179,7 @@ impl SearchPattern {
         let literal_words = match read_identifier(search) {
             // An id can be written in groups, but short words of hexadecimal letters can be a name.
             Some(Ok(Identifier::Id(digits))) if digits.len() >= MIN_UNMISTAKABLE_ID_LENGTH => vec![digits],
-            _ => split_words(search).into_iter().map(normalize_word).collect(),
+            _ => join_id_groups(&split_words(search)).iter().map(|word| normalize_word(word)).collect(),
         };
         let mut whole_text = [list_prefixes(&literal_words.join(" ")), list_prefixes(&search.to_lowercase())].concat();
         whole_text.sort_unstable();
@@ -383,6 +384,37 @@ mod tests {
                 assert_eq!(indexes, Ok(expected.to_vec()), "{search}");
             }
         }
+    }
+
+    #[test]
+    fn finds_an_account_whose_identifier_has_other_words_beside_it() {
+        let id = "ddc4c038cde974faee237f628a430c42ce1ecdf4090ddb66fc5670eb0805f307";
+        let account_id: AccountId = id.parse().unwrap();
+        let address = septet_crypto::Address { account_id, encryption_key: [9; 32] }.to_string();
+        let format_groups = |length| id.as_bytes().chunks(length).map(String::from_utf8_lossy).collect::<Vec<_>>();
+        let identity = IdentityRecord {
+            name: "Anna Weiss".into(),
+            date_of_birth: "1985-03-04".into(),
+            identity_number: "77".into(),
+            address: String::new(),
+        };
+        for search in [
+            format!("{} Anna", &address[..20]),
+            format!("{},Anna", &address[..59]),
+            format!("Kontonummer {}", format_groups(4).join(" ")),
+            format!("Account: 0x{}.", format_groups(8).join(" ")),
+            format!("({}) Weiss", format_groups(16).join("\n")),
+            format!("2027 {id}"),
+        ] {
+            let pattern = parse_search(&search);
+            assert!(
+                pattern.matches_account(&account_id) && pattern.matches_identity(&account_id, &identity),
+                "{search}"
+            );
+        }
+        // The second word can be the continuation of the address.
+        let pattern = parse_search(&format!("{} {}", &address[..20], &address[20..40]));
+        assert!(pattern.check_page(Page::<()> { items: Vec::new(), total_count: 0 }).is_err());
     }
 
     #[test]
