@@ -474,8 +474,16 @@ async fn confirms_no_rejection_while_a_silent_console_may_have_the_approval_of_a
     drop(standby);
     consoles.kill_console(2);
     insert_standby_approval(&consoles, order_id);
-    let error = consoles.get_checker(1).reject_order(order_id, "No legal basis").await.unwrap_err();
-    assert!(error.code == ErrorCode::Unavailable && error.message.contains("not confirmed"), "{error}");
+    // The second time, the order was served before the standby ran, and reached this console three days after that.
+    for delay_ms in [0, 3 * 86_400_000] {
+        let sql = format!(
+            "UPDATE orders SET served_ms = served_ms - {delay_ms};
+             UPDATE audit_log SET time_ms = time_ms - {delay_ms}"
+        );
+        execute_sql(&consoles, 1, &sql);
+        let error = consoles.get_checker(1).reject_order(order_id, "No legal basis").await.unwrap_err();
+        assert!(error.code == ErrorCode::Unavailable && error.message.contains("not confirmed"), "{error}");
+    }
     consoles.restart_console(2).await;
     consoles.wait_until(1, order_id, |detail| detail.order.own_decision == Some(Decision::Approved)).await;
 }

@@ -229,14 +229,17 @@ impl Console {
         Ok(())
     }
 
-    /// Returns whether another console may have acted for this bank since the day before `order_id` arrived here.
+    /// Returns whether another console may have acted for this bank since any bank could have entered `order_id`.
+    ///
+    /// A proposer enters an order at most a day before its time of service, which only a faulty one overstates.
     async fn may_have_second_console(&self, order_id: OrderId) -> Result<bool> {
         if !matches!(tokio::time::timeout(INTERACTIVE_QUERY_TIMEOUT, self.check_newest_anchor()).await, Ok(Ok(_))) {
             return Ok(true);
         }
         // A copy of the database logs its restore, and the console from which it came logs the copy's anchors as a gap.
         let sql = "SELECT 1 FROM audit_log WHERE action IN (?, 'detect_restore')
-                       AND time_ms + ? >= (SELECT coalesce(min(received_ms), 0) FROM statements WHERE order_id = ?)";
+                       AND time_ms + ? >= (SELECT min(served_ms, coalesce(min(received_ms), 0))
+                                           FROM orders LEFT JOIN statements USING (order_id) WHERE order_id = ?)";
         let values = (MISSING_ENTRIES_ACTION, DAY_MS, order_id.to_string());
         self.storage.records.read(|connection| Ok(connection.prepare(sql)?.exists(values)?))
     }
