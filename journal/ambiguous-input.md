@@ -16,7 +16,7 @@ The readers no longer choose between two readings. They report that a second one
 | A payroll with a possible shift, or with an ignored column | `--expected-total` |
 | A column that consists of currencies, one of them foreign | Nothing: it is an error, because a spreadsheet's sum adds all currencies and would match |
 | A formula in a workbook that awaits calculation | Nothing: it is an error, because the formula can be a payee or a target, which no total covers |
-| A target list with a possible shift, or with an ignored column | The maker's confirmation, which the audit log records |
+| A target list with a possible shift, an ignored column, a title or a note | The maker's confirmation, which the reviewers of all banks see |
 
 Whether a payroll row can be shifted depends only on that row and the header. Lists of known headings fail safely: an
 unknown heading costs a confirmation.
@@ -31,7 +31,7 @@ unknown heading costs a confirmation.
 ## Limits
 
 - Errors in two rows can cancel in the total.
-- A descriptive column, or a list's remark without a digit, can still say "do not pay" or "released".
+- A descriptive column, such as a name, can still say "do not pay" or "released".
 - A script that changes a formula's inputs, and does not ask for a calculation, leaves a result that a spreadsheet displays too.
 
 ## Currencies

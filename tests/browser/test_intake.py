@@ -156,6 +156,8 @@ def test_freeze_list_with_amounts_needs_a_confirmation(consoles: Consoles) -> No
     page = preview_freeze(consoles, "IN-AMOUNT", rows)
     page.get_by_label("Freeze the whole balance of each valid account").check()
     send_to_checker(page)
+    check_page(page, "order-ambiguous", "The proposer has accepted an ambiguous list")
+    expect(page.locator("#warnings li")).to_contain_text("500.00")
 
 
 def test_preview_names_the_cause_of_each_row(consoles: Consoles) -> None:
@@ -171,7 +173,7 @@ def test_preview_names_the_cause_of_each_row(consoles: Consoles) -> None:
     page = preview_freeze(consoles, "IN-CAUSES", rows)
     expect(page.get_by_role("row", name="Row 3 ")).to_contain_text("one of them is mistyped")
     expect(page.get_by_role("row", name="Row 4 ")).to_contain_text("other text beside its accounts")
-    expect(page.get_by_role("row", name="Row 5 ")).to_contain_text("no value in the column of accounts")
-    expect(page.get_by_role("row", name="Row 6 ")).to_contain_text("Title, header, total or note")
-    expect(page.get_by_label("Leave out 3 invalid rows")).to_be_visible()
-    expect(page.get_by_label("Freeze the whole balance")).to_have_count(0)
+    for row in ["Row 5 ", "Row 6 "]:
+        expect(page.get_by_role("row", name=row)).to_contain_text("or stand for a missing entry")
+    expect(page.get_by_label("Leave out 2 invalid rows")).to_be_visible()
+    expect(page.get_by_label("despite 2 ambiguous rows")).to_be_visible()

@@ -4,7 +4,7 @@
 //! cannot reach a bank, it reads that bank's statements and orders from the other consoles. Nothing is pushed, so a
 //! reader sets its own rate.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BankId, Digest, LedgerId, OrderId, PublicKey, Signature, SigningKey, hash_value};
@@ -152,8 +152,44 @@ pub struct IntakeDetails {
     pub deadline_ms: u64,
     /// The file name of the document.
     pub document_name: String,
-    /// Number of invalid rows of the court's list that the proposer left out.
+    /// What the proposer's maker has confirmed about the court's list.
+    pub list_report: ListReport,
+}
+
+/// The parts of a court's list that an order does not express.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ListReport {
+    /// Number of invalid rows that the proposer left out. It is less than `u32::MAX`.
     pub excluded_row_count: u32,
+    /// The ambiguities that the proposer has accepted, as text for reviewers.
+    pub ambiguities: Vec<String>,
+}
+
+/// Precedes a report with ambiguities. Any other is only its count, as in the stored proposals of release 0.3.0, whose
+/// hashes and signatures must remain valid.
+const AMBIGUITIES_MARKER: u32 = u32::MAX;
+
+impl BorshSerialize for ListReport {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.ambiguities.is_empty() {
+            return self.excluded_row_count.serialize(writer);
+        }
+        (AMBIGUITIES_MARKER, self.excluded_row_count, &self.ambiguities).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ListReport {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let excluded_row_count = u32::deserialize_reader(reader)?;
+        if excluded_row_count != AMBIGUITIES_MARKER {
+            return Ok(Self { excluded_row_count, ambiguities: Vec::new() });
+        }
+        let (excluded_row_count, ambiguities): (_, Vec<_>) = BorshDeserialize::deserialize_reader(reader)?;
+        if ambiguities.is_empty() {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "ambiguities is empty after its marker"));
+        }
+        Ok(Self { excluded_row_count, ambiguities })
+    }
 }
 
 impl IntakeDetails {
@@ -186,4 +222,21 @@ pub struct SignedProposal {
     pub proposal: Proposal,
     /// The signature of the proposer's console key.
     pub signature: Signature,
+}
+
+#[cfg(test)]
+mod tests {
+    use septet_crypto::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn encodes_each_list_report_in_one_way() {
+        let mut report = ListReport { excluded_row_count: 3, ambiguities: Vec::new() };
+        assert_eq!(encode(&report), encode(&3_u32));
+        assert_eq!(decode::<ListReport>(&encode(&3_u32)).unwrap(), report);
+        assert!(decode::<ListReport>(&encode(&(AMBIGUITIES_MARKER, 3_u32, &report.ambiguities))).is_err());
+        report.ambiguities.push("row 1".into());
+        assert_eq!(decode::<ListReport>(&encode(&report)).unwrap(), report);
+    }
 }

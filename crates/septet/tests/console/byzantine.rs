@@ -34,7 +34,8 @@ impl MockConsole {
     fn add_offer(&mut self, case_number: &str, change: impl FnOnce(&mut Offer)) -> OrderId {
         let (account_id, document) = (AccountId(1.into()), b"document".to_vec());
         let [legal_basis, document_name] = ["Sample Act", "order.txt"].map(String::from);
-        let details = IntakeDetails { legal_basis, served_ms: 0, deadline_ms: 0, document_name, excluded_row_count: 0 };
+        let details =
+            IntakeDetails { legal_basis, served_ms: 0, deadline_ms: 0, document_name, list_report: Default::default() };
         let order = Order {
             ledger_id: self.directory.genesis.get_ledger_id(),
             proposer: self.directory.get_bank(),
@@ -158,7 +159,10 @@ fn ignores_invalid_orders_and_statements() {
             proposal.order.details_hash = proposal.details.compute_hash();
         });
         mock.add_offer("other legal basis", |offer| offer.proposal.details.legal_basis.push('2'));
-        mock.add_offer("other excluded rows", |offer| offer.proposal.details.excluded_row_count = 1);
+        mock.add_offer("other excluded rows", |offer| offer.proposal.details.list_report.excluded_row_count = 1);
+        mock.add_offer("other ambiguities", |offer| {
+            offer.proposal.details.list_report.ambiguities.push("row 1".into())
+        });
         let replaced_id = mock.add_offer("other content", |_| {});
         mock.offers.get_mut(&replaced_id).unwrap().proposal.order.approval_deadline_ms -= 1;
         let mislabeled_id =

@@ -60,7 +60,16 @@ async fn freezes_a_list_with_amounts_only_after_a_confirmation() {
     let error = consoles.get_maker(1).propose_order(&request).await.unwrap_err();
     assert!(error.to_string().contains("whole balance"), "{error}");
     assert_eq!(run_successfully(consoles, &format_order_command(1, "auditor", "list"))["total_count"], 0);
-    assert_eq!(run_successfully(consoles, &format!("{proposal} --accept-ambiguities"))["order"]["status"], "draft");
+    let order = &run_successfully(consoles, &format!("{proposal} --accept-ambiguities"))["order"];
+    assert_eq!(order["status"], "draft");
+
+    let order_id = order["order_id"].as_str().unwrap().parse().unwrap();
+    consoles.get_checker(1).approve_order(order_id).await.unwrap();
+    consoles.wait_for_status(2, order_id, OrderStatus::Pending).await;
+    for bank in [1, 2] {
+        let ambiguities = consoles.get_checker(bank).get_order_review(order_id).await.unwrap().ambiguities;
+        assert!(matches!(&ambiguities[..], [text] if text.contains("500.00")), "bank {bank}: {ambiguities:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

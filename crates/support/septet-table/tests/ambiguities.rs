@@ -60,7 +60,8 @@ fn reports_each_ignored_column_that_can_limit_the_list() {
         ("Item,Amount\n#1,\n#2,500.00\n#3,70.00", "500.00", "column B (\"Amount\") is"),
         ("Betrag;Item\n1;#1", "1", "column A (\"Betrag\") is"),
         ("Name,Item,Status\nRoe,#1,released", "released", "column C (\"Status\") is"),
-        ("Item,Note\n#1,urgent\n#2,up to EUR 500", "up to EUR 500", "column B (\"Note\") is"),
+        ("Item,Note\n#1,\n#2,up to EUR 500", "up to EUR 500", "column B (\"Note\") is"),
+        ("Item,Note\n#1,\n#2,released", "released", "column B (\"Note\") is"),
         ("#1,500\n#2,70", "500", "column B is"),
         ("500,#1\n70,#2", "500", "column A is"),
     ] {
@@ -76,7 +77,9 @@ fn reports_nothing_for_a_clean_list() {
         ("#1\n#2", None),
         ("1.\t#1\n2.\t#2", None),
         ("1,#1\n2,#2", None),
-        ("No.,Name,Date of birth,Item,Note,Amount\n7,Roe,1980-02-03,#1,joint,\n8,Doe,1981-04-05,#2,,", None),
+        ("Account ID\n#1\nAccount ID\n#2", None),
+        ("Name,Debtor\nRoe,#1\nDoe,#2", Some("debtor")),
+        ("No.,Name,Date of birth,Item,Note,Amount\n7,Roe,1980-02-03,#1,,\n8,Doe,1981-04-05,#2,,", None),
         ("Name,Sender,Recipient\nRoe,#3,#1,\nDoe,#4,#2,", Some("Recipient")),
         ("Name,Recipient,Sender\nRoe,#1,#3\nDoe,#2,#4", Some("Recipient")),
         ("Name,Item,Further item\nRoe,#1,#2", Some("all")),
@@ -87,8 +90,7 @@ fn reports_nothing_for_a_clean_list() {
 }
 
 #[test]
-fn tells_a_total_or_a_note_from_a_name_without_an_item() {
-    let extract_with_row = |row| extract_list(&format!("Name,Item\nRoe,#1\nDoe,#2\n{row}"), None);
+fn reports_every_row_below_the_list() {
     for row in [
         "Total Energies SE,",
         "Total,",
@@ -96,21 +98,35 @@ fn tells_a_total_or_a_note_from_a_name_without_an_item() {
         "\"Page, Anna\",",
         "Source Holdings Ltd,unknown",
         "Société Générale de Surveillance Holding SA,",
-    ] {
-        assert_eq!(list_row_numbers(&extract_with_row(row).invalid_rows), [4], "{row:?}");
-    }
-    for row in [
+        "Signed Goods Ltd,",
         "Total,2",
         "Total: 2 accounts,",
         "Grand total (EUR),\"1,500.00\"",
         "Number of accounts,2",
         "Summe,1500",
-        "Note: see page two,",
+        "Note: the second is released,",
         "Page 1 of 2,",
         "End of list,",
+        "each of them only up to five hundred euros,",
     ] {
-        let list = extract_with_row(row);
-        assert_eq!((list.invalid_rows, list_row_numbers(&list.skipped_rows)), (vec![], vec![1, 4]), "{row:?}");
+        let list = extract_list(&format!("Name,Item\nRoe,#1\nDoe,#2\n{row}"), None);
+        let numbers = [list.invalid_rows, list.skipped_rows, list.ambiguities].map(|rows| list_row_numbers(&rows));
+        assert_eq!(numbers, [vec![], vec![1], vec![4]], "{row:?}");
+    }
+}
+
+#[test]
+fn reports_a_title_even_in_the_position_of_the_header() {
+    for (text, column) in [
+        ("Freeze up to EUR 500\n\nName,Item\nRoe,#1", None),
+        ("Accounts to release\nItem\n#1", None),
+        ("Accounts up to 500\n#1", None),
+        ("Released accounts\n#1", Some("A")),
+        ("Name,Released account\nRoe,#1", None),
+        ("Item,,Limit: EUR 500\n#1,,", None),
+    ] {
+        let list = extract_list(text, column);
+        assert_eq!((get_items(&list), list_row_numbers(&list.ambiguities)), (vec![1], vec![1]), "{text:?}");
     }
 }
 

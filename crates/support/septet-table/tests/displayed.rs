@@ -114,28 +114,32 @@ fn reads_the_displayed_sheet_and_reports_the_others() {
 }
 
 #[test]
-fn tells_first_and_last_rows_from_titles() {
+fn reports_first_and_last_rows_as_invalid_or_ambiguous() {
     let grouped_id = "0a1b2c3d 0a1b2c3d 0a1b2c3d 0a1b2c3";
-    for (text, expected_invalid_rows) in [
-        ("$G\n$I\n$G", &[1, 3][..]),
-        ("Annex 2027-114\n8.1.2027\nAccount\n0a1b2c\n$I\n\n12345", &[4, 7]),
-        ("Accounts to freeze\nAccount\nunknown\n$I", &[3]),
-        ("Account\n$I\nunknown\nto be confirmed\nEnd of list", &[3, 4]),
-        ("not known\n$I", &[1]),
-        ("Unknown\n$I\n?\n\nThe judge", &[1, 3]),
-        ("Annex\nName,Account\nFirst,\nSecond,$I\nLast,", &[3, 5]),
-        ("Name,Account\nFirst,no account\nSecond,$I\nLast,n/a", &[2, 4]),
-        ("Nom,Numéro\nFirst,inconnu\nSecond,$I", &[2]),
-        ("No,Name,Account\n1,First,\n2,Second,$I\n\n3,Last,", &[2, 5]),
-        ("1,First,\n2,Second,$I\n3,Last,", &[1, 3]),
-        ("Court,District Court\nCase,2027-114\n\nName,Account\nFirst,$I\nTotal,one\n\nThe judge,", &[]),
-        ("Annex\nto the order\n\nFirst,$I\nEnd of list,", &[]),
-        ("Annex A\nPart 1\n$I\nIssued on 8 January 2027\nPage 1 of 1", &[]),
-        ("No,Column1\n1,$I\nIssued by the registry", &[]),
+    for (text, expected_invalid_rows, expected_ambiguous_rows) in [
+        ("$G\n$I\n$G", &[1, 3][..], &[][..]),
+        ("Annex 2027-114\n8.1.2027\nAccount\n0a1b2c\n$I\n\n12345", &[4], &[1, 2, 7]),
+        ("Accounts to freeze\nAccount\nunknown\n$I", &[3], &[1]),
+        ("Account\n$I\nunknown\nto be confirmed\nEnd of list", &[], &[3, 4, 5]),
+        ("not known\n$I", &[], &[1]),
+        ("Unknown\n$I\n?\n\nThe judge", &[], &[1, 3, 5]),
+        ("Annex\nName,Account\nFirst,\nSecond,$I\nLast,", &[3], &[1, 5]),
+        ("Name,Account\nFirst,no account\nSecond,$I\nLast,n/a", &[2], &[4]),
+        ("Nom,Numéro\nFirst,inconnu\nSecond,$I", &[2], &[1, 3]),
+        ("No,Name,Account\n1,First,\n2,Second,$I\n\n3,Last,", &[2], &[5]),
+        ("1,First,\n2,Second,$I\n3,Last,", &[], &[1, 2, 3]),
+        ("Court,District Court\nCase,2027-114\n\nName,Account\nFirst,$I\nTotal,one\n\nThe judge,", &[], &[1, 2, 6, 8]),
+        ("Annex\nto the order\n\nFirst,$I\nEnd of list,", &[], &[1, 2, 4, 5]),
+        ("Annex A\nPart 1\n$I\nIssued on 8 January 2027\nPage 1 of 1", &[], &[1, 2, 4, 5]),
+        ("No,Column1\n1,$I\nIssued by the registry", &[], &[1, 3]),
     ] {
         let list = extract_list(text.replace("$G", grouped_id).replace("$I", &format_id(1)));
         assert_eq!(list.items.len(), 1, "{text:?}");
         assert_eq!(list_row_numbers(&list.invalid_rows), expected_invalid_rows, "{text:?}");
+        let mut ambiguous_rows = list_row_numbers(&list.ambiguities);
+        ambiguous_rows.sort_unstable();
+        ambiguous_rows.dedup();
+        assert_eq!(ambiguous_rows, expected_ambiguous_rows, "{text:?}");
     }
 }
 

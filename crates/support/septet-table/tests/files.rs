@@ -95,9 +95,9 @@ fn reports_every_row_without_item() {
         extract_list("Item,Note\r\n#x,first\r\n\r\n#1,\r\n,missing\r\nsee annex,\r\n#2,\r\n#3y,last\r\nEnd", None)
             .unwrap();
     assert_eq!(get_items(&list), [1, 2]);
-    let [invalid_rows, skipped_rows] = [list.invalid_rows, list.skipped_rows]
+    let row_numbers = [list.invalid_rows, list.skipped_rows, list.ambiguities]
         .map(|rows| rows.iter().map(|row| row.location.row_number).collect::<Vec<_>>());
-    assert_eq!((invalid_rows, skipped_rows), (vec![2, 5, 6, 8], vec![1, 9]));
+    assert_eq!(row_numbers, [vec![2, 5, 6, 8], vec![1], vec![9]]);
     assert_eq!(extract_list("#1,5,rent\n#2,6,\"\n#3,7,\"\n", None).unwrap().invalid_rows.len(), 1);
 }
 
@@ -199,7 +199,7 @@ fn reads_sparse_workbook_with_several_sheets() {
     sheet.write(0, 0, "Title").unwrap().write(1_048_575, 16_383, "#7").unwrap();
     let list = extract_list(workbook.save_to_buffer().unwrap(), Some("annex!xfd")).unwrap();
     assert_eq!((list.items[0].0.to_string().as_str(), list.items[0].1), ("sheet \"Annex\", row 1048576", 7));
-    assert_eq!(list.skipped_rows.len(), 2);
+    assert_eq!(list.ambiguities.len(), 2);
 }
 
 #[test]

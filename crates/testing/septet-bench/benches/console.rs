@@ -159,6 +159,7 @@ async fn measure_reveal(run: &Run, session: &WebSession, row_count: usize) -> Re
     measure_preview(maker, "preview of a CSV file", &request, row_count).await?;
     request.targets = write_xlsx(&["No.", "Payment", "Note"], rows().map(|row| row.map(Cell::Text).into()))?;
     measure_preview(maker, "preview of an XLSX file", &request, row_count).await?;
+    request.accept_ambiguities = true;
     let order_id = maker.propose_order(&request).await?.order_id;
     commit_orders(run, "reveal", &[order_id]).await?;
     measure_preview(maker, "preview with full overlap", &request, row_count).await?;

@@ -164,9 +164,10 @@ pub struct OrderPreview {
     pub invalid_rows: Vec<RowReport>,
     /// Every row that repeats an earlier row's target.
     pub duplicate_rows: Vec<RowReport>,
-    /// Every title, header, total and note.
+    /// Every header, hidden row without a target, and other column that resembles targets.
     pub skipped_rows: Vec<RowReport>,
-    /// One cell of each ignored column that can limit the order, and every row whose cells can have shifted.
+    /// One cell of each ignored column that can limit the order, every title, total and note, and every row whose cells
+    /// can have shifted.
     pub ambiguities: Vec<RowReport>,
     /// The most recent overlapping orders.
     pub overlaps: Page<Overlap>,
@@ -349,6 +350,9 @@ pub struct OrderDetail {
 /// What the other orders and this bank's ledger add to an order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OrderReview {
+    /// The ambiguities of the court's list that the proposer's maker has accepted.
+    #[serde(default)]
+    pub ambiguities: Vec<String>,
     /// The most recent other orders with a common target or the same document. A lift has the targets of its freeze.
     pub overlaps: Page<Overlap>,
     /// Number of accounts of a freeze, or of the freeze to lift, that no bank has registered.

@@ -122,6 +122,8 @@ pub fn format_review(order: &OrderRecord, review: &OrderReview) -> String {
         ("Not registered", format_count(review.unregistered_count)),
         ("In other freezes", format_count(review.still_frozen_count)),
     ]);
+    let ambiguities = review.ambiguities.iter().map(|ambiguity| ("Accepted ambiguity", ambiguity.clone()));
+    let fields = fields + &format_fields(&Vec::from_iter(ambiguities));
     if review.overlaps.total_count == 0 {
         return fields;
     }

@@ -31,8 +31,12 @@ const DESCRIPTIVE_HEADINGS: [&str; 19] = [
     "case",
     "case number",
 ];
-/// The headings of free text. A cell of such a column counts if it has a digit, as an amount or a date does.
-const REMARK_HEADINGS: [&str; 6] = ["note", "notes", "remark", "remarks", "comment", "comments"];
+
+/// Returns whether `heading` can stand above an empty column. Other text beside the headings is a remark.
+pub(super) fn is_plain_heading(heading: &str) -> bool {
+    heading.trim_end_matches(['.', ':']).chars().all(char::is_alphabetic)
+        || matches_heading(heading, &DESCRIPTIVE_HEADINGS)
+}
 
 /// Collects the columns that the list does not read, although their content can limit or cancel an item.
 #[derive(Default)]
@@ -48,8 +52,7 @@ impl IgnoredColumns {
         };
         let is_harmless = self.0.contains_key(&key)
             || column_index == 0 && heading.trim_matches('#').is_empty() && is_list_number()
-            || matches_heading(heading, &DESCRIPTIVE_HEADINGS)
-            || matches_heading(heading, &REMARK_HEADINGS) && !text.contains(char::is_numeric);
+            || matches_heading(heading, &DESCRIPTIVE_HEADINGS);
         if !is_harmless {
             let cause = format!("{} is ignored, although it can limit the list", format_column(column_index, heading));
             self.0.insert(key, row.create_cell_report(text, cause));

@@ -1,6 +1,6 @@
-//! Tells a list's first and last rows from the titles and notes around it, when those rows have no valid item.
+//! Finds the header of a list, and the rows between which it has its items.
 //!
-//! A doubtful row counts as part of the list. It is then reported as invalid, and the user decides.
+//! Text outside those rows is not interpreted. It is reported as an ambiguity, and the user decides.
 
 use super::Candidate;
 use crate::table::Row;
@@ -10,67 +10,14 @@ const HEADING_WORDS: [&str; 14] = [
     "account", "address", "adresse", "compte", "conto", "cuenta", "id", "item", "konto", "payment", "refer", "référ",
     "target", "wallet",
 ];
-/// The words that label a count or a sum.
-const TOTAL_WORDS: [&str; 13] = [
-    "anzahl",
-    "count",
-    "gesamt",
-    "gesamtsumme",
-    "insgesamt",
-    "number",
-    "subtotal",
-    "sum",
-    "summe",
-    "totaal",
-    "total",
-    "totale",
-    "zwischensumme",
-];
-/// The words that label a note below a list.
-const NOTE_WORDS: [&str; 7] = ["date", "end", "ende", "fin", "note", "page", "source"];
-/// The other words of such labels, as in "Grand total in EUR" and "End of the list".
-const FILLER_WORDS: [&str; 30] = [
-    "account",
-    "accounts",
-    "amount",
-    "annex",
-    "chf",
-    "comptes",
-    "de",
-    "der",
-    "entries",
-    "eur",
-    "gbp",
-    "grand",
-    "in",
-    "items",
-    "konten",
-    "la",
-    "list",
-    "liste",
-    "of",
-    "one",
-    "order",
-    "payment",
-    "payments",
-    "references",
-    "row",
-    "rows",
-    "target",
-    "targets",
-    "the",
-    "usd",
-];
-/// The first words of a signature line. No name starts with them.
-const SIGNATURE_WORDS: [&str; 2] = ["dated", "signed"];
+/// The other words of such a heading that neither limit nor cancel the items, as in "Account number".
+const NEUTRAL_WORDS: [&str; 6] = ["further", "no", "nr", "number", "recipient", "sender"];
 /// The values that stand for a missing item, and are never a heading.
 const PLACEHOLDERS: [&str; 10] = ["-", "?", "inconnu", "missing", "n/a", "none", "tbc", "tbd", "unbekannt", "unknown"];
 /// The words with which a remark says that an item is missing, as in "not known".
 const NEGATIONS: [&str; 7] = ["inconnu", "keine", "missing", "nicht", "not", "unbekannt", "unknown"];
 /// The largest number of words in a heading, or in a remark that replaces an item.
 const MAX_LABEL_WORDS: usize = 4;
-/// The length from which a cell is a sentence, and not a name.
-const MIN_SENTENCE_WORDS: usize = 6;
 const MIN_GROUPED_DIGITS: usize = 24;
 
 fn split_alphanumeric(text: &str) -> impl Iterator<Item = &str> {
@@ -79,45 +26,6 @@ fn split_alphanumeric(text: &str) -> impl Iterator<Item = &str> {
 
 fn count_cells(row: Row<'_>) -> usize {
     row.iter_cells().count()
-}
-
-/// Returns whether `row` is one cell of prose. Most words of a long name start with a capital letter.
-fn is_sentence(row: Row<'_>) -> bool {
-    let is_prose = |text: &str| {
-        let word_count = text.split_whitespace().count();
-        let capitalized_count = text.split_whitespace().filter(|word| word.starts_with(char::is_uppercase)).count();
-        word_count >= MIN_SENTENCE_WORDS && 2 * capitalized_count <= word_count
-    };
-    count_cells(row) == 1 && row.iter_cells().all(|(_, text)| is_prose(text))
-}
-
-/// Returns whether `text` has one of `label_words`, and otherwise only numbers and [`FILLER_WORDS`].
-fn is_label(text: &str, label_words: &[&str]) -> bool {
-    let words = || text.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty());
-    words().any(|word| label_words.contains(&word))
-        && words().all(|word| label_words.contains(&word) || FILLER_WORDS.contains(&word))
-}
-
-/// Returns the displayed cells of `row` in lowercase, with spaces between them.
-fn join_cells(row: Row<'_>) -> String {
-    Vec::from_iter(row.iter_cells().map(|(_, text)| text.to_lowercase())).join(" ")
-}
-
-/// Returns whether `row` is the label of a total and its value. `Total Energies SE` and a lone `Total` can be names.
-fn is_total(row: Row<'_>) -> bool {
-    let text = join_cells(row);
-    let has_value = text.trim_start_matches(|character: char| !character.is_alphabetic()).contains(char::is_numeric);
-    is_label(&text, &TOTAL_WORDS)
-        && (has_value || split_alphanumeric(&text).count() > 1 && !text.starts_with(char::is_numeric))
-}
-
-/// Returns whether `row` is a note by its label. `Page Group plc` and `Page, Anna` are names.
-fn is_labeled_note(row: Row<'_>) -> bool {
-    let text = join_cells(row);
-    let label = text.split_once(':').map(|(label, _)| label);
-    split_alphanumeric(&text).next().is_some_and(|word| SIGNATURE_WORDS.contains(&word))
-        || is_label(&text, &NOTE_WORDS) && text != "page" && !text.starts_with(char::is_numeric)
-        || label.is_some_and(|label| is_label(label, &NOTE_WORDS) || is_label(label, &TOTAL_WORDS))
 }
 
 /// Returns the number of hexadecimal digits in `text`, if it consists mostly of them and is not a date.
@@ -144,10 +52,18 @@ pub(super) fn is_placeholder(text: &str) -> bool {
     PLACEHOLDERS.contains(&&*text) || split_alphanumeric(&text).count() <= MAX_LABEL_WORDS && is_negated()
 }
 
+fn is_heading_word(word: &str) -> bool {
+    HEADING_WORDS.iter().any(|start| word.starts_with(start))
+}
+
 fn is_known_heading(text: &str) -> bool {
     let text = text.to_lowercase();
-    let is_known_word = |word: &str| HEADING_WORDS.iter().any(|start| word.starts_with(start));
-    split_alphanumeric(&text).count() <= MAX_LABEL_WORDS && split_alphanumeric(&text).any(is_known_word)
+    split_alphanumeric(&text).count() <= MAX_LABEL_WORDS && split_alphanumeric(&text).any(is_heading_word)
+}
+
+/// Returns whether the heading `text` only names the kind of its items. "Released accounts" says more.
+pub(super) fn is_neutral_heading(text: &str) -> bool {
+    split_alphanumeric(&text.to_lowercase()).all(|word| is_heading_word(word) || NEUTRAL_WORDS.contains(&word))
 }
 
 /// Returns the header of the column `column_index`, whose first item is in `first_row`, among the `text_rows` above.
@@ -190,46 +106,14 @@ impl<'a> Extent<'a> {
         self.last_row = std::cmp::max_by_key(self.last_row, column.last_row, |row| row.get_order());
     }
 
-    /// Returns whether `row` should have an item. `is_adjacent` says that the row directly above it should.
-    pub fn contains_row(&self, row: Row<'_>, is_adjacent: bool) -> bool {
-        if self.header.is_some_and(|header| row.has_same_cells(header)) || is_total(row) {
-            return false;
-        }
-        let has_identifier = || {
-            row.iter_cells()
-                .any(|(index, text)| self.column_indexes.contains(&index) && count_identifier_digits(text).is_some())
-        };
-        if row.get_order() > self.last_row.get_order() {
-            has_identifier() || (is_adjacent || count_cells(row) > 1) && self.resembles_record(row)
-        } else if row.get_order() >= self.first_row.get_order() {
-            true
-        } else if let Some(header) = self.header {
-            // Above a real header, a short identifier is the number of a case.
-            let is_real_header = self.column_indexes.iter().any(|&index| is_known_heading(header.get_cell(index)));
-            if row.get_order() > header.get_order() {
-                has_identifier() || !is_sentence(row)
-            } else {
-                has_identifier() && !is_real_header
-            }
-        } else {
-            has_identifier() || !self.first_row.follows_blank_row() && self.resembles_record(row)
-        }
+    /// Returns whether `row` is the header, or repeats it.
+    pub fn is_header(&self, row: Row<'_>) -> bool {
+        self.header.is_some_and(|header| row.has_same_cells(header))
     }
 
-    /// Returns whether `row` has a short remark in place of an item, or fills other columns as the list's rows do.
-    fn resembles_record(&self, row: Row<'_>) -> bool {
-        let is_number = |text: &str| !text.contains(char::is_alphabetic);
-        let has_similar_cell = |(index, text): (u32, &str)| {
-            let sample = [self.last_row, self.first_row]
-                .map(|row| row.get_cell(index))
-                .into_iter()
-                .find(|text| !text.is_empty());
-            match sample {
-                Some(_) if self.column_indexes.contains(&index) => split_alphanumeric(text).count() <= MAX_LABEL_WORDS,
-                Some(sample) => is_number(sample) == is_number(text),
-                None => self.header.is_some_and(|header| !header.get_cell(index).is_empty()),
-            }
-        };
-        !is_labeled_note(row) && !is_sentence(row) && row.iter_cells().any(has_similar_cell)
+    /// Returns whether `row` should have an item, because it is below the header and not below the last item.
+    pub fn contains_row(&self, row: Row<'_>) -> bool {
+        let first_order = self.header.unwrap_or(self.first_row).get_order().min(self.first_row.get_order());
+        (first_order..=self.last_row.get_order()).contains(&row.get_order()) && !self.is_header(row)
     }
 }

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use self::format::ListFormat;
 use self::{
-    ambiguity::{IgnoredColumns, Shift, ShiftCheck},
+    ambiguity::{IgnoredColumns, Shift, ShiftCheck, is_plain_heading},
     format::split_words,
-    margins::Extent,
+    margins::{Extent, is_neutral_heading},
 };
 use crate::{
     Exclusion, ReportedRow, RowLocation, Table, TableError,
@@ -26,6 +26,8 @@ const EXCESS_CELLS_CAUSE: &str = "the row has more cells than the header, so its
     quotation marks around values that contain the delimiter, and give each row as many cells as the header";
 const POSSIBLE_SHIFT_CAUSE: &str =
     "if a value of the row contains the delimiter, another column's content has moved into the selected column";
+const OUTSIDE_TEXT_CAUSE: &str =
+    "the row is ignored as a title, total or note, although it can limit the list or stand for a missing entry";
 
 /// The classification of every non-blank row of a file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,11 +37,10 @@ pub struct List<T> {
     /// Rows that should contain an item but do not, the invalid cells of rows that also have valid items, and items
     /// that are hidden or struck through.
     pub invalid_rows: Vec<ReportedRow>,
-    /// Titles, headers and notes above and below the list, hidden rows without an item, and one report
-    /// for each other column whose cells resemble items.
+    /// Headers, hidden rows without an item, and one report for each other column whose cells resemble items.
     pub skipped_rows: Vec<ReportedRow>,
     /// The reasons why the file can mean something other than `items`: one cell of each ignored column that can limit
-    /// or cancel items, and each row whose cells can have shifted. A person must decide them.
+    /// or cancel items, each title, total and note, and each row whose cells can have shifted. A person must decide them.
     pub ambiguities: Vec<ReportedRow>,
 }
 
@@ -163,20 +164,28 @@ impl Table {
         let has_named_column = column.is_some_and(|name| !name.eq_ignore_ascii_case(ALL_COLUMNS));
         let mut unread_columns = BTreeMap::new();
         let mut ignored_columns = IgnoredColumns::default();
-        let (mut follows_list_row, mut row_count) = (false, 0);
+        // A title can be taken for the header, so a header must say nothing that the user has not selected.
+        let is_plain_header_cell = |sheet_index, (column_index, heading): (u32, &str)| {
+            let key = (sheet_index, column_index);
+            if columns.contains_key(&key) {
+                is_neutral_heading(heading)
+                    || column.is_some_and(|names| names.to_lowercase().contains(&heading.to_lowercase()))
+            } else {
+                cell_counts[&key] > 1 || is_plain_heading(heading)
+            }
+        };
+        let mut row_count = 0;
         for row in self.iter_all_rows() {
             let extent = extents.get(&row.get_sheet_index());
             if list.report_excluded_cells(row, extent, format) {
                 continue;
             }
-            let is_adjacent = follows_list_row && !row.follows_blank_row();
-            follows_list_row =
-                format.resembles_data(row) || extent.is_some_and(|extent| extent.contains_row(row, is_adjacent));
-            row_count += usize::from(follows_list_row);
+            let is_list_row = format.resembles_data(row) || extent.is_some_and(|extent| extent.contains_row(row));
+            row_count += usize::from(is_list_row);
             let shift = shift_check.as_ref().and_then(|check| check.find_shift(row, format));
             if let Some(Shift::ExcessCells) = shift {
                 list.invalid_rows.push(row.create_report(EXCESS_CELLS_CAUSE));
-            } else if follows_list_row {
+            } else if is_list_row {
                 list.ambiguities.extend(shift.map(|_| row.create_report(POSSIBLE_SHIFT_CAUSE)));
                 let mut ignored_cells = Vec::new();
                 let header = extent.and_then(|extent| extent.header);
@@ -205,8 +214,12 @@ impl Table {
                         ignored_columns.add_cell(row, index, text, heading, row_count);
                     }
                 }
+            } else if extent.is_some_and(|extent| extent.is_header(row))
+                && row.iter_cells().all(|cell| is_plain_header_cell(row.get_sheet_index(), cell))
+            {
+                list.skipped_rows.push(row.create_report("header"));
             } else {
-                list.skipped_rows.push(row.create_report("title, header, total or note"));
+                list.ambiguities.push(row.create_report(OUTSIDE_TEXT_CAUSE));
             }
         }
         for ((_, column_index), (report, cell_count)) in unread_columns {

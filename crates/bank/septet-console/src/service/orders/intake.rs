@@ -8,7 +8,7 @@ use septet_ledger::{
     CaseReference, MAX_CASE_TEXT_BYTES, MAX_DISCLOSURE_TARGETS, MAX_FREEZE_ACCOUNTS, MIN_RECIPIENT_BANKS, Order,
     OrderAction, OrderKind, Recipients, TargetLabel,
 };
-use septet_messages::console::{IntakeDetails, Proposal, SignedProposal};
+use septet_messages::console::{IntakeDetails, ListReport, Proposal, SignedProposal};
 use septet_table::RowLocation;
 use sha2::{Digest as _, Sha256};
 use tokio::task::block_in_place;
@@ -25,7 +25,7 @@ use crate::{
         MAX_DOCUMENT_BYTES, OrderPreview, OrderRecord, OrderRequest, OrderStatus, Overlap, Page, RowReport, TargetRow,
         has_result,
     },
-    service::{Console, Officer, Permission, jobs::Job, normalize_text},
+    service::{Console, Officer, Permission, is_control_character, jobs::Job, normalize_text},
     storage::query_rows,
     time::{DAY_MS, MAX_TIME_MS, get_ledger_time_ms, get_time_ms},
 };
@@ -35,6 +35,9 @@ const MAX_APPROVAL_PERIOD_DAYS: u64 = 90;
 const MAX_PREVIEWED_TARGETS: usize = 100;
 const MAX_LEGAL_BASIS_BYTES: usize = 1000;
 const MAX_DOCUMENT_NAME_BYTES: usize = 255;
+/// A proposal describes this many ambiguities, and a further line counts the others.
+const MAX_DESCRIBED_AMBIGUITIES: usize = 50;
+const MAX_AMBIGUITY_BYTES: usize = 2000;
 
 /// What a maker has confirmed about the target list of a preview.
 #[derive(Clone, Copy)]
@@ -108,6 +111,16 @@ fn sort_by_location(locations: &[RowLocation], labels: &[TargetLabel]) -> impl I
     rows.into_iter().map(|(location, &target)| TargetRow { location: location.to_string(), target })
 }
 
+fn describe_ambiguities(ambiguities: &[RowReport]) -> Vec<String> {
+    let (described, others) = ambiguities.split_at(ambiguities.len().min(MAX_DESCRIBED_AMBIGUITIES));
+    let describe_row = |RowReport { location, text, cause }: &RowReport| {
+        let line = format!("{location}, \"{text}\": {cause}").replace(is_control_character, " ");
+        line[..line.floor_char_boundary(MAX_AMBIGUITY_BYTES)].to_owned()
+    };
+    let remainder = (!others.is_empty()).then(|| format!("further ambiguous rows: {}", others.len()));
+    described.iter().map(describe_row).chain(remainder).collect()
+}
+
 pub(super) fn hash_document(document: &[u8]) -> Digest {
     block_in_place(|| Digest(Sha256::digest(document).into()))
 }
@@ -122,6 +135,16 @@ pub(super) fn normalize_proposal(proposal: &mut Proposal) -> Result<()> {
         ("the document's name", &mut details.document_name, MAX_DOCUMENT_NAME_BYTES),
     ] {
         *text = normalize_text(field, text, max_bytes)?;
+    }
+    let ambiguities = &mut details.list_report.ambiguities;
+    require!(
+        ambiguities.len() <= MAX_DESCRIBED_AMBIGUITIES + 1,
+        InvalidInput,
+        "the proposal describes {} ambiguities, and the limit is {MAX_DESCRIBED_AMBIGUITIES}",
+        ambiguities.len()
+    );
+    for text in ambiguities {
+        *text = normalize_text("an ambiguity", text, MAX_AMBIGUITY_BYTES)?;
     }
     require!(details.served_ms <= details.deadline_ms, InvalidInput, "the deadline is before the time of service");
     require!(details.deadline_ms <= MAX_TIME_MS, InvalidInput, "the deadline is after the year 9998");
@@ -221,7 +244,12 @@ impl Console {
         officer.check_permission(Permission::EnterOrders)?;
         check_request(request)?;
         let (action, targets) = self.read_action(request).await?;
-        let proposal = self.build_proposal(request, action, targets.invalid_rows.len() as u32)?;
+        let ambiguities = convert_reports(targets.ambiguities);
+        let list_report = ListReport {
+            excluded_row_count: targets.invalid_rows.len() as u32,
+            ambiguities: describe_ambiguities(&ambiguities),
+        };
+        let proposal = self.build_proposal(request, action, list_report)?;
         if let Some(court_key) = request.court_key {
             self.check_court_key(&proposal.order.case.court, court_key).await?;
         }
@@ -240,7 +268,7 @@ impl Console {
             invalid_rows: convert_reports(targets.invalid_rows),
             duplicate_rows: convert_reports(targets.duplicate_rows),
             skipped_rows: convert_reports(targets.skipped_rows),
-            ambiguities: convert_reports(targets.ambiguities),
+            ambiguities,
         };
         let (order_id, signature) = (proposal.order.compute_id(), self.console_key.sign(&proposal.compute_digest()));
         let intake_hash = compute_intake_hash(&proposal.order);
@@ -300,7 +328,7 @@ impl Console {
         Ok(())
     }
 
-    fn build_proposal(&self, request: &OrderRequest, action: OrderAction, excluded_row_count: u32) -> Result<Proposal> {
+    fn build_proposal(&self, request: &OrderRequest, action: OrderAction, list_report: ListReport) -> Result<Proposal> {
         let now_ms = get_time_ms();
         let period_ms = request.deadline_ms.saturating_sub(now_ms) + DEFAULT_APPROVAL_PERIOD_MS;
         // Fast clocks can have left block time far ahead of this clock.
@@ -320,7 +348,7 @@ impl Console {
                 served_ms: request.served_ms.unwrap_or(now_ms),
                 deadline_ms: request.deadline_ms,
                 document_name: request.document_name.clone(),
-                excluded_row_count,
+                list_report,
             },
         };
         normalize_proposal(&mut proposal)?;

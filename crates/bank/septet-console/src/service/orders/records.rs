@@ -129,7 +129,7 @@ impl Console {
         target_error: Option<&str>,
     ) -> Result<()> {
         let Proposal { order, details } = &content.signed_proposal.proposal;
-        let IntakeDetails { legal_basis, served_ms, deadline_ms, document_name, excluded_row_count } = details;
+        let IntakeDetails { legal_basis, served_ms, deadline_ms, document_name, list_report } = details;
         self.insert_order(connection, content.order_id, order, *served_ms)?;
         let search_text = format!("{} {} {legal_basis}", order.case.court, order.case.case_number).to_lowercase();
         let mut statement = connection.prepare_cached(
@@ -143,7 +143,7 @@ impl Console {
             served_ms,
             deadline_ms,
             document_name,
-            excluded_row_count,
+            list_report.excluded_row_count,
             target_error,
             search_text,
             (order.proposer == self.bank).then(|| compute_intake_hash(order)),
@@ -198,6 +198,14 @@ impl Console {
         match self.load_targets(order_id) {
             Err(error) if error.code == ErrorCode::Unavailable => Ok(Vec::new()),
             result => result,
+        }
+    }
+
+    /// Returns the ambiguities that the proposer has accepted, or none if the proposal has not arrived.
+    pub(super) fn find_ambiguities(&self, order_id: OrderId) -> Result<Vec<String>> {
+        match self.load_proposal(order_id) {
+            Err(error) if error.code == ErrorCode::Unavailable => Ok(Vec::new()),
+            result => Ok(result?.proposal.details.list_report.ambiguities),
         }
     }
 

@@ -28,6 +28,7 @@ impl Console {
         // A lift is compared by the accounts of its freeze.
         let labels = self.find_targets(order.lifts.unwrap_or(order_id))?;
         let mut review = OrderReview {
+            ambiguities: self.find_ambiguities(order_id)?,
             overlaps: self.find_overlaps(&labels, order.document_hash, Some(&order))?,
             unregistered_count: 0,
             still_frozen_count: 0,

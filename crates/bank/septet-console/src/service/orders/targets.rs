@@ -250,7 +250,7 @@ mod tests {
         let targets = TargetList::read(&OrderRequest::new_sample(OrderKind::Reveal, "1", rows)).unwrap();
         assert_eq!(targets.labels.iter().map(ToString::to_string).collect::<Vec<_>>(), ["P3-01020304", "P7-0A0B0C0D"]);
         let list_rows = |rows| convert_reports(rows).into_iter().map(|row| row.location).collect::<Vec<_>>();
-        assert_eq!(list_rows(targets.skipped_rows), ["row 1"]);
+        assert_eq!(list_rows(targets.ambiguities), ["row 1"]);
         assert_eq!(list_rows(targets.invalid_rows), ["row 2", "row 6"]);
         assert_eq!(list_rows(targets.duplicate_rows), ["row 5"]);
     }

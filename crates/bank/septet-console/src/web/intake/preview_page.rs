@@ -123,7 +123,8 @@ fn render_confirmation(
             @if preview.target_count > 0 && !preview.ambiguities.is_empty() { p { label.inline {
                 input type="checkbox" name="accept_ambiguities" required;
                 @if is_freeze { "Freeze the whole balance of each valid account" } @else { "Use every valid target" }
-                ", despite " (format_count(preview.ambiguities.len(), "ambiguous row")) ". The audit log records this."
+                ", despite " (format_count(preview.ambiguities.len(), "ambiguous row"))
+                ". The reviewers of all banks see these rows."
             } } }
             @if preview.target_count > 0 && !drafts.is_empty() { (render_draft_choice(drafts)) }
             .actions {

@@ -19,6 +19,12 @@ pub fn render_warnings(order: &OrderRecord, review: &OrderReview) -> Markup {
         @if let Some(error) = &review.ledger_error {
             p.notice.warning { "The order was not compared with the ledger. " (capitalize(error)) "." }
         }
+        @if !review.ambiguities.is_empty() { div.notice.warning {
+            strong { "The proposer has accepted an ambiguous list." }
+            " Compare these parts, which the order ignores, with the court's document."
+            @if order.kind == OrderKind::Freeze { " The freeze holds the whole balance of each account." }
+            ul { @for ambiguity in &review.ambiguities { li { (capitalize(ambiguity)) } } }
+        } }
         @if let Some(error) = &review.court_key_error {
             p.notice.error { strong { "The ledger will refuse this order. " } (capitalize(error)) "." }
         } @else if review.is_court_key_registered {
