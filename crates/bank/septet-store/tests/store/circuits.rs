@@ -134,8 +134,8 @@ fn accepts_bounded_parts_only_during_a_ceremony() {
     let mut bank = TestBank::at_genesis();
     bank.assert_rejected(&create_part(&bank, 1), Rejection::CeremonyClosed);
 
-    let genesis = GenesisContent { test_network: None, ..(*bank.genesis).clone() }.try_into().unwrap();
-    let mut bank = TestBank::open(Default::default(), &genesis).unwrap();
+    let content = GenesisContent { test_network: None, format_version: RuleVersion::V3, ..(*bank.genesis).clone() };
+    let mut bank = TestBank::open(Default::default(), &content.try_into().unwrap()).unwrap();
     bank.assert_accepted(&create_part(&bank, (128 << 20) - 4_096));
     bank.assert_accepted(&create_part(&bank, 1));
     bank.assert_rejected(&create_part(&bank, 2), Rejection::CeremonyClosed);

@@ -8,8 +8,11 @@ use septet_proof::{CIRCUIT_VERSION, VerifyingKey, circuit::Circuit};
 use serde::Serialize;
 use std::{collections::BTreeMap, sync::Arc};
 
-/// The most that one bank may post for one ceremony.
-const MAX_CEREMONY_BYTES: u64 = 128 << 20;
+/// The most that one bank may post for one ceremony. It covers five contributions to each phase of the largest circuit,
+/// which an honest bank posts if it loses every race.
+const MAX_CEREMONY_BYTES: u64 = 256 << 20;
+/// The same before rule version 4, which has no sweep circuit.
+const MAX_CEREMONY_BYTES_BEFORE_V4: u64 = 128 << 20;
 /// The least that a part counts toward [`MAX_CEREMONY_BYTES`], which bounds the number of parts.
 const MIN_CEREMONY_PART_BYTES: u64 = 4 << 10;
 
@@ -93,7 +96,9 @@ impl LedgerState {
 
     pub(super) fn count_ceremony_part(&mut self, bank: BankId, part: &[u8]) -> Result<(), Rejection> {
         let byte_count = self.ceremony_byte_counts[bank.to_index()] + MIN_CEREMONY_PART_BYTES.max(part.len() as u64);
-        require(self.find_open_ceremony().is_some() && byte_count <= MAX_CEREMONY_BYTES, Rejection::CeremonyClosed)?;
+        let max_byte_count =
+            if self.get_rule_version() >= RuleVersion::V4 { MAX_CEREMONY_BYTES } else { MAX_CEREMONY_BYTES_BEFORE_V4 };
+        require(self.find_open_ceremony().is_some() && byte_count <= max_byte_count, Rejection::CeremonyClosed)?;
         self.ceremony_byte_counts[bank.to_index()] = byte_count;
         Ok(())
     }

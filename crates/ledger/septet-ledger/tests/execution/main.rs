@@ -1,6 +1,7 @@
 //! The execution rules, on an executor without a store.
 
 mod accounts;
+mod ceremonies;
 mod freezes;
 mod keys;
 mod memory_bank;
