@@ -171,7 +171,7 @@ impl CertifiedView {
     }
 
     fn check_payment(&self, probe: &PaymentProbe, origins: &[Option<KeyOrigin>]) -> ReadResult<PaymentCheck> {
-        if let Some(&Some(KeyOrigin::Entry(sequence))) = origins.first() {
+        if let Some(sequence) = probe.find_matching_entry(origins) {
             let entry = self.tables.read_entry(sequence)?.entry;
             if entry.operation_hash == probe.body_hash {
                 return Ok(PaymentCheck::Committed(self.build_certificate(entry)?.into()));

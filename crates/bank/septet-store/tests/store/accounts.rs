@@ -1,10 +1,14 @@
 //! What readers get of account operations and sweeps.
 
-use crate::test_bank::*;
+use crate::{
+    snapshots::{catch_up, certify_snapshot, fill_gap},
+    test_bank::*,
+};
 use septet_crypto::{Nullifier, encode};
 use septet_fixtures::*;
 use septet_ledger::{
     AccountBody, AccountKind, Operation, Rejection, Sequence, SweepBody,
+    execution::Outcome,
     view::{
         CheckPayments, FindPayment, GetBucket, GetNotePosition, GetPaymentKeys, GetWalletOperation, ListBankActions,
         NullifierPrefix, NullifierStatus, PaymentCheck, PaymentProbe, ReferenceError, ResolveReferences,
@@ -96,4 +100,42 @@ fn serves_a_state_like_the_change_of_a_payment() {
     assert_eq!(bank.run_query(GetBucket { prefix: 0, prefix_bits: 8, positions: 0..4 }).entries, []);
     let query = ListBankActions { bank: BANK_1, first_sequence: sequence, end_sequence: Sequence(sequence.0 + 2) };
     assert_eq!(bank.run_query(query).actions, []);
+}
+
+#[test]
+fn refuses_repeated_keys_after_a_snapshot_install_and_backfills_an_opening() {
+    let (mut peer, body, sweep, sequence) = create_bank();
+    let kind = AccountKind::Opening { account: derive_account(1), tracing_point: body.transition.ephemeral_key };
+    let create_opening = |bank: &TestBank, index| {
+        Operation::Account(AccountBody { kind, ..create_account_body(bank.get_state(), index) }.into())
+    };
+    peer.assert_accepted(&peer.create_registration(1));
+    let opening_sequence = peer.assert_accepted(&create_opening(&peer, 3));
+    peer.commit_block(1, peer.create_payments(100..120));
+    let certified = certify_snapshot(&peer);
+    peer.commit_block(1, Vec::new());
+    let mut bank = catch_up(TestBank::at_genesis(), &peer, &certified).unwrap();
+
+    // An outdated copy of the wallet pays the same id from the same state, and absorbs another note.
+    let mut outdated = create_account_body(bank.get_state(), 4);
+    (outdated.id_nullifier, outdated.transition.state_nullifier) = (body.id_nullifier, body.transition.state_nullifier);
+    let operations = vec![
+        Operation::Account(outdated.into()),
+        create_opening(&bank, 5),
+        Operation::Account(body.into()),
+        Operation::Sweep(sweep.into()),
+        create_opening(&bank, 3),
+    ];
+    let probes = operations.iter().map(|item| PaymentProbe::new(item.to_proven_body().unwrap(), item.compute_hash()));
+    let checks = bank.run_query(CheckPayments(probes.collect()));
+    assert_eq!(checks[..2], [PaymentCheck::RepeatedId(sequence), PaymentCheck::Rejected(Rejection::SpentNullifier)]);
+    // Only the missing entries tell whether they are these very operations.
+    assert_eq!(checks[2..], [PaymentCheck::Unknown, PaymentCheck::Unknown, PaymentCheck::Unknown]);
+
+    let spent = Outcome::Rejected(Rejection::SpentNullifier);
+    let [duplicate, duplicate_opening] = [sequence, opening_sequence].map(|sequence| Outcome::Duplicate { sequence });
+    assert_eq!(bank.commit_block(1, operations).outcomes, [duplicate, spent, duplicate, spent, duplicate_opening]);
+    fill_gap(&bank, &peer).unwrap();
+    let [actual, expected] = [&bank, &peer].map(|bank| bank.run_query(GetWalletOperation(opening_sequence)).unwrap());
+    assert_eq!(actual.operation, expected.operation);
 }

@@ -84,6 +84,13 @@ impl PaymentProbe {
         let body = body.into();
         Self { body_hash, keys: body.list_keys(), context: body.get_context(), public_action: body.get_public_action() }
     }
+
+    /// Returns the only entry that can be this very operation, given the `origins` of its keys: one that has added them all.
+    pub fn find_matching_entry(&self, origins: &[Option<KeyOrigin>]) -> Option<Sequence> {
+        let (own_origins, _) = split_origins(self.public_action, origins);
+        let (first, others) = own_origins.split_first()?;
+        first.filter(|_| others.iter().all(|origin| origin == first))?.to_sequence()
+    }
 }
 
 impl LedgerState {
@@ -119,8 +126,7 @@ impl LedgerState {
         if let Some(sequence) = find_id_entry(context, origins) {
             return Ok(Outcome::Duplicate { sequence });
         }
-        let is_opening = public_action == Some(PublicAction::Opening);
-        let (own_origins, registration) = origins.split_at(origins.len().saturating_sub(is_opening.into()));
+        let (own_origins, registration) = split_origins(public_action, origins);
         require(own_origins.iter().all(Option::is_none), Rejection::SpentNullifier)?;
 
         require(context.ledger_id == self.checkpoint.ledger_id, Rejection::WrongLedger)?;
@@ -140,6 +146,15 @@ impl LedgerState {
         require(public_action != Some(PublicAction::Burn), Rejection::ExcessBurn)?;
         Ok(self.accept_operation())
     }
+}
+
+/// Returns the origins of the keys that the operation adds, and that of an opening's registration.
+fn split_origins(
+    public_action: Option<PublicAction>,
+    origins: &[Option<KeyOrigin>],
+) -> (&[Option<KeyOrigin>], &[Option<KeyOrigin>]) {
+    let is_opening = public_action == Some(PublicAction::Opening);
+    origins.split_at(origins.len().saturating_sub(is_opening.into()))
 }
 
 /// Returns the entry that has spent the id nullifier of an account operation.

@@ -23,7 +23,7 @@ pub enum PaymentCheck {
     Committed(Box<CommitCertificate>),
     /// Execution would reject it.
     Rejected(Rejection),
-    /// A nullifier is spent by an entry that this bank cannot read at present, which may be this very payment.
+    /// One entry has all of its keys, and so may be this very payment. This bank cannot read that entry at present.
     Unknown,
     /// This entry, which is another operation, has spent the id nullifier.
     RepeatedId(Sequence),
