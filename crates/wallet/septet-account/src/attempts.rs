@@ -1,0 +1,251 @@
+//! Takes an attempt from its witness to its submission, and retries or abandons it.
+//!
+//! Every doubt has one remedy: look the attempt's nullifiers up, and then prove again under a new anchor.
+
+use crate::assembly::{Assembly, Draft, Purpose, assemble_operation};
+use crate::chains::{Action, Attempt, Head, Phase, Proving, list_subaccounts};
+use crate::step::Step;
+use crate::{Account, Answer, Failure, Request, RequestId, Witness};
+use septet_crypto::{FreezeWitness, Note, Nullifier, PaymentId, Subaccount};
+
+/// An attempt remembers this many of its submissions. The commit of an earlier one only causes a scan.
+const MAX_REMEMBERED_SUBMISSIONS: usize = 8;
+
+fn get_attempt(account: &mut Account, subaccount: Subaccount) -> &mut Attempt {
+    account.chains[subaccount].attempt.as_mut().expect("the subaccount has an attempt")
+}
+
+fn get_note(account: &Account, position: u64) -> Note {
+    account.notes.get_note(position).expect("a spent note leaves its attempt").note
+}
+
+pub(crate) fn derive_note_nullifier(account: &Account, position: u64) -> Nullifier {
+    account.identity.keys.spending_key.derive_nullifier(&get_note(account, position).commit(), position)
+}
+
+/// Starts an attempt in an idle subaccount, at a random time after the last event to which banks could link it.
+pub(crate) fn start_attempt(
+    account: &mut Account,
+    step: &mut Step,
+    subaccount: Subaccount,
+    (action, payment): (Action, Option<PaymentId>),
+    positions: Vec<u64>,
+) {
+    positions.iter().for_each(|&position| account.notes.reserve_note(position));
+    payment.inspect(|&id| account.payments.reserve_payment(id));
+    let chain = &mut account.chains[subaccount];
+    let event_time_ms = account.progress.access_time_ms.max(chain.head.map_or(0, |head| head.settlement_time_ms));
+    let max_delay_ms = if positions.len() > 1 { 0 } else { account.settings.max_delay_ms };
+    let phase = Phase::Waiting { due_time_ms: event_time_ms.min(step.time_ms) + step.generate_number(max_delay_ms) };
+    chain.attempt = Some(Attempt { action, payment, positions, submissions: None, phase, failure_count: 0 });
+}
+
+/// Removes the subaccount's attempt, if it has one. It must never have been submitted, or its state must be spent.
+pub(crate) fn end_attempt(account: &mut Account, step: &mut Step, subaccount: Subaccount) {
+    if let Some(attempt) = account.chains[subaccount].attempt.take() {
+        for position in attempt.positions {
+            account.notes.release_note(step, position, attempt.submissions.is_some());
+        }
+        attempt.payment.inspect(|&id| account.payments.release_payment(id));
+    }
+    account.chains.save_chain(step, subaccount);
+}
+
+/// Gives up the attempt's action. If banks have seen it, an operation that pays nothing consumes its state and notes.
+pub(crate) fn abandon_attempt(account: &mut Account, step: &mut Step, subaccount: Subaccount) {
+    let attempt = get_attempt(account, subaccount);
+    if attempt.submissions.is_none() {
+        return end_attempt(account, step, subaccount);
+    }
+    if attempt.action != Action::Open {
+        attempt.action = Action::Absorb;
+    }
+    attempt.phase = Phase::Waiting { due_time_ms: step.time_ms };
+    account.chains.save_chain(step, subaccount);
+}
+
+/// Abandons an attempt whose payment no submission can make any more.
+pub(crate) fn detach_payment(account: &mut Account, step: &mut Step, subaccount: Subaccount) {
+    get_attempt(account, subaccount).payment.take().inspect(|&id| account.payments.release_payment(id));
+    abandon_attempt(account, step, subaccount);
+}
+
+/// Abandons an attempt whose note another operation has spent.
+pub(crate) fn remove_note(account: &mut Account, step: &mut Step, subaccount: Subaccount, position: u64) {
+    get_attempt(account, subaccount).positions.retain(|&other| other != position);
+    abandon_attempt(account, step, subaccount);
+}
+
+pub(crate) fn start_due_requests(account: &mut Account, step: &mut Step) {
+    if account.progress.is_behind {
+        return;
+    }
+    // The first operation of any other subaccount shows a state of subaccount 0, which a restart can have lost.
+    let is_opened = account.chains[Subaccount::MAIN].head.is_some();
+    for subaccount in list_subaccounts().filter(|&subaccount| is_opened || subaccount == Subaccount::MAIN) {
+        if let Some(Attempt { phase: Phase::Waiting { due_time_ms }, submissions, .. }) =
+            &account.chains[subaccount].attempt
+            && step.poll_time(*due_time_ms)
+        {
+            match submissions {
+                Some(_) => request_check(account, step, subaccount),
+                None => request_witness(account, step, subaccount),
+            }
+        }
+    }
+}
+
+/// Applies the answer that the attempt waits for. If that had consumed its state, the attempt would have ended.
+pub(crate) fn advance_attempt(
+    account: &mut Account,
+    step: &mut Step,
+    subaccount: Subaccount,
+    request: RequestId,
+    answer: Answer,
+) {
+    let is_behind = account.progress.is_behind;
+    let attempt = get_attempt(account, subaccount);
+    match (std::mem::take(&mut attempt.phase), answer) {
+        (Phase::Checking(_), Answer::Operations { time_ms, .. }) if !is_behind => {
+            let is_expired = attempt.submissions.as_ref().is_some_and(|submissions| time_ms > submissions.expiry_ms);
+            if let Some(id) = attempt.payment.filter(|_| is_expired) {
+                account.payments.fail_payment(step, id, Failure::Expired);
+                detach_payment(account, step, subaccount);
+            }
+            request_witness(account, step, subaccount);
+        }
+        (Phase::Fetching { source, .. }, Answer::Witness(witness)) => {
+            if check_witness(account, step, subaccount, &witness) {
+                request_proof(account, step, subaccount, source, &witness);
+            }
+        }
+        (Phase::Proving(mut proving), _) if proving.notice_request == Some(request) => {
+            proving.notice_request = None;
+            submit_when_ready(account, step, subaccount, proving);
+        }
+        (Phase::Proving(mut proving), Answer::Proof(proof)) => {
+            proving.proof = Some(proof);
+            submit_when_ready(account, step, subaccount, proving);
+        }
+        (Phase::Submitting(_), Answer::Rejected) => {
+            attempt.payment.inspect(|&id| account.payments.fail_payment(step, id, Failure::Rejected));
+            abandon_attempt(account, step, subaccount);
+            delay_attempt(account, step, subaccount);
+        }
+        _ => delay_attempt(account, step, subaccount),
+    }
+}
+
+fn delay_attempt(account: &mut Account, step: &mut Step, subaccount: Subaccount) {
+    let attempt = get_attempt(account, subaccount);
+    attempt.phase = Phase::Waiting { due_time_ms: step.schedule_retry(&mut attempt.failure_count) };
+}
+
+fn request_check(account: &mut Account, step: &mut Step, subaccount: Subaccount) {
+    let (identity, chain) = (&account.identity, &account.chains[subaccount]);
+    let attempt = chain.attempt.as_ref().expect("the subaccount has an attempt");
+    let mut nullifiers = vec![identity.derive_state_nullifier(subaccount, chain.get_counter())];
+    nullifiers.extend(attempt.positions.iter().map(|&position| derive_note_nullifier(account, position)));
+    nullifiers.extend(attempt.payment.map(|id| {
+        let (keys, escrow_key) = (&identity.keys, &identity.ledger.escrow_key);
+        keys.spending_key.derive_id_nullifier(keys.address.account_id, id.into(), escrow_key)
+    }));
+    let request = account.request_ids.add_request(step, Request::FindSubmitted(nullifiers));
+    get_attempt(account, subaccount).phase = Phase::Checking(request);
+}
+
+fn request_witness(account: &mut Account, step: &mut Step, subaccount: Subaccount) {
+    let source = account.chains[subaccount].head.or(account.chains[Subaccount::MAIN].head);
+    let mut positions = get_attempt(account, subaccount).positions.clone();
+    let is_sweep = positions.len() > 1;
+    positions.extend(source.map(|head| head.position));
+    let request = account.request_ids.add_request(step, Request::FetchWitness { positions, is_sweep });
+    get_attempt(account, subaccount).phase = Phase::Fetching { request, source };
+}
+
+/// Returns whether the attempt may be proved under `witness`, and otherwise abandons or delays it.
+fn check_witness(account: &mut Account, step: &mut Step, subaccount: Subaccount, witness: &Witness) -> bool {
+    let Attempt { action, payment, positions, submissions, .. } = get_attempt(account, subaccount).clone();
+    if action == Action::Open || positions.len() > 1 {
+        return true;
+    }
+    let Some(freeze_witness) = &witness.freeze_witness else {
+        // A submitted payment could commit after an unfreeze, so it stays pending until its anchor expires.
+        if submissions.is_none() && matches!(action, Action::Pay | Action::Move(_)) {
+            end_attempt(account, step, subaccount);
+        } else {
+            delay_attempt(account, step, subaccount);
+        }
+        account.payments.fail_waiting_payments(step, Failure::Frozen);
+        return false;
+    };
+    account.floor = if let FreezeWitness::Hold(hold) = freeze_witness { Some(hold.floor) } else { None };
+
+    let instruction = payment.filter(|_| action == Action::Pay).and_then(|id| account.payments.get_instruction(id));
+    let outflow = match action {
+        Action::Move(amount) => amount.into(),
+        _ => instruction.map_or(0, |instruction| u128::from(instruction.amount)),
+    };
+    let absorbed: u128 = positions.iter().map(|&position| get_note(account, position).amount).sum();
+    let is_blocked = account.floor.is_some_and(|floor| match subaccount {
+        Subaccount::MAIN => {
+            outflow > 0 && account.chains[subaccount].get_balance() + absorbed < outflow + u128::from(floor)
+        }
+        _ => action == Action::Pay,
+    });
+    let expired_id = instruction
+        .filter(|instruction| submissions.is_none() && witness.anchor.time_ms > instruction.expiry_ms)
+        .map(|instruction| instruction.id);
+    expired_id.inspect(|&id| account.payments.fail_payment(step, id, Failure::Expired));
+    if is_blocked || expired_id.is_some() {
+        abandon_attempt(account, step, subaccount);
+        return false;
+    }
+    true
+}
+
+fn request_proof(
+    account: &mut Account,
+    step: &mut Step,
+    subaccount: Subaccount,
+    source: Option<Head>,
+    witness: &Witness,
+) {
+    let attempt = account.chains[subaccount].attempt.as_ref().expect("the subaccount has an attempt");
+    let purpose = match attempt.action {
+        Action::Open => Purpose::Opening,
+        Action::Absorb => Purpose::Absorption,
+        Action::Move(amount) => Purpose::Move(amount),
+        Action::Pay => {
+            let instruction = attempt.payment.and_then(|id| account.payments.get_instruction(id));
+            Purpose::Payment(instruction.expect("an attempt stops paying when its payment ends"))
+        }
+    };
+    let notes = attempt.positions.iter().map(|&position| get_note(account, position)).collect();
+    let draft =
+        Draft { subaccount, source: source.map(|head| head.state), notes, purpose, entropy: step.generate_bytes() };
+    let Some(Assembly { body, task, notice }) = assemble_operation(&account.identity, &draft, witness) else {
+        return delay_attempt(account, step, subaccount);
+    };
+    let proof_request = account.request_ids.add_request(step, Request::Prove(task));
+    let notice_request =
+        notice.map(|notice| account.request_ids.add_request(step, Request::StoreNotice(notice.into())));
+    let proving =
+        Proving { body, anchor_expiry_ms: witness.anchor_expiry_ms, proof_request, proof: None, notice_request };
+    get_attempt(account, subaccount).phase = Phase::Proving(proving.into());
+}
+
+/// This is the only source of [`Request::Submit`], and it saves the attempt in the same step.
+fn submit_when_ready(account: &mut Account, step: &mut Step, subaccount: Subaccount, proving: Box<Proving>) {
+    let (Some(proof), None) = (proving.proof, proving.notice_request) else {
+        get_attempt(account, subaccount).phase = Phase::Proving(proving);
+        return;
+    };
+    let submissions = get_attempt(account, subaccount).submissions.get_or_insert_default();
+    submissions.expiry_ms = submissions.expiry_ms.max(proving.anchor_expiry_ms);
+    submissions.state_commitments.insert(0, proving.body.get_state_commitment());
+    submissions.state_commitments.truncate(MAX_REMEMBERED_SUBMISSIONS);
+    account.chains.save_chain(step, subaccount);
+    let request = account.request_ids.add_request(step, Request::Submit(proving.body, proof));
+    get_attempt(account, subaccount).phase = Phase::Submitting(request);
+}

@@ -1,0 +1,159 @@
+//! The latest state of each subaccount, and the one attempt that is to consume it.
+
+use crate::records::WorkingValue;
+use crate::step::Step;
+use crate::{OperationBody, RequestId};
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_crypto::{AccountState, Amount, NoteCommitment, PaymentId, Subaccount};
+use septet_proof::Proof;
+use std::ops::{Index, IndexMut};
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Head {
+    pub state: AccountState,
+    pub position: u64,
+    /// When the wallet learned of the state, by its own clock.
+    pub settlement_time_ms: u64,
+}
+
+/// What the next proof of an attempt does besides absorbing its notes.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Action {
+    Open,
+    Absorb,
+    Pay,
+    Move(Amount),
+}
+
+/// The answer that an attempt waits for.
+#[derive(Clone)]
+pub(crate) enum Phase {
+    /// None. At this time, the attempt looks its nullifiers up if it was submitted, and otherwise fetches a witness.
+    Waiting {
+        due_time_ms: u64,
+    },
+    Checking(RequestId),
+    Fetching {
+        request: RequestId,
+        source: Option<Head>,
+    },
+    Proving(Box<Proving>),
+    Submitting(RequestId),
+}
+
+impl Default for Phase {
+    fn default() -> Self {
+        Self::Waiting { due_time_ms: 0 }
+    }
+}
+
+/// The proof and the notice are requested together, and the submission follows both.
+#[derive(Clone)]
+pub(crate) struct Proving {
+    pub body: OperationBody,
+    pub anchor_expiry_ms: u64,
+    pub proof_request: RequestId,
+    pub proof: Option<Proof>,
+    pub notice_request: Option<RequestId>,
+}
+
+/// What banks may have received of an attempt.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Submissions {
+    /// None of them can commit after this block time.
+    pub expiry_ms: u64,
+    /// The new states of the latest ones. Any other operation suggests that another copy of the wallet is in use.
+    pub state_commitments: Vec<NoteCommitment>,
+}
+
+/// The work that is to consume a state. From its first submission until that state is spent, it is saved, gains no note,
+/// and changes its action only to [`Action::Absorb`].
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Attempt {
+    pub action: Action,
+    /// The payment that a submission may make, even after the action has changed.
+    pub payment: Option<PaymentId>,
+    pub positions: Vec<u64>,
+    pub submissions: Option<Submissions>,
+    #[borsh(skip)]
+    pub phase: Phase,
+    #[borsh(skip)]
+    pub failure_count: u32,
+}
+
+impl Attempt {
+    pub fn is_waiting_for(&self, id: RequestId) -> bool {
+        match &self.phase {
+            Phase::Waiting { .. } => false,
+            Phase::Checking(request) | Phase::Fetching { request, .. } | Phase::Submitting(request) => *request == id,
+            Phase::Proving(proving) => {
+                (proving.proof_request == id && proving.proof.is_none()) || proving.notice_request == Some(id)
+            }
+        }
+    }
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Chain {
+    pub head: Option<Head>,
+    pub attempt: Option<Attempt>,
+    /// Lost blocks had the nullifiers of the states with a lower counter, so those states must pay nothing.
+    pub exposed_state_count: u64,
+}
+
+impl Chain {
+    pub fn get_balance(&self) -> u128 {
+        self.head.map_or(0, |head| head.state.balance.into())
+    }
+
+    pub fn get_counter(&self) -> u64 {
+        self.head.map_or(0, |head| head.state.counter)
+    }
+}
+
+pub(crate) struct Chains(Vec<Chain>);
+
+pub(crate) fn list_subaccounts() -> impl Iterator<Item = Subaccount> {
+    (0..Subaccount::COUNT).map(|number| number.try_into().expect("the number is below the count"))
+}
+
+impl Default for Chains {
+    fn default() -> Self {
+        Self(list_subaccounts().map(|_| Chain::default()).collect())
+    }
+}
+
+impl Chains {
+    pub fn get_total(&self) -> u128 {
+        self.0.iter().map(Chain::get_balance).sum()
+    }
+
+    pub fn list_attempts(&self) -> impl Iterator<Item = (Subaccount, &Attempt)> {
+        list_subaccounts().filter_map(|subaccount| Some((subaccount, self[subaccount].attempt.as_ref()?)))
+    }
+
+    pub fn find_attempt(&self, predicate: impl Fn(&Attempt) -> bool) -> Option<Subaccount> {
+        self.list_attempts().find(|(_, attempt)| predicate(attempt)).map(|(subaccount, _)| subaccount)
+    }
+
+    /// Leaves out an attempt that was never submitted: the planner makes another after a restart.
+    pub fn save_chain(&self, step: &mut Step, subaccount: Subaccount) {
+        let chain = &self[subaccount];
+        let attempt = chain.attempt.as_ref().filter(|attempt| attempt.submissions.is_some()).cloned();
+        step.write_working(WorkingValue::Chain(subaccount, Box::new(Chain { attempt, ..*chain })));
+    }
+}
+
+impl Index<Subaccount> for Chains {
+    type Output = Chain;
+
+    fn index(&self, subaccount: Subaccount) -> &Chain {
+        &self.0[usize::from(subaccount.get())]
+    }
+}
+
+impl IndexMut<Subaccount> for Chains {
+    fn index_mut(&mut self, subaccount: Subaccount) -> &mut Chain {
+        &mut self.0[usize::from(subaccount.get())]
+    }
+}

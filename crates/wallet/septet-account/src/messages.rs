@@ -1,0 +1,223 @@
+//! What the core and its driver exchange.
+
+use crate::{CommittedOperation, HistoryEntry, Instruction, Memo, OperationBody, ProofTask, SentPayment};
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_crypto::{Address, FreezeWitness, Month, MonthKey, Note, NotePath, Nullifier, PaymentId};
+use septet_ledger::{Anchor, BeneficiaryError, NoteTag, OutputNote, PaymentReference};
+use septet_proof::Proof;
+
+/// A command of the user, or something that the driver has learned.
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// Starts the wallet, with the notes of the first circuit that it knows. Those of a new account are its registration
+    /// note. The core restores any earlier operations, and opens the account if there are none.
+    Open(Vec<ImportedNote>),
+    /// Queues all unpaid instructions, or none. Each then ends in [`Event::Paid`] or [`Event::Failed`]. A command can be
+    /// repeated at any time, and is how a driver learns a result that a crash has kept from it.
+    Pay(Vec<Instruction>),
+    /// Stops a pending payment. It can still end as paid.
+    Cancel(PaymentId),
+    /// Looks for the operations of other copies of the wallet, and ends in [`Event::Synced`].
+    Sync,
+    /// Credits an output, unless its position is already credited or it belongs to another account.
+    Receive(Box<Delivery>),
+    /// Credits the outputs at the positions of a snapshot, which [`crate::Account::list_note_positions`] has returned.
+    RestoreNotes(Vec<u64>),
+    /// Undoes the lost blocks of a restart, once. It must precede every input that comes from the restarted ledger.
+    ApplyRestart(RestartCutoff),
+    /// The driver has just done something that could identify the wallet, such as reading its mailbox.
+    RecordAccess,
+    /// The result of a request. A repeated or outdated answer is harmless.
+    Answer(RequestId, Answer),
+}
+
+/// A restart of the ledger, which has discarded everything beyond these counts.
+#[derive(Clone, Copy, Debug)]
+pub struct RestartCutoff {
+    /// The number of the ledger's restarts, including this one.
+    pub number: u32,
+    /// The number of entries that it has kept.
+    pub entry_count: u64,
+    /// The number of leaves that it has kept.
+    pub note_count: u64,
+}
+
+/// An output whose commit and position the driver has verified.
+#[derive(Clone, Copy, Debug)]
+pub struct Delivery {
+    /// The payment or the deposit.
+    pub reference: PaymentReference,
+    /// The output's position in the note tree.
+    pub position: u64,
+    /// The output.
+    pub output: OutputNote,
+}
+
+/// A note that is part of the account's history under the first circuit.
+#[derive(Clone, Copy, Debug)]
+pub struct ImportedNote {
+    /// The note, with or without the registration flag.
+    pub note: Note,
+    /// Its position in the note tree.
+    pub position: u64,
+    /// What has happened to its nullifier.
+    pub status: ImportedNoteStatus,
+}
+
+/// What has happened to the nullifier of an [`ImportedNote`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ImportedNoteStatus {
+    /// No bank has seen it.
+    Unseen,
+    /// It is unspent, but a bank may have seen it in an attempt.
+    Exposed,
+    /// It is on the ledger.
+    Spent,
+}
+
+/// Pairs an answer with its request. It is unique until the account is loaded again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RequestId(pub u64);
+
+/// Work for the driver, which must answer every request, with [`Answer::Failed`] after its own timeout.
+pub enum Request {
+    /// Asks for an [`Answer::Witness`] under the newest anchor, once that contains all `positions`.
+    FetchWitness { positions: Vec<u64>, is_sweep: bool },
+    /// Asks for an [`Answer::Proof`].
+    Prove(ProofTask),
+    /// Stores a notice at the payee's hosts, and asks for [`Answer::Stored`]. The submission follows any answer.
+    StoreNotice(Box<Notice>),
+    /// Asks for [`Answer::Committed`] or [`Answer::Rejected`].
+    Submit(OperationBody, Proof),
+    /// Stores a [`CommittedOperation::receipt`] at the hosts of `payee`, and asks for [`Answer::Stored`].
+    StoreReceipt { payee: Address, receipt: Vec<u8> },
+    /// Asks for the [`Answer::Operations`] that spent these nullifiers, which the wallet has submitted before.
+    FindSubmitted(Vec<Nullifier>),
+    /// The same for state nullifiers that no bank may have seen. The driver must use private reads.
+    FindStates(Vec<Nullifier>),
+    /// Asks for the [`Answer::Output`] at a position, which a snapshot or another copy's operation names.
+    ReadOutput(u64),
+    /// Asks for the [`Answer::FirstCircuit`] history, as of a checkpoint that is later than this request.
+    ImportFirstCircuit,
+}
+
+/// The result of a [`Request`]. The driver has verified all ledger data in it.
+#[derive(Clone, Debug)]
+pub enum Answer {
+    /// The ledger's values for one proof.
+    Witness(Box<Witness>),
+    /// The proof of the task.
+    Proof(Proof),
+    /// The hosts have stored the message.
+    Stored,
+    /// The submitted operation, or the one that the ledger names as its duplicate.
+    Committed(Box<CommittedOperation>),
+    /// Three banks have refused the operation for a cause that no retry removes. Any other refusal is [`Self::Failed`].
+    Rejected,
+    /// An honest bank knows no further spend of the nullifiers up to block time `time_ms`, which follows the request.
+    Operations { operations: Vec<CommittedOperation>, time_ms: u64 },
+    /// The output at the position.
+    Output(Box<Delivery>),
+    /// All notes that the first circuit has created for the account or spent, and all its payments.
+    FirstCircuit { notes: Vec<ImportedNote>, payments: Vec<SentPayment> },
+    /// The request has no result, and may or may not have taken effect.
+    Failed,
+}
+
+/// The ledger's values for one proof.
+#[derive(Clone, Debug)]
+pub struct Witness {
+    /// The accepted version of the requested circuit.
+    pub circuit_version: u8,
+    /// The newest anchor.
+    pub anchor: Anchor,
+    /// The block time after which execution refuses the anchor.
+    pub anchor_expiry_ms: u64,
+    /// The anchor's month.
+    pub month: Month,
+    /// The key of that month.
+    pub month_key: MonthKey,
+    /// The path of each requested position, in the same order.
+    pub paths: Vec<NotePath>,
+    /// The account's leaf in the freeze tree, or `None` if it is frozen. A sweep and an opening ignore it.
+    pub freeze_witness: Option<FreezeWitness>,
+}
+
+/// Lets a payee find a payment whose payer stops between the commit and the receipt.
+#[derive(Clone, Debug)]
+pub struct Notice {
+    /// The owner of the mailbox.
+    pub payee: Address,
+    /// The payee's note.
+    pub note: Note,
+    /// The operation's state nullifier.
+    pub nullifier: Nullifier,
+    /// The time of the operation's anchor.
+    pub anchor_time_ms: u64,
+    /// The name of the paid request.
+    pub request_name: Option<NoteTag>,
+    /// The payer's text.
+    pub memo: Memo,
+}
+
+/// Why a payment has ended unpaid. No attempt of this copy can still commit, and its id can be used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Failure {
+    #[error("the balance above any hold does not cover the payments")]
+    InsufficientFunds,
+    #[error("a court order has frozen the account")]
+    Frozen,
+    #[error("the instruction or its last anchor has expired")]
+    Expired,
+    #[error("the payment was cancelled")]
+    Cancelled,
+    #[error("the banks have rejected the payment")]
+    Rejected,
+    #[error("a restart of the ledger has lost the payment")]
+    Lost,
+    #[error("the id was paid with another amount, recipient or memo")]
+    IdConflict,
+}
+
+/// Why an [`Input::Pay`] has queued nothing.
+#[derive(Debug, thiserror::Error)]
+pub enum Refusal {
+    #[error("the amount is 0")]
+    ZeroAmount,
+    #[error(transparent)]
+    InvalidBeneficiary(BeneficiaryError),
+    #[error("the id occurs twice in the command")]
+    RepeatedId,
+    #[error("the id is paid or pending with another amount, recipient or memo")]
+    IdConflict,
+    #[error("more than {} payments would be pending", crate::MAX_PENDING_PAYMENTS)]
+    TooManyPayments,
+}
+
+/// Something to tell the user.
+#[derive(Debug)]
+pub enum Event {
+    /// An instruction is paid, by this or another copy of the wallet.
+    Paid(SentPayment),
+    /// An instruction has ended unpaid.
+    Failed(PaymentId, Failure),
+    /// An [`Input::Pay`] is invalid because of the instruction with this id.
+    Refused(PaymentId, Refusal),
+    /// The history has a new entry.
+    Recorded(HistoryEntry),
+    /// A restart has removed an entry from the history. A payment that this copy made is pending again.
+    Lost(HistoryEntry),
+    /// The wallet has every operation that had committed when it began to look.
+    Synced,
+}
+
+/// What the driver does after it has saved a step.
+#[derive(Default)]
+pub struct Output {
+    /// The requests, which are independent of each other.
+    pub requests: Vec<(RequestId, Request)>,
+    /// The events, in order.
+    pub events: Vec<Event>,
+    /// When the driver must start another step, even without an input.
+    pub wake_time_ms: Option<u64>,
+}

@@ -1,0 +1,160 @@
+//! Chooses the next operation of each idle subaccount. A poor choice costs time, and cannot pay twice or lose money.
+
+use crate::attempts::start_attempt;
+use crate::chains::{Action, list_subaccounts};
+use crate::step::Step;
+use crate::{Account, Failure, Request};
+use septet_crypto::{Amount, Subaccount};
+use septet_proof::SWEEP_NOTE_COUNT;
+
+/// A sweep takes as long to prove as 4.5 account operations.
+const MIN_SWEEP_NOTE_COUNT: usize = 5;
+/// Another subaccount gets money only while this many payments wait for each one that is at work.
+const MIN_PAYMENTS_PER_SUBACCOUNT: usize = 4;
+const MAX_BALANCE: u128 = u64::MAX as u128;
+
+pub(crate) fn plan_attempts(account: &mut Account, step: &mut Step) {
+    if !account.progress.is_started || account.progress.is_behind {
+        return;
+    }
+    if account.chains[Subaccount::MAIN].head.is_none() {
+        return plan_opening(account, step);
+    }
+    for subaccount in list_subaccounts() {
+        let chain = &account.chains[subaccount];
+        if chain.attempt.is_none() && chain.get_counter() < chain.exposed_state_count {
+            start_attempt(account, step, subaccount, (Action::Absorb, None), Vec::new());
+        }
+    }
+    for subaccount in list_idle_subaccounts(account) {
+        let positions = select_notes(account, subaccount, account.notes.list_urgent());
+        plan_absorption(account, step, subaccount, positions);
+    }
+    if account.notes.has_flagged_note() {
+        return;
+    }
+    if !account.progress.is_imported {
+        if account.import.is_due(step) {
+            account.import.request = Some(account.request_ids.add_request(step, Request::ImportFirstCircuit));
+        }
+        return;
+    }
+    while plan_next_payment(account, step) {}
+    // Fewer notes wait for later payments, each of which absorbs one at no cost.
+    for subaccount in list_idle_subaccounts(account) {
+        if account.notes.list_free().len() >= SWEEP_NOTE_COUNT {
+            let positions = select_notes(account, subaccount, account.notes.list_free());
+            plan_absorption(account, step, subaccount, positions);
+        }
+    }
+}
+
+/// The opening names the account, so it must not absorb a note whose nullifier banks have seen.
+fn plan_opening(account: &mut Account, step: &mut Step) {
+    if account.chains[Subaccount::MAIN].attempt.is_none() {
+        let is_unseen = |&position: &u64| account.notes.get_note(position).is_some_and(|note| !note.is_exposed);
+        let position = account.notes.list_urgent().map(|(_, position)| position).find(is_unseen);
+        start_attempt(account, step, Subaccount::MAIN, (Action::Open, None), position.into_iter().collect());
+    }
+}
+
+fn plan_absorption(account: &mut Account, step: &mut Step, subaccount: Subaccount, positions: Vec<u64>) {
+    if !positions.is_empty() {
+        start_attempt(account, step, subaccount, (Action::Absorb, None), positions);
+    }
+}
+
+/// Lists the subaccounts without an attempt that are in use or have money, in ascending order of balance.
+fn list_idle_subaccounts(account: &Account) -> Vec<Subaccount> {
+    let is_idle = |&subaccount: &Subaccount| {
+        let chain = &account.chains[subaccount];
+        chain.attempt.is_none()
+            && (subaccount.get() < account.settings.subaccount_count.max(1) || chain.get_balance() > 0)
+    };
+    let mut subaccounts: Vec<_> = list_subaccounts().filter(is_idle).collect();
+    subaccounts.sort_by_key(|&subaccount| account.chains[subaccount].get_balance());
+    subaccounts
+}
+
+/// Returns the first `candidates` that one operation of `subaccount` can absorb.
+fn select_notes(
+    account: &Account,
+    subaccount: Subaccount,
+    candidates: impl Iterator<Item = (Amount, u64)>,
+) -> Vec<u64> {
+    let mut balance = account.chains[subaccount].get_balance();
+    let fitting = candidates.take(SWEEP_NOTE_COUNT).take_while(|&(amount, _)| {
+        balance += u128::from(amount);
+        balance <= MAX_BALANCE
+    });
+    let mut positions: Vec<_> = fitting.map(|(_, position)| position).collect();
+    if !account.settings.can_sweep || positions.len() < MIN_SWEEP_NOTE_COUNT {
+        positions.truncate(1);
+    }
+    positions
+}
+
+fn list_pending_moves(account: &Account) -> impl Iterator<Item = Amount> {
+    let attempts = account.chains.list_attempts();
+    attempts.filter_map(|(_, attempt)| if let Action::Move(amount) = attempt.action { Some(amount) } else { None })
+}
+
+/// Works on the oldest waiting payment, and returns whether the planner can continue without an answer.
+fn plan_next_payment(account: &mut Account, step: &mut Step) -> bool {
+    let Some(instruction) = account.payments.get_next_waiting() else { return false };
+    let (id, amount) = (instruction.id, u128::from(instruction.amount));
+    if amount > account.get_funds() {
+        account.payments.fail_payment(step, id, Failure::InsufficientFunds);
+        return true;
+    }
+    let required = amount + account.floor.map_or(0, u128::from);
+    let idle = list_idle_subaccounts(account);
+    let note = account.notes.list_free().next_back();
+    let note_amount = note.map_or(0, |(amount, _)| u128::from(amount));
+    let get_balance = |subaccount: Subaccount| account.chains[subaccount].get_balance();
+
+    // Halving the richest subaccount doubles the number that can pay in each round.
+    let unfunded_count = idle.iter().filter(|&&subaccount| get_balance(subaccount) + note_amount < amount).count();
+    let busy_count = account.chains.list_attempts().count();
+    if let Some(&richest) = idle.last()
+        && account.floor.is_none()
+        && unfunded_count > list_pending_moves(account).count()
+        && account.payments.count_waiting() >= MIN_PAYMENTS_PER_SUBACCOUNT * (busy_count + 2)
+        && get_balance(richest) / 2 >= amount
+    {
+        let half = Amount((get_balance(richest) / 2) as u64);
+        start_attempt(account, step, richest, (Action::Move(half), None), Vec::new());
+        return true;
+    }
+
+    let may_pay = |subaccount: &&Subaccount| account.floor.is_none() || **subaccount == Subaccount::MAIN;
+    let Some(&payer) = idle.iter().filter(may_pay).find(|&&payer| get_balance(payer) + note_amount >= required) else {
+        plan_gathering(account, step, required, &idle);
+        return false;
+    };
+    let position =
+        note.filter(|_| get_balance(payer) + note_amount - amount <= MAX_BALANCE).map(|(_, position)| position);
+    start_attempt(account, step, payer, (Action::Pay, Some(id)), position.into_iter().collect());
+    true
+}
+
+/// Raises one subaccount's balance toward `required`, from the free notes and then from the other `idle` subaccounts.
+fn plan_gathering(account: &mut Account, step: &mut Step, required: u128, idle: &[Subaccount]) {
+    let richest = list_subaccounts()
+        .max_by_key(|&subaccount| (account.chains[subaccount].get_balance(), std::cmp::Reverse(subaccount)));
+    let target = richest.filter(|_| account.floor.is_none()).unwrap_or(Subaccount::MAIN);
+    if !idle.contains(&target) {
+        return;
+    }
+    let mut expected = account.chains[target].get_balance()
+        + account.notes.get_free_total()
+        + list_pending_moves(account).sum::<u128>();
+    for &source in idle.iter().rev().filter(|&&source| source != target) {
+        if let Some(head) = account.chains[source].head.filter(|head| head.state.balance.0 > 0 && expected < required) {
+            expected += u128::from(head.state.balance);
+            start_attempt(account, step, source, (Action::Move(head.state.balance), None), Vec::new());
+        }
+    }
+    let positions = select_notes(account, target, account.notes.list_free().rev());
+    plan_absorption(account, step, target, positions);
+}

@@ -1,0 +1,132 @@
+//! What one step reads from outside, and what it has produced so far.
+
+use crate::records::{FORMAT_VERSION, IndexKey, WorkingKey, WorkingValue};
+use crate::{Change, Event, HistoryEntry, Output, RecordReader, StorageError, Table};
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_crypto::encoding::{decode_versioned, encode_versioned};
+use septet_crypto::{encode, hash_value};
+use std::collections::{BTreeMap, BTreeSet};
+
+const FIRST_RETRY_DELAY_MS: u64 = 100;
+const MAX_RETRY_DELAY_MS: u64 = 10_000;
+
+pub(crate) struct Step<'a> {
+    pub time_ms: u64,
+    pub output: Output,
+    entropy: [u8; 32],
+    reader: &'a dyn RecordReader,
+    changes: BTreeMap<(Table, Vec<u8>), Option<Vec<u8>>>,
+    /// After a failed read the step continues as if the record were absent, and [`Self::finish`] discards all of it.
+    read_error: Option<StorageError>,
+}
+
+impl<'a> Step<'a> {
+    pub fn new(time_ms: u64, entropy: [u8; 32], reader: &'a dyn RecordReader) -> Self {
+        Self { time_ms, output: Output::default(), entropy, reader, changes: BTreeMap::new(), read_error: None }
+    }
+
+    pub fn finish(self) -> Result<(Vec<Change>, Output), StorageError> {
+        let changes = self.changes.into_iter().map(|((table, key), value)| Change { table, key, value }).collect();
+        self.read_error.map_or(Ok((changes, self.output)), Err)
+    }
+
+    pub fn generate_bytes(&mut self) -> [u8; 32] {
+        let bytes = hash_value("septet/step-output/v1", &self.entropy).0;
+        self.entropy = hash_value("septet/step-entropy/v1", &self.entropy).0;
+        bytes
+    }
+
+    /// Returns a uniform number from 0 to `max_value`.
+    pub fn generate_number(&mut self, max_value: u32) -> u64 {
+        u64::from_le_bytes(self.generate_bytes().as_chunks().0[0]) % (u64::from(max_value) + 1)
+    }
+
+    /// Counts a failure, and returns the time of the next try, with an exponential and randomized delay.
+    pub fn schedule_retry(&mut self, failure_count: &mut u32) -> u64 {
+        let delay_ms = (FIRST_RETRY_DELAY_MS << (*failure_count).min(16)).min(MAX_RETRY_DELAY_MS);
+        *failure_count = failure_count.saturating_add(1);
+        self.time_ms + delay_ms / 2 + self.generate_number(delay_ms as u32 / 2)
+    }
+
+    /// Returns whether `due_time_ms` has come, and otherwise asks the driver for a step at that time.
+    pub fn poll_time(&mut self, due_time_ms: u64) -> bool {
+        if due_time_ms > self.time_ms {
+            self.output.wake_time_ms = Some(self.output.wake_time_ms.unwrap_or(u64::MAX).min(due_time_ms));
+        }
+        due_time_ms <= self.time_ms
+    }
+
+    pub fn report_event(&mut self, event: Event) {
+        self.output.events.push(event);
+    }
+
+    pub fn write_working(&mut self, value: WorkingValue) {
+        self.write_record(Table::Working, &value.get_key(), &value);
+    }
+
+    pub fn delete_working(&mut self, key: WorkingKey) {
+        self.changes.insert((Table::Working, encode(&key)), None);
+    }
+
+    pub fn write_index(&mut self, key: IndexKey, value: &impl BorshSerialize) {
+        self.write_record(Table::Index, &key, value);
+    }
+
+    pub fn delete_index(&mut self, key: IndexKey) {
+        self.changes.insert((Table::Index, encode(&key)), None);
+    }
+
+    pub fn read_index<T: BorshDeserialize>(&mut self, key: IndexKey) -> Option<T> {
+        self.read_record(Table::Index, encode(&key))
+    }
+
+    /// Like [`Self::read_index`], but the step fails if the record is absent.
+    pub fn read_required_index<T: BorshDeserialize>(&mut self, key: IndexKey) -> Option<T> {
+        let result = self.read_index(key).ok_or_else(|| StorageError("a record of the index is missing".to_owned()));
+        self.check_read(result)
+    }
+
+    /// Forgets every position from `note_count` on.
+    pub fn truncate_positions(&mut self, note_count: u64) {
+        for key in self.list_keys(Table::Index, encode(&IndexKey::Position(note_count))) {
+            self.changes.insert((Table::Index, key), None);
+        }
+    }
+
+    /// Removes and returns the entries from sequence number `entry_count` on.
+    pub fn truncate_history(&mut self, entry_count: u64) -> Vec<HistoryEntry> {
+        let mut entries = Vec::new();
+        for key in self.list_keys(Table::History, entry_count.to_be_bytes().into()) {
+            entries.extend(self.read_record::<HistoryEntry>(Table::History, key.clone()));
+            self.changes.insert((Table::History, key), None);
+        }
+        entries
+    }
+
+    pub fn append_history(&mut self, entry: HistoryEntry) {
+        self.write_record(Table::History, &entry.get_key(), &entry);
+        self.report_event(Event::Recorded(entry));
+    }
+
+    fn check_read<T>(&mut self, result: Result<T, StorageError>) -> Option<T> {
+        result.map_err(|error| _ = self.read_error.get_or_insert(error)).ok()
+    }
+
+    /// Includes the keys that this step has changed.
+    fn list_keys(&mut self, table: Table, start_key: Vec<u8>) -> BTreeSet<Vec<u8>> {
+        let saved_keys = self.check_read(self.reader.list_keys(table, &start_key)).unwrap_or_default();
+        let changed = self.changes.range((table, start_key)..).take_while(|((other, _), _)| *other == table);
+        changed.map(|((_, key), _)| key.clone()).chain(saved_keys).collect()
+    }
+
+    fn read_record<T: BorshDeserialize>(&mut self, table: Table, key: Vec<u8>) -> Option<T> {
+        let key = (table, key);
+        let bytes = self.changes.get(&key).cloned().map_or_else(|| self.reader.read_record(table, &key.1), Ok);
+        let bytes = self.check_read(bytes)??;
+        self.check_read(decode_versioned(FORMAT_VERSION, &bytes).map_err(StorageError::from))
+    }
+
+    fn write_record(&mut self, table: Table, key: &impl BorshSerialize, value: &impl BorshSerialize) {
+        self.changes.insert((table, encode(key)), Some(encode_versioned(FORMAT_VERSION, value)));
+    }
+}

@@ -1,0 +1,372 @@
+//! One behaviour each.
+
+use crate::ledger::{ANCHOR_LIFETIME_MS, Restriction, Statement};
+use crate::world::{BENEFICIARY, World, create_id, create_payment, create_withdrawal, derive_keys};
+use septet_account::*;
+use septet_crypto::{Amount, BankId, Subaccount};
+use septet_ledger::{AccountKind, NoteTag, WithdrawalClaim};
+use std::collections::BTreeSet;
+
+const PAYER: usize = 0;
+const PAYEE: usize = 1;
+const SHOP: Settings = Settings { subaccount_count: 16, can_sweep: true, max_delay_ms: 4_500 };
+
+/// Returns two opened accounts, of which the payer has one note of `amount`.
+fn create_world(settings: Settings, amount: u64) -> World {
+    let mut world = World::new(0);
+    world.add_wallet(0, settings);
+    world.add_wallet(1, Settings::default());
+    world.make_deposit(PAYER, amount);
+    world.run_until_idle();
+    world.ledger.accepted.clear();
+    world.wallets[PAYER].events.clear();
+    world
+}
+
+fn list_accepted(world: &World) -> Vec<&Statement> {
+    world.ledger.accepted.iter().map(|hash| &world.ledger.statements[hash]).collect()
+}
+
+/// Returns how the wallet's payments have ended since the last call.
+fn take_results(world: &mut World, index: usize) -> Vec<Result<u64, Failure>> {
+    let get_result = |event| match event {
+        Event::Paid(payment) => Some(Ok(payment.terms.amount.0)),
+        Event::Failed(_, failure) => Some(Err(failure)),
+        _ => None,
+    };
+    world.wallets[index].events.drain(..).filter_map(get_result).collect()
+}
+
+fn run_payments(world: &mut World, index: usize, instructions: Vec<Instruction>) -> Vec<Result<u64, Failure>> {
+    world.pay_instructions(index, instructions);
+    world.run_until_idle();
+    take_results(world, index)
+}
+
+fn has_submission(world: &World) -> bool {
+    world.messages.iter().any(|message| matches!(message.request, Request::Submit(..)))
+}
+
+/// Starts a payment of 30, whose first submission the network loses.
+fn lose_submission(world: &mut World) {
+    world.pay_instructions(PAYER, vec![create_payment(1, 1, 30)]);
+    world.run_until(has_submission);
+    world.deliver_message(0, true);
+}
+
+fn set_restriction(world: &mut World, restriction: Restriction) {
+    world.ledger.get_account(world.wallets[PAYER].account_id).restriction = restriction;
+}
+
+#[test]
+fn absorbs_and_pays_a_request_in_one_operation() {
+    let mut world = create_world(Settings::default(), 100);
+    let request = Some(PaidRequest { name: NoteTag(std::array::from_fn(|index| index as u8)), fingerprint: [5; 8] });
+    let payee = Payee::Account { address: derive_keys(1).get_address(), memo: "Rent".parse().unwrap(), request };
+    let instruction = Instruction { payee, ..create_payment(1, 1, 30) };
+    for _ in 0..2 {
+        assert_eq!(run_payments(&mut world, PAYER, vec![instruction.clone()]), [Ok(30)]);
+    }
+    world.check_final_state();
+    assert_eq!(list_accepted(&world).len(), 1);
+    let received = world.wallets[PAYEE].events.iter().filter_map(|event| match event {
+        Event::Recorded(HistoryEntry::Received(payment)) => {
+            Some((payment.memo.as_str(), payment.request_fingerprint, payment.request_nonce))
+        }
+        _ => None,
+    });
+    assert_eq!(received.collect::<Vec<_>>(), [("Rent", Some([5; 8]), Some([12, 13, 14, 15]))]);
+}
+
+#[test]
+fn restores_the_claim_of_a_withdrawal_from_the_seed() {
+    let mut world = create_world(Settings::default(), 100);
+    assert_eq!(run_payments(&mut world, PAYER, vec![create_withdrawal(1, 40)]), [Ok(40)]);
+    let restored = world.add_wallet(0, Settings::default());
+    world.run_until_idle();
+    world.pay_instructions(restored, vec![create_withdrawal(1, 40)]);
+    world.run_until_idle();
+    let Some(Event::Paid(payment)) = world.wallets[restored].events.last() else { panic!("the id is not paid") };
+    let CommittedBody::Account(body, _) = &world.ledger.operations.last().unwrap().body else {
+        panic!("wrong circuit")
+    };
+    let AccountKind::Private { withdrawal: Some(withdrawal), .. } = body.kind else { panic!("no withdrawal") };
+    let commitment = WithdrawalClaim::commit_beneficiary(BENEFICIARY, &payment.beneficiary_blinding.unwrap());
+    assert_eq!(withdrawal.beneficiary_commitment, commitment);
+    world.check_final_state();
+}
+
+#[test]
+fn queues_no_row_of_an_invalid_or_unfunded_batch() {
+    let mut world = create_world(Settings::default(), 100);
+    assert_eq!(run_payments(&mut world, PAYER, vec![create_payment(1, 1, 30)]), [Ok(30)]);
+    let payee = Payee::Withdrawal { paying_bank: BankId::ALL[0], beneficiary: "Rent".parse().unwrap() };
+    for (row, expected) in [
+        (create_payment(3, 1, 0), "ZeroAmount"),
+        (Instruction { payee, ..create_withdrawal(3, 1) }, "InvalidBeneficiary"),
+        (create_payment(2, 1, 5), "RepeatedId"),
+        (create_payment(1, 1, 31), "IdConflict"),
+    ] {
+        let id = row.id;
+        world.pay_instructions(PAYER, vec![create_payment(2, 1, 5), row]);
+        world.run_until_idle();
+        let events = std::mem::take(&mut world.wallets[PAYER].events);
+        let [Event::Refused(refused_id, refusal)] = &events[..] else { panic!("{events:?}") };
+        assert!(*refused_id == id && format!("{refusal:?}").starts_with(expected), "{events:?}");
+    }
+    let rows = vec![create_payment(2, 1, 5), create_payment(3, 1, 66)];
+    assert_eq!(run_payments(&mut world, PAYER, rows), [Err(Failure::InsufficientFunds); 2]);
+    assert_eq!(list_accepted(&world).len(), 1);
+}
+
+#[test]
+fn retries_with_the_same_nullifiers() {
+    let mut world = create_world(Settings::default(), 100);
+    lose_submission(&mut world);
+    world.make_deposit(PAYER, 500);
+    world.restart_wallet(PAYER);
+    world.run_until_idle();
+    assert_eq!(take_results(&mut world, PAYER), [Ok(30)]);
+    let attempts: Vec<_> = world.ledger.statements.values().filter(|statement| statement.id.is_some()).collect();
+    assert!(matches!(attempts[..], [first, second] if first.consumed == second.consumed));
+}
+
+#[test]
+fn cancels_a_submitted_payment_by_consuming_its_state_and_note() {
+    let mut world = create_world(Settings::default(), 100);
+    lose_submission(&mut world);
+    world.wallets[PAYER].inputs.push(Input::Cancel(create_id(1)));
+    world.run_until_idle();
+    assert_eq!(take_results(&mut world, PAYER), [Err(Failure::Cancelled)]);
+    assert!(
+        matches!(list_accepted(&world)[..], [Statement { id: None, amount: 0, consumed, .. }] if consumed.len() == 2)
+    );
+    world.check_final_state();
+}
+
+#[test]
+fn reports_a_cancelled_payment_as_paid_if_it_commits_first() {
+    let mut world = create_world(Settings::default(), 100);
+    lose_submission(&mut world);
+    let (body, proof) = world.replays.last().unwrap().clone();
+    world.wallets[PAYER].inputs.push(Input::Cancel(create_id(1)));
+    world.run_until(has_submission);
+    world.ledger.submit_operation(&body, &proof);
+    world.run_until_idle();
+    assert_eq!(take_results(&mut world, PAYER), [Ok(30)]);
+}
+
+#[test]
+fn abandons_a_rejected_payment() {
+    let mut world = create_world(Settings::default(), 100);
+    world.pay_instructions(PAYER, vec![create_payment(1, 1, 30)]);
+    world.run_until(has_submission);
+    world.deliver_message(0, true);
+    let Some(Input::Answer(_, answer)) = world.wallets[PAYER].inputs.last_mut() else { panic!("no answer") };
+    *answer = Answer::Rejected;
+    world.run_until_idle();
+    assert_eq!(take_results(&mut world, PAYER), [Err(Failure::Rejected)]);
+    world.check_final_state();
+}
+
+#[test]
+fn keeps_a_payment_that_a_freeze_interrupts_pending_until_its_anchor_expires() {
+    let mut world = create_world(Settings::default(), 100);
+    lose_submission(&mut world);
+    set_restriction(&mut world, Restriction::Frozen);
+    let (submission_count, start_ms) = (world.replays.len(), world.ledger.time_ms);
+    world.pay_instructions(PAYER, vec![create_payment(2, 1, 10)]);
+    world.run_until(|world| world.ledger.time_ms > start_ms + ANCHOR_LIFETIME_MS / 2);
+    assert_eq!(take_results(&mut world, PAYER), [Err(Failure::Frozen)]);
+    world.run_until(|world| world.ledger.time_ms > start_ms + 2 * ANCHOR_LIFETIME_MS);
+    assert_eq!(take_results(&mut world, PAYER), [Err(Failure::Expired)]);
+    assert_eq!(world.replays.len(), submission_count, "a frozen account has submitted an operation");
+    set_restriction(&mut world, Restriction::Unrestricted);
+    world.check_final_state();
+}
+
+#[test]
+fn lets_a_frozen_old_copy_report_a_paid_id() {
+    let mut world = create_world(Settings::default(), 100);
+    let backup = world.wallets[PAYER].disk.clone();
+    assert_eq!(run_payments(&mut world, PAYER, vec![create_payment(1, 1, 30)]), [Ok(30)]);
+    set_restriction(&mut world, Restriction::Frozen);
+    world.replace_disk(PAYER, backup);
+    assert_eq!(run_payments(&mut world, PAYER, vec![create_payment(1, 1, 30)]), [Ok(30)]);
+}
+
+#[test]
+fn pays_no_id_that_an_old_wallet_pays_during_the_migration() {
+    let mut world = World::new(0);
+    (0..3).for_each(|index| world.ledger.register_account(&derive_keys(0), 100 + index));
+    world.add_wallet(0, Settings::default());
+    world.pay_instructions(PAYER, vec![create_withdrawal(1, 50), create_withdrawal(2, 250)]);
+    world.run_until(|world| world.ledger.accepted.len() == 2);
+    world.ledger.pay_with_first_circuit(&derive_keys(0), create_id(1));
+    world.run_until_idle();
+    assert_eq!(take_results(&mut world, PAYER), [Err(Failure::IdConflict), Ok(250)]);
+    world.check_final_state();
+}
+
+#[test]
+fn delays_a_payment_only_after_a_recent_access() {
+    let mut world = create_world(Settings::default(), 1_000);
+    let mut measure_delay = |number: u32, idle_time_ms: u64| {
+        world.wallets[PAYER].inputs.push(Input::RecordAccess);
+        world.run_until_idle();
+        world.ledger.time_ms += idle_time_ms;
+        let start_ms = world.ledger.time_ms;
+        world.pay_instructions(PAYER, vec![create_payment(number, 1, 1)]);
+        world.run_steps();
+        let is_immediate = !world.messages.is_empty();
+        world.run_until(|world| !world.messages.is_empty());
+        let delay_ms = if is_immediate { 0 } else { world.ledger.time_ms - start_ms };
+        world.run_until_idle();
+        delay_ms
+    };
+    assert!((0..20).all(|number| measure_delay(number, 4_500) == 0));
+    let thirds: BTreeSet<_> = (20..40).map(|number| measure_delay(number, 0) / 1_501).collect();
+    assert_eq!(thirds, [0, 1, 2].into());
+}
+
+#[test]
+fn spreads_a_payroll_over_subaccounts_and_repeats_it_from_an_old_copy() {
+    let mut world = create_world(SHOP, 300 * 10);
+    let (backup, rows) = (world.wallets[PAYER].disk.clone(), (0..300).map(|number| create_payment(number, 1, 10)));
+    let rows: Vec<_> = rows.collect();
+    world.pay_instructions(PAYER, rows.clone());
+    world.run_steps();
+    world.wallets[PAYER].max_write_size = 0;
+    world.run_until(|world| world.ledger.accepted.len() >= 200);
+    assert_eq!(list_accepted(&world).iter().map(|statement| statement.subaccount).collect::<BTreeSet<_>>().len(), 16);
+    assert!(world.wallets[PAYER].max_write_size < 8_000, "a step wrote {} bytes", world.wallets[PAYER].max_write_size);
+
+    world.replace_disk(PAYER, backup);
+    world.wallets[PAYER].events.clear();
+    assert_eq!(run_payments(&mut world, PAYER, rows), [Ok(10); 300]);
+    let operation_count = list_accepted(&world).len();
+    assert!(operation_count < 375, "300 rows took {operation_count} operations");
+    world.check_final_state();
+}
+
+#[test]
+fn sweeps_sales_and_gathers_them_above_a_hold() {
+    let mut world = create_world(SHOP, 10);
+    (1..160).for_each(|_| world.make_deposit(PAYER, 10));
+    world.run_until_idle();
+    assert_eq!(list_accepted(&world).iter().map(|sweep| sweep.consumed.len() - 1).collect::<Vec<_>>(), [16; 10]);
+
+    set_restriction(&mut world, Restriction::Held(600));
+    assert_eq!(run_payments(&mut world, PAYER, vec![create_withdrawal(1, 1_001)]), [Err(Failure::InsufficientFunds)]);
+    assert_eq!(run_payments(&mut world, PAYER, vec![create_withdrawal(1, 1_000)]), [Ok(1_000)]);
+    assert_eq!(list_accepted(&world).last().unwrap().subaccount, Subaccount::MAIN);
+    set_restriction(&mut world, Restriction::Unrestricted);
+    assert_eq!(run_payments(&mut world, PAYER, vec![create_withdrawal(2, 600)]), [Ok(600)]);
+    world.check_final_state();
+}
+
+#[test]
+fn pays_from_notes_whose_sum_exceeds_a_balance() {
+    let mut world = create_world(Settings::default(), u64::MAX);
+    (0..2).for_each(|_| world.make_deposit(PAYER, u64::MAX));
+    let rows = [1, u64::MAX, u64::MAX].into_iter().zip(0..).map(|(amount, number)| create_withdrawal(number, amount));
+    assert_eq!(run_payments(&mut world, PAYER, rows.collect()), [Ok(1), Ok(u64::MAX), Ok(u64::MAX)]);
+    assert_eq!(world.get_balance(PAYER).total, u128::from(Amount::MAX) - 1);
+}
+
+#[test]
+fn restores_a_long_chain_in_few_rounds_and_its_notes_from_a_snapshot() {
+    let mut world = create_world(Settings::default(), 1_000);
+    assert_eq!(
+        run_payments(&mut world, PAYER, (0..200).map(|number| create_payment(number, 1, 1)).collect()).len(),
+        200
+    );
+    world.make_deposit(PAYER, 50);
+    world.run_until_idle();
+    let positions = world.wallets[PAYER].account.as_ref().unwrap().list_note_positions();
+    let restored = world.add_wallet(0, Settings::default());
+    let mut round_count = 0;
+    while let Some(index) = world.messages.iter().position(|message| matches!(message.request, Request::FindStates(_)))
+    {
+        world.deliver_message(index, false);
+        world.run_steps();
+        round_count += 1;
+    }
+    assert_eq!((round_count, world.get_balance(restored).total), (4, 800));
+    world.wallets[restored].inputs.push(Input::RestoreNotes(positions));
+    world.run_until_idle();
+    assert_eq!(world.get_balance(restored).total, 850);
+}
+
+#[test]
+fn reports_a_lost_payment_only_when_it_cannot_commit_again() {
+    for is_replayed in [false, true] {
+        let mut world = create_world(Settings::default(), 100);
+        let earlier_ledger = world.ledger.clone();
+        let rows = vec![create_payment(1, 1, 30), create_payment(2, 1, 20)];
+        assert_eq!(run_payments(&mut world, PAYER, rows.clone()), [Ok(30), Ok(20)]);
+        world.read_mailbox(PAYEE);
+        world.run_until_idle();
+        world.lose_blocks(&earlier_ledger);
+        world.run_until(has_submission);
+        assert_eq!([PAYER, PAYEE].map(|index| world.get_balance(index).total), [100, 0]);
+        // The second payment is dead at once, because its anchor contains a lost state.
+        assert_eq!(take_results(&mut world, PAYER), [Err(Failure::Lost)]);
+        for (body, proof) in world.replays.iter().take_while(|_| is_replayed) {
+            world.ledger.submit_operation(body, proof);
+        }
+        world.run_until_idle();
+        let expected = [if is_replayed { Ok(30) } else { Err(Failure::Lost) }];
+        assert_eq!(take_results(&mut world, PAYER), expected);
+        assert_eq!(run_payments(&mut world, PAYER, rows), [Ok(30), Ok(20)]);
+        world.check_final_state();
+    }
+}
+
+#[test]
+fn ignores_a_certificate_that_arrives_after_its_block_is_lost() {
+    let mut world = create_world(Settings::default(), 100);
+    let earlier_ledger = world.ledger.clone();
+    world.pay_instructions(PAYER, vec![create_payment(1, 1, 30)]);
+    world.run_until(has_submission);
+    world.deliver_message(0, false);
+    world.lose_blocks(&earlier_ledger);
+    world.run_steps();
+    assert_eq!((take_results(&mut world, PAYER), world.get_balance(PAYER).total), (vec![], 100));
+    world.check_final_state();
+}
+
+#[test]
+fn reports_no_failure_from_a_scan_that_began_before_it() {
+    let mut world = create_world(Settings::default(), 100);
+    let copy = world.add_wallet(0, Settings::default());
+    world.run_until_idle();
+    world.wallets[copy].inputs.push(Input::Sync);
+    world.run_steps();
+    world.deliver_message(0, false);
+    let delayed_answer = world.wallets[copy].inputs.pop().unwrap();
+    assert_eq!(run_payments(&mut world, PAYER, vec![create_payment(1, 1, 30)]), [Ok(30)]);
+    // The copy has not read the deposit, so it lacks the funds.
+    world.pay_instructions(copy, vec![create_payment(1, 1, 30)]);
+    world.wallets[copy].inputs.push(delayed_answer);
+    world.run_until_idle();
+    assert_eq!(take_results(&mut world, copy), [Ok(30)]);
+}
+
+#[test]
+fn releases_nothing_after_a_failed_read() {
+    struct FailingReader;
+    impl RecordReader for FailingReader {
+        fn read_record(&self, _: Table, _: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
+            Err(StorageError("the disk has failed".to_owned()))
+        }
+
+        fn list_keys(&self, _: Table, _: &[u8]) -> Result<Vec<Vec<u8>>, StorageError> {
+            Ok(Vec::new())
+        }
+    }
+    let account = create_world(Settings::default(), 100).wallets[PAYER].account.take().unwrap();
+    let inputs = vec![Input::Pay(vec![create_payment(1, 1, 30)])];
+    let error = account.handle_inputs(inputs, 0, [0; 32], &FailingReader).err().unwrap();
+    assert_eq!(error.to_string(), "cannot read the wallet's records: the disk has failed");
+}
