@@ -84,7 +84,8 @@ async fn damage_log(bank: &BankDirectory, offset: usize) {
     file.write_all_at(&[byte ^ 1], offset as u64).unwrap();
 }
 
-async fn check_reveal(network: &Network, user: &User, reference: &str) {
+/// Reveals a payment to which `user` is a party, verifies the evidence, and returns the rows as JSON.
+pub async fn check_reveal(network: &Network, user: &User, reference: &str) -> String {
     let order_id = commit_order(&network.devnet, &OrderRequest::new_sample(OrderKind::Reveal, "1", [reference])).await;
     let officer = network.sign_in(S3_BANK, OfficerRole::Maker);
     let rows = retry_until_ok(async || officer.get_all_result_rows(order_id).await).await;
@@ -96,6 +97,7 @@ async fn check_reveal(network: &Network, user: &User, reference: &str) {
     let paths = [bundle.clone(), "--credentials".into(), bank_path.join("officers/maker-1.json")];
     retry_until_ok(async || run_septet(&format!("order download {order_id} evidence --output"), &paths).await).await;
     run_septet("audit verify", &[bundle, "--genesis".into(), bank_path.join("genesis.json")]).await.unwrap();
+    rows
 }
 
 /// Submits the archived `payment` again, and then another payment with its nullifiers.

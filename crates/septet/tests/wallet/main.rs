@@ -1,5 +1,6 @@
 //! `septet wallet` against seven real banks.
 
+mod account_states;
 mod archive;
 mod commands;
 mod committees;

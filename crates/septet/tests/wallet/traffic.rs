@@ -19,6 +19,11 @@ use x25519_dalek::{X25519_BASEPOINT_BYTES, x25519};
 pub fn create_output(request: &PaymentRequest, amount: u64, claimed_amount: u64) -> OutputNote {
     let note =
         Note { owner: request.address.account_id, amount: Amount(amount), is_registered: false, blinding: 7.into() };
+    create_note_output(request, note, claimed_amount)
+}
+
+/// Like [`create_output`], for a given `note`.
+pub fn create_note_output(request: &PaymentRequest, note: Note, claimed_amount: u64) -> OutputNote {
     let [shared_secret, ephemeral_key] =
         [request.address.encryption_key, X25519_BASEPOINT_BYTES].map(|point| x25519([7; 32], point));
     let key_material = [shared_secret, ephemeral_key, request.address.encryption_key, *note.commit().0.as_bytes()];
