@@ -61,7 +61,7 @@ Our script failed to print the percentiles, so the table has the mean time at th
 The median grew by 24 ms, all of it in voting. No run had a violation or a hung reveal.
 
 A model read the worker's changes for the cause of the two larger workers, and measured nothing. One change adds memory to this run: the fetch of a missing batch now holds seven more futures, which
-[ask banks again](bugs/silent-bank-delays-batch-fetch.md), and two banks fetch many batches as they catch up. That is bounded, because a validator fetches for at most 128 blocks or 192 MiB of bodies, a worker runs at most 32,768 of its calls, and a fetch has
+[ask banks again](bugs/fixed/silent-bank-delays-batch-fetch.md), and two banks fetch many batches as they catch up. That is bounded, because a validator fetches for at most 128 blocks or 192 MiB of bodies, a worker runs at most 32,768 of its calls, and a fetch has
 one call open to each worker. The record of own payments shares the existing 200,000 entries, and a bank with one worker makes no replicas. The cause is unconfirmed.
 
 ## At full size and 8,000 payments/s
@@ -77,7 +77,7 @@ one call open to each worker. The record of own payments shares the existing 200
 | Freeze in ms | 318, 288, 296 | 226, 214, 225 |
 | Reveal in s | 13.1, 11.4, 12.3 | 15.6, 12.1, 11.2 |
 
-All six runs broke P4 by [missing deadlines](bugs/payments-miss-deadlines-despite-quorum.md), and had no other violation. The later commit missed more in each pair, and the ranges overlap.
+All six runs broke P4 by [missing deadlines](bugs/open/payments-miss-deadlines-despite-quorum.md), and had no other violation. The later commit missed more in each pair, and the ranges overlap.
 The host was contended in its first run.
 
 ## With nearly all fixes

@@ -34,7 +34,7 @@ two resolutions. Those need no console process. `resolution approve` and `submit
 version 3, they therefore need the bank's validator.
 
 The first draft kept the waiting console idle. All consoles would then have started at the activation, and a late submission would have raced with the proposer's
-revocation of [an order that had failed](bugs/order-that-failed-in-release-can-commit.md). The waiting console now submits those revocations.
+revocation of [an order that had failed](bugs/open/order-that-failed-in-release-can-commit.md). The waiting console now submits those revocations.
 
 ## Approvals from before the upgrade
 

@@ -88,4 +88,4 @@ A model extended `tools/history-check` with a schedule of 26 faults, and it ran 
 The base state had 250,000 wallets, and the background load made no reads. The faults were power loss at one, two and all banks, pauses, one-way partitions, slow and full disks, erased and restored disks,
 wrong clocks, failing archives, two Byzantine banks, and changes of rules and keys. They did not overlap.
 
-Of 4,600,835 payments, one missed its deadline. No money was lost or doubled, and 78 of 79 rules held. The other found [reads that timed out](bugs/reads-time-out-after-power-loss.md) despite a quorum.
+Of 4,600,835 payments, one missed its deadline. No money was lost or doubled, and 78 of 79 rules held. The other found [reads that timed out](bugs/fixed/reads-time-out-after-power-loss.md) despite a quorum.

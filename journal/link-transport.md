@@ -11,7 +11,7 @@ reading the libraries; no alternative was timed.
 |---|---|---|
 | One record per message? | 32 KiB fragments, with a separate queue for one-record messages | At 1 Mbit/s a 4 MB record takes 32 s, during which no vote passes and the peer looks dead. The price is that calls are unordered. |
 | Ping and reply? | Unacknowledged heartbeats and a silence timeout that grows | A reply would wait behind queued data, and a fixed timeout would never let a slow link connect. |
-| Redial after a failure? | A new attempt every 200 ms, overlapping the earlier ones, [at most nine](bugs/connection-attempts-exhaust-file-limit.md) | One attempt at a time needs a short timeout to recover quickly and a long one for slow links. |
+| Redial after a failure? | A new attempt every 200 ms, overlapping the earlier ones, [at most nine](bugs/fixed/connection-attempts-exhaust-file-limit.md) | One attempt at a time needs a short timeout to recover quickly and a long one for slow links. |
 | Cancel a handler when its caller leaves? | No | Every handler would have to be safe to cancel at each await. |
 
 ## Pitfalls

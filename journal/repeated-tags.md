@@ -112,4 +112,4 @@ The observer's HTTP/2 parser failed on a restore's requests above 64 KiB. It now
 `reads_no_output_with_a_copied_tag` once counted two reads instead of one, in the sync after the withdrawal. Eleven further runs passed. The test counts
 distinct shares, and a repeated read draws new ones, so a retry would explain it. We have not excluded the read of a copy.
 
-It was one, which [the test itself had caused](bugs/copied-tag-test-fails-by-chance.md).
+It was one, which [the test itself had caused](bugs/fixed/copied-tag-test-fails-by-chance.md).

@@ -44,7 +44,7 @@ A fourth model checked every other removed or changed line of tests from `90c1b3
 | Commit | Change | Finding |
 |---|---|---|
 | `f341d6a` | Replaces a test that asserted a stall | The new one stalls through a stopped worker, and checks the same way out. The other restarts no longer exempt five banks from the monitor |
-| `7d6a176` | Expects that a payout note of 0.2.0 commits | The refusal [was a bug](bugs/refused-release-console-pays-after-standby.md). The deposit's refusal is still checked |
+| `7d6a176` | Expects that a payout note of 0.2.0 commits | The refusal [was a bug](bugs/fixed/refused-release-console-pays-after-standby.md). The deposit's refusal is still checked |
 | `45573fd` | Removes a known issue's test | Its repeated request is now in the test of two checkers, under two rule versions and with the expected message |
 | `027a926`, `9d5dbe1` | Add tests, and parameters to helpers | Existing tests pass the former values |
 | `dc7b2e7` | `pause_bank` waits until the processes have stopped | The fault is stricter, and no assertion changed |
@@ -53,14 +53,14 @@ Other models checked later commits that they had not written. `a122070`, `24acee
 `771b854` is broader, but drops a second consecutive refusal that covered the rate-limited log branch. `4da6957` reversed the expectation for two valid one-row files, which was not justified.
 `9445372` restores that refusal. `f642814` restores one of those files, and keeps the other as a test that is expected to fail.
 By reading, `bc68357` keeps every assertion of `sells_and_reports_transfers_while_frozen`, and only adds a wait for the next ledger second. That excludes equal expiries, which made the test fail at times.
-They are [an open bug](bugs/equal-expiries-share-a-fingerprint.md) with its own test, which derives the second request from the first and restores no backup.
+They are [an open bug](bugs/fixed/equal-expiries-share-a-fingerprint.md) with its own test, which derives the second request from the first and restores no backup.
 
 Another model found the change to the test of lost blocks as strict as before. It found `f642814` less strict: two valid files are no longer expected refusals, and no test required the refusal of a shifted
-semicolon file. That hid [a bug](bugs/payroll-semicolon-shift-pays-gross.md), whose file is now in the test.
+semicolon file. That hid [a bug](bugs/fixed/payroll-semicolon-shift-pays-gross.md), whose file is now in the test.
 
 ## Scripts that were wrong
 
-- **[The identity secret](bugs/identity-secret-survives-result-key.md).** The script gives the thief the new result key, with which an
+- **[The identity secret](bugs/fixed/identity-secret-survives-result-key.md).** The script gives the thief the new result key, with which an
   operator must be able to recover those records. Its two replacements pass, and both fail if a restored database keeps its secret.
 - **Padding shares.** `request` now syncs, so the script's sync had nothing to read. With the reads of `request` dropped, syncs with 33,
   41 and 64 requests omit 2, 1 and 0 tables' shares in 0.2.0, and none now.

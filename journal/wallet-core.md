@@ -5,7 +5,7 @@
 The first circuit's wallet is one type with 149 methods. Paying once depends on 23 manual saves, every save rewrites the whole file, and the type reads the clock, the
 random generator and the network itself, so no simulation can run it. Most of its bugs are of five kinds:
 
-| Kind | Example in `bugs/` | What ends it in `septet-account` |
+| Kind | Example under `bugs/` | What ends it in `septet-account` |
 |---|---|---|
 | Something is sent or reported before it is saved | `wallet-closed-output-pays-twice` | A step's output is private until its changes are saved |
 | An old copy pays again | `wallet-old-copy-repeats-payroll-row` | The ledger's id nullifier |

@@ -1,0 +1,168 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, the attempts that failed, and the choice. A file describes the code as it was when
+the decision was made. [The manual](../README.md#documentation) describes the product as it is now. Models made all the checks and reviews here, and none is an audit.
+
+Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are still open, wholly or in part, which the [known issues](../docs/known-issues.md) explain to users.
+[`bugs/fixed`](bugs/fixed) has the fixed ones, and reports that turned out not to be bugs.
+
+## Circuits and proofs
+
+| File | Subject |
+|---|---|
+| [payment-circuit](payment-circuit.md) | How the payment circuit stays below 2^15 constraints. |
+| [account-circuits](account-circuits.md) | Why accounts get hidden states, and what the account and sweep circuits cost. |
+| [prover](prover.md) | Why Septet has its own prover, and where a proof's time goes. |
+| [proof-ceremony](proof-ceremony.md) | How banks run the proof ceremony over the ledger while two are silent. |
+| [circuit-replacement](circuit-replacement.md) | How a running ledger replaces a flawed circuit. |
+| [freeze-tree](freeze-tree.md) | How banks and wallets keep up with a freeze list of a million accounts. |
+
+## Arithmetic and proof verification
+
+| File | Subject |
+|---|---|
+| [lane-arithmetic](lane-arithmetic.md) | Field arithmetic in eight AVX-512 lanes. |
+| [portable-arithmetic](portable-arithmetic.md) | Verification and proving on processors without IFMA. |
+| [batch-verification](batch-verification.md) | How to verify many proofs with the fewest multiplications. |
+| [relayed-proofs](relayed-proofs.md) | Which checks of a proof only its entry bank needs to make. |
+| [proof-attestation](proof-attestation.md) | Why every bank verifies every proof, instead of three attesting to it. |
+
+## Keys, committees and rule versions
+
+| File | Subject |
+|---|---|
+| [verifiable-dealings](verifiable-dealings.md) | How every honest bank gets a correct share of the escrow key without a complaint round. |
+| [monthly-keys](monthly-keys.md) | How custodians generate and reshare a tracing key for each month. |
+| [committee-chain](committee-chain.md) | How verifiers follow the banks' keys from genesis. |
+| [member-replacement](member-replacement.md) | How a running ledger replaces a key or a whole bank. |
+| [rule-versions](rule-versions.md) | How execution rules and formats change after a release. |
+| [current-programs-only](current-programs-only.md) | Why banks refuse earlier programs, and consoles wait for rule version 3. |
+
+## Consensus
+
+| File | Subject |
+|---|---|
+| [consensus-critical-path](consensus-critical-path.md) | Which parts of the consensus library Septet uses, and which it replaces. |
+| [stable-leaders](stable-leaders.md) | How a payment went from eight one-way delays to the minimum. |
+| [speculative-execution](speculative-execution.md) | Executing a block during its vote. |
+| [batch-availability](batch-availability.md) | When a block may list a batch. |
+| [timeout-backoff](timeout-backoff.md) | How the view timeout adapts, although the engine's timeouts are constants. |
+| [consensus-log-limits](consensus-log-limits.md) | The size of the consensus log, restored logs and its upgrade. |
+| [consensus-crate](consensus-crate.md) | Why consensus and its log have a crate of their own. |
+| [deterministic-simulation](deterministic-simulation.md) | How the simulation reproduces rare orders of faults. |
+
+## Workers and the network
+
+| File | Subject |
+|---|---|
+| [worker-design](worker-design.md) | Batch expiry and other small decisions in the worker. |
+| [worker-hot-path](worker-hot-path.md) | How the worker spends less on wake-ups and syncs. |
+| [admission-control](admission-control.md) | How a worker refuses excess load and keeps its goodput. |
+| [backup-submissions](backup-submissions.md) | Why a wallet gives its payment to three banks at once. |
+| [link-transport](link-transport.md) | The encrypted calls between bank processes. |
+| [http-limits](http-limits.md) | The HTTP server's limits on memory and connections. |
+| [oblivious-transport](oblivious-transport.md) | Relays, their cost, and the gateways' keys. |
+| [mailbox-host](mailbox-host.md) | How a mailbox host stores messages and serves the ledger's data. |
+
+## Execution and storage
+
+| File | Subject |
+|---|---|
+| [execution-speed](execution-speed.md) | How a validator executes and stores 100,000 payments/s. |
+| [validator-data-path](validator-data-path.md) | How payment bodies move through the validator. |
+| [index-engine](index-engine.md) | The choice of a storage engine for the nullifier index. |
+| [segment-log](segment-log.md) | The append-only log that the batch log and the consensus log share. |
+| [archive](archive.md) | Moving old history to object storage. |
+| [archive-reads](archive-reads.md) | Reading the archive without slowing payments. |
+| [archive-under-load](archive-under-load.md) | Runs of snapshots and the archive together. |
+
+## Recovery
+
+| File | Subject |
+|---|---|
+| [state-transfer-by-replay](state-transfer-by-replay.md) | How a bank catches up by replaying verified blocks. |
+| [certified-snapshots](certified-snapshots.md) | How a bank with an empty disk avoids replaying the whole ledger. |
+| [recovery-without-history](recovery-without-history.md) | How a bank works while its older history is still missing. |
+| [restart-readiness](restart-readiness.md) | When a restarted validator may vote and answer. |
+| [readiness](readiness.md) | What `/ready` reports. |
+| [restart-links](restart-links.md) | How every program learns which blocks an all-bank restart has lost. |
+| [recovery-times](recovery-times.md) | The recovery times of release 0.1.0. |
+
+## Court orders and the console
+
+| File | Subject |
+|---|---|
+| [order-exchange](order-exchange.md) | How consoles gather approvals before an order reaches the ledger. |
+| [order-safeguards](order-safeguards.md) | The revocation of orders, the registry of court keys, and passing orders on. |
+| [freeze-spacing](freeze-spacing.md) | The interval between freezes, which lets slow wallets pay. |
+| [batched-share-proofs](batched-share-proofs.md) | How to reveal 50,000 payments in seconds while two banks cheat. |
+| [reveal-priority](reveal-priority.md) | How a reveal yields to payments. |
+| [target-lists](target-lists.md) | How the console reads a court's list of targets. |
+| [console-safeguards](console-safeguards.md) | Two people for each approval, and one payout for each withdrawal. |
+| [transfer-decisions](transfer-decisions.md) | Rejections of transfers, beneficiaries, and the return of a withdrawal. |
+| [console-recovery](console-recovery.md) | What a console does when its database is older than the ledger. |
+| [console-search](console-search.md) | The one rule by which every search reads its text. |
+| [console-order-cost](console-order-cost.md) | What an order costs the consoles. |
+
+## Wallet and shop
+
+| File | Subject |
+|---|---|
+| [private-reads](private-reads.md) | Why wallets read the ledger from three banks at once. |
+| [unlinkable-reads](unlinkable-reads.md) | How the names of tables linked a wallet's requests, and the remedy. |
+| [repeated-tags](repeated-tags.md) | Copied tags, first syncs, and the observer that measures leaks. |
+| [request-nonce](request-nonce.md) | Why each payment request has a random nonce. |
+| [note-merging](note-merging.md) | How a wallet merges many notes. |
+| [shop-server](shop-server.md) | The long-running wallet of a shop. |
+| [wallet-latency](wallet-latency.md) | Where the time of a wallet command goes. |
+| [wallet-sessions](wallet-sessions.md) | Whole wallets under load and faults. |
+| [wallet-profiles](wallet-profiles.md) | Profiles of the wallet's missed targets. |
+| [wallet-halts](wallet-halts.md) | Why syncs and restores did not end on large ledgers. |
+| [wallet-importer](wallet-importer.md) | What a wallet with account states must import from today's files. |
+| [wallet-sync](wallet-sync.md) | The first design of sync and restore, which private reads replaced. |
+| [wallet-cohorts](wallet-cohorts.md) | The first design that hid an account in a wallet's requests, which private reads replaced. |
+| [wallet-core](wallet-core.md) | The core of a wallet with account states, which does no I/O. |
+
+## Files that users supply
+
+| File | Subject |
+|---|---|
+| [displayed-tables](displayed-tables.md) | Reading a table as a spreadsheet displays it. |
+| [ambiguous-input](ambiguous-input.md) | Why a person confirms a file that can be read in two ways. |
+
+## Measurements
+
+| File | Subject |
+|---|---|
+| [load-generation](load-generation.md) | How the benchmark offers its load beside the banks. |
+| [baseline](baseline.md) | The baseline, and the first runs at full size. |
+| [main-job](main-job.md) | The stages of a payment in the main benchmark. |
+| [cpu-per-payment](cpu-per-payment.md) | Where a bank's processor time goes. |
+| [cost-of-bank-fixes](cost-of-bank-fixes.md) | What the fixes to the banks cost the main benchmark. |
+| [separate-machines](separate-machines.md) | Runs of earlier builds on separate machines. |
+| [worker-scaling](worker-scaling.md) | Reaching 100,000 payments/s with four machines per bank. |
+| [scale-out](scale-out.md) | How the rate grows from one to eight machines per bank. |
+
+## Checks and reviews
+
+| File | Subject |
+|---|---|
+| [history-checker](history-checker.md) | How a record of clients' requests is checked against the promises. |
+| [fault-check](fault-check.md) | The promises, tested while banks fail. |
+| [fault-fix-check](fault-fix-check.md) | Variations of the faults that had been fixed. |
+| [storage-check](storage-check.md) | The claims about snapshots and the archive, compared with their tests. |
+| [deployment-check](deployment-check.md) | The package, the systemd unit and the alert rules in use. |
+| [privacy-check](privacy-check.md) | What banks could see of a wallet's private reads. |
+| [cryptography-review](cryptography-review.md) | A review of the cryptography. |
+| [circuit-review](circuit-review.md) | The payment circuit and the share proofs, compared with their papers. |
+| [account-circuit-review](account-circuit-review.md) | A review of the account and sweep circuits. |
+| [key-and-ceremony-review](key-and-ceremony-review.md) | Key generation and the ceremony, compared with their papers. |
+| [commit-path-review](commit-path-review.md) | A review of the commit path, snapshots and committee changes. |
+| [recovery-and-arithmetic-review](recovery-and-arithmetic-review.md) | A review of state transfer, the archive, the portable verifier and identity recovery. |
+| [console-and-wallet-review](console-and-wallet-review.md) | A review of the console and the wallet. |
+| [wallet-review](wallet-review.md) | A review of the fixes in 0.4.0 to the wallet, the shop, payrolls and the HTTP server. |
+| [release-review](release-review.md) | The reviews before a release. |
+| [review-of-changed-tests](review-of-changed-tests.md) | Whether changed tests are as strict as those that they replaced. |
+| [console-review](console-review.md) | A review of the console's changes since 0.3.0. |
+| [restart-link-review](restart-link-review.md) | A review of restart links, the consensus crate and the service directory. |
+| [rule-version-4-review](rule-version-4-review.md) | A review of account operations, the monthly keys and the AVX2 backend. |
