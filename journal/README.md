@@ -23,6 +23,8 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 |---|---|
 | [lane-arithmetic](lane-arithmetic.md) | Field arithmetic in eight AVX-512 lanes. |
 | [portable-arithmetic](portable-arithmetic.md) | Verification and proving on processors without IFMA. |
+| [avx2-backend](avx2-backend.md) | Exact field arithmetic in four lanes of floating-point multiply-adds. |
+| [verifier-fixed-cost](verifier-fixed-cost.md) | When a busy worker starts a verifier call. |
 | [batch-verification](batch-verification.md) | How to verify many proofs with the fewest multiplications. |
 | [relayed-proofs](relayed-proofs.md) | Which checks of a proof only its entry bank needs to make. |
 | [proof-attestation](proof-attestation.md) | Why every bank verifies every proof, instead of three attesting to it. |

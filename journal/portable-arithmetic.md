@@ -75,7 +75,7 @@ the inverse of `y`, which saves one more.
 | Option | Estimate | Why not |
 |---|---|---|
 | Tables of the key's multiples | about 20% of the prover | building them costs more than a proof, and storing them 16 times the key's size |
-| A four-lane AVX2 backend | counted: up to twice the products per cycle | a third set of kernels, which gains nothing on ARM |
+| A four-lane AVX2 backend | counted: up to twice the products per cycle | a third set of kernels, which gains nothing on ARM. It was [built later](avx2-backend.md) |
 
 ## Second round
 
