@@ -84,7 +84,7 @@ pub enum Rejection {
     EpochEnded,
     #[error("five banks have retired circuit_version")]
     RetiredCircuit,
-    #[error("circuit_version is the last accepted circuit with which its wallets can pay")]
+    #[error("circuit_version is the only accepted circuit of its kind, and wallets need it to pay")]
     LastCircuit,
     #[error("circuit_version is not the one that follows the ledger's newest ceremony")]
     WrongCircuitVersion,
