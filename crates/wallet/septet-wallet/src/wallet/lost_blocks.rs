@@ -65,9 +65,10 @@ impl Wallet {
     /// Fails if a restart has lost blocks since the wallet last read the ledger. Without an answer it knows no more.
     pub(super) async fn check_for_restart(&mut self) -> Result<()> {
         self.open_session().await;
-        self.banks.fetch_status(self.state.height, false).await.ok();
+        // Any other read would show banks that this session repeats a payment.
+        self.update_status(0).await.ok();
         self.close_session();
-        self.banks.require_kept_blocks()
+        self.require_recovery()
     }
 
     /// Fails if the verified `nodes` differ from those that the wallet has, because merging them would corrupt its paths.
