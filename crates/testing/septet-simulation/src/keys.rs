@@ -9,11 +9,11 @@ use septet_crypto::BankId;
 use septet_escrow::{EscrowKeySet, KeyShare};
 use septet_fixtures::{add_approvals, derive_decryption_key};
 use septet_ledger::{
-    Operation, Resolution, ResolutionAction,
+    Operation, Resolution, ResolutionAction, RuleVersion,
     view::{CertifiedMonthKeys, GetEntries, GetMonthKeys},
 };
 
-use crate::{Clients, Cluster, cluster::QUERY_TIMEOUT, genesis::GENESIS};
+use crate::{Clients, Cluster, FIRST_RULE_VERSION, cluster::QUERY_TIMEOUT, genesis::GENESIS};
 
 const MAX_RESHARING_DELAY_MS: u64 = 5_000;
 
@@ -31,17 +31,18 @@ impl Clients {
     }
 }
 
-/// Waits until no key epoch is open and the current month has a key. Then it checks that no bank was blamed, and that a
+/// Waits until no key epoch is open and, from rule version 4, the current month has a key. Then it checks that no bank was blamed, and that a
 /// bank can decrypt its share of each monthly key. Returns the current key set of the escrow key.
 pub(crate) async fn check_keys(cluster: &Cluster) -> Result<EscrowKeySet> {
     let bank = BankId::ALL[cluster.context.child("rng").random_range(0..BankId::ALL.len())];
     let validator = &cluster.validators[bank.to_index()];
     let time_ms = cluster.context.current().duration_since(std::time::UNIX_EPOCH)?.as_millis() as u64;
+    let has_month_keys = FIRST_RULE_VERSION.get() >= Some(&RuleVersion::V4);
     let read_keys = async || {
         validator.run_query(GetMonthKeys, QUERY_TIMEOUT).await.ok().filter(|keys| {
             keys.epochs.status.certified_checkpoint.checkpoint.time_ms > time_ms
                 && keys.epochs.key_state.open.is_none()
-                && keys.month_keys.schedule.count_remaining_keys(time_ms) > 0
+                && (!has_month_keys || keys.month_keys.schedule.count_remaining_keys(time_ms) > 0)
         })
     };
     let CertifiedMonthKeys { month_keys, epochs } = cluster.wait_for("the completion of all keys", read_keys).await?;

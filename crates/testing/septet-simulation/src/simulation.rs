@@ -47,6 +47,12 @@ static KEY_GENERATED: LazyLock<Snapshot> = LazyLock::new(|| {
     run_cluster(0, InitialState::Genesis, async |cluster, clients| {
         clients.settle_payment().await.expect("a cluster without faults generates its key");
         cluster.context.sleep(Duration::from_secs(1)).await;
+        // Disks from the middle of a view would make its leader's term fail, and so add a fault to every scenario.
+        let read_height = async || Some(cluster.get_status(BankId::ALL[0]).await?.certified_height);
+        let height = read_height().await;
+        let next_block = cluster.wait_for("an idle block", async || (read_height().await > height).then_some(()));
+        next_block.await.expect("an idle ledger has a block every second");
+        cluster.context.sleep(Duration::from_millis(100)).await;
         Snapshot {
             disks: cluster.copy_disks(),
             monitor: cluster.monitor.lock().clone(),

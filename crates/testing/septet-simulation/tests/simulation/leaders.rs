@@ -10,6 +10,16 @@ use crate::{assert_within, run_scenario, settle_payments};
 
 const PAYMENT_INTERVAL: Duration = Duration::from_millis(25);
 
+/// The limits of the other tests hold for two failed leaders, so the start must not add a third.
+#[test]
+fn starts_without_a_suspended_leader() {
+    run_scenario(0, async |cluster, _| {
+        cluster.wait_for_next_term().await?;
+        assert_eq!(cluster.list_suspended_banks(), []);
+        Ok(())
+    });
+}
+
 #[test]
 fn suspends_two_faulty_leaders() {
     use LeaderFault::*;
