@@ -119,10 +119,14 @@ impl Console {
         }
         match result {
             Ok(certificate) => self.finish_operation(operation_id, certificate.entry.sequence),
+            // After a restart has lost both, a deposit can reach the ledger before the registration of its account.
             Err(
                 error @ (SubmitError::Timeout(_)
                 | SubmitError::Rejected(
-                    Rejection::IssuanceLimitExceeded | Rejection::InvalidSignature | Rejection::BlameSuspended,
+                    Rejection::IssuanceLimitExceeded
+                    | Rejection::InvalidSignature
+                    | Rejection::BlameSuspended
+                    | Rejection::UnknownAccount,
                 )),
             ) => Err(describe_pending_operation(ErrorCode::Unavailable.with_message(error))),
             Err(error) => {
