@@ -37,7 +37,7 @@ In return, the first HTTP/2 frame of 16 KiB must arrive within the plain 15 s, w
   These files were written to resemble shifts, but they include every CSV file with the columns `payee,name,gross,amount`.
 - After `possible_duplicate`, an equal command without `--id` fails forever. Forgetting the payment at the first refusal would let a retry loop pay twice.
 - A shop's API has no `--allow-linking`. Its withdrawal fails, and the same `PUT` starts it again after the delay.
-- A backup directory is compared with the shop only at the server's start, so a disk that is mounted there later is overwritten.
+- A backup directory was compared with the shop only at the server's start. That has since been [fixed](bugs/fixed/shop-backup-overwrites-late-mount.md).
 
 ## Changed tests
 

@@ -2,9 +2,11 @@
 
 use std::{
     fs::{self, File, TryLockError},
+    io::ErrorKind,
+    os::unix::fs::MetadataExt as _,
     path::{Path, PathBuf},
     sync::mpsc::{Receiver, RecvTimeoutError},
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
@@ -31,8 +33,27 @@ pub struct Backup {
     connection: Connection,
     /// SQLite's `data_version` of `connection` before the last copy.
     copied_version: Option<i64>,
-    /// Excludes a server or a command that uses `directory` as its wallet, and another backup.
-    _lock: File,
+    /// The database in `directory` that was last checked or written.
+    known_database: Option<FileState>,
+    /// Excludes a server or a command that uses `directory` as its wallet, and another backup. Absent after a refusal.
+    lock: Option<File>,
+}
+
+/// Changes when a file is modified or replaced, or is hidden by a mount.
+#[derive(PartialEq)]
+struct FileState {
+    device_and_inode: (u64, u64),
+    size: u64,
+    modification_time: SystemTime,
+}
+
+fn read_file_state(path: &Path) -> Result<Option<FileState>> {
+    let metadata = match fs::metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    let device_and_inode = (metadata.dev(), metadata.ino());
+    Ok(Some(FileState { device_and_inode, size: metadata.len(), modification_time: metadata.modified()? }))
 }
 
 /// Counts the rows of `table` that `previous` has and `current` lacks. A shop never changes their `key_columns`.
@@ -51,17 +72,45 @@ impl Backup {
     pub fn create(source_directory: &Path, directory: &Path, key: Zeroizing<[u8; 32]>) -> Result<Self> {
         files::create_private_directory(directory)?;
         ensure!(directory.canonicalize()? != source_directory.canonicalize()?, "it is the wallet's own directory");
-        let lock = File::create(directory.join(LOCK_FILE_NAME))?;
+        let connection = septet_database::open_encrypted(&source_directory.join(DATABASE_FILE_NAME), &key)?;
+        let (source_directory, directory) = (source_directory.to_owned(), directory.to_owned());
+        let mut backup = Self {
+            source_directory,
+            directory,
+            key,
+            connection,
+            copied_version: None,
+            known_database: None,
+            lock: None,
+        };
+        backup.update_files()?;
+        Ok(backup)
+    }
+
+    /// Returns whether `lock` is the file that `directory` has now.
+    fn has_lock(&self) -> Result<bool> {
+        let Some(lock) = &self.lock else { return Ok(false) };
+        let (metadata, state) = (lock.metadata()?, read_file_state(&self.directory.join(LOCK_FILE_NAME))?);
+        Ok(state.is_some_and(|state| state.device_and_inode == (metadata.dev(), metadata.ino())))
+    }
+
+    /// Locks and checks `directory`, unless it is locked and has no database other than `known_database`.
+    ///
+    /// Call it before each replacement of a file, because a disk can be mounted there at any time.
+    fn check_directory(&mut self) -> Result<()> {
+        let database = read_file_state(&self.directory.join(DATABASE_FILE_NAME))?;
+        if self.has_lock()? && (database.is_none() || database == self.known_database) {
+            return Ok(());
+        }
+        (self.lock, self.copied_version) = (None, None);
+        let lock = File::create(self.directory.join(LOCK_FILE_NAME))?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("another process is using it"),
             result => result?,
         }
-        let connection = septet_database::open_encrypted(&source_directory.join(DATABASE_FILE_NAME), &key)?;
-        let (source_directory, directory) = (source_directory.to_owned(), directory.to_owned());
-        let mut backup = Self { source_directory, directory, key, connection, copied_version: None, _lock: lock };
-        backup.check_previous_content()?;
-        backup.update_files()?;
-        Ok(backup)
+        self.check_previous_content()?;
+        (self.lock, self.known_database) = (Some(lock), database);
+        Ok(())
     }
 
     /// Fails if an update would destroy another wallet, or records that the shop lacks.
@@ -84,6 +133,7 @@ impl Backup {
 
     /// Replaces each file that has changed, atomically. A shop accepts files of different ages.
     fn update_files(&mut self) -> Result<()> {
+        self.check_directory()?;
         let version = self.connection.pragma_query_value(None, "data_version", |row| row.get(0))?;
         let database_path = self.directory.join(DATABASE_FILE_NAME);
         if self.copied_version != Some(version) || !database_path.try_exists()? {
@@ -93,7 +143,10 @@ impl Backup {
             fs::create_dir(&staging_directory)?;
             let staging_path = staging_directory.join(DATABASE_FILE_NAME);
             septet_database::copy_database(&self.connection, &staging_path, &self.key)?;
+            let staged_database = read_file_state(&staging_path)?;
+            self.check_directory()?;
             fs::rename(staging_path, database_path)?;
+            self.known_database = staged_database;
             fs::remove_dir_all(staging_directory)?;
             File::open(&self.directory)?.sync_all()?;
             self.copied_version = Some(version);
@@ -102,6 +155,7 @@ impl Backup {
         for (name, content) in FILE_NAMES.into_iter().zip(contents).rev() {
             let (path, content) = (self.directory.join(name), content?);
             if fs::read(&path).map(Zeroizing::new).ok().as_ref() != Some(&content) {
+                self.check_directory()?;
                 files::write_private_file(&path, &content)?;
             }
         }
@@ -123,3 +177,6 @@ impl Backup {
         self.update_files().with_context(|| format!("cannot update the backup in {}", self.directory.display()))
     }
 }
+
+#[cfg(test)]
+mod tests;
