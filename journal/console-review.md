@@ -51,7 +51,8 @@ before its checks have run, and an approval could no longer be stored while the 
 - A standby whose settlement failed after its note had committed can repeat it without a new note. A return that was requested in between is then
   stopped only by its checker, whom the request tells to look in the bank's accounts. This follows from the code, and was not reproduced.
 - A descriptive column such as `Name`, or a comment that a workbook attaches to a cell, can still limit an order unnoticed.
-- A deposit of 0.1.0 whose record is lost is credited again if both its letter case and its amount differ. The deleted guesses caught two such spellings.
+- A deposit of 0.1.0 whose record is lost was credited again if both its letter case and its amount differed. The two deleted guesses are
+  [back](bugs/fixed/lost-deposit-in-another-letter-case.md). As in 0.3.0, they do not find an original in mixed case or with other punctuation.
 
 ## Tests that were replaced, loosened or deleted
 

@@ -67,4 +67,5 @@ order pending deposits before every submission. These rules replace that:
   maker's confirmation. The confirmation is stored with the request, and the approval checks it again.
 
 The lookup of each release's exact id stays. A conversion is impossible, because those references are lost, and a pure cut-off would
-credit such a reference again with another amount.
+credit such a reference again with another amount. For the same reason, the uppercase and the lowercase spelling were
+[restored](bugs/fixed/lost-deposit-in-another-letter-case.md).

@@ -238,20 +238,36 @@ async fn credits_only_the_first_spelling_that_release_0_2_0_stored() {
     assert_eq!(entries.iter().filter(|entry| entry.action == "discard_deposit").count(), 16);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn submits_no_stored_deposit_that_repeats_one_of_release_0_1_0() {
-    let consoles = Consoles::start().await;
-    let (directory, account_id) = (&consoles.devnet.banks[0], consoles.register_customer(1).await);
-    // The ledger cannot relate this id to the one that the console derives.
+/// Commits a deposit of 5 under release 0.1.0's id of `reference`, which the ledger cannot relate to a current id.
+fn commit_first_release_deposit(consoles: &Consoles, account_id: AccountId, reference: &str) {
+    let directory = &consoles.devnet.banks[0];
     let seed = directory.secrets.read_seed(septet_config::SecretName::Result).unwrap();
     let hashing_key = hash_value("septet/console/hashing-key/v1", &*seed);
-    let deposit_id = hash_value("septet/console/deposit-id/v1", &(hashing_key, "INV-2027-0114"));
+    let deposit_id = hash_value("septet/console/deposit-id/v1", &(hashing_key, reference));
     let action = BankAction::Deposit(Deposit { deposit_id, account_id, amount: Amount(5) });
     let key = directory.secrets.read_approval_key().unwrap();
     let operation = Operation::Bank(SignedAction::sign(&directory.genesis.get_ledger_id(), to_bank(1), action, &key));
     run_on_connection(directory, async |connection| {
         Ok(connection.workers.submit_operation(operation, TIMEOUT).await?)
     });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_a_lost_reference_of_release_0_1_0_in_another_letter_case() {
+    let consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    for (original, repeated) in [("INV-7", "inv-7"), ("wire-8", "Wire-8")] {
+        commit_first_release_deposit(&consoles, account_id, original);
+        assert_eq!(make_deposit(&consoles, account_id, repeated, 6).await, Some(ErrorCode::Conflict), "{repeated}");
+    }
+    assert_eq!(get_deposited_amount(&consoles, account_id).await, 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn submits_no_stored_deposit_that_repeats_one_of_release_0_1_0() {
+    let consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    commit_first_release_deposit(&consoles, account_id, "INV-2027-0114");
     assert_eq!(make_deposit(&consoles, account_id, "INV-2027-0114", 5).await, None);
     // The console reads the first deposit from the ledger only after it has stored the second.
     let sql = "CREATE TRIGGER reset_next_sequence AFTER INSERT ON deposits BEGIN

@@ -136,8 +136,12 @@ impl Console {
     }
 
     /// Lists for each hashing key the ids that this release, 0.2.0 and 0.1.0 derive from `reference`.
+    ///
+    /// Release 0.1.0 hashed the exact spelling, so its ids of the uppercase and the lowercase spelling are included.
     pub(super) fn list_deposit_ids(&self, reference: &str) -> Vec<Digest> {
-        let first_release_ids = self.storage.key.list_hashes("septet/console/deposit-id/v1", reference);
+        let first_release_ids = [reference.to_owned(), reference.to_uppercase(), reference.to_lowercase()]
+            .map(|spelling| self.storage.key.list_hashes("septet/console/deposit-id/v1", &spelling))
+            .concat();
         [self.hash_reference(&fold_scripts(reference)), self.hash_reference(reference), first_release_ids].concat()
     }
 
