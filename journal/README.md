@@ -138,6 +138,7 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 |---|---|
 | [load-generation](load-generation.md) | How the benchmark offers its load beside the banks. |
 | [baseline](baseline.md) | The baseline, and the first runs at full size. |
+| [time-budget](time-budget.md) | Where the main benchmark's time goes, phase by phase, beside the hardware's limits. |
 | [main-job](main-job.md) | The stages of a payment in the main benchmark. |
 | [cpu-per-payment](cpu-per-payment.md) | Where a bank's processor time goes. |
 | [cost-of-bank-fixes](cost-of-bank-fixes.md) | What the fixes to the banks cost the main benchmark. |

@@ -82,5 +82,5 @@ The host was contended in its first run.
 
 ## With nearly all fixes
 
-[The manual](../docs/performance.md#this-version-against-020) has the runs of `0ec724e` at full size and 3,000 payments/s. The median p50 grew from 135 to 153 ms, and the whole machine's CPU time is unchanged.
+`docs/performance.md` of release 0.3.0 has the runs of `0ec724e` at full size and 3,000 payments/s. The median p50 grew from 135 to 153 ms, and the whole machine's CPU time is unchanged.
 A whole payment of a real wallet on a quiet ledger takes as long as before. Later commits change only wallets, shops and tests.

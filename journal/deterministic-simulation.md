@@ -79,3 +79,13 @@ took 1.8 s to reconnect, by which time a sync of 200 ms had finished. With syncs
 
 With that fix, the rule for slow disks and the earlier anchor block, at `3d69211`, 4,325 seeds from the range 0 to 9,999 ran before the machines'
 time ended. All passed.
+
+## The initial disks and a third failed leader
+
+Two tests of two failed leaders began to fail when custodians started to deal monthly keys: a commit gap of 270 ms against 250, and suspensions in another order. The
+first guess was the verifier's new wait of up to 8 ms. The terms' log showed instead that bank 1's term failed at the start of every scenario, after 797 ms without a block, which it had not before.
+The initial disks were copied one second after a payment, and that moment had moved. We infer that it now lay in the middle of a view, whose leader cannot propose again. With a third failed
+leader, the third longest sample raised one bank's timeout, and all five remaining banks were needed.
+
+The copy now follows an idle block by 100 ms. Both tests pass with their limits and seeds, and a new one checks that no leader is suspended at the start. The gap of 270 ms is real
+for a ledger on which a third leader has failed within the last seven terms.
