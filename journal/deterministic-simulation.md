@@ -88,4 +88,4 @@ The initial disks were copied one second after a payment, and that moment had mo
 leader, the third longest sample raised one bank's timeout, and all five remaining banks were needed.
 
 The copy now follows an idle block by 100 ms. Both tests pass with their limits and seeds, and a new one checks that no leader is suspended at the start. The gap of 270 ms is real
-for a ledger on which a third leader has failed within the last seven terms.
+for a ledger on which a third leader has failed within the last seven terms. No test bounds that case. A model that had not written the change read it, and found the tests as strict as before.

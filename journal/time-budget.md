@@ -44,12 +44,13 @@ of the cores' time is idle. We infer that work arrives in bursts, because all ba
 - In the recovery, the cause is more work. Two more banks verify proofs again, one of them installs 15 GB on the shared disk, and idle time falls to 9%. All stages
   slow down together, voting and syncs the most.
 - With two banks down, each quorum needs all five others, so every payment waits for the slowest bank. The run with a p99 of 866 ms also had 14,648 refusals, while its
-  stages were as fast as the others'. Its tail was therefore spent in refusals and retries. We did not find out when or why that bank refused.
+  stages were as fast as the others'. Its tail was probably spent in refusals and retries. We did not find out when or why that bank refused.
 - The stages' percentiles are interpolated in histogram buckets, and cover only processes that ran at both ends of a phase.
 
 ## Before the AVX2 backend
 
-Release 0.3.0 missed deadlines in all six runs on that kind of machine, between 4 and 56,352 of a million payments. With only the report changed, the cores were 86 to 91% in
+Release 0.3.0 missed deadlines in the three runs that alternated with those above, and in three earlier ones on that kind of machine (1,023, 6,293 and 56,352 of a million
+payments). Those alternated with three runs of `53e5e2ba`, which has the new report and the same arithmetic. In them, the cores were 86 to 91% in
 user code without any fault, and 4 to 5% idle. Workers took 2,800 of the 3,800 us per payment. That is why verification came first.
 
 The first version of `phase_profiles` reported every percentile as zero: it found the label `le` inside `role`, and its test had no such label.
