@@ -9,6 +9,7 @@ use septet_ledger::{
     view::{AnswerError, BlockChunk, GetBlocks},
 };
 use septet_link::Environment;
+use septet_messages::validator::VotingMode;
 use septet_store::ImportError;
 
 use super::chunks::fetch_chunk;
@@ -91,6 +92,12 @@ impl<'a, E: Environment> ChunkDownloads<'a, E> {
             Err(error @ ImportError::InvalidChunk(AnswerError::NotCommitted(_))) if height > Height::ZERO => {
                 self.ignore_bank(bank);
                 self.mismatches.push((bank, error));
+            }
+            // Until it votes, this validator may lack the restart to which the signatures are bound.
+            Err(ImportError::InvalidChunk(AnswerError::Certificate(_)))
+                if self.services.progress.read().mode != VotingMode::Voting =>
+            {
+                self.ignore_bank(bank);
             }
             Err(error) => self.exclude_bank(bank, &error),
         }
