@@ -12,9 +12,9 @@ use septet_api::ErrorCode;
 use septet_config::files;
 use septet_crypto::{Amount, BankId};
 use septet_devnet::Devnet;
+use septet_first_circuit::{Instruction, Memo, SyncOptions, Wallet};
 use septet_ledger::{KEY_PERIOD_MS, NetworkFile, Payment, view::GetStatus};
 use septet_oblivious::{Destination, Discovery, Gateway, KeyFile, ObliviousClient, RelayOptions, get_time_ms};
-use septet_wallet::{Instruction, Memo, SyncOptions, Wallet};
 use std::{fs, time::Duration};
 use tokio::{net::TcpListener, process::Command, time::timeout};
 

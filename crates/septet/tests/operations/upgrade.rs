@@ -8,8 +8,8 @@ use septet_config::BankLayout;
 use septet_config::SecretStore;
 use septet_crypto::BANK_COUNT;
 use septet_devnet::{Devnet, PortReservation};
+use septet_first_circuit::PaymentRequest;
 use septet_ledger::CircuitParameters;
-use septet_wallet::PaymentRequest;
 use serde_json::Value;
 use std::{
     fs,

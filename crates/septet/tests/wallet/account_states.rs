@@ -13,6 +13,7 @@ use septet_crypto::{
     NoteCommitment, NotePath, Nullifier, PartialNoteTree, PaymentId, SpendingKey, Subaccount, TileId, TracingSecret,
 };
 use septet_devnet::commit_resolution;
+use septet_first_circuit::{Memo, PaymentRequest};
 use septet_ledger::{
     AccountBody, AccountKind, CircuitParameters, CommitCertificate, CommitteeChain, NOTE_CIPHERTEXT_SIZE,
     NoteCiphertext, NoteTag, OutputNote, ProvenOperation, ResolutionAction, Role, STATE_CIPHERTEXT_SIZE,
@@ -25,7 +26,6 @@ use septet_proof::{
     StateSource, SweepWitness, Transfer, TransitionWitness, Trapdoor, circuit::Circuit,
     generate_circuit_test_parameters, prove,
 };
-use septet_wallet::{Memo, PaymentRequest};
 use std::{num::NonZeroU64, time::Duration};
 use tokio::task::spawn_blocking;
 

@@ -7,8 +7,8 @@ use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text, select_after};
 use septet_api::endpoint::{PAYMENTS, READS};
 use septet_console::model::OfficerRole;
 use septet_crypto::Address;
+use septet_first_circuit::PaymentRequest;
 use septet_ledger::{NoteTag, OutputNote};
-use septet_wallet::PaymentRequest;
 use std::{fs, time::Duration};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -73,7 +73,7 @@ async fn pays_withdraws_and_proves_a_payment() {
     for index in 0..receipt.len() - 8 {
         let mut bytes = receipt.clone();
         bytes[index] ^= 1;
-        let result = septet_wallet::Receipt::from_bytes(&bytes)
+        let result = septet_first_circuit::Receipt::from_bytes(&bytes)
             .and_then(|receipt| receipt.verify(&network.devnet.network.verify_committees().unwrap()));
         assert!(result.is_err(), "byte {index}");
     }

@@ -6,8 +6,8 @@ use crate::traffic::{create_output, derive_payment_tag, set_output};
 use crate::user::{RESTORE_WITHOUT_SCAN, User};
 use septet_api::reads::{Share, Table};
 use septet_crypto::{Amount, FieldElement, Nullifier};
+use septet_first_circuit::{Instruction, PaymentId};
 use septet_ledger::{NoteTag, PaymentBody, view::GetBucket};
-use septet_wallet::{Instruction, PaymentId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Returns the position of each read of a payment's output in `exchanges`, as three colluding banks would compute it.

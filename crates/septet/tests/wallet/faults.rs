@@ -10,9 +10,9 @@ use septet_api::reads::{
 };
 use septet_api::{ErrorCode, encode_response};
 use septet_crypto::{AccountId, Amount, BankId, SpendingKey};
+use septet_first_circuit::{Instruction, Memo, PaymentId, SyncOptions};
 use septet_ledger::view::{GetBucket, LedgerStatus};
 use septet_ledger::{Role, Sequence};
-use septet_wallet::{Instruction, Memo, PaymentId, SyncOptions};
 use std::{collections::HashMap, mem::discriminant, process::Stdio};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;

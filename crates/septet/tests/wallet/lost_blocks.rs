@@ -63,7 +63,7 @@ async fn ignores_uncertified_claims_and_continues_an_interrupted_recovery() {
     assert_eq!(report["expired_payments"][0]["minor_units"], 200);
     assert_eq!(report["balance"]["available"], "9.00");
     let payment = Payment::from_bytes(&submission.body).unwrap();
-    let banks = septet_wallet::Banks::new(network.devnet.network.clone().into(), Default::default()).unwrap();
+    let banks = septet_first_circuit::Banks::new(network.devnet.network.clone().into(), Default::default()).unwrap();
     assert_eq!(banks.submit_payment(&payment).await.unwrap().unwrap_err().code, septet_api::ErrorCode::SpentNullifier);
     assert_eq!(payer.run_command(&arguments).await["balance"]["available"], "7.00");
 }
@@ -93,7 +93,7 @@ async fn reports_the_commit_of_a_payment_that_a_frozen_recovery_has_discarded() 
     let (payer, payment, order_id) = discard_payment_while_frozen(&network).await;
     commit_order(&network.devnet, &OrderRequest::new_sample(OrderKind::Unfreeze, "U-1", [order_id])).await;
     network.wait_for_all_banks().await;
-    let banks = septet_wallet::Banks::new(network.devnet.network.clone().into(), Default::default()).unwrap();
+    let banks = septet_first_circuit::Banks::new(network.devnet.network.clone().into(), Default::default()).unwrap();
     // The unfreeze has restored the root of the proof.
     banks.submit_payment(&payment).await.unwrap().unwrap();
     network.wait_for_anchor().await;

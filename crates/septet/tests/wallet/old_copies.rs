@@ -6,8 +6,8 @@ use crate::network::{HOME_BANK, Network};
 use crate::user::{User, get_text};
 use septet_api::{ApiClient, ErrorCode};
 use septet_crypto::{AccountId, Address};
+use septet_first_circuit::{Instruction, Memo, PaymentGroup, PaymentId, PaymentRequest, RequestTag};
 use septet_ledger::Payment;
-use septet_wallet::{Instruction, Memo, PaymentGroup, PaymentId, PaymentRequest, RequestTag};
 use serde_json::Value;
 use std::{collections::BTreeSet, fs, path::PathBuf, time::Duration};
 

@@ -6,8 +6,8 @@ use crate::network::Network;
 use crate::traffic::create_output;
 use crate::user::User;
 use septet_api::{encode_response, endpoint::TAG};
+use septet_first_circuit::PaymentRequest;
 use septet_ledger::view::CommittedOperation;
-use septet_wallet::PaymentRequest;
 use std::process::Stdio;
 use tokio::io::{AsyncBufReadExt as _, BufReader};
 

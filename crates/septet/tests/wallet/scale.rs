@@ -141,7 +141,10 @@ async fn spends_fragmented_balance() {
     wallet.set_prover(|_, inputs, witness| {
         Ok(synthesize_assignment(inputs, witness).map(|_| simulate_proof(inputs.clone()))?)
     });
-    wallet.pay(&septet_wallet::Instruction::for_request(&request.parse().unwrap(), None).unwrap()).await.unwrap();
+    wallet
+        .pay(&septet_first_circuit::Instruction::for_request(&request.parse().unwrap(), None).unwrap())
+        .await
+        .unwrap();
     assert_eq!(wallet.get_balance().available, 0);
     let reports: Vec<_> = receiver.try_iter().collect();
     assert!(reports.len() > 20 && reports.is_sorted_by_key(|report| report.completed), "{reports:?}");

@@ -11,8 +11,8 @@ use septet_api::reads::{DirectoryBuilder, ReadRequest, ReadResponse, RowTable, T
 use septet_api::transport::{ByteStream, CircuitId, Dialer};
 use septet_crypto::{AccountId, BANK_COUNT, FieldElement, FreezeExcerpt, FreezeSummary, encode};
 use septet_devnet::PortReservation;
+use septet_first_circuit::{Banks, ConnectionSettings, RequestTag, reads::LookupKey};
 use septet_ledger::{NetworkFile, view::GetFreezeExcerpt};
-use septet_wallet::{Banks, ConnectionSettings, RequestTag, reads::LookupKey};
 use std::future::{pending, ready};
 use std::sync::{Arc, LazyLock};
 use std::{convert::Infallible, io, time::Duration};

@@ -9,9 +9,9 @@ use septet_bench::simulator::{PaymentDrafter, Roots, SIMULATOR};
 use septet_console::ConsoleClient;
 use septet_console::model::{OfficerRole, RegistrationRequest};
 use septet_crypto::{AccountId, Amount, BankId, EscrowPlaintext, Hasher, Note, Nullifier, SpendingKey};
+use septet_first_circuit::{Memo, PaymentRequest};
 use septet_ledger::{NoteCiphertext, NoteTag, OutputNote, Payment, PaymentBody};
 use septet_proof::{Proof, PublicInputs};
-use septet_wallet::{Memo, PaymentRequest};
 use std::time::Duration;
 use x25519_dalek::{X25519_BASEPOINT_BYTES, x25519};
 

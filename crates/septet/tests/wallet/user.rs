@@ -4,7 +4,7 @@ use crate::common::{EXECUTABLE, TIMEOUT};
 use crate::gateway::{Behavior, Exchange, Gateways};
 use crate::network::{HOME_BANK, Network};
 use septet_crypto::Address;
-use septet_wallet::{ConnectionSettings, Wallet};
+use septet_first_circuit::{ConnectionSettings, Wallet};
 use serde_json::Value;
 use std::{fs, path::PathBuf, sync::Arc};
 use tempfile::TempDir;
@@ -46,7 +46,7 @@ impl User {
         let gateways = Gateways::start(&mut network_file.clone()).await;
         let user = Self { gateways, directory: tempfile::tempdir().unwrap() };
         let settings = ConnectionSettings { proxy_address, allow_direct_connection: true, ..Default::default() };
-        let (path, mnemonic) = (user.get_path("septet-wallet"), septet_wallet::generate_mnemonic());
+        let (path, mnemonic) = (user.get_path("septet-wallet"), septet_first_circuit::generate_mnemonic());
         let mut wallet = Wallet::create(&path, PASSPHRASE, network_file, &settings, &mnemonic, HOME_BANK).unwrap();
         network.register_account(wallet.get_account_key()).await;
         if amount > 0 {

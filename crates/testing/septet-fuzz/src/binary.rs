@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use septet_api::reads::{ReadRequest, ReadResponse};
 use septet_crypto::{BankId, SealedBytes, SigningKey, decode, encode};
 use septet_escrow::{BadShareEvidence, Dealing};
+use septet_first_circuit::{Receipt, fuzzing::WalletContent};
 use septet_ledger::{
     AccountBody, CertifiedRestart, ChainLink, CommitCertificate, Operation, Payment, ProvenOperation, SweepBody,
     batch::{Batch, BatchBuilder, BatchKind},
@@ -18,7 +19,6 @@ use septet_ledger::{
 use septet_link::Protocol;
 use septet_messages::{custodian::CustodianProtocol, validator::ValidatorProtocol, worker::WorkerProtocol};
 use septet_proof::{PublicInputs, VerifyingKey};
-use septet_wallet::{Receipt, fuzzing::WalletContent};
 use septet_worker::BatchEvidence;
 
 use crate::{

@@ -12,13 +12,13 @@ use rand_chacha::ChaCha8Rng;
 use septet_api::{ApiError, ErrorCode, WalletQuery};
 use septet_config::{BankConfig, BankHosts, BankLayout};
 use septet_crypto::{AccountId, Address};
+use septet_first_circuit::PaymentRequest;
 use septet_fixtures::create_genesis_content;
 use septet_ledger::{
     Beneficiary, Currency, Genesis, GenesisContent, PaymentReference, ReturnClaim, WithdrawalClaim,
     view::{FindPayment, GetBucket},
 };
 use septet_table::{Cell, Table};
-use septet_wallet::PaymentRequest;
 
 use crate::{Decoder, generator::generate_value};
 

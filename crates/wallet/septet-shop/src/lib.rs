@@ -25,9 +25,9 @@ use std::{convert::Infallible, net::SocketAddr, path::Path, sync::Arc, time::Dur
 
 use anyhow::{Context as _, Result, ensure};
 use rayon::ThreadPoolBuilder;
+use septet_first_circuit::{Wallet, WalletError};
 use septet_http::{HttpLimits, HttpServer};
 use septet_ledger::Beneficiary;
-use septet_wallet::{Wallet, WalletError};
 use tokio::{
     runtime::Handle,
     sync::{oneshot, watch},

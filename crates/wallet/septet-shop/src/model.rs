@@ -116,8 +116,8 @@ pub struct Failure {
     pub message: String,
 }
 
-impl From<&septet_wallet::WalletError> for Failure {
-    fn from(error: &septet_wallet::WalletError) -> Self {
+impl From<&septet_first_circuit::WalletError> for Failure {
+    fn from(error: &septet_first_circuit::WalletError) -> Self {
         Self { code: error.get_code().to_owned(), message: error.to_string() }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::{convert::Infallible, mem::take, sync::Arc, sync::atomic::Ordering, time::Duration};
 
-use septet_wallet::{RequestMonitor, WalletError};
+use septet_first_circuit::{RequestMonitor, WalletError};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{clock::LocalTime, records::lost_blocks::store_position, state::Shop};

@@ -10,7 +10,7 @@ use std::{
 };
 
 use septet_crypto::Amount;
-use septet_wallet::{Memo, ReservedRequest};
+use septet_first_circuit::{Memo, ReservedRequest};
 
 use crate::{
     model::{MAX_LIFETIME_SECONDS, NewRequest},

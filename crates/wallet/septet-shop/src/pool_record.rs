@@ -11,7 +11,7 @@ use std::{
 };
 
 use rustix::fs::{Mode, OFlags, fstatfs, open};
-use septet_wallet::Account;
+use septet_first_circuit::Account;
 
 const DIRECTORY: &str = "/dev/shm";
 const TMPFS_MAGIC: u32 = 0x0102_1994;

@@ -10,8 +10,8 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use septet_first_circuit::{Account, Event, FingerprintedEntry};
 use septet_ledger::Beneficiary;
-use septet_wallet::{Account, Event, FingerprintedEntry};
 use tokio::sync::{
     Notify, Semaphore,
     broadcast::{self, error::RecvError},
@@ -104,7 +104,7 @@ impl Shop {
         *wallet_status = (Status { restore_remaining_output_count, ..status }, received_count);
     }
 
-    /// Records a report of the wallet's [`RestoreHandler`](septet_wallet::RestoreHandler).
+    /// Records a report of the wallet's [`RestoreHandler`](septet_first_circuit::RestoreHandler).
     pub fn update_restore_status(&self, remaining_output_count: Option<u64>) {
         let status = &mut self.wallet_status.lock().0;
         status.is_restoring = remaining_output_count.is_some();

@@ -6,8 +6,8 @@ use septet_console::model::{OfficerRole, OrderDetail, OrderFile, OrderRequest, O
 use septet_crypto::{BankId, OrderId, QUORUM};
 use septet_devnet::Devnet;
 use septet_evidence::{Row, verify_bundle};
+use septet_first_circuit::{Wallet, WalletError};
 use septet_ledger::{OrderKind, PaymentReference};
-use septet_wallet::{Wallet, WalletError};
 
 const PROPOSER: BankId = BankId::ALL[0];
 

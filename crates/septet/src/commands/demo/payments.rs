@@ -7,9 +7,11 @@ use septet_console::model::{DepositRequest, OfficerRole, RegistrationRequest};
 use septet_crypto::{Amount, BankId};
 use septet_devnet::Devnet;
 use septet_escrow::IdentityRecord;
+use septet_first_circuit::{
+    ConnectionSettings, Instruction, Memo, SettledPayment, SyncOptions, Wallet, generate_mnemonic,
+};
 use septet_ledger::{CommitCertificate, Operation, Payment, view::GetWalletOperation};
 use septet_oblivious::{Destination, Discovery, ObliviousClient, RelayOptions};
-use septet_wallet::{ConnectionSettings, Instruction, Memo, SettledPayment, SyncOptions, Wallet, generate_mnemonic};
 use std::time::Duration;
 
 const DEPOSIT_AMOUNT: Amount = Amount(25_000);

@@ -15,9 +15,9 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use indicatif::ProgressBar;
 use septet_crypto::DecodeError;
+use septet_first_circuit::{Account, DelayHandler, Wallet, WalletError};
 use septet_ledger::AmountError;
 use septet_table::TableError;
-use septet_wallet::{Account, DelayHandler, Wallet, WalletError};
 use std::sync::{Arc, Once};
 use std::{fmt::Display, path::PathBuf};
 

@@ -8,7 +8,7 @@ use anyhow::Result;
 use jiff::{Span, SpanRelativeTo};
 use qrcode::render::{svg, unicode::Dense1x2};
 use qrcode::{EcLevel, QrCode};
-use septet_wallet::{Memo, SyncOptions, WalletError};
+use septet_first_circuit::{Memo, SyncOptions, WalletError};
 use serde_json::json;
 use std::{path::PathBuf, time::Duration};
 

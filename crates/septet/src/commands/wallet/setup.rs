@@ -6,10 +6,10 @@ use anyhow::{Context as _, Result, bail};
 use clap::Args;
 use septet_config::files;
 use septet_crypto::BankId;
-use septet_ledger::NetworkFile;
-use septet_wallet::{
+use septet_first_circuit::{
     Account, ConnectionSettings, Wallet, derive_home_bank, generate_mnemonic_for_bank, parse_mnemonic,
 };
+use septet_ledger::NetworkFile;
 use serde_json::json;
 use std::{path::PathBuf, time::Duration};
 

@@ -4,7 +4,7 @@ use super::Context;
 use super::receipt::{RequiredReceipts, create_receipt_error, write_receipts};
 use super::report::{BalanceReport, HistoryRow};
 use anyhow::Result;
-use septet_wallet::{SyncOptions, SyncReport, Wallet, WalletError};
+use septet_first_circuit::{SyncOptions, SyncReport, Wallet, WalletError};
 use serde_json::json;
 use std::fmt::Write;
 

@@ -9,7 +9,7 @@ use crate::sessions::is_window;
 use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text, select_after};
 use rustix::process::{Pid, Signal, kill_process};
 use septet_api::reads::Table;
-use septet_wallet::{Instruction, PaymentId, PaymentRequest};
+use septet_first_circuit::{Instruction, PaymentId, PaymentRequest};
 use serde_json::{Value, json};
 use std::fs;
 

@@ -7,8 +7,8 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::RwLock;
 use septet_api::HealthyBanks;
 use septet_crypto::{AccountId, BANK_COUNT, BankId, FREEZE_SHARD_COUNT, FreezeRoot, FreezeTree, MAX_FAULTY_BANKS};
+use septet_first_circuit::settlement::rank_banks;
 use septet_ledger::{Anchor, Checkpoint, view::GetFreezeExcerpt};
-use septet_wallet::settlement::rank_banks;
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::Notify,

@@ -13,8 +13,8 @@ use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use septet_api::{ClientError, ErrorCode};
 use septet_crypto::{BANK_COUNT, BankId, EscrowPlaintext, FreezeRoot};
+use septet_first_circuit::{Banks, settlement::settle_payment};
 use septet_ledger::{Anchor, CommitCertificate, Payment, Sequence};
-use septet_wallet::{Banks, settlement::settle_payment};
 use std::{
     sync::{Arc, atomic::Ordering},
     time::Duration,

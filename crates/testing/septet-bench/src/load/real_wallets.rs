@@ -11,10 +11,10 @@ use futures::future::try_join_all;
 use septet_console::model::{DepositRequest, RegistrationRequest};
 use septet_crypto::{AccountId, Amount, BankId, EscrowPlaintext};
 use septet_escrow::IdentityRecord;
-use septet_ledger::{NetworkFile, Payment};
-use septet_wallet::{
+use septet_first_circuit::{
     ConnectionSettings, Instruction, Memo, SettledPayment, SyncOptions, Wallet, WalletError, generate_mnemonic,
 };
+use septet_ledger::{NetworkFile, Payment};
 use std::{path::Path, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep_until};
 

@@ -2,11 +2,11 @@
 
 use anyhow::Result;
 use septet_api::reads::MAX_TABLES;
-use septet_ledger::{Anchor, CommitCertificate, NoteTag};
-use septet_wallet::{
+use septet_first_circuit::{
     Banks, RequestTag,
     reads::{Cohort, ContextQuery, LookupKey, StatusQuery, StatusUpdate, round_start, select_cover_start},
 };
+use septet_ledger::{Anchor, CommitCertificate, NoteTag};
 use std::collections::BTreeSet;
 
 /// What every simulated wallet knew when the run started.

@@ -15,9 +15,9 @@ use septet_crypto::{
     poseidon::{Domain, hash_many},
 };
 use septet_curve::{BackendKind, FixedBaseMultiplier, get_jubjub_arithmetic};
+use septet_first_circuit::RequestTag;
 use septet_ledger::{Anchor, NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag, OutputNote, Payment, PaymentBody};
 use septet_proof::CIRCUIT_VERSION;
-use septet_wallet::RequestTag;
 use std::sync::atomic::{AtomicU8, Ordering};
 
 /// The ledger state that a payment is proved against.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::{Json, extract::State};
-use septet_wallet::Memo;
+use septet_first_circuit::Memo;
 use serde::Deserialize;
 use utoipa::IntoParams;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{Json, extract::State};
 use septet_crypto::Amount;
-use septet_wallet::{Instruction, PaymentRequest};
+use septet_first_circuit::{Instruction, PaymentRequest};
 
 use super::{
     ShopState,

@@ -4,8 +4,8 @@ use std::collections::HashSet;
 
 use rusqlite::{Connection, Error::FromSqlConversionFailure, OptionalExtension as _, Row, types::Type};
 use septet_crypto::{decode, encode};
+use septet_first_circuit::WalletError;
 use septet_ledger::{BlockPosition, PaymentReference};
-use septet_wallet::WalletError;
 
 use super::payments::add_payment;
 use crate::error::Result;

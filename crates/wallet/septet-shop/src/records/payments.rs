@@ -1,7 +1,7 @@
 //! The payments that the shop has received.
 
 use rusqlite::{Connection, OptionalExtension as _};
-use septet_wallet::{Event, FingerprintedEntry, HistoryEntry, PaymentRequest};
+use septet_first_circuit::{Event, FingerprintedEntry, HistoryEntry, PaymentRequest};
 
 use crate::{
     error::{ErrorCode, Result},

@@ -3,8 +3,8 @@
 use std::collections::{HashMap, HashSet};
 
 use rusqlite::{Connection, Params, Row};
+use septet_first_circuit::{PaymentGroup, PaymentId};
 use septet_ledger::PaymentReference;
-use septet_wallet::{PaymentGroup, PaymentId};
 
 use super::{requests::load_request, transfers::TransferKind};
 use crate::{

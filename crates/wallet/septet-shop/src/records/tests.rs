@@ -1,7 +1,7 @@
 use rusqlite::Connection;
 use septet_crypto::{AccountId, Address, Amount};
+use septet_first_circuit::{Event, FingerprintedEntry, HistoryEntry, Memo, PaymentRequest, ReservedRequest};
 use septet_ledger::NoteTag;
-use septet_wallet::{Event, FingerprintedEntry, HistoryEntry, Memo, PaymentRequest, ReservedRequest};
 
 use super::{payments::*, refunds::*, requests::*, transfers::*};
 use crate::{

@@ -1,7 +1,7 @@
 //! Refunds and withdrawals. Each is stored before the wallet attempts it.
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
-use septet_wallet::{PaymentId, PaymentRequest};
+use septet_first_circuit::{PaymentId, PaymentRequest};
 
 use super::refunds::CommittedRefunds;
 use crate::{

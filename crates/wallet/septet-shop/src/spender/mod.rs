@@ -10,11 +10,11 @@ use std::{
     time::Duration,
 };
 
-use septet_ledger::Sequence;
-use septet_wallet::{
+use septet_first_circuit::{
     Destination, Event, FingerprintedEntry, HistoryEntry, RequestMonitor, ReservedRequest, SyncOptions, Wallet,
     WalletError,
 };
+use septet_ledger::Sequence;
 use tokio::{
     sync::oneshot,
     time::{Instant, sleep_until, timeout_at},

@@ -1,7 +1,7 @@
 //! Pays the pending refunds and withdrawals. The wallet pays each id once, so any of them may be attempted again.
 
 use septet_crypto::Amount;
-use septet_wallet::{Destination, Event, HistoryEntry, Instruction, PaymentRequest, WalletError};
+use septet_first_circuit::{Destination, Event, HistoryEntry, Instruction, PaymentRequest, WalletError};
 
 use super::{Result, Spender};
 use crate::{

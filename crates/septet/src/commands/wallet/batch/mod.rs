@@ -12,8 +12,8 @@ use super::report::{BalanceReport, HistoryRow};
 use super::{Context, create_input_error, receipt};
 use crate::output::CodedError;
 use anyhow::Result;
+use septet_first_circuit::{Account, Event, Instruction, WalletError};
 use septet_table::{RowLocation, Table};
-use septet_wallet::{Account, Event, Instruction, WalletError};
 use serde_json::json;
 use std::path::Path;
 

@@ -4,9 +4,9 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use septet_crypto::AccountId;
+use septet_first_circuit::{Instruction, Memo, Payee, PaymentId};
 use septet_ledger::Currency;
 use septet_table::{Column, Record, Records, ReportedRow, RowLocation, Table};
-use septet_wallet::{Instruction, Memo, Payee, PaymentId};
 
 use super::ambiguity::list_ambiguities;
 use super::amount::{check_heading, get_symbol, parse_amount};

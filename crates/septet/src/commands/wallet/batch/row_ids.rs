@@ -2,7 +2,7 @@
 
 use super::payroll::MAX_ROW_COUNT;
 use septet_crypto::AccountId;
-use septet_wallet::{Account, Destination, Event, Instruction, PaymentId, Transfer};
+use septet_first_circuit::{Account, Destination, Event, Instruction, PaymentId, Transfer};
 use std::collections::{HashMap, HashSet};
 
 /// How many unpaid ids, such as those of expired attempts, may precede one that this version has paid.

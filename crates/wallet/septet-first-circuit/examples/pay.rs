@@ -6,8 +6,8 @@
 //! ```
 
 use anyhow::{Context, Result, bail};
+use septet_first_circuit::{Instruction, PaymentRequest, Wallet};
 use septet_ledger::{CommitCertificate, CommitteeChain, Genesis, PaymentBody, WithChanges};
-use septet_wallet::{Instruction, PaymentRequest, Wallet};
 use std::{env, path::Path};
 
 #[tokio::main]

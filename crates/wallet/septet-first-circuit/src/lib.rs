@@ -1,0 +1,43 @@
+//! A wallet that trusts no two banks, pays exactly once, and is recoverable from its seed.
+//!
+//! [`Wallet`] is the entry point, and `examples/pay.rs` is a complete program. `docs/protocol/wallets.md` specifies
+//! the keys, tags and ciphertexts.
+
+mod account;
+mod backoff;
+mod banks;
+mod error;
+mod freeze;
+#[doc(hidden)]
+pub mod fuzzing;
+mod instruction;
+mod keys;
+mod migration;
+mod note_encryption;
+mod payment_delay;
+mod planner;
+pub mod reads;
+mod receipt;
+mod request;
+mod request_tag;
+pub mod settlement;
+mod state;
+mod storage;
+mod wallet;
+
+pub use account::{Account, Balance, Prover};
+pub use banks::{Banks, ConnectionSettings, DelayHandler};
+pub use bip39::Mnemonic;
+pub use error::WalletError;
+pub use instruction::{Destination, Instruction, Memo, PaymentGroup, PaymentId, Transfer};
+pub use keys::{derive_home_bank, generate_mnemonic, generate_mnemonic_for_bank, parse_mnemonic};
+pub use receipt::Receipt;
+pub use request::{MAX_REQUEST_LIFETIME, Payee, PaymentRequest, RequestFingerprint};
+pub use request_tag::RequestTag;
+pub use state::{Event, HistoryEntry};
+pub use wallet::{
+    FingerprintedEntry, Progress, ProgressHandler, RequestMonitor, ReservedRequest, RestoreHandler, SettledPayment,
+    SyncOptions, SyncReport, Wallet,
+};
+
+type Result<T, E = WalletError> = std::result::Result<T, E>;

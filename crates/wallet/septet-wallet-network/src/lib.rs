@@ -1,0 +1,1 @@
+//! A wallet's verified access to banks, relays and mailbox hosts.
