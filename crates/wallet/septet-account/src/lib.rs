@@ -21,6 +21,7 @@ mod notes;
 mod payments;
 mod planner;
 mod records;
+mod request_tag;
 mod rollback;
 mod scan;
 mod settlement;
@@ -39,3 +40,4 @@ pub use messages::{
 };
 pub use payments::MAX_PENDING_PAYMENTS;
 pub use records::{Change, RecordReader, StorageError, Table};
+pub use request_tag::{RequestNonce, RequestTag};

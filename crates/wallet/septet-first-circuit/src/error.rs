@@ -3,6 +3,7 @@
 use septet_api::ApiError;
 use septet_crypto::BankId;
 use septet_ledger::PaymentReference;
+use septet_wallet_network::NetworkError;
 use std::path::PathBuf;
 
 /// The failure of a wallet operation.
@@ -83,6 +84,18 @@ pub enum WalletError {
 impl From<anyhow::Error> for WalletError {
     fn from(error: anyhow::Error) -> Self {
         Self::Storage(error)
+    }
+}
+
+impl From<NetworkError> for WalletError {
+    fn from(error: NetworkError) -> Self {
+        match error {
+            NetworkError::InvalidInput(cause) => Self::InvalidInput(cause),
+            NetworkError::Unavailable(cause) => Self::Unavailable(cause),
+            NetworkError::LostBlocks => Self::LostBlocks,
+            NetworkError::Rejected(cause) | NetworkError::Refused(cause) => Self::Rejected(cause),
+            NetworkError::UnsupportedCircuit { circuit_version } => Self::UnsupportedCircuit { circuit_version },
+        }
     }
 }
 

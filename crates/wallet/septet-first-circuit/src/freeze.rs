@@ -1,6 +1,5 @@
 //! The wallet's gap in the freeze list, obtained without naming the account.
 
-use crate::banks::{Banks, reject_response};
 use crate::{Result, WalletError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
@@ -8,6 +7,7 @@ use septet_crypto::{
     get_freeze_shard_index,
 };
 use septet_ledger::view::GetFreezeExcerpt;
+use septet_wallet_network::{Banks, reject_response};
 
 /// The account's shard of the freeze list at one version.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

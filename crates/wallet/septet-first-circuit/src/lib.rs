@@ -4,8 +4,6 @@
 //! the keys, tags and ciphertexts.
 
 mod account;
-mod backoff;
-mod banks;
 mod error;
 mod freeze;
 #[doc(hidden)]
@@ -16,24 +14,21 @@ mod migration;
 mod note_encryption;
 mod payment_delay;
 mod planner;
-pub mod reads;
 mod receipt;
 mod request;
-mod request_tag;
-pub mod settlement;
 mod state;
 mod storage;
 mod wallet;
 
 pub use account::{Account, Balance, Prover};
-pub use banks::{Banks, ConnectionSettings, DelayHandler};
 pub use bip39::Mnemonic;
 pub use error::WalletError;
 pub use instruction::{Destination, Instruction, Memo, PaymentGroup, PaymentId, Transfer};
 pub use keys::{derive_home_bank, generate_mnemonic, generate_mnemonic_for_bank, parse_mnemonic};
 pub use receipt::Receipt;
 pub use request::{MAX_REQUEST_LIFETIME, Payee, PaymentRequest, RequestFingerprint};
-pub use request_tag::RequestTag;
+pub use septet_account::RequestTag;
+pub use septet_wallet_network::{Banks, ConnectionSettings, DelayHandler, reads, settlement};
 pub use state::{Event, HistoryEntry};
 pub use wallet::{
     FingerprintedEntry, Progress, ProgressHandler, RequestMonitor, ReservedRequest, RestoreHandler, SettledPayment,

@@ -1,10 +1,10 @@
 //! The two ciphertexts of a payment. Each key is bound to one commitment and used once, so the nonce is zero.
 
 use crate::keys::{Keys, Salt};
-use crate::request_tag::RequestNonce;
 use crate::{Memo, PaymentRequest, RequestFingerprint, Transfer};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
+use septet_account::RequestNonce;
 use septet_crypto::{Amount, FieldElement, Note, NoteCommitment, encoding::encode_versioned, hash_value};
 use septet_ledger::{NOTE_CIPHERTEXT_SIZE, NoteCiphertext, OutputNote};
 use x25519_dalek::{PublicKey, SharedSecret, StaticSecret};

@@ -1,8 +1,8 @@
 //! Payment requests and their URIs.
 
-use crate::request_tag::RequestNonce;
 use crate::{Memo, RequestTag};
 use borsh::{BorshDeserialize, BorshSerialize};
+use septet_account::RequestNonce;
 use septet_crypto::{Address, Amount, DecodeError, LedgerId, hash_value};
 use septet_ledger::NoteTag;
 use serde::{Deserialize, Serialize};

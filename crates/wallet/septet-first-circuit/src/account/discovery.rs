@@ -5,7 +5,6 @@ use crate::keys::Salt;
 use crate::note_encryption::{ChangeRecord, NoteContent, decrypt_note, read_public_note};
 use crate::reads::LookupKey;
 use crate::request::get_ledger_prefix;
-use crate::request_tag::RequestNonce;
 use crate::state::{
     PAGE_SIZE, PendingPayment, RecoveryPhase, Requests, SCANNED_PREFIX_LENGTH, SentPayment, State, Watch,
 };
@@ -14,6 +13,7 @@ use crate::{
     RequestTag, Transfer,
 };
 use rayon::prelude::*;
+use septet_account::RequestNonce;
 use septet_crypto::{Amount, EscrowKeystream, EscrowPoint, Note, derive_account_tag};
 use septet_ledger::view::{BucketEntry, NullifierPrefix};
 use septet_ledger::{NoteTag, PaymentReference, Sequence};

@@ -11,13 +11,13 @@ pub use assembly::Prover;
 pub(crate) use assembly::{PaymentContext, UnprovedPayment};
 pub(crate) use discovery::{REQUEST_GAP_LIMIT, compute_watch_deadline};
 
-use crate::banks::is_outdated;
 use crate::keys::Keys;
 use crate::planner::SpendableNote;
 use crate::state::{Identity, Paths, State};
 use crate::{Destination, Event, HistoryEntry, Instruction, PaymentId, Result, Transfer, WalletError, storage};
 use septet_crypto::{AccountKey, Address, BankId, EscrowKeystream, FieldElement, Nullifier};
 use septet_ledger::{Genesis, NetworkFile, PaymentReference, ReturnClaim, WithdrawalClaim};
+use septet_wallet_network::is_outdated;
 use std::{path::Path, sync::Arc};
 
 pub(crate) const NETWORK_FILE_NAME: &str = "network.json";

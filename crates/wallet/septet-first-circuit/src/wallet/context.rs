@@ -4,13 +4,13 @@ use super::Wallet;
 use super::change::POLL_INTERVAL;
 use super::session::SessionState;
 use crate::Result;
-use crate::banks::is_outdated;
 use crate::freeze::FreezeView;
 use crate::reads::{Context, ContextQuery, StatusQuery, StatusUpdate};
 use septet_api::reads::PathRow;
 use septet_crypto::{EscrowPoint, FreezeChange, PartialNoteTree};
 use septet_ledger::view::LedgerStatus;
 use septet_ledger::{Anchor, CertifiedCheckpoint, Checkpoint};
+use septet_wallet_network::is_outdated;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 /// Longest time for which a status supplies a payment's anchor. One that no other wallet still uses would mark it.
@@ -173,7 +173,7 @@ impl Wallet {
     async fn fetch_status_update(&mut self, query: &StatusQuery) -> Result<StatusUpdate> {
         self.require_valid_state()?;
         let result = self.banks.fetch_status_update(query).await;
-        self.check_lost_blocks(result)
+        self.check_lost_blocks(result.map_err(Into::into))
     }
 
     /// Updates the parameters and the freeze gap in the open session. Banks wait briefly for `min_note_count` notes.
@@ -204,7 +204,7 @@ impl Wallet {
     async fn update_paths(&mut self, min_note_count: u64) -> Result<CertifiedCheckpoint> {
         self.require_valid_state()?;
         let result = self.banks.fetch_context(&self.create_context_query(min_note_count)).await;
-        self.check_lost_blocks(result).and_then(|context| self.apply_context(context))
+        self.check_lost_blocks(result.map_err(Into::into)).and_then(|context| self.apply_context(context))
     }
 
     pub(super) fn create_context_query(&self, min_note_count: u64) -> ContextQuery {

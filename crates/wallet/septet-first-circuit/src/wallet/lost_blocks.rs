@@ -54,12 +54,12 @@ impl Wallet {
     /// Fails while the state has data of lost blocks.
     pub(super) fn require_valid_state(&self) -> Result<()> {
         self.require_valid_history()?;
-        self.banks.require_kept_blocks()
+        Ok(self.banks.require_kept_blocks()?)
     }
 
     /// Like [`Self::require_valid_state`], and also fails until the recovery has finished.
     pub(super) fn require_recovery(&self) -> Result<()> {
-        if self.has_lost_blocks() { Err(WalletError::LostBlocks) } else { self.banks.require_kept_blocks() }
+        if self.has_lost_blocks() { Err(WalletError::LostBlocks) } else { Ok(self.banks.require_kept_blocks()?) }
     }
 
     /// Fails if a restart has lost blocks since the wallet last read the ledger. Without an answer it knows no more.

@@ -19,7 +19,6 @@ pub use shop::{FingerprintedEntry, RequestMonitor, ReservedRequest};
 pub use sync::{SyncOptions, SyncReport};
 
 use crate::account::NETWORK_FILE_NAME;
-use crate::banks::Banks;
 use crate::state::{Identity, State, Watch};
 use crate::storage::Storage;
 use crate::{Account, ConnectionSettings, DelayHandler, Mnemonic, PaymentId, Prover, Result};
@@ -30,6 +29,7 @@ use septet_crypto::{BankId, Digest};
 use septet_ledger::view::LedgerStatus;
 use septet_ledger::{Anchor, CommitteeChain, NetworkFile};
 use septet_proof::{ProvingKey, circuit::Circuit};
+use septet_wallet_network::Banks;
 use session::SessionState;
 use std::{collections::BTreeMap, time::Instant};
 use std::{ops::Deref, path::Path, sync::Arc};

@@ -40,7 +40,8 @@ impl ParallelRound<'_> {
             *completed += 1;
             self.wallet.lock().report_progress(activity, *completed, (*total).max(*completed));
         }
-        let submission = banks.submit_payment(&payment).await.map_err(WalletError::into_pending)?;
+        let submission =
+            banks.submit_payment(&payment).await.map_err(|error| WalletError::from(error).into_pending())?;
         let Ok(certificate) = submission else { return Ok(()) };
         let settled = self.wallet.lock().record_certificate(input_position, certificate);
         if let Ok(Ok(change)) = timeout(CHANGE_LOOKUP_TIMEOUT, banks.fetch_change(&settled.certificate, &anchor)).await

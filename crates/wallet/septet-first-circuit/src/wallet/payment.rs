@@ -4,7 +4,6 @@ use super::change::{CHANGE_LOOKUP_TIMEOUT, POLL_INTERVAL};
 use super::context::get_clock_time_ms;
 use super::proving::FundedInstruction;
 use super::{Progress, SyncOptions, Wallet};
-use crate::banks::reject_response;
 use crate::planner::{Action, Round, Step, plan_round};
 use crate::request::get_ledger_prefix;
 use crate::state::SCANNED_PREFIX_LENGTH;
@@ -13,6 +12,7 @@ use septet_api::ApiClient;
 use septet_crypto::Amount;
 use septet_ledger::view::{CommittedOperation, GetWalletOperation};
 use septet_ledger::{Checkpoint, CommitCertificate, Operation, Payment, PaymentBody, PaymentReference};
+use septet_wallet_network::reject_response;
 use std::collections::BTreeSet;
 use std::mem::replace;
 use std::time::{Duration, Instant};
@@ -429,6 +429,6 @@ impl Wallet {
         };
         let payment = banks.request_verified(request).await;
         self.close_session();
-        self.check_lost_blocks(payment)
+        self.check_lost_blocks(payment.map_err(Into::into))
     }
 }

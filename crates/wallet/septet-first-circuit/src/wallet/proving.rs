@@ -2,7 +2,6 @@
 
 use super::{Progress, Wallet};
 use crate::account::{PaymentContext, UnprovedPayment};
-use crate::banks::reject_response;
 use crate::freeze::FreezeView;
 use crate::state::PendingPayment;
 use crate::{Instruction, Result, WalletError};
@@ -11,6 +10,7 @@ use septet_config::files;
 use septet_crypto::{Digest, encode};
 use septet_ledger::{Anchor, CircuitParameters};
 use septet_proof::ProvingKey;
+use septet_wallet_network::reject_response;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{path::PathBuf, sync::Arc};
 

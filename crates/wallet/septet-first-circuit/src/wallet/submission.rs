@@ -96,7 +96,7 @@ impl Wallet {
                 failure => outcome = failure.map(Result::err),
             }
         }
-        outcome
+        Ok(outcome?)
     }
 
     /// Returns the position of input 0 and the latest attempt of each payment without a certificate.

@@ -3,7 +3,6 @@
 use super::Wallet;
 use super::context::{Horizon, get_clock_time_ms};
 use super::lookup::{Lookup, Scope};
-use crate::banks::is_outdated;
 use crate::reads::{KeyMatch, Notes, PublicRows, list_windows, round_start, select_cover_start};
 use crate::state::{PAGE_SIZE, SCANNED_PREFIX_LENGTH, Watch};
 use crate::{Banks, Event, HistoryEntry, Result, Transfer, WalletError};
@@ -12,6 +11,7 @@ use septet_api::reads::{MAX_PUBLIC_ROWS, PathRow, WINDOW_SIZE};
 use septet_crypto::EscrowPoint;
 use septet_ledger::view::{BucketEntry, BucketKey};
 use septet_ledger::{Anchor, Checkpoint, Sequence};
+use septet_wallet_network::is_outdated;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
@@ -447,7 +447,7 @@ impl Wallet {
                 Box::pin(read_notes(banks)).await.map(|result| read.result = Some(result))
             });
         }
-        futures.try_collect().await
+        Ok(futures.try_collect().await?)
     }
 
     /// Fetches the paths that payments' outputs lack, because they came without one or the context did not reach them.

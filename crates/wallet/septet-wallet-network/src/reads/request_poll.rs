@@ -2,7 +2,8 @@
 //! version 0.1.0, and one that follows several others with its tag.
 
 use super::{ContextQuery, LookupKey, round_start};
-use crate::{Banks, RequestTag, Result};
+use crate::{Banks, Result};
+use septet_account::RequestTag;
 use septet_api::reads::{MAX_SHARES, MAX_TABLES, WINDOW_SIZE};
 use septet_ledger::{OutputNote, view::BucketEntry};
 use std::time::Duration;
@@ -12,7 +13,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(5);
 impl Banks {
     /// Returns the first payment of the request with `request_tag` from position `start` that `open_output` accepts.
     /// The caller sets the timeout. Banks see the payment's cover, so the session must serve only this request.
-    pub(crate) async fn poll_directories<T>(
+    pub async fn poll_directories<T>(
         &self,
         request_tag: RequestTag,
         mut start: u64,

@@ -2,9 +2,9 @@
 
 use super::schedule::Attempt;
 use super::{AGREEMENT_COUNT, Banks};
-use crate::RequestTag;
 use crate::backoff::increase_repeat_delay;
 use futures::{StreamExt, stream::FuturesUnordered};
+use septet_account::RequestTag;
 use septet_api::ApiClient;
 use septet_ledger::view::CommittedOperation;
 use septet_ledger::{Operation, OutputNote};

@@ -3,7 +3,7 @@
 use super::list_context_answers;
 use super::notes::create_tree;
 use crate::banks::reject_response;
-use crate::{Banks, Result, WalletError};
+use crate::{Banks, NetworkError, Result};
 use parking_lot::Mutex;
 use septet_api::ClientError;
 use septet_api::reads::{
@@ -80,7 +80,7 @@ impl Banks {
 
     /// Returns a context whose anchor has at least `note_count` notes. Banks do not learn that count, which would link
     /// the session to the one from which the wallet has it.
-    pub(crate) async fn wait_for_context(&self, row: PathRow, min_height: Height, note_count: u64) -> Result<Context> {
+    pub async fn wait_for_context(&self, row: PathRow, min_height: Height, note_count: u64) -> Result<Context> {
         let (mut query, start) = (ContextQuery { row, min_height, ..ContextQuery::default() }, Instant::now());
         loop {
             let context = self.fetch_context(&query).await?;
@@ -94,9 +94,9 @@ impl Banks {
     }
 
     /// Fails if a wait for the ledger that began at `start` has exceeded the timeout.
-    pub(crate) fn require_progress(&self, start: Instant) -> Result<()> {
+    pub fn require_progress(&self, start: Instant) -> Result<()> {
         let has_time = start.elapsed() <= self.get_timeout();
-        if has_time { Ok(()) } else { Err(WalletError::Unavailable("the ledger does not advance".to_owned())) }
+        if has_time { Ok(()) } else { Err(NetworkError::Unavailable("the ledger does not advance".to_owned())) }
     }
 
     /// Returns `None` after it has set `pinned` for the first time. Later calls replace it, for the next attempt.

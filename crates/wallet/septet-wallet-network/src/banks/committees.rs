@@ -1,7 +1,7 @@
 //! Learns the changes of the committee and the restarts of the ledger from banks' answers, and moves every session to the addresses that they publish.
 
 use super::{Banks, ConnectionSettings, reject_response};
-use crate::{Result, WalletError};
+use crate::{NetworkError, Result};
 use rand::seq::SliceRandom;
 use septet_api::{ApiClient, ClientError, ClientOptions, fetch_committees, transport::Dialer};
 use septet_crypto::BankId;
@@ -19,7 +19,8 @@ pub(super) struct KnownNetwork {
 
 impl KnownNetwork {
     pub fn verify_file(file: Arc<NetworkFile>, dialer: Arc<dyn Dialer>) -> Result<Self> {
-        let create_error = |cause| WalletError::InvalidInput(format!("committee_changes of the network file: {cause}"));
+        let create_error =
+            |cause| NetworkError::InvalidInput(format!("committee_changes of the network file: {cause}"));
         Ok(Self {
             committees: file.verify_committees().map_err(create_error)?,
             file,
@@ -51,7 +52,7 @@ impl KnownNetwork {
         if endpoints.is_some_and(|endpoints| endpoints.wallet_urls == self.file.wallet_urls[bank.to_index()]) {
             return Ok(clients.unwrap_or_default());
         }
-        clients.map_err(WalletError::from_invalid_input)
+        clients.map_err(NetworkError::from_invalid_input)
     }
 }
 
@@ -66,14 +67,14 @@ impl Banks {
     }
 
     /// Returns the signers of a bank's answer.
-    pub(crate) fn get_current_committee(&self) -> CurrentCommittee {
+    pub fn get_current_committee(&self) -> CurrentCommittee {
         CurrentCommittee(self.get_committees())
     }
 
     /// Verifies `certified`, which `client` has sent, and returns a chain with the links that lead to it.
     ///
     /// Every checkpoint that the wallet uses passes through here, so that a restart can be compared with the newest.
-    pub(crate) async fn learn_committees(
+    pub async fn learn_committees(
         &self,
         client: &ApiClient,
         certified: &CertifiedCheckpoint,
@@ -94,25 +95,25 @@ impl Banks {
     }
 
     /// Returns the newest block that any session of the wallet has seen.
-    pub(crate) fn get_position(&self) -> BlockPosition {
+    pub fn get_position(&self) -> BlockPosition {
         self.known_network.lock().position
     }
 
     /// Records that stored data depends on the block at `position`.
-    pub(crate) fn add_position(&self, position: BlockPosition) {
+    pub fn add_position(&self, position: BlockPosition) {
         let KnownNetwork { committees, position: newest, .. } = &mut *self.known_network.lock();
         raise_position(newest, position, committees);
     }
 
     /// Records that the wallet has discarded all that it had read.
-    pub(crate) fn reset_position(&self) {
+    pub fn reset_position(&self) {
         self.known_network.lock().position = BlockPosition::default();
     }
 
-    /// Fails with [`WalletError::LostBlocks`] if a known restart has lost a block that the wallet has seen.
-    pub(crate) fn require_kept_blocks(&self) -> Result<()> {
+    /// Fails with [`NetworkError::LostBlocks`] if a known restart has lost a block that the wallet has seen.
+    pub fn require_kept_blocks(&self) -> Result<()> {
         let known = self.known_network.lock();
-        if known.position.is_lost(&known.committees) { Err(WalletError::LostBlocks) } else { Ok(()) }
+        if known.position.is_lost(&known.committees) { Err(NetworkError::LostBlocks) } else { Ok(()) }
     }
 
     /// Replaces the clients of each bank that has moved, and returns the addresses that the session now uses.

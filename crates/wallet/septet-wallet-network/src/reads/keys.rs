@@ -161,8 +161,8 @@ impl Banks {
 mod tests {
     use super::super::split_selections;
     use super::*;
-    use crate::RequestTag;
     use proptest::prelude::*;
+    use septet_account::RequestTag;
     use septet_ledger::view::NullifierPrefix;
 
     #[test]

@@ -1,6 +1,6 @@
 //! Which entries of a directory a wallet acts on. Banks see the reads that follow, so they must be unable to cause one.
 
-use crate::RequestTag;
+use septet_account::RequestTag;
 use septet_api::reads::{DirectoryKey, DirectoryKind};
 use septet_ledger::view::{NullifierPrefix, TagPrefix};
 

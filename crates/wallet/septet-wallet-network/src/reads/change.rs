@@ -1,7 +1,7 @@
 //! The read with which the session of a payment ends.
 
 use super::notes::create_tree;
-use crate::{Banks, Result, WalletError};
+use crate::{Banks, NetworkError, Result};
 use septet_api::reads::{CHANGE_SUBTREE_SIZE, ChangeRow, Table};
 use septet_crypto::PartialNoteTree;
 use septet_ledger::execution::MIN_ANCHOR_INTERVAL_MS;
@@ -46,7 +46,7 @@ impl Banks {
             let nodes = create_tree(ChangeRow::list_nodes(position, anchor.note_count, note_count), &nodes);
             Ok(Change {
                 position,
-                nodes: nodes.map_err(|error| WalletError::Unavailable(error.to_string()))?,
+                nodes: nodes.map_err(|error| NetworkError::Unavailable(error.to_string()))?,
                 note_count,
             })
         };

@@ -14,12 +14,12 @@ mod status;
 pub use change::Change;
 pub use cohort::Cohort;
 pub use context::{Context, ContextQuery};
-pub(crate) use cover::list_windows;
+pub use cover::list_windows;
 pub use cover::select_cover_start;
 pub use keys::round_start;
 pub use lookup_key::{KeyMatch, LookupKey};
 pub use notes::Notes;
-pub(crate) use notes::PublicRows;
+pub use notes::PublicRows;
 pub use status::{StatusQuery, StatusUpdate};
 
 use crate::banks::reject_response;

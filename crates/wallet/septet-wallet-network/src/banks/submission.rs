@@ -3,7 +3,7 @@
 use super::collection::{DELAY_REPORT_TIME, create_timeout_error};
 use super::{Banks, failures::Failures, reject_response, schedule::Attempt};
 use crate::{
-    Result, WalletError,
+    NetworkError, Result,
     settlement::{RETRY_TIMEOUT, rank_banks, settle_payment},
 };
 use parking_lot::Mutex;
@@ -71,7 +71,7 @@ impl Banks {
     }
 
     /// Reports a delay, and returns once the timeout has passed or no bank is reachable.
-    async fn wait_until_unavailable(&self, failures: &Mutex<Failures>) -> WalletError {
+    async fn wait_until_unavailable(&self, failures: &Mutex<Failures>) -> NetworkError {
         let start = Instant::now();
         let mut is_reported = false;
         while start.elapsed() < self.get_timeout() {

@@ -3,7 +3,7 @@
 use super::Banks;
 use super::failures::{ConnectionFailures, Failures};
 use super::schedule::{RequestKind, Schedule};
-use crate::{Result, WalletError};
+use crate::{NetworkError, Result};
 use futures::{StreamExt, stream::FuturesUnordered};
 use septet_api::reads::MAX_REQUEST_BYTES;
 use septet_api::{ApiClient, ClientError, MAX_TRANSFER_TIME, MIN_PROGRESS_BYTES, compute_upload_time};
@@ -22,8 +22,8 @@ const MIN_TIMEOUT_LATENCY_FACTOR: u32 = 5;
 pub(super) const DELAY_REPORT_TIME: Duration = Duration::from_secs(2);
 
 /// Names the time since `wait_start`, which exceeds `timeout_seconds` if answers have extended the wait.
-pub(super) fn create_timeout_error(wait_start: Instant, cause: &str) -> WalletError {
-    WalletError::Unavailable(format!("no result within {} s; {cause}", wait_start.elapsed().as_secs()))
+pub(super) fn create_timeout_error(wait_start: Instant, cause: &str) -> NetworkError {
+    NetworkError::Unavailable(format!("no result within {} s; {cause}", wait_start.elapsed().as_secs()))
 }
 
 impl Banks {
@@ -140,7 +140,7 @@ impl Banks {
             return Ok(());
         };
         let route = self.settings.proxy_address.as_ref().map(|address| format!(" through the proxy at {address}"));
-        Err(WalletError::Unavailable(format!(
+        Err(NetworkError::Unavailable(format!(
             "{} of {BANK_COUNT} are unreachable{}; {cause}",
             BANK_COUNT - reachable_count,
             route.unwrap_or_default()

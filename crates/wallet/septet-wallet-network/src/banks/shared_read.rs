@@ -157,7 +157,7 @@ impl Banks {
     ///
     /// `combine` must fail or succeed whatever rows are selected. `allowance` is the time that a bank may need to load
     /// and send its response.
-    pub(crate) async fn request_shared<T>(
+    pub async fn request_shared<T>(
         &self,
         allowance: Duration,
         split_request: impl Fn() -> [ReadRequest; SHARE_COUNT],

@@ -26,7 +26,7 @@ pub fn select_cover_start(lookup_start: u64, note_count: u64) -> Option<u64> {
 }
 
 /// Lists the windows of `cover`, which consists of whole windows among `note_count` notes.
-pub(crate) fn list_windows(cover: &Range<u64>, note_count: u64) -> Vec<Range<u64>> {
+pub fn list_windows(cover: &Range<u64>, note_count: u64) -> Vec<Range<u64>> {
     let get_next = |window: &Range<u64>| (window.end < cover.end).then(|| get_window(window.end, note_count));
     std::iter::successors(Some(get_window(cover.start, note_count)), get_next).collect()
 }
@@ -61,7 +61,7 @@ fn divide_group(windows: &[Range<u64>], times_ms: &[Option<u64>], min_duration_m
 
 impl Banks {
     /// Returns the ascending covers of the ascending `positions` among `note_count` notes. Banks see their groups.
-    pub(crate) async fn fetch_covers(&self, positions: &[u64], note_count: u64) -> Result<Vec<Range<u64>>> {
+    pub async fn fetch_covers(&self, positions: &[u64], note_count: u64) -> Result<Vec<Range<u64>>> {
         let mut covers = Vec::new();
         for positions in positions.chunk_by(|&position, next| get_group(position, note_count).contains(next)) {
             let group_covers = self.fetch_group_covers(get_group(positions[0], note_count), note_count).await?;

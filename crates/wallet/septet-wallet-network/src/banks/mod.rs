@@ -9,7 +9,7 @@ mod shared_read;
 mod spare_connections;
 mod submission;
 
-use crate::{Result, WalletError};
+use crate::{NetworkError, Result};
 use committees::{KnownNetwork, has_moved};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -60,12 +60,12 @@ impl Default for ConnectionSettings {
 }
 
 /// Marks a response that fails the wallet's own checks.
-pub(crate) fn reject_response(cause: impl ToString) -> ClientError {
+pub fn reject_response(cause: impl ToString) -> ClientError {
     ClientError::InvalidResponse(cause.to_string())
 }
 
 /// Returns whether a checkpoint of ledger time `time_ms` may be outdated. A clock that is behind it proves nothing.
-pub(crate) fn is_outdated(time_ms: u64) -> bool {
+pub fn is_outdated(time_ms: u64) -> bool {
     UNIX_EPOCH.elapsed().unwrap_or_default().abs_diff(Duration::from_millis(time_ms)) > MAX_CHECKPOINT_AGE
 }
 
@@ -84,13 +84,14 @@ pub struct Banks {
     failed_groups: Arc<Mutex<VecDeque<[BankId; AGREEMENT_COUNT]>>>,
     /// Whether a private read has started to connect.
     has_connected: Arc<AtomicBool>,
-    pub(crate) delay_handler: DelayHandler,
+    /// Learns of requests that take long.
+    pub delay_handler: DelayHandler,
 }
 
 impl Banks {
     /// Creates a session, which connects on demand.
     pub fn new(network: Arc<NetworkFile>, settings: ConnectionSettings) -> Result<Self> {
-        let dialer = create_dialer(settings.proxy_address.as_deref()).map_err(WalletError::from_invalid_input)?;
+        let dialer = create_dialer(settings.proxy_address.as_deref()).map_err(NetworkError::from_invalid_input)?;
         Self::with_dialer(network, settings, dialer)
     }
 
@@ -144,14 +145,15 @@ impl Banks {
         )
     }
 
-    pub(crate) fn get_timeout(&self) -> Duration {
+    /// Returns the time after which a request without progress fails.
+    pub fn get_timeout(&self) -> Duration {
         Duration::from_secs(self.settings.timeout_seconds.into())
     }
 
     /// Returns the first result of `download`, which must itself verify the proving key that it receives.
     ///
     /// A download may outlast the timeout, so at most three banks share the bandwidth. One of them is honest.
-    pub(crate) async fn download_verified<T, F>(&self, download: impl Fn(ApiClient) -> F) -> Result<T>
+    pub async fn download_verified<T, F>(&self, download: impl Fn(ApiClient) -> F) -> Result<T>
     where
         F: Future<Output = Result<T, ClientError>>,
     {
@@ -172,7 +174,7 @@ impl Banks {
                     waiting.extend((attempt_counts[&bank] > 0).then_some(bank));
                 }
                 Ok(None) => {
-                    return Err(WalletError::Unavailable(format!("no bank supplied the proving key; {last_failure}")));
+                    return Err(NetworkError::Unavailable(format!("no bank supplied the proving key; {last_failure}")));
                 }
                 Err(_) => {}
             }
@@ -180,7 +182,7 @@ impl Banks {
     }
 
     /// Returns the first result of `request`, which must itself verify the response.
-    pub(crate) async fn request_verified<T, F>(&self, request: impl Fn(ApiClient) -> F) -> Result<T>
+    pub async fn request_verified<T, F>(&self, request: impl Fn(ApiClient) -> F) -> Result<T>
     where
         F: Future<Output = Result<T, ClientError>>,
     {

@@ -27,7 +27,7 @@ const MAX_COMMON_ROWS: usize = 8;
 const MAX_NOTES_PER_SELECTION: usize = MAX_SELECTION_BITS / (2 * WINDOW_SIZE as usize);
 
 /// The rows to read from one page of a cohort's registrations and deposits.
-pub(crate) struct PublicRows {
+pub struct PublicRows {
     bucket: GetBucket,
     /// The position of each row of the page.
     positions: Vec<u64>,
@@ -145,7 +145,7 @@ impl Banks {
     }
 
     /// Returns the notes of `rows` under `anchor`, whose frontier `tree` holds.
-    pub(crate) async fn fetch_public_notes(
+    pub async fn fetch_public_notes(
         &self,
         anchor: &Anchor,
         tree: &PartialNoteTree,

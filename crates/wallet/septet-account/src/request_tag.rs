@@ -20,10 +20,10 @@ const SLOT_BYTES: Range<usize> = NoteTag::AUTHENTICATOR_BYTES..5;
 /// A request without a nonce has the last four bytes of its tag as this value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(transparent)]
-pub(crate) struct RequestNonce(#[serde(with = "hex")] pub [u8; 4]);
+pub struct RequestNonce(#[serde(with = "hex")] pub [u8; 4]);
 
 impl RequestNonce {
-    /// Returns the nonce in the [`tag`](crate::PaymentRequest::tag) of a request.
+    /// Returns the nonce in the tag of a request.
     pub fn from_tag(tag: &NoteTag) -> Self {
         Self(*tag.0.last_chunk().expect("a tag is longer than a nonce"))
     }
@@ -49,7 +49,7 @@ impl RequestTag {
     }
 
     /// Returns the tag that has the secret of `tag`, and no nonce.
-    pub(crate) fn remove_nonce(tag: NoteTag) -> Self {
+    pub fn remove_nonce(tag: NoteTag) -> Self {
         Self(RequestNonce(VERSION_SUFFIX).insert_into(tag))
     }
 
@@ -71,13 +71,13 @@ impl RequestTag {
     /// Returns whether the payment with `key` is from someone who knows this tag.
     ///
     /// A restore also meets payments that version 0.1.0 made or requested, whose tags start with the secret itself.
-    pub(crate) fn is_authentic(&self, key: &PaymentKey) -> bool {
+    pub fn is_authentic(&self, key: &PaymentKey) -> bool {
         let tags = [self.derive_payment_tag(key.nullifier_prefix), self.0];
         tags.each_ref().map(TagPrefix::from).contains(&key.tag_prefix)
     }
 
     /// Returns the tag with which a request without a nonce was issued, if `output_tag` is that of one of its payments.
-    pub(crate) fn match_output(&self, output_tag: &NoteTag) -> Option<NoteTag> {
+    pub fn match_output(&self, output_tag: &NoteTag) -> Option<NoteTag> {
         if output_tag.0[..SECRET_BYTES] == self.0.0[..SECRET_BYTES] {
             return Some(*output_tag);
         }
