@@ -89,3 +89,11 @@ leader, the third longest sample raised one bank's timeout, and all five remaini
 
 The copy now follows an idle block by 100 ms. Both tests pass with their limits and seeds, and a new one checks that no leader is suspended at the start. The gap of 270 ms is real
 for a ledger on which a third leader has failed within the last seven terms. No test bounds that case. A model that had not written the change read it, and found the tests as strict as before.
+
+## Erasing the last copy of the history
+
+Seed 607 timed out while it waited for the dealings of a monthly key. It lost all seven disks and restored one bank's ledger store, from which the other six installed a snapshot. It then
+erased that bank before any other had downloaded the earlier blocks, so the dealings existed nowhere. No design survives that, and the readiness check of all six banks says so: "replace no other bank's disk".
+
+The scenario had counted a bank as recovered once it voted. It now also skips an erasure that would leave no bank with the whole history. Counting every bank with a gap as faulty was the
+simpler rule, but it would have skipped erasures that the system must survive.

@@ -138,6 +138,7 @@ impl Scenario<'_> {
             Step::StartBanks(ref banks) => cluster.start_banks(banks),
             Step::FailWrites(process, write_count) => cluster.fail_writes_after(process, write_count),
             Step::EraseDisks(_) | Step::RestoreBackup(_) if self.recovering_banks.len() == MAX_FAULTY_BANKS => {}
+            Step::EraseDisks(bank) | Step::RestoreBackup(bank) if !self.has_other_history_copy(bank)? => {}
             Step::EraseDisks(bank) | Step::RestoreBackup(bank) => {
                 self.recovering_banks.insert(bank);
                 let empty_disks = DiskImages::default();
@@ -160,6 +161,19 @@ impl Scenario<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether a bank besides `bank` has every block. Until one has, readiness tells operators to replace no disk.
+    fn has_other_history_copy(&self, bank: BankId) -> Result<bool> {
+        for other_bank in
+            BankId::ALL.into_iter().filter(|&other| other != bank && !self.recovering_banks.contains(&other))
+        {
+            let disk = self.cluster.get_ledger_disk(other_bank).copy_after_process_crash();
+            if !Cluster::open_store(disk)?.get_reader().has_gap() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Stops up to two banks, and later erases three to seven disks under load, or replaces them with older ledger stores.
