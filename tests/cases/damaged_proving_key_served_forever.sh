@@ -6,7 +6,7 @@ source "$(dirname "$0")/lib.sh"
 source "$support_directory/storage_helpers.sh"
 source "$support_directory/console_records.sh"
 start_devnet
-key_path=$(echo "$(get_bank_directory 3)"/parameters/*.proving-key)
+key_path=$(find "$(get_bank_directory 3)"/parameters -name "*.proving-key" -print -quit)
 cp "$key_path" expected
 cp --remove-destination expected "$key_path"
 [[ ${CONTROL-} == 1 ]] || flip_bit "$key_path" 1000

@@ -8,7 +8,7 @@ source "$support_directory/operator_lib.sh"
 
 start_consortium
 parameters_directory=$(get_bank_directory 3)/parameters
-key_path=$(echo "$parameters_directory"/*.proving-key)
+key_path=$(find "$parameters_directory" -name "*.proving-key" -print -quit)
 if [[ ${CONTROL-} == 1 ]]; then rm "$key_path"; else rm -r "$parameters_directory"; fi
 wait_until 30 test -e "$key_path" ||
     record_failure "no proving key after 30 s and $(grep -c 'downloaded a proving key' bank-3.log) downloads of 12 MB"

@@ -118,7 +118,13 @@ impl<E: Environment> KeyManager<E> {
             }
         }
         let certified = self.certified.clone().context("the validator returned no key state")?;
-        Ok((certified, status.certified_checkpoint.checkpoint.time_ms))
+        let checkpoint = status.certified_checkpoint.checkpoint;
+        let lacks_month_key = status.parameters.needs_month_keys()
+            && certified.month_keys.schedule.find_month_key(checkpoint.anchor.time_ms).is_none();
+        septet_config::set_readiness_check("month_key", move || {
+            lacks_month_key.then(|| "the newest anchor has no monthly key yet, so no account can pay".to_owned())
+        });
+        Ok((certified, checkpoint.time_ms))
     }
 
     fn set_share(&self, share: Option<KeyShare>) {

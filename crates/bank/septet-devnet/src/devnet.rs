@@ -1,6 +1,6 @@
 //! The directories of seven banks whose keys are all on one machine.
 
-use crate::services::create_services;
+use crate::{TestParameters, services::create_services};
 use anyhow::{Result, anyhow};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -10,10 +10,10 @@ use septet_config::{
 };
 use septet_crypto::{Amount, BANK_COUNT, BankId};
 use septet_ledger::{
-    CircuitParameters, Currency, DirectoryProof, Genesis, GenesisContent, NetworkFile, ServiceDirectory, TestNetwork,
+    CircuitKind, Currency, DirectoryProof, Genesis, GenesisContent, NetworkFile, RuleVersion, ServiceDirectory,
+    TestNetwork,
 };
 use septet_oblivious::get_time_ms;
-use septet_proof::ProvingKey;
 use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
@@ -27,14 +27,14 @@ pub struct DevnetOptions<'a> {
     /// The seven banks' settings and addresses.
     pub layouts: Vec<BankLayout>,
     /// The test network's proof parameters. `None` gives a production genesis, which needs the ceremony.
-    pub proving_key: Option<&'a ProvingKey>,
+    pub parameters: Option<&'a TestParameters>,
     /// Derives every key from this public number, so that the machines of a benchmark create the same network.
     pub seed: Option<u64>,
     /// Whether the workers serve wallets with TLS, as those of a production network do.
     pub has_wallet_tls: bool,
     /// The first loopback port of the relays and the mailbox hosts. `None` gives a network without a service directory.
     pub service_base_port: Option<u16>,
-    /// Changes the default genesis.
+    /// Changes the default genesis. A `format_version` before 4 removes the account circuit and the sweep circuit.
     pub edit_genesis: Box<dyn FnOnce(&mut GenesisContent) + 'a>,
     /// Maps (calling bank, another bank, that bank's address) to the address to dial, such as a proxy's.
     pub map_address: Box<dyn FnMut(BankId, BankId, SocketAddr) -> SocketAddr + 'a>,
@@ -42,10 +42,10 @@ pub struct DevnetOptions<'a> {
 
 impl<'a> DevnetOptions<'a> {
     /// Returns the options of a test network with random keys and direct connections.
-    pub fn new(layouts: Vec<BankLayout>, proving_key: &'a ProvingKey) -> Self {
+    pub fn new(layouts: Vec<BankLayout>, parameters: &'a TestParameters) -> Self {
         Self {
             layouts,
-            proving_key: Some(proving_key),
+            parameters: Some(parameters),
             seed: None,
             has_wallet_tls: false,
             service_base_port: None,
@@ -101,7 +101,7 @@ impl Devnet {
     pub fn create(path: &Path, options: DevnetOptions) -> Result<Self> {
         let DevnetOptions {
             layouts,
-            proving_key,
+            parameters,
             seed,
             has_wallet_tls,
             service_base_port,
@@ -122,16 +122,19 @@ impl Devnet {
         let descriptors = members.each_ref().map(|member| member.descriptor.clone());
         let currency = Currency { code: "EUR".into(), decimals: 2 };
         let mut content = GenesisContent::new("Septet devnet".into(), currency, ISSUANCE_LIMIT, descriptors);
-        let parameters = proving_key.map(CircuitParameters::encode_proving_key);
         content.test_network =
-            parameters.as_ref().map(|(circuit, _)| TestNetwork { circuit: circuit.clone(), base_state: None });
+            parameters.map(|parameters| TestNetwork { circuits: parameters.list_circuits(), base_state: None });
         // The machines of a benchmark must derive the same keys, whatever their clocks show.
         let time_ms = if seed.is_some() { 0 } else { get_time_ms() };
         let directory = service_base_port.map(|port| create_services(path, port, 0, time_ms, &mut rng)).transpose()?;
         content.directory_hash = directory.as_ref().map(ServiceDirectory::compute_hash);
         edit_genesis(&mut content);
+        if let Some(network) = content.test_network.as_mut().filter(|_| content.format_version < RuleVersion::V4) {
+            network.circuits.retain(|circuit| circuit.get_kind() == CircuitKind::Payment);
+        }
         let genesis = Genesis::try_from(content)?;
 
+        let mut banks = Vec::new();
         for bank in BankId::ALL {
             let addresses = members.iter().map(|DescriptorFile { addresses, .. }| match addresses.bank {
                 other if other == bank => addresses.clone(),
@@ -140,9 +143,10 @@ impl Devnet {
             let directory = join_consortium(&get_bank_path(path, bank), &genesis, addresses.collect())?;
             initialize_validator(&directory)?;
             septet_console::provision_test_officers(&directory, &format_console_url(&directory))?;
-            if let Some((circuit, bytes)) = &parameters {
-                files::write_public_file(&directory.get_proving_key_path(&circuit.proving_key_hash), bytes)?;
-            }
+            banks.push(directory);
+        }
+        if let (Some(parameters), Some(network)) = (parameters, &genesis.test_network) {
+            network.circuits.iter().try_for_each(|circuit| parameters.install_key(circuit, &banks))?;
         }
         files::write_json(&path.join("genesis.json"), &genesis)?;
         // Written last: its presence marks a complete devnet.

@@ -4,12 +4,14 @@
 //! [`ServiceCluster`] is those of its relays.
 
 mod devnet;
+mod parameters;
 mod ports;
 mod resolution;
 mod services;
 mod upgrade;
 
 pub use devnet::{Devnet, DevnetOptions, initialize_validator};
+pub use parameters::TestParameters;
 pub use ports::{PortReservation, create_loopback_layouts, get_service_base_port};
 pub use resolution::commit_resolution;
 pub use septet_process::{Cluster, ProcessId, Program};

@@ -6,13 +6,12 @@ use septet_crypto::decode;
 use septet_ledger::CircuitKind;
 use septet_proof::{ProvingKey, VerifyingKey};
 
-/// Fails if the verifying key in genesis is degenerate, or a stored proving key does not have the hash in its name.
+/// Fails if a verifying key in genesis is degenerate, or a stored proving key does not have the hash in its name.
 ///
 /// Execution applies the same check to a verifying key from the ceremony.
 pub(crate) fn verify_proof_parameters(directory: &BankDirectory) -> Result<()> {
-    if let Some(test_network) = &directory.genesis.test_network {
-        let key: VerifyingKey =
-            decode(&test_network.circuit.verifying_key).context("the genesis has invalid parameters")?;
+    for circuit in directory.genesis.test_network.iter().flat_map(|network| &network.circuits) {
+        let key: VerifyingKey = decode(&circuit.verifying_key).context("the genesis has invalid parameters")?;
         let (count, rule_version) = (key.get_input_count(), directory.genesis.format_version);
         ensure!(
             CircuitKind::find_by_input_count(count, rule_version).is_some(),

@@ -69,7 +69,7 @@ impl BatchEvidence {
         let months = self
             .month_schedule
             .as_ref()
-            .map(|certified| certified.verify(committees).map(|()| certified.schedule.clone()));
+            .map(|certified| certified.verify(committees).map(|()| certified.months.schedule.clone()));
         let months = months.transpose().context("the monthly keys are not certified")?;
         let keys = ProofKeys::new(&self.status.parameters, months.unwrap_or_default());
         let items =

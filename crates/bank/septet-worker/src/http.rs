@@ -75,6 +75,7 @@ pub fn create_router<E: Environment>(worker: Arc<Worker<E>>, directory: &BankDir
     };
     let wait_for_tag = async |call: Call<E>, uri: Uri| call.finish_response(call.wait_for_tag(uri.path()).await);
     let get_proving_key = async |call: Call<E>, uri: Uri| call.finish_response(call.get_proving_key(uri.path()).await);
+    let get_parameters = async |call: Call<E>, uri: Uri| call.finish_response(call.get_parameters(uri.path()).await);
     let get_status = async |call: Call<E>| {
         let response = call.finish_response(call.get_status(BINARY_MEDIA_TYPE, encode_response));
         ([(HEALTHY_BANKS_HEADER, call.api.worker.list_healthy_banks().to_string())], response)
@@ -99,6 +100,7 @@ pub fn create_router<E: Environment>(worker: Arc<Worker<E>>, directory: &BankDir
         .route(endpoint::READS.path, post(answer_reads))
         .route(endpoint::TAG.path, get(wait_for_tag))
         .route(endpoint::STATUS.path, get(get_status))
+        .route(endpoint::PARAMETERS.path, get(get_parameters))
         .route(endpoint::CHECKPOINT.path, get(get_checkpoint))
         .route(endpoint::PROVING_KEY.path, get(get_proving_key))
         .route(endpoint::GENESIS.path, create_document_route(&directory.genesis))
@@ -194,6 +196,17 @@ impl<E: Environment> Call<E> {
     ) -> Result<Response<Bytes>, ApiError> {
         let view = self.api.worker.ledger.get_current_view().ok_or(ErrorCode::Unavailable)?;
         Ok(create_response(media_type, UNCACHEABLE, encode(&view.status)))
+    }
+
+    async fn get_parameters(&self, path: &str) -> Result<Response<Bytes>, ApiError> {
+        let (worker, hash) = (&self.api.worker, endpoint::PARAMETERS.parse_parameter(path, "hash")?);
+        let mut response = worker.ledger.get_last_view().and_then(|view| view.find_parameter_response(&hash));
+        if response.is_none() {
+            // The wallet's checkpoint can be from a bank that is ahead of this one.
+            let view = worker.wait_for_checkpoint(|checkpoint| checkpoint.parameters_hash == hash).await?;
+            response = view.find_parameter_response(&hash);
+        }
+        Ok(create_response(BINARY_MEDIA_TYPE, IMMUTABLE, response.ok_or(ErrorCode::NotFound)?))
     }
 
     async fn answer_query<Q: WalletQuery>(&self, path: &str) -> Result<Vec<u8>, ApiError> {

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use septet_crypto::FreezeRoot;
+use axum::body::Bytes;
+use septet_crypto::{Digest, FreezeRoot};
 use septet_ledger::{
     Checkpoint, ProofContext, Rejection, batch::MAX_BATCH_CLOCK_SKEW_MS, execution::MIN_ANCHOR_INTERVAL_MS,
     view::LedgerStatus,
@@ -18,6 +19,8 @@ const MAX_TIME_AHEAD_MS: u64 = 120_000;
 pub struct LedgerView {
     pub status: LedgerStatus,
     pub keys: Arc<ProofKeys>,
+    /// The encoded `ProvingParameters` of this checkpoint and of a few earlier ones, each with its hash, newest first.
+    pub parameter_responses: Arc<[(Digest, Bytes)]>,
     /// The worker's clock when it learned of the checkpoint.
     pub received_at_ms: u64,
     /// The last other freeze root that the worker has seen.
@@ -31,6 +34,10 @@ pub struct LedgerView {
 impl LedgerView {
     pub fn get_checkpoint(&self) -> &Checkpoint {
         &self.status.certified_checkpoint.checkpoint
+    }
+
+    pub fn find_parameter_response(&self, hash: &Digest) -> Option<Bytes> {
+        self.parameter_responses.iter().find(|(other, _)| other == hash).map(|(_, response)| response.clone())
     }
 
     /// Returns the time that a block would have now. It does not depend on the offset of the worker's clock.

@@ -3,14 +3,15 @@
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use septet_api::encode_response;
 use septet_crypto::{Digest, FreezeRoot};
 use septet_ledger::{
-    CertifiedCheckpoint, CircuitKind, CommitCertificate, Height, LedgerEntry, Operation, Sequence,
+    CertifiedCheckpoint, CommitCertificate, Height, LedgerEntry, Operation, Sequence,
     execution::Outcome,
     merkle_range::RangePaths,
     view::{
-        CheckPayments, GetMonthSchedule, GetStatus, LedgerStatus, MonthSchedule, PaymentCheck, PaymentProbe,
-        PublicParameters,
+        CheckPayments, CommittedMonths, GetMonthSchedule, GetStatus, LedgerStatus, PaymentCheck, PaymentProbe,
+        ProvingParameters,
     },
 };
 use septet_link::{Environment, Watched, run_blocking};
@@ -20,6 +21,8 @@ use tokio::sync::oneshot;
 use super::{Worker, ledger_view::LedgerView, proof_keys::ProofKeys, queries::QUERY_TIMEOUT};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Earlier parameters serve wallets whose checkpoint is a moment old. Each dealing of a key changes them.
+const RETAINED_PARAMETER_COUNT: usize = 16;
 /// A batch that has waited this long for its verification is part of a backlog. Younger ones complete despite a freeze,
 /// because a leader may have listed them.
 const MIN_ABANDONED_BATCH_AGE: Duration = Duration::from_millis(150);
@@ -182,35 +185,42 @@ impl<E: Environment> Worker<E> {
         Ok(())
     }
 
-    /// Returns at least the monthly keys that `parameters` commit to, unless none of their circuits needs any.
-    async fn fetch_month_schedule(&self, parameters: &PublicParameters) -> Result<MonthSchedule, ValidatorError> {
-        if parameters.circuits.iter().all(|circuit| circuit.get_kind() == CircuitKind::Payment) {
-            return Ok(MonthSchedule::default());
+    /// Returns the newest status, with its monthly keys if one of its circuits needs them.
+    async fn fetch_status(&self) -> Result<(LedgerStatus, Option<CommittedMonths>), ValidatorError> {
+        let status = self.get_own_validator().run_query(GetStatus, QUERY_TIMEOUT).await?;
+        if !status.parameters.needs_month_keys() {
+            return Ok((status, None));
         }
         let certified = self.get_own_validator().run_query(GetMonthSchedule, QUERY_TIMEOUT).await?;
-        Ok(certified.map(|certified| certified.schedule).unwrap_or_default())
+        let months = certified.status.parameters.needs_month_keys().then_some(certified.months);
+        Ok((certified.status, months))
     }
 
     async fn update_view(&self, results: &CertifiedResults) -> Result<(), ValidatorError> {
         let CertifiedResults { checkpoint: ref certified, is_lagging, execution_delay_ms, .. } = *results;
         let time_ms = certified.checkpoint.time_ms;
-        let (status, keys) = match self.ledger.get_last_view() {
+        let (status, keys, parameter_responses) = match self.ledger.get_last_view() {
             Some(view) if view.get_checkpoint().height >= certified.checkpoint.height => return Ok(()),
             Some(view)
                 if view.get_checkpoint().parameters_hash == certified.checkpoint.parameters_hash
                     && !view.keys.has_expired_key(time_ms) =>
             {
                 let parameters = view.status.parameters.clone();
-                (LedgerStatus { certified_checkpoint: certified.clone(), parameters }, view.keys.clone())
+                let status = LedgerStatus { certified_checkpoint: certified.clone(), parameters };
+                (status, view.keys.clone(), view.parameter_responses.clone())
             }
-            _ => {
-                let status = self.get_own_validator().run_query(GetStatus, QUERY_TIMEOUT).await?;
-                let parameters = status.parameters.clone();
-                let months = self.fetch_month_schedule(&parameters).await?;
-                let previous = self.ledger.get_last_view().map(|view| view.keys.clone());
-                let decode_keys =
-                    move || Arc::new(ProofKeys::new(&parameters, months).inherit_keys(previous.as_deref(), time_ms));
-                (status, run_blocking(&self.context, decode_keys).await)
+            previous => {
+                let (status, months) = self.fetch_status().await?;
+                let parameters = ProvingParameters { public: status.parameters.clone(), months };
+                let response = (parameters.compute_hash(), encode_response(&parameters).into());
+                let older = previous.iter().flat_map(|view| view.parameter_responses.iter().cloned());
+                let responses = [response].into_iter().chain(older).take(RETAINED_PARAMETER_COUNT).collect();
+                let decode_keys = move || {
+                    let schedule = parameters.months.map(|months| months.schedule).unwrap_or_default();
+                    let previous_keys = previous.as_ref().map(|view| &*view.keys);
+                    Arc::new(ProofKeys::new(&parameters.public, schedule).inherit_keys(previous_keys, time_ms))
+                };
+                (status, run_blocking(&self.context, decode_keys).await, responses)
             }
         };
         let previous_freeze_root = self.ledger.get_last_view().and_then(|view| {
@@ -224,6 +234,7 @@ impl<E: Environment> Worker<E> {
         let view = LedgerView {
             status,
             keys,
+            parameter_responses,
             received_at_ms: self.get_time_ms(),
             previous_freeze_root,
             is_lagging,

@@ -30,3 +30,7 @@ pub use witness::{PaymentEffects, SpentNote, Witness};
 
 /// The `circuit_version` of a ledger's first parameters. Each later ceremony takes the next number.
 pub const CIRCUIT_VERSION: u8 = 1;
+/// The `circuit_version` of a new ledger's account circuit.
+pub const ACCOUNT_CIRCUIT_VERSION: u8 = 2;
+/// The `circuit_version` of a new ledger's sweep circuit.
+pub const SWEEP_CIRCUIT_VERSION: u8 = 3;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::{StreamExt as _, stream::FuturesUnordered};
 use rand::seq::SliceRandom as _;
 use septet_crypto::{AccountId, BankId, MAX_FAULTY_BANKS, NoteCommitment, PartialNoteTree};
-use septet_ledger::{CommitCertificate, CurrentCommittee, view::PublicParameters};
+use septet_ledger::{CommitCertificate, CurrentCommittee, view::ProvingParameters};
 use septet_mailbox::{
     Context, FreezeView, GetContext, GetFreezeChanges, GetFreezeShards, GetParameters, GetTile, HostRequest,
     MailboxError, NoteLocation, TILE_NODE_COUNT, Witness,
@@ -105,7 +105,7 @@ impl MailboxClient {
     }
 
     /// Returns the parameters of `context`. A wallet needs them only when `parameters_hash` has changed.
-    pub async fn fetch_parameters(&self, context: &Context) -> Result<PublicParameters, HostError> {
+    pub async fn fetch_parameters(&self, context: &Context) -> Result<ProvingParameters, HostError> {
         let request = GetParameters(context.get_checkpoint().parameters_hash);
         let verify_parameters = |parameters| context.verify_parameters(&parameters).map(|()| parameters);
         self.ask_hosts(&self.shuffle_hosts(), &request, HEDGE_DELAY, verify_parameters).await

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
     Digest, FieldElement, NoteCommitment, NotePath, PartialNoteTree, list_path_nodes, poseidon::Domain,
 };
-use septet_ledger::{CertifiedCheckpoint, Checkpoint, CurrentCommittee, view::PublicParameters};
+use septet_ledger::{CertifiedCheckpoint, Checkpoint, CurrentCommittee, view::ProvingParameters};
 
 use crate::MailboxError;
 
@@ -15,7 +15,7 @@ pub struct GetContext {
     pub min_note_count: u64,
 }
 
-/// Asks for the public parameters with this hash.
+/// Asks for the circuits and keys of the checkpoints with this `parameters_hash`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GetParameters(pub Digest);
 
@@ -75,9 +75,8 @@ impl Context {
     }
 
     /// Checks that the checkpoint commits to `parameters`.
-    pub fn verify_parameters(&self, parameters: &PublicParameters) -> Result<(), MailboxError> {
-        let is_valid = parameters.compute_hash() == self.get_checkpoint().parameters_hash;
-        if is_valid { Ok(()) } else { Err(MailboxError::Uncertified("parameter set")) }
+    pub fn verify_parameters(&self, parameters: &ProvingParameters) -> Result<(), MailboxError> {
+        parameters.verify(self.get_checkpoint()).map_err(|_| MailboxError::Uncertified("parameter set"))
     }
 
     /// Returns the path of `commitment` at `position`, if the unverified `nodes` and the frontier lead to the anchor.

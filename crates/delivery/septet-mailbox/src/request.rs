@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{DecodeError, FieldElement, FreezeExcerpt, FreezeUpdate, encoding};
-use septet_ledger::view::PublicParameters;
+use septet_ledger::view::ProvingParameters;
 
 use crate::{
     ContextResponse, Cursor, FORMAT_VERSION, GetContext, GetFreezeChanges, GetFreezeShards, GetParameters, GetTile,
@@ -84,7 +84,7 @@ define_requests! {
     WriteMessage = "/v1/messages" -> ();
     OwnerRequest = "/v1/mailbox" -> OwnerResponse;
     GetContext = "/v1/context" -> ContextResponse;
-    GetParameters = "/v1/parameters" -> PublicParameters;
+    GetParameters = "/v1/parameters" -> ProvingParameters;
     GetTile = "/v1/tile" -> Vec<FieldElement>;
     GetFreezeChanges = "/v1/freeze-changes" -> FreezeUpdate;
     GetFreezeShards = "/v1/freeze-shards" -> FreezeExcerpt;

@@ -215,6 +215,11 @@ impl ApiClient {
         self.call_endpoint(&endpoint::TAG, &format!("{}{tag}", endpoint::TAG.get_prefix()), None).await
     }
 
+    /// Returns the unverified parameters of a recent checkpoint whose `parameters_hash` is `hash`.
+    pub async fn get_parameters(&self, hash: &Digest) -> Result<septet_ledger::view::ProvingParameters, ClientError> {
+        self.call_endpoint(&endpoint::PARAMETERS, &format!("{}{hash}", endpoint::PARAMETERS.get_prefix()), None).await
+    }
+
     /// Downloads a proving key, which the caller checks against `hash`.
     ///
     /// `report_progress` receives the number of bytes so far and the total that the bank announced.

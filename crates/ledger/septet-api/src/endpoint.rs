@@ -80,6 +80,8 @@ define_endpoints! {
         "`Option<CommittedOperation>`: the payment, registration or deposit with this sequence number.";
     STATUS = "get_status", "/v1/status", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
         "`LedgerStatus`: the newest certified checkpoint and the public parameters.";
+    PARAMETERS = "get_parameters", "/v1/parameters/{hash}", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
+        "`ProvingParameters`: the circuits, the escrow key and the monthly keys of a recent `parameters_hash`.";
     COMMITTEES = "get_committee_changes", "/v1/committees/{first_epoch}", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
         "`Vec<ChainLink>`: the restarts and the ends of up to 128 committee epochs, starting with `first_epoch`.";
     TILE = "get_tile", "/v1/tiles/{level}/{index}/{width}", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Amount, BANK_COUNT, BankId, Digest, LedgerId, encode, hash_value};
 use septet_proof::{CIRCUIT_VERSION, ProvingKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, fmt, ops::Deref, sync::Arc};
+use std::{collections::BTreeMap, fmt, io, ops::Deref, sync::Arc};
 
 /// One of a bank's four kinds of process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -75,13 +75,46 @@ impl CircuitParameters {
 }
 
 /// Settings that only a test network may have. Whoever generated its proof parameters can forge payments.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "TestNetworkFields", into = "TestNetworkFields")]
 pub struct TestNetwork {
-    /// Parameters from one process instead of the ceremony.
-    pub circuit: CircuitParameters,
+    /// Parameters from one process instead of ceremonies, in ascending order of version.
+    pub circuits: Vec<CircuitParameters>,
     /// Digest of the preloaded accounts, notes and nullifiers that exist at height 0.
     pub base_state: Option<Digest>,
+}
+
+/// The JSON form of a [`TestNetwork`]. A single circuit has its own field, which is the only one before format 4.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TestNetworkFields {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    circuit: Option<CircuitParameters>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    circuits: Vec<CircuitParameters>,
+    base_state: Option<Digest>,
+}
+
+impl From<TestNetworkFields> for TestNetwork {
+    fn from(TestNetworkFields { circuit, circuits, base_state }: TestNetworkFields) -> Self {
+        Self { circuits: circuit.into_iter().chain(circuits).collect(), base_state }
+    }
+}
+
+impl From<TestNetwork> for TestNetworkFields {
+    fn from(TestNetwork { mut circuits, base_state }: TestNetwork) -> Self {
+        Self { circuit: if circuits.len() == 1 { circuits.pop() } else { None }, circuits, base_state }
+    }
+}
+
+impl BorshSerialize for TestNetwork {
+    /// A single circuit starts with its version, and a list with 0, which is no version.
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match &self.circuits[..] {
+            [circuit] => BorshSerialize::serialize(&(circuit, self.base_state), writer),
+            circuits => BorshSerialize::serialize(&(0_u8, circuits, self.base_state), writer),
+        }
+    }
 }
 
 /// The fields of a genesis file.
@@ -146,6 +179,13 @@ impl GenesisContent {
         check(self.format_version.is_supported(), "format_version", &self.format_version.0, "1 to 4")?;
         let is_directory_allowed = self.directory_hash.is_none() || self.format_version >= RuleVersion::V4;
         check(is_directory_allowed, "directory_hash", &self.directory_hash, "none before format_version 4")?;
+        if let Some(TestNetwork { circuits, .. }) = &self.test_network {
+            let versions = Vec::from_iter(circuits.iter().map(|circuit| circuit.circuit_version));
+            let is_ascending = versions.first() > Some(&0) && versions.is_sorted_by(|left, right| left < right);
+            check(is_ascending, "the list of circuit versions", &versions, "ascending numbers from 1 to 255")?;
+            let is_count_allowed = versions.len() == 1 || self.format_version >= RuleVersion::V4;
+            check(is_count_allowed, "the list of circuit versions", &versions, "one before format_version 4")?;
+        }
         let bank_names = self.founding_banks.iter().map(|descriptor| ("bank name", &descriptor.name));
         for (field, name) in bank_names.chain([("network_name", &self.network_name)]) {
             check(BankDescriptor::is_valid_name(name), field, name, "1 to 100 bytes of printable text")?;

@@ -8,12 +8,11 @@ use rustix::process::{Pid, Signal, kill_process};
 use septet_console::{Credentials, model::OfficerRole};
 use septet_crypto::{Amount, BankId};
 use septet_devnet::{
-    Cluster, Devnet, DevnetOptions, Program, ServiceCluster, ServiceStatus, create_loopback_layouts,
+    Cluster, Devnet, DevnetOptions, Program, ServiceCluster, ServiceStatus, TestParameters, create_loopback_layouts,
     get_service_base_port, wait_for_services,
 };
 use septet_ledger::Role;
 use septet_process::{probe_banks, wait_for_stop_signal, wait_until_ready};
-use septet_proof::{Trapdoor, generate_test_parameters};
 use serde_json::json;
 use std::{
     fs::{self, File, TryLockError},
@@ -114,11 +113,11 @@ impl UpOptions {
         fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
         ensure!(fs::read_dir(path)?.next().is_none(), "{} is neither empty nor a devnet", path.display());
         let _progress = output.start_progress("Generating test proof parameters and bank keys", None);
-        let proving_key = generate_test_parameters(&Trapdoor::generate(&mut rand::rng()));
+        let parameters = TestParameters::generate();
         let path = path.canonicalize()?;
         let staging_directory = tempfile::tempdir_in(path.with_file_name(""))?;
         let service_base_port = Some(get_service_base_port(base_port, worker_count));
-        let options = DevnetOptions { service_base_port, ..DevnetOptions::new(layouts, &proving_key) };
+        let options = DevnetOptions { service_base_port, ..DevnetOptions::new(layouts, &parameters) };
         Devnet::create(staging_directory.path(), options)?;
         Ok(fs::rename(staging_directory.keep(), path)?)
     }

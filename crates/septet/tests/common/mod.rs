@@ -36,7 +36,7 @@ pub struct Resources {
     _ports: PortReservation,
 }
 
-/// Creates a devnet in `directory`. It has no proof parameters unless `edit_options` sets `proving_key`.
+/// Creates a devnet in `directory`. It has no proof parameters unless `edit_options` sets `parameters`.
 pub fn create_devnet<'a>(
     directory: &Path,
     ports: &PortReservation,
@@ -46,7 +46,7 @@ pub fn create_devnet<'a>(
         has_wallet_tls: false,
         service_base_port: None,
         layouts: ports.create_layouts(1).unwrap(),
-        proving_key: None,
+        parameters: None,
         seed: None,
         edit_genesis: Box::new(|_| {}),
         map_address: Box::new(|_, _, address| address),

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use septet_bench::simulator::PROVING_KEY;
+use septet_bench::simulator::TEST_PARAMETERS;
 use septet_config::BankDirectory;
 use septet_console::{ConsoleClient, ErrorCode, model::*};
 use septet_crypto::Amount;
@@ -70,7 +70,7 @@ async fn interrupt_payout<T: std::fmt::Debug>(consoles: &mut Consoles, request: 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn completes_each_interrupted_payout_once() {
-    let mut consoles = Consoles::start_with_options(|options| options.proving_key = Some(&PROVING_KEY)).await;
+    let mut consoles = Consoles::start_with_options(|options| options.parameters = Some(&TEST_PARAMETERS)).await;
     let [retried, approved, restarted, restored] = create_claims(&consoles, ["6", "1250", "3", "1"]).await;
     let [maker, checker] = [consoles.get_maker(1), consoles.get_checker(1)].map(Clone::clone);
     let already_paid = Some(ErrorCode::AlreadyPaidOut);
@@ -154,7 +154,7 @@ pub struct Standby {
 }
 
 async fn start_with_payments() -> Consoles {
-    Consoles::start_with_options(|options| options.proving_key = Some(&PROVING_KEY)).await
+    Consoles::start_with_options(|options| options.parameters = Some(&TEST_PARAMETERS)).await
 }
 
 /// Returns how often the console of `directory` has found an anchor of another console.
@@ -388,7 +388,7 @@ async fn recognizes_its_own_entry_after_an_approval_key_replacement() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn opens_payout_that_has_only_its_operation() {
-    let mut consoles = Consoles::start_with_options(|options| options.proving_key = Some(&PROVING_KEY)).await;
+    let mut consoles = Consoles::start_with_options(|options| options.parameters = Some(&TEST_PARAMETERS)).await;
     let [interrupted, later] = create_claims(&consoles, ["6", "4"]).await;
     let maker = consoles.get_maker(1).clone();
     let worker = septet_devnet::ProcessId::new(to_bank(1), septet_ledger::Role::Worker);

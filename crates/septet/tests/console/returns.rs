@@ -1,7 +1,7 @@
 //! Withdrawals that are returned to their customers, and never paid out as well.
 
 use futures::future::join_all;
-use septet_bench::simulator::PROVING_KEY;
+use septet_bench::simulator::TEST_PARAMETERS;
 use septet_console::{ConsoleClient, ErrorCode, model::*};
 use septet_crypto::Amount;
 use septet_devnet::ProcessId;
@@ -23,7 +23,7 @@ const RETURNED: Option<ErrorCode> = Some(ErrorCode::AlreadyReturned);
 const CONFLICT: Option<ErrorCode> = Some(ErrorCode::Conflict);
 
 async fn start_with_claims<const N: usize>(amounts: [&str; N]) -> (Consoles, [(WithdrawalClaim, ReturnClaim); N]) {
-    let consoles = Consoles::start_with_options(|options| options.proving_key = Some(&PROVING_KEY)).await;
+    let consoles = Consoles::start_with_options(|options| options.parameters = Some(&TEST_PARAMETERS)).await;
     let claims = create_claims(&consoles, amounts).await.map(|claim| {
         let output = run_wallet_command(&consoles, &["return-claim", &claim.reference.to_string()]);
         (claim, output["return_claim"].as_str().unwrap().parse().unwrap())

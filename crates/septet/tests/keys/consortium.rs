@@ -4,7 +4,7 @@ use crate::common::{self, EXECUTABLE, Resources, retry_until_ok};
 use anyhow::Context;
 use futures::future::join_all;
 use septet_api::{ApiClient, ClientOptions};
-use septet_bench::simulator::{PROVING_KEY, PaymentDrafter, Roots};
+use septet_bench::simulator::{PaymentDrafter, Roots, TEST_PARAMETERS};
 use septet_console::ConsoleClient;
 use septet_console::model::{OfficerRole, OrderFile, OrderRequest};
 use septet_crypto::{AccountId, Amount, BankId, EscrowPlaintext, OrderId, QUORUM};
@@ -25,7 +25,7 @@ pub struct Consortium {
 impl Consortium {
     pub async fn start() -> Self {
         let (cluster, devnet, resources) =
-            common::start_devnet(|options| options.proving_key = Some(&PROVING_KEY)).await;
+            common::start_devnet(|options| options.parameters = Some(&TEST_PARAMETERS)).await;
         fs::copy(devnet.banks[0].path.join("genesis.json"), resources.directory.path().join("genesis.json")).unwrap();
         let client = ApiClient::new(&devnet.network.wallet_urls[0][0], &ClientOptions::default()).unwrap();
         let fetch_escrow_key =

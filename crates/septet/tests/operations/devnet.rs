@@ -120,7 +120,7 @@ fn names_an_occupied_port_and_damaged_parameters() {
     assert_configuration_error(devnet.get_path(), &start_worker, ".proving-key has hash");
 
     let mut genesis: Value = serde_json::from_slice(&fs::read(bank_path.join("genesis.json")).unwrap()).unwrap();
-    let verifying_key = &mut genesis["test_network"]["circuit"]["verifying_key"];
+    let verifying_key = &mut genesis["test_network"]["circuits"][0]["verifying_key"];
     let mut digits = verifying_key.as_str().unwrap().as_bytes().to_vec();
     // The encoding is a version byte, then alpha, beta (G1), beta, gamma (G2), delta (G1) and delta (G2).
     let (gamma_offset, delta_offset) = (1 + 96 + 96 + 192, 1 + 96 + 96 + 192 + 192 + 96);

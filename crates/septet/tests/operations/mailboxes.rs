@@ -79,7 +79,7 @@ async fn check_delivery(devnet: &TestDevnet, client: &MailboxClient) {
     context.get_certified_checkpoint().verify(&committees).unwrap();
     let witness = client.find_witness(&context, &committed.certificate, commitment, None).await.unwrap();
     assert_eq!(witness.path.compute_root(Domain::NoteNode, commitment.0), Some(context.get_checkpoint().anchor.root.0));
-    assert!(client.fetch_parameters(&context).await.unwrap().escrow_key.is_some());
+    assert!(client.fetch_parameters(&context).await.unwrap().public.escrow_key.is_some());
     let gap = client.fetch_freeze_view(&context, &AccountId(1.into()), None).await.unwrap().gap.unwrap();
     assert_eq!(gap.compute_root(), Some(payment.body.freeze_root));
 }

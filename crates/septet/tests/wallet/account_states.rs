@@ -9,25 +9,21 @@ use rand::rng;
 use septet_api::{ClientError, ErrorCode};
 use septet_console::model::OfficerRole;
 use septet_crypto::{
-    AccountId, AccountState, Amount, Digest, EscrowRandomness, FieldElement, FreezeTree, FreezeWitness, Note,
-    NoteCommitment, NotePath, Nullifier, PartialNoteTree, PaymentId, SpendingKey, Subaccount, TileId, TracingSecret,
+    AccountId, AccountState, Amount, EscrowRandomness, FieldElement, FreezeTree, FreezeWitness, Note, NoteCommitment,
+    NotePath, Nullifier, PartialNoteTree, PaymentId, SpendingKey, Subaccount, TileId, TracingSecret,
 };
-use septet_devnet::commit_resolution;
 use septet_ledger::{
-    AccountBody, AccountKind, CircuitParameters, CommitCertificate, CommitteeChain, NOTE_CIPHERTEXT_SIZE,
-    NoteCiphertext, NoteTag, OutputNote, ProvenOperation, ResolutionAction, Role, STATE_CIPHERTEXT_SIZE,
-    StateCiphertext, SweepBody, TransitionHeader, Withdrawal, WithdrawalClaim,
-    view::{FindPayment, GetMonthSchedule, GetTile, NullifierStatus},
+    AccountBody, AccountKind, CommitCertificate, CommitteeChain, NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag,
+    OutputNote, ProvenOperation, STATE_CIPHERTEXT_SIZE, StateCiphertext, SweepBody, TransitionHeader, Withdrawal,
+    WithdrawalClaim,
+    view::{CommittedMonths, FindPayment, GetStatus, GetTile, NullifierStatus, ProvingParameters},
 };
-use septet_process::BankConnection;
 use septet_proof::{
     AccountAction, AccountEffects, AccountMode, AccountWitness, LedgerContext, ProvenState, ProvingKey, SpentNote,
-    StateSource, SweepWitness, Transfer, TransitionWitness, Trapdoor, circuit::Circuit,
-    generate_circuit_test_parameters, prove,
+    StateSource, SweepWitness, Transfer, TransitionWitness, circuit::Circuit, prove,
 };
 use septet_wallet::{Memo, PaymentRequest};
 use std::{num::NonZeroU64, time::Duration};
-use tokio::task::spawn_blocking;
 
 const ACCOUNT_VERSION: u8 = 2;
 const SWEEP_VERSION: u8 = 3;
@@ -35,21 +31,11 @@ const BENEFICIARY: &str = "DE89370400440532013000";
 const WITHDRAWAL_AMOUNT: NonZeroU64 = NonZeroU64::new(30).unwrap();
 const STATE_CIPHERTEXT: StateCiphertext = StateCiphertext([1; STATE_CIPHERTEXT_SIZE]);
 
-/// Adds `circuit` with test parameters, by the resolutions that a ceremony commits.
-async fn add_circuit(network: &Network, circuit_version: u8, circuit: Circuit) -> ProvingKey {
-    let banks = network.devnet.banks[..5].to_vec();
-    let commit_resolutions = move || {
-        let key = generate_circuit_test_parameters(&(circuit.synthesize_system)(), &Trapdoor::generate(&mut rng()));
-        let parameters = CircuitParameters { circuit_version, ..CircuitParameters::encode_proving_key(&key).0 };
-        let opening = ResolutionAction::OpenCeremony { circuit_version, circuit_hash: circuit.hash };
-        let addition = ResolutionAction::AddCircuit { circuit: parameters, transcript_hash: Digest::default() };
-        BankConnection::run(&banks[0], Role::Console, async |connection| {
-            commit_resolution(&connection, &banks, |_| opening).await?;
-            commit_resolution(&connection, &banks, |_| addition).await
-        })
-        .map(|_| key)
-    };
-    spawn_blocking(commit_resolutions).await.unwrap().unwrap()
+/// Downloads the key of `circuit` from a worker, as the certified parameters name it.
+async fn download_key(network: &Network, circuit: &Circuit) -> ProvingKey {
+    let client = &network.clients[HOME_BANK.to_index()];
+    let hash = client.send_query(&GetStatus).await.unwrap().parameters.find_circuit(circuit).unwrap().proving_key_hash;
+    ProvingKey::from_bytes(&client.download_proving_key(&hash, |_, _| {}).await.unwrap(), &hash).unwrap()
 }
 
 /// The owner of one account, with the ledger as it last read it.
@@ -69,27 +55,20 @@ struct LedgerView {
 }
 
 impl LedgerView {
-    /// Waits until the custodians have generated the key of the anchor's month.
     async fn fetch(network: &Network) -> Self {
         network.wait_for_anchor().await;
-        let bank = network.devnet.get_bank(HOME_BANK);
-        let (checkpoint, context) = retry_until_ok(async || {
-            let bank = bank.clone();
-            let query_schedule = move || {
-                BankConnection::run(&bank, Role::Console, async |connection| {
-                    Ok(connection.validator.run_query(GetMonthSchedule, crate::common::TIMEOUT).await?)
-                })
-            };
-            let certified = spawn_blocking(query_schedule)
-                .await?
-                .and_then(|certified| certified.ok_or_else(|| anyhow::anyhow!("the ledger has no monthly key")))?;
-            let checkpoint = certified.status.certified_checkpoint.checkpoint;
-            let month_key = certified.schedule.find_month_key(checkpoint.anchor.time_ms);
-            let (month, &month_key) = month_key.ok_or_else(|| anyhow::anyhow!("the anchor has no month"))?;
-            let escrow_key = certified.status.parameters.escrow_key.unwrap();
-            anyhow::Ok((checkpoint, LedgerContext { anchor: checkpoint.anchor.root, escrow_key, month, month_key }))
-        })
-        .await;
+        let client = &network.clients[HOME_BANK.to_index()];
+        let checkpoint = client.send_query(&GetStatus).await.unwrap().certified_checkpoint.checkpoint;
+        let parameters = client.get_parameters(&checkpoint.parameters_hash).await.unwrap();
+        parameters.verify(&checkpoint).unwrap();
+        let without_keys =
+            parameters.months.clone().map(|months| CommittedMonths { schedule: Default::default(), ..months });
+        for months in [None, without_keys] {
+            assert!(ProvingParameters { months, ..parameters.clone() }.verify(&checkpoint).is_err());
+        }
+        let (month, &month_key) = parameters.find_month_key(checkpoint.anchor.time_ms).unwrap();
+        let escrow_key = parameters.public.escrow_key.unwrap();
+        let context = LedgerContext { anchor: checkpoint.anchor.root, escrow_key, month, month_key };
         let header = TransitionHeader {
             ledger_id: checkpoint.ledger_id,
             circuit_version: ACCOUNT_VERSION,
@@ -221,8 +200,8 @@ async fn commits_an_opening_a_payment_and_a_sweep() {
         network: &network,
         spending_key: SpendingKey::generate(&mut rng()),
         tracing_secret: TracingSecret::generate(&mut rng()),
-        account_key: add_circuit(&network, ACCOUNT_VERSION, Circuit::ACCOUNT).await,
-        sweep_key: add_circuit(&network, SWEEP_VERSION, Circuit::SWEEP).await,
+        account_key: download_key(&network, &Circuit::ACCOUNT).await,
+        sweep_key: download_key(&network, &Circuit::SWEEP).await,
     };
     let (account, payee) = (payer.get_account(), User::create(&network, 0).await);
     network.register_account(payer.spending_key.derive_account_key()).await;

@@ -2,7 +2,7 @@
 
 use crate::common::{self, Resources, retry_until_ok, wait_until};
 use septet_api::{ApiClient, ClientOptions};
-use septet_bench::simulator::PROVING_KEY;
+use septet_bench::simulator::TEST_PARAMETERS;
 use septet_config::BankDirectory;
 use septet_console::ConsoleClient;
 use septet_console::model::{DepositRequest, OfficerRole, OrderRequest, RegistrationRequest};
@@ -107,7 +107,7 @@ impl Network {
     ) -> Self {
         let (cluster, devnet, resources) = common::start_prepared_devnet(
             |options| {
-                options.proving_key = Some(&PROVING_KEY);
+                options.parameters = Some(&TEST_PARAMETERS);
                 options.edit_genesis = Box::new(edit_genesis);
             },
             prepare_files,

@@ -48,6 +48,6 @@ pub fn create_genesis(base_state: Option<Digest>) -> Genesis {
     let mut content = create_genesis_content();
     let circuit =
         CircuitParameters { circuit_version: 1, verifying_key: Vec::new(), proving_key_hash: Digest::default() };
-    content.test_network = Some(TestNetwork { circuit, base_state });
+    content.test_network = Some(TestNetwork { circuits: vec![circuit], base_state });
     content.try_into().unwrap()
 }

@@ -19,6 +19,7 @@ use crate::{
 
 pub const DECODERS: &[Decoder] = &[
     describe_type::<WriteMessage>("mailbox_write"),
+    describe_type::<septet_ledger::view::ProvingParameters>("proving_parameters"),
     describe_type::<OwnerRequest>("mailbox_request"),
     Decoder { generate_input: generate_page, ..describe_type::<OwnerResponse>("mailbox_response") },
     Decoder { name: "mailbox_message", check_input: check_message, generate_input: generate_message },

@@ -17,7 +17,7 @@ pub static GENESIS: LazyLock<Arc<Genesis>> = LazyLock::new(|| {
         verifying_key: encode(PROVING_KEY.verifying_key()),
         proving_key_hash: Digest::default(),
     };
-    content.test_network = Some(TestNetwork { circuit, base_state: None });
+    content.test_network = Some(TestNetwork { circuits: vec![circuit], base_state: None });
     Arc::new(content.try_into().expect("the simulation's genesis is valid"))
 });
 

@@ -13,7 +13,7 @@ use septet_ledger::{
     view::{CertifiedMonthKeys, GetEntries, GetMonthKeys},
 };
 
-use crate::{Clients, Cluster, FIRST_RULE_VERSION, cluster::QUERY_TIMEOUT, genesis::GENESIS};
+use crate::{Clients, Cluster, cluster::QUERY_TIMEOUT, genesis::GENESIS};
 
 const MAX_RESHARING_DELAY_MS: u64 = 5_000;
 
@@ -37,7 +37,7 @@ pub(crate) async fn check_keys(cluster: &Cluster) -> Result<EscrowKeySet> {
     let bank = BankId::ALL[cluster.context.child("rng").random_range(0..BankId::ALL.len())];
     let validator = &cluster.validators[bank.to_index()];
     let time_ms = cluster.context.current().duration_since(std::time::UNIX_EPOCH)?.as_millis() as u64;
-    let has_month_keys = FIRST_RULE_VERSION.get() >= Some(&RuleVersion::V4);
+    let has_month_keys = GENESIS.format_version >= RuleVersion::V4;
     let read_keys = async || {
         validator.run_query(GetMonthKeys, QUERY_TIMEOUT).await.ok().filter(|keys| {
             keys.epochs.status.certified_checkpoint.checkpoint.time_ms > time_ms

@@ -96,15 +96,25 @@ def encode_descriptor(descriptor: Any) -> bytes:
     return b"".join([encode_integer(descriptor["bank"], 1), encode_bytes(descriptor["name"].encode()), *keys])
 
 
+def encode_circuit(circuit: Any) -> bytes:
+    return b"".join(
+        [
+            encode_integer(circuit["circuit_version"], 1),
+            encode_bytes(bytes.fromhex(circuit["verifying_key"])),
+            parse_hex(circuit["proving_key_hash"], 32),
+        ]
+    )
+
+
 def encode_test_network(section: Any) -> list[bytes]:
     if section is None:
         return [b"\0"]
-    circuit, base_state = section["circuit"], section.get("base_state")
+    circuits = ([section["circuit"]] if "circuit" in section else []) + section.get("circuits", [])
+    base_state = section.get("base_state")
     return [
         b"\1",
-        encode_integer(circuit["circuit_version"], 1),
-        encode_bytes(bytes.fromhex(circuit["verifying_key"])),
-        parse_hex(circuit["proving_key_hash"], 32),
+        b"" if len(circuits) == 1 else b"\0" + encode_integer(len(circuits), 4),
+        *map(encode_circuit, circuits),
         b"\0" if base_state is None else b"\1" + parse_hex(base_state, 32),
     ]
 

@@ -44,12 +44,12 @@ fn generates_the_first_month_before_the_escrow_key_and_the_next_without_two_bad_
         let bad_dealers = network.ledger.get_state().keys.bad_dealers.clone();
         assert_eq!(Vec::from_iter(bad_dealers.iter().map(|dealer| dealer.bank.get())), [2, 5]);
 
-        let mut certified = run_query(network, GetMonthSchedule).unwrap();
+        let mut certified = run_query(network, GetMonthSchedule);
         assert_eq!(
-            (certified.verify(network.ledger.get_committees()), certified.schedule.get_months().len()),
+            (certified.verify(network.ledger.get_committees()), certified.months.schedule.get_months().len()),
             (Ok(()), 2)
         );
-        certified.schedule = MonthSchedule::default();
+        certified.months.schedule = MonthSchedule::default();
         assert_eq!(certified.verify(network.ledger.get_committees()), Err(AnswerError::NotCommitted("monthly keys")));
         let forged = CertifiedMonthKeys { month_keys: MonthKeys::default(), ..run_query(network, GetMonthKeys) };
         assert_eq!(forged.verify(network.ledger.get_committees()), Err(AnswerError::NotCommitted("monthly keys")));

@@ -85,9 +85,11 @@ pub fn run_test(test: impl AsyncFnOnce(&Network)) {
         has_wallet_tls: false,
         service_base_port: None,
         layouts: ports.create_layouts(1).unwrap(),
-        proving_key: None,
+        parameters: None,
         seed: None,
-        edit_genesis: Box::new(|genesis| genesis.test_network = Some(TestNetwork { circuit, base_state: None })),
+        edit_genesis: Box::new(|genesis| {
+            genesis.test_network = Some(TestNetwork { circuits: vec![circuit], base_state: None })
+        }),
         map_address: Box::new(|_, _, address| address),
     };
     let ledger = Arc::new(MockLedger::new(Devnet::create(&directory.path().join("devnet"), options).unwrap().banks));

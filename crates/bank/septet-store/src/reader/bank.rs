@@ -8,7 +8,7 @@ use septet_ledger::{
     BankAction, Operation, PaymentReference, ProvenBody, Sequence, SignedAction,
     execution::{IndexKey, KeyOrigin, Outcome},
     view::{
-        AccountStatus, CertifiedKeyState, CertifiedMonthKeys, CertifiedMonthSchedule, CheckPayments,
+        AccountStatus, CertifiedKeyState, CertifiedMonthKeys, CertifiedMonthSchedule, CheckPayments, CommittedMonths,
         CommittedOperation, CommittedOrder, FindAccounts, FindOperations, FindRegistrations, GetCircuitHistory,
         GetCourtKeys, GetIssuance, GetKeyState, GetMonthKeys, GetMonthSchedule, GetOrder, GetRules, GetStatus,
         ListBlames, ListFreezes, ListOrders, ListResolutions, MAX_QUERY_ITEMS, OperationStatus, PaymentCheck,
@@ -75,14 +75,9 @@ impl Answer for GetMonthKeys {
 }
 
 impl Answer for GetMonthSchedule {
-    fn compute_answer(self, view: &CertifiedView) -> ReadResult<Option<CertifiedMonthSchedule>> {
-        let (month_keys, status) = (&view.state.extension.month_keys, GetStatus.compute_answer(view)?);
-        Ok((!month_keys.schedule.get_months().is_empty()).then(|| CertifiedMonthSchedule {
-            schedule: month_keys.schedule.clone(),
-            sharings_hash: month_keys.compute_sharings_hash(),
-            epochs_hash: view.state.keys.compute_hash(),
-            status,
-        }))
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<CertifiedMonthSchedule> {
+        let months = CommittedMonths::new(&view.state.extension.month_keys, &view.state.keys);
+        Ok(CertifiedMonthSchedule { months, status: GetStatus.compute_answer(view)? })
     }
 }
 

@@ -132,7 +132,10 @@ impl<E: Environment> Worker<E> {
     }
 
     /// Returns the first view whose checkpoint satisfies `condition`, or the newest after [`CHECKPOINT_TIMEOUT`].
-    async fn wait_for_checkpoint(&self, condition: impl Fn(&Checkpoint) -> bool) -> Result<Arc<LedgerView>, ApiError> {
+    pub(crate) async fn wait_for_checkpoint(
+        &self,
+        condition: impl Fn(&Checkpoint) -> bool,
+    ) -> Result<Arc<LedgerView>, ApiError> {
         self.ledger.get_current_view().ok_or(ErrorCode::Unavailable)?;
         let view = self.ledger.wait_for_view(|view| condition(view.get_checkpoint()));
         let view = run_with_timeout(&self.context, CHECKPOINT_TIMEOUT, view).await;

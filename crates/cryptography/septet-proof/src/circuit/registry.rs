@@ -1,6 +1,7 @@
 //! The constraint systems that this software can prove.
 
 use super::ConstraintSystem;
+use crate::{ACCOUNT_CIRCUIT_VERSION, CIRCUIT_VERSION, SWEEP_CIRCUIT_VERSION};
 use septet_crypto::Digest;
 
 /// One constraint system. Its keys give the number of public inputs, so a verifier does not need it.
@@ -35,6 +36,12 @@ impl Circuit {
     };
     /// Every circuit that a ledger can accept, oldest first. A correction is a new element, and changes no earlier one.
     pub const SUPPORTED: &[Self] = &[Self::FIRST, Self::ACCOUNT, Self::SWEEP];
+    /// The circuits with which a new ledger starts, each with its `circuit_version`.
+    pub const INITIAL: &[(u8, Self)] = &[
+        (CIRCUIT_VERSION, Self::FIRST),
+        (ACCOUNT_CIRCUIT_VERSION, Self::ACCOUNT),
+        (SWEEP_CIRCUIT_VERSION, Self::SWEEP),
+    ];
 
     /// Returns the supported circuit with `hash`.
     pub fn find_supported(hash: &Digest) -> Result<&'static Self, UnsupportedCircuit> {

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result};
 use futures::future::select_all;
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
@@ -91,7 +91,7 @@ impl Ledger {
             },
         });
         let answer = client.send_reads(&ReadRequest { context, tables: Vec::new() }).await?.context;
-        let ContextAnswer { certified_checkpoint, parameters, .. } = answer.context("the answer has no checkpoint")?;
+        let ContextAnswer { certified_checkpoint, .. } = answer.context("the answer has no checkpoint")?;
         let checkpoint = certified_checkpoint.checkpoint;
         let is_covered = |view: &Option<Arc<View>>| {
             view.as_ref().is_some_and(|view| view.get_checkpoint().time_ms >= checkpoint.time_ms)
@@ -115,10 +115,11 @@ impl Ledger {
         let previous = self.get_view().or(known);
         let (old_sets, old_trees) =
             previous.as_ref().map_or((&[][..], &[][..]), |view| (&view.parameter_sets, &view.freeze_trees));
-        let parameter_sets =
-            prepend_value(parameters.filter(|new| old_sets.first().is_none_or(|old| **old != *new)), old_sets);
-        let is_certified = parameter_sets.first().is_some_and(|set| set.compute_hash() == checkpoint.parameters_hash);
-        ensure!(is_certified, "the parameters do not match the checkpoint");
+        let parameters = match old_sets.first() {
+            Some(set) if set.compute_hash() == checkpoint.parameters_hash => None,
+            _ => Some(client.get_parameters(&checkpoint.parameters_hash).await?),
+        };
+        parameters.iter().try_for_each(|parameters| parameters.verify(&checkpoint))?;
         let freeze_tree = match old_trees.first() {
             Some(tree) if tree.root() == checkpoint.freeze_root => None,
             tree => Some(fetch_freeze_tree(client, tree.cloned(), checkpoint.freeze_root).await?),
@@ -127,7 +128,7 @@ impl Ledger {
         let new_view = View {
             context: ContextResponse { certified_checkpoint, frontier_nodes: edge.list_frontier_nodes() },
             edge,
-            parameter_sets,
+            parameter_sets: prepend_value(parameters, old_sets),
             freeze_trees: prepend_value(freeze_tree, old_trees),
             arrival_time: Instant::now(),
         };

@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::Result;
 use septet_crypto::{FREEZE_SHARD_COUNT, FieldElement, FreezeExcerpt, FreezeRoot, FreezeTree, FreezeUpdate};
-use septet_ledger::{Checkpoint, NetworkFile, view::PublicParameters};
+use septet_ledger::{Checkpoint, NetworkFile, view::ProvingParameters};
 use septet_mailbox::{
     ContextResponse, GetContext, GetFreezeChanges, GetFreezeShards, GetParameters, GetTile, MAX_SERVED_ACCOUNTS,
     Refusal, RefusalCode,
@@ -38,7 +38,7 @@ struct View {
     context: ContextResponse,
     edge: TreeEdge,
     /// The checkpoint's parameters come first. Earlier ones serve wallets whose context is a moment old.
-    parameter_sets: Vec<Arc<PublicParameters>>,
+    parameter_sets: Vec<Arc<ProvingParameters>>,
     /// Likewise.
     freeze_trees: Vec<Arc<FreezeTree>>,
     arrival_time: Instant,
@@ -99,7 +99,7 @@ impl Ledger {
         Ok(view.context.clone())
     }
 
-    pub async fn get_parameters(&self, GetParameters(hash): GetParameters) -> Result<PublicParameters, Refusal> {
+    pub async fn get_parameters(&self, GetParameters(hash): GetParameters) -> Result<ProvingParameters, Refusal> {
         let select = |view: &Arc<View>| view.parameter_sets.iter().find(|set| set.compute_hash() == hash).cloned();
         self.wait_for_view("parameters", select).await.map(Arc::unwrap_or_clone)
     }

@@ -17,7 +17,7 @@ use septet_crypto::{
 use septet_fixtures::{certify_checkpoint, derive_element};
 use septet_ledger::{
     Anchor, CertifiedCheckpoint, Checkpoint, Genesis,
-    view::{GetFreezeExcerpt, GetFreezeUpdate, GetTile, LedgerStatus, PublicParameters},
+    view::{GetFreezeExcerpt, GetFreezeUpdate, GetTile, LedgerStatus, ProvingParameters, PublicParameters},
 };
 use septet_oblivious::get_time_ms;
 use tokio::{sync::watch, time::timeout};
@@ -84,7 +84,7 @@ impl MockLedger {
         self.status.certified_checkpoint = certify_checkpoint(checkpoint);
     }
 
-    /// Bank 0 forges a checkpoint of the future, and each liar alters its tiles and omits a frozen account.
+    /// Bank 0 forges a checkpoint of the future, and each liar alters its tiles and parameters, and omits a frozen account.
     fn answer_request(&self, bank_index: usize, path: &str) -> Option<Vec<u8>> {
         let is_liar = bank_index < self.liar_count;
         Some(if path == endpoint::READS.path {
@@ -96,6 +96,10 @@ impl MockLedger {
             encode_response(&ReadResponse { context, tables: Vec::new() })
         } else if path == endpoint::STATUS.path {
             encode_response(&self.status)
+        } else if path.starts_with(endpoint::PARAMETERS.get_prefix()) {
+            let mut public = self.status.parameters.clone();
+            public.approval_keys.rotate_left(usize::from(is_liar));
+            encode_response(&ProvingParameters { public, months: None })
         } else if path == endpoint::DIRECTORY.path {
             encode_response(&None::<()>)
         } else if path.starts_with(endpoint::TILE.get_prefix()) && !self.withholds_tiles {

@@ -102,7 +102,7 @@ async fn detects_each_lie_of_a_host_and_uses_the_other() {
     let forgery: Forgery = Arc::new(move |path, body| {
         if flag.load(Ordering::Relaxed) {
             change_response::<GetContext>(path, body, |context| context.frontier_nodes[0] = 1.into());
-            change_response::<GetParameters>(path, body, |parameters| parameters.approval_keys.swap(0, 1));
+            change_response::<GetParameters>(path, body, |parameters| parameters.public.approval_keys.swap(0, 1));
             change_response::<GetTile>(path, body, |nodes| nodes[5] = 1.into());
             change_response::<GetFreezeChanges>(path, body, |update| update.changes = Some(Vec::new()));
             change_response::<GetFreezeShards>(path, body, |excerpt| excerpt.shards.iter_mut().for_each(Vec::clear));
@@ -121,7 +121,7 @@ async fn detects_each_lie_of_a_host_and_uses_the_other() {
     for _ in 0..16 {
         assert_eq!(client.fetch_context(0).await.as_ref(), Ok(&expected));
         assert_eq!(
-            require_send(client.fetch_parameters(&expected)).await.unwrap(),
+            require_send(client.fetch_parameters(&expected)).await.unwrap().public,
             network.ledger.borrow().status.parameters
         );
         client.fetch_witness(&expected, 700, derive_leaf(700), &PartialNoteTree::default()).await.unwrap();

@@ -2,11 +2,12 @@
 
 use super::{Block, BlockError, FreezeState, Issuance, KeyState, StateExtension, anchors::Anchors};
 use crate::{
-    Anchor, Checkpoint, CircuitParameters, CommitteeEpoch, Genesis, Height, OrderKind, RuleVersion, Sequence,
-    merkle_log::Frontier,
+    Anchor, Checkpoint, CircuitKind, CircuitParameters, CommitteeEpoch, Genesis, Height, OrderKind, RuleVersion,
+    Sequence, merkle_log::Frontier,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BANK_COUNT, BankId, Digest, EscrowPoint, KeyEpoch, NoteFrontier, OrderId, PublicKey, hash_value};
+use septet_proof::circuit::Circuit;
 use serde::Serialize;
 use std::sync::Arc;
 
@@ -32,6 +33,16 @@ impl PublicParameters {
     /// Returns the parameters of `circuit_version`.
     pub fn get_circuit(&self, circuit_version: u8) -> Option<&CircuitParameters> {
         self.circuits.iter().find(|circuit| circuit.circuit_version == circuit_version)
+    }
+
+    /// Returns the newest accepted parameters of `circuit`.
+    pub fn find_circuit(&self, circuit: &Circuit) -> Option<&CircuitParameters> {
+        self.circuits.iter().rfind(|parameters| parameters.get_circuit_hash() == Some(circuit.hash))
+    }
+
+    /// Returns whether the proofs of an accepted circuit depend on a monthly key.
+    pub fn needs_month_keys(&self) -> bool {
+        self.circuits.iter().any(|circuit| circuit.get_kind() != CircuitKind::Payment)
     }
 }
 
@@ -108,7 +119,7 @@ impl LedgerState {
         let freezes = FreezeState::new(genesis.freeze_interval_ms);
         let parameters = PublicParameters {
             escrow_key: None,
-            circuits: genesis.test_network.iter().map(|network| network.circuit.clone()).collect(),
+            circuits: genesis.test_network.iter().flat_map(|network| network.circuits.clone()).collect(),
             approval_keys: genesis.founding_banks.each_ref().map(|bank| bank.approval_key),
             key_state_hash: keys.compute_hash(),
         };

@@ -154,7 +154,7 @@ define_queries! {
     FindRegistrations -> Vec<Option<(Sequence, EscrowPoint)>>,
     GetDirectory -> Option<CommittedOperation>,
     GetMonthKeys -> CertifiedMonthKeys,
-    GetMonthSchedule -> Option<CertifiedMonthSchedule>,
+    GetMonthSchedule -> CertifiedMonthSchedule,
 }
 
 impl Query {

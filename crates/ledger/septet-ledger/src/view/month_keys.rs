@@ -1,12 +1,12 @@
 //! The queries for the monthly keys.
 
-use super::{AnswerError, CertifiedKeyState, LedgerStatus, MonthKeys, MonthSchedule};
+use super::{AnswerError, CertifiedKeyState, KeyState, LedgerStatus, MonthKeys, MonthSchedule, PublicParameters};
 use crate::{
-    CommitteeSource,
+    Checkpoint, CommitteeSource,
     execution::{combine_key_hashes, combine_month_hashes, require},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::Digest;
+use septet_crypto::{Digest, Month, MonthKey};
 
 /// Asks for the state of all key generations and resharings, including those of the monthly keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,31 +30,83 @@ impl CertifiedMonthKeys {
     }
 }
 
-/// Asks for the public monthly keys, which provers and verifiers of account operations need. The result is `None` before
-/// the first key.
+/// Asks for the public monthly keys, which provers and verifiers of account operations need.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GetMonthSchedule;
+
+/// The public monthly keys, with the digests that lead from them to `key_state_hash`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CommittedMonths {
+    /// The keys. They give the month of every anchor up to that of the checkpoint which commits to them.
+    pub schedule: MonthSchedule,
+    /// The result of [`MonthKeys::compute_sharings_hash`], or `None` before the first monthly dealing.
+    pub sharings_hash: Option<Digest>,
+    /// The result of [`KeyState::compute_hash`].
+    pub epochs_hash: Digest,
+}
+
+impl CommittedMonths {
+    /// Returns the public part of `month_keys`, in a state whose key epochs are `epochs`.
+    pub fn new(month_keys: &MonthKeys, epochs: &KeyState) -> Self {
+        let sharings_hash = month_keys.compute_hash().map(|_| month_keys.compute_sharings_hash());
+        Self { schedule: month_keys.schedule.clone(), sharings_hash, epochs_hash: epochs.compute_hash() }
+    }
+
+    fn verify(&self, parameters: &PublicParameters) -> Result<(), AnswerError> {
+        let month_keys_hash = self.sharings_hash.map(|hash| combine_month_hashes(&self.schedule, &hash));
+        let is_committed = (month_keys_hash.is_some() || self.schedule.get_months().is_empty())
+            && combine_key_hashes(self.epochs_hash, month_keys_hash) == parameters.key_state_hash;
+        require(is_committed, AnswerError::NotCommitted("monthly keys"))
+    }
+}
 
 /// The public monthly keys with the proof that five banks agree on them.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CertifiedMonthSchedule {
-    /// The keys. They give the month of every anchor up to that of `status`.
-    pub schedule: MonthSchedule,
-    /// The result of [`MonthKeys::compute_sharings_hash`].
-    pub sharings_hash: Digest,
-    /// The result of [`KeyState::compute_hash`](super::KeyState::compute_hash).
-    pub epochs_hash: Digest,
-    /// The parameters that commit to the other fields.
+    /// The keys.
+    pub months: CommittedMonths,
+    /// The parameters that commit to them.
     pub status: LedgerStatus,
 }
 
 impl CertifiedMonthSchedule {
     /// Checks that five banks of `committees` certified the schedule and the parameters.
     pub fn verify(&self, committees: &impl CommitteeSource) -> Result<(), AnswerError> {
-        let month_keys_hash = combine_month_hashes(&self.schedule, &self.sharings_hash);
-        let is_committed =
-            combine_key_hashes(self.epochs_hash, Some(month_keys_hash)) == self.status.parameters.key_state_hash;
-        require(is_committed, AnswerError::NotCommitted("monthly keys"))?;
+        self.months.verify(&self.status.parameters)?;
         self.status.verify(committees)
+    }
+}
+
+/// The circuits and keys that a prover needs. A checkpoint's `parameters_hash` determines the whole value, so a wallet
+/// keeps it until that hash changes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProvingParameters {
+    /// The accepted circuits and the escrow key.
+    pub public: PublicParameters,
+    /// The monthly keys. They are present exactly if [`PublicParameters::needs_month_keys`] holds.
+    pub months: Option<CommittedMonths>,
+}
+
+impl ProvingParameters {
+    /// Returns the `parameters_hash` of the checkpoints to which a verified value belongs.
+    pub fn compute_hash(&self) -> Digest {
+        self.public.compute_hash()
+    }
+
+    /// Checks that `checkpoint`, which the caller has verified, commits to the whole value.
+    pub fn verify(&self, checkpoint: &Checkpoint) -> Result<(), AnswerError> {
+        require(self.compute_hash() == checkpoint.parameters_hash, AnswerError::NotCommitted("parameters"))?;
+        require(self.months.is_some() == self.public.needs_month_keys(), AnswerError::NotCommitted("monthly keys"))?;
+        self.months.as_ref().map_or(Ok(()), |months| months.verify(&self.public))
+    }
+
+    /// Returns the month and the key of the anchor at `anchor_time_ms`, which must not be after the checkpoint's anchor.
+    pub fn find_month_key(&self, anchor_time_ms: u64) -> Option<(Month, &MonthKey)> {
+        self.months.as_ref()?.schedule.find_month_key(anchor_time_ms)
+    }
+
+    /// Returns the key of `month`, if it has one.
+    pub fn get_month_key(&self, month: Month) -> Option<&MonthKey> {
+        self.months.as_ref()?.schedule.get_key(month)
     }
 }

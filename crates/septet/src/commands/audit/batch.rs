@@ -60,8 +60,10 @@ impl ListOptions {
     pub fn run(self, output: Output) -> Result<()> {
         let directory = self.bank.open()?;
         let (status, month_schedule, batches) = BankConnection::run(&directory, Role::Console, async |connection| {
-            let (status, month_schedule) =
-                (connection.validator.query(GetStatus).await?, connection.validator.query(GetMonthSchedule).await?);
+            let status = connection.validator.query(GetStatus).await?;
+            let needs_months = status.parameters.needs_month_keys();
+            let month_schedule =
+                if needs_months { Some(connection.validator.query(GetMonthSchedule).await?) } else { None };
             Ok((status, month_schedule, fetch_batches(&connection.workers).await?))
         })?;
         self.output_directory.as_deref().map(files::create_private_directory).transpose()?;

@@ -8,9 +8,10 @@ use crate::output::Output;
 use anyhow::{Context, Result, anyhow};
 use septet_console::{ConsoleClient, model::OfficerRole};
 use septet_crypto::{Amount, BankId};
-use septet_devnet::{Cluster, Devnet, DevnetOptions, PortReservation, Program, ServiceCluster, get_service_base_port};
+use septet_devnet::{
+    Cluster, Devnet, DevnetOptions, PortReservation, Program, ServiceCluster, TestParameters, get_service_base_port,
+};
 use septet_process::wait_for_stop_signal;
-use septet_proof::{Trapdoor, generate_test_parameters};
 use serde_json::json;
 use std::{
     path::Path,
@@ -70,9 +71,9 @@ async fn run_steps(path: &Path, output: Output) -> Result<()> {
 }
 
 async fn start_banks(path: &Path, ports: &PortReservation) -> Result<((Devnet, Cluster, ServiceCluster), Vec<String>)> {
-    let proving_key = generate_test_parameters(&Trapdoor::generate(&mut rand::rng()));
+    let parameters = TestParameters::generate();
     let service_base_port = Some(get_service_base_port(ports.get_base_port(), 1));
-    let options = DevnetOptions { service_base_port, ..DevnetOptions::new(ports.create_layouts(1)?, &proving_key) };
+    let options = DevnetOptions { service_base_port, ..DevnetOptions::new(ports.create_layouts(1)?, &parameters) };
     let devnet = Devnet::create(path, options)?;
     let mut cluster = Cluster::new(&devnet.banks, Program::from_septet(std::env::current_exe()?));
     cluster.start_all()?;

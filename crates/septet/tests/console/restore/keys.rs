@@ -1,6 +1,6 @@
 //! Restores that meet a new result key.
 
-use septet_bench::simulator::PROVING_KEY;
+use septet_bench::simulator::TEST_PARAMETERS;
 use septet_config::{BankDirectory, files};
 use septet_console::{ConsoleClient, open_records};
 
@@ -151,7 +151,7 @@ async fn replace_operator(consoles: &mut Consoles) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn takes_over_deposits_and_payouts_of_former_operator() {
-    let mut consoles = Consoles::start_with_options(|options| options.proving_key = Some(&PROVING_KEY)).await;
+    let mut consoles = Consoles::start_with_options(|options| options.parameters = Some(&TEST_PARAMETERS)).await;
     let [claim] = crate::payouts::create_claims(&consoles, ["1"]).await;
     consoles.get_maker(1).pay_out_withdrawal(&claim).await.unwrap();
     let account_id = serve_later_customer(&consoles, 1).await;
@@ -178,7 +178,7 @@ async fn takes_over_deposits_and_payouts_of_former_operator() {
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the successor accepts a reference of the former operator")]
 async fn known_issue_refuses_a_reference_of_the_former_operator_with_another_amount() {
-    let mut consoles = Consoles::start_with_options(|options| options.proving_key = Some(&PROVING_KEY)).await;
+    let mut consoles = Consoles::start_with_options(|options| options.parameters = Some(&TEST_PARAMETERS)).await;
     let account_id = serve_later_customer(&consoles, 1).await;
     replace_operator(&mut consoles).await;
     let maker = ConsoleClient::for_test_officer(&consoles.devnet.banks[0].path, OfficerRole::Maker).unwrap();

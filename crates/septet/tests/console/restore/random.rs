@@ -7,7 +7,7 @@ use rand::{
     rngs::StdRng,
     seq::{IndexedRandom as _, SliceRandom as _},
 };
-use septet_bench::simulator::PROVING_KEY;
+use septet_bench::simulator::TEST_PARAMETERS;
 use septet_ledger::WithdrawalClaim;
 
 use super::{keys::replace_result_key, *};
@@ -137,7 +137,7 @@ impl Scenario {
 /// `SEPTET_TEST_SEED` selects another order of the steps.
 #[tokio::test(flavor = "multi_thread")]
 async fn keeps_confirmed_work_through_random_restores() {
-    let consoles = Consoles::start_with_options(|options| options.proving_key = Some(&PROVING_KEY)).await;
+    let consoles = Consoles::start_with_options(|options| options.parameters = Some(&TEST_PARAMETERS)).await;
     let claims = create_claims(&consoles, ["0.01", "0.02", "0.03"]).await;
     let account_id = consoles.register_customer(2).await;
     let initial_amount = get_deposited_amount(&consoles, account_id).await;

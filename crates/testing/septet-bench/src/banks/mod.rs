@@ -12,7 +12,7 @@ pub mod successors;
 pub use fault_log::FaultLog;
 pub use local::{LocalBanks, LocalOptions};
 
-use crate::{base_state::BaseState, simulator::PROVING_KEY, workload::Workload};
+use crate::{base_state::BaseState, simulator::TEST_PARAMETERS, workload::Workload};
 use anyhow::Result;
 use septet_config::BankLayout;
 use septet_crypto::BankId;
@@ -59,9 +59,9 @@ pub fn create_network(
             genesis.network_name = "Septet benchmark".into();
             genesis.format_version = workload.get_first_rule_version();
             genesis.anchor_lifetime_ms = ANCHOR_LIFETIME_MS;
-            genesis.test_network.as_mut().expect("the options have a proving key").base_state = Some(base.digest);
+            genesis.test_network.as_mut().expect("the options have parameters").base_state = Some(base.digest);
         }),
-        ..DevnetOptions::new(layouts.clone(), &PROVING_KEY)
+        ..DevnetOptions::new(layouts.clone(), &TEST_PARAMETERS)
     };
     let devnet = Devnet::create(path, options)?;
     if let Some(base_directory) = &base.directory {

@@ -15,7 +15,8 @@ use group::CurveAffine;
 use rand::Rng;
 use septet_crypto::Scalar;
 use septet_curve::{BackendKind, FixedBaseMultiplier, get_g1_arithmetic, get_g2_arithmetic};
-use septet_proof::{CIRCUIT_VERSION, Proof, ProvingKey, PublicInputs, Trapdoor, circuit::ConstraintSystem};
+use septet_devnet::TestParameters;
+use septet_proof::{CIRCUIT_VERSION, Instance, Proof, ProvingKey, Trapdoor, circuit::Circuit};
 use std::{
     sync::LazyLock,
     time::{Duration, Instant},
@@ -28,17 +29,26 @@ const WALLET_CORE_COUNT: usize = 8;
 /// The trapdoor is public, so that every machine of a benchmark derives the same parameters.
 static TRAPDOOR: LazyLock<Trapdoor> = LazyLock::new(|| Trapdoor::generate(&mut derive_rng(0, "trapdoor", 0)));
 
-/// The proof parameters of every benchmark network.
-pub static PROVING_KEY: LazyLock<ProvingKey> = LazyLock::new(|| generate_proving_key(CIRCUIT_VERSION));
+/// The proof parameters of every benchmark network, and of the tests' networks.
+pub static TEST_PARAMETERS: LazyLock<TestParameters> =
+    LazyLock::new(|| TestParameters::from_keys(Circuit::INITIAL, generate_proving_key));
 
-/// Returns the parameters for which [`SIMULATOR`] proves under `circuit_version`, which is a factor of their delta.
-pub fn generate_proving_key(circuit_version: u8) -> ProvingKey {
+/// The key of the first circuit in [`TEST_PARAMETERS`].
+pub static PROVING_KEY: LazyLock<ProvingKey> = LazyLock::new(|| generate_proving_key(Circuit::FIRST, CIRCUIT_VERSION));
+
+/// Returns the parameters for which the simulator of `circuit` proves under `circuit_version`, a factor of their delta.
+pub fn generate_proving_key(circuit: Circuit, circuit_version: u8) -> ProvingKey {
     let delta = TRAPDOOR.delta * Scalar::from(u64::from(circuit_version));
-    septet_proof::generate_test_parameters(&Trapdoor { delta, ..*TRAPDOOR })
+    septet_proof::generate_circuit_test_parameters(&(circuit.synthesize_system)(), &Trapdoor { delta, ..*TRAPDOOR })
 }
 
-/// The simulator for [`PROVING_KEY`].
-pub static SIMULATOR: LazyLock<ProofSimulator> = LazyLock::new(|| ProofSimulator::new(&TRAPDOOR));
+/// The simulator of the first circuit.
+pub static SIMULATOR: LazyLock<ProofSimulator> = LazyLock::new(|| ProofSimulator::new(Circuit::FIRST, &TRAPDOOR));
+/// The simulator of the account circuit.
+pub static ACCOUNT_SIMULATOR: LazyLock<ProofSimulator> =
+    LazyLock::new(|| ProofSimulator::new(Circuit::ACCOUNT, &TRAPDOOR));
+/// The simulator of the sweep circuit.
+pub static SWEEP_SIMULATOR: LazyLock<ProofSimulator> = LazyLock::new(|| ProofSimulator::new(Circuit::SWEEP, &TRAPDOOR));
 
 /// The median time of three real proofs on this machine, on at most eight cores.
 pub static PROVING_TIME: LazyLock<Duration> = LazyLock::new(|| {
@@ -69,12 +79,13 @@ pub struct ProofSimulator {
     g2_table: Box<dyn FixedBaseMultiplier<G2Affine>>,
     inverse_delta: Scalar,
     constant_term: Scalar,
-    input_weights: [Scalar; PublicInputs::COUNT],
+    input_weights: Vec<Scalar>,
 }
 
 impl ProofSimulator {
-    fn new(trapdoor: &Trapdoor) -> Self {
-        let [u, v, w] = septet_proof::evaluate_polynomials(&ConstraintSystem::synthesize(), trapdoor.tau);
+    fn new(circuit: Circuit, trapdoor: &Trapdoor) -> Self {
+        let system = (circuit.synthesize_system)();
+        let [u, v, w] = septet_proof::evaluate_polynomials(&system, trapdoor.tau);
         let inverse_delta = trapdoor.delta.invert().expect("delta is not zero");
         let get_weight =
             |index: usize| (trapdoor.beta * u[index] + trapdoor.alpha * v[index] + w[index]) * inverse_delta;
@@ -83,7 +94,7 @@ impl ProofSimulator {
             g2_table: get_g2_arithmetic(BackendKind::detect()).prepare_base(G2Affine::generator()),
             inverse_delta,
             constant_term: trapdoor.alpha * trapdoor.beta * inverse_delta + get_weight(0),
-            input_weights: std::array::from_fn(|index| get_weight(index + 1)),
+            input_weights: (1..system.input_variable_count).map(get_weight).collect(),
         }
     }
 
@@ -101,11 +112,12 @@ impl ProofSimulator {
     }
 
     /// Solves each proof's `C` for its statement, with one fixed-base multiplication.
-    pub fn finish_proofs(&self, circuit_version: u8, statements: &[(&PartialProof, PublicInputs)]) -> Vec<Proof> {
+    pub fn finish_proofs<I: Instance>(&self, circuit_version: u8, statements: &[(&PartialProof, I)]) -> Vec<Proof> {
+        assert_eq!(I::COUNT, self.input_weights.len(), "the statements are of another circuit");
         let version_inverse = (circuit_version != 1)
             .then(|| Scalar::from(u64::from(circuit_version)).invert().expect("circuit_version is not zero"));
-        let solve_logarithm = |(partial, inputs): &(&PartialProof, PublicInputs)| {
-            let terms = inputs.to_scalars().into_iter().zip(&self.input_weights);
+        let solve_logarithm = |(partial, inputs): &(&PartialProof, I)| {
+            let terms = inputs.list_scalars().into_iter().zip(&self.input_weights);
             let logarithm = terms.fold(partial.c_offset, |logarithm, (input, weight)| logarithm - input * weight);
             version_inverse.map_or(logarithm, |inverse| logarithm * inverse)
         };

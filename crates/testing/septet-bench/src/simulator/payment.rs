@@ -16,7 +16,7 @@ use septet_crypto::{
 };
 use septet_curve::{BackendKind, FixedBaseMultiplier, get_jubjub_arithmetic};
 use septet_ledger::{Anchor, NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag, OutputNote, Payment, PaymentBody};
-use septet_proof::CIRCUIT_VERSION;
+use septet_proof::{CIRCUIT_VERSION, SWEEP_CIRCUIT_VERSION};
 use septet_wallet::RequestTag;
 use std::sync::atomic::{AtomicU8, Ordering};
 
@@ -109,9 +109,9 @@ impl PaymentDrafter {
         drafts.collect()
     }
 
-    /// Completes all later drafts under a circuit version above `retired_version`.
+    /// Completes all later drafts under a circuit version above `retired_version` and above those of the genesis.
     pub fn retire_circuit(&self, retired_version: u8) {
-        self.circuit_version.fetch_max(retired_version.saturating_add(1), Ordering::Relaxed);
+        self.circuit_version.fetch_max(retired_version.max(SWEEP_CIRCUIT_VERSION).saturating_add(1), Ordering::Relaxed);
     }
 
     /// Completes each draft as a valid payment under its roots.

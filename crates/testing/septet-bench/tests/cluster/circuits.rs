@@ -19,8 +19,10 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+/// Follows the versions in the genesis.
+const NEW_VERSION: u8 = 4;
 const OPENING: ResolutionAction =
-    ResolutionAction::OpenCeremony { circuit_version: 2, circuit_hash: Circuit::FIRST.hash };
+    ResolutionAction::OpenCeremony { circuit_version: NEW_VERSION, circuit_hash: Circuit::FIRST.hash };
 const RETIREMENT: ResolutionAction = ResolutionAction::RetireCircuit { circuit_version: 1 };
 const TURN_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -52,15 +54,16 @@ async fn pay_with_real_wallets(run: &TestRun) {
     run.real_wallets.pay_until(Instant::now() + Duration::from_millis(500)).await.unwrap();
 }
 
-/// The simulator needs the trapdoor, so version 2 has test parameters instead of a ceremony's.
+/// The simulator needs the trapdoor, so the new version has test parameters instead of a ceremony's.
 #[tokio::test(flavor = "multi_thread")]
 async fn replaces_the_circuit_while_two_banks_are_down() {
     let run = start_run(create_workload(6, 100, &[])).await;
-    let (circuit, key_bytes) = CircuitParameters::encode_proving_key(&generate_proving_key(2));
+    let (circuit, key_bytes) =
+        CircuitParameters::encode_proving_key(&generate_proving_key(Circuit::FIRST, NEW_VERSION));
     for bank in &run.devnet.banks[..3] {
         files::write_public_file(&bank.get_proving_key_path(&circuit.proving_key_hash), &key_bytes).unwrap();
     }
-    let circuit = CircuitParameters { circuit_version: 2, ..circuit };
+    let circuit = CircuitParameters { circuit_version: NEW_VERSION, ..circuit };
     let drafts = [1, 2].map(|payer_index| run.generator.draft_payment(payer_index, 3, Amount(4)));
     let [committed, withheld] = drafts.each_ref().map(|draft| run.generator.complete_draft(draft));
     let certified = run.submit_until_final(PaymentKind::Valid, &drafts[0], &committed, BANKS[0]).await;
@@ -77,7 +80,7 @@ async fn replaces_the_circuit_while_two_banks_are_down() {
     };
     tokio::join!(Box::pin(run.execute()), replace_circuit).0.unwrap();
 
-    wait_for_versions(&run, &BANKS, &[2]).await;
+    wait_for_versions(&run, &BANKS, &[2, 3, NEW_VERSION]).await;
     run.generator.drafter.retire_circuit(1);
     let double_spend = run.generator.complete_draft(&drafts[0]);
     for (draft, payment, expected) in [
@@ -132,7 +135,7 @@ async fn runs_a_ceremony_under_load_while_one_bank_cheats_and_one_is_silent() {
     tokio::join!(Box::pin(run.execute()), run_ceremony).0.unwrap();
 
     commit_action(&run, RETIREMENT).await;
-    wait_for_versions(&run, &BANKS, &[2]).await;
+    wait_for_versions(&run, &BANKS, &[2, 3, NEW_VERSION]).await;
     pay_with_real_wallets(&run).await;
     run.check_history().await;
 }
