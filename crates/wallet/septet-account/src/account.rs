@@ -1,18 +1,21 @@
 //! The state machine's entry points.
 
-use crate::chains::Chains;
-use crate::jobs::{Job, Jobs};
+use crate::chains::{Chains, list_subaccounts};
+use crate::jobs::Jobs;
 use crate::notes::Notes;
-use crate::payments::Payments;
+use crate::notices::Notices;
+use crate::payments::{Call, Payments};
 use crate::records::{FORMAT_VERSION, WorkingValue};
 use crate::scan::{Poll, Scanner};
 use crate::step::Step;
 use crate::{
-    Answer, Change, Failure, Input, Keys, Output, RecordReader, Request, RequestId, StorageError, attempts, planner,
-    rollback, scan, settlement,
+    Answer, Change, Event, Failure, Input, Instruction, Keys, Output, PaymentGroup, PaymentId, PaymentRequest,
+    RecordReader, Request, RequestId, SentPayment, StorageError, attempts, get_ledger_prefix, import, notices,
+    paid_ids, planner, receiving, rollback, scan, settlement, snapshot,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Amount, EscrowPoint, LedgerId, Nullifier, Subaccount, TracingSecret, encoding::decode_versioned};
+use std::collections::BTreeSet;
 
 /// The values of a ledger that never change.
 #[derive(Clone, Copy, Debug)]
@@ -44,16 +47,22 @@ impl Default for Settings {
 /// The account's money, in minor units.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Balance {
-    /// The sum of all subaccounts and unabsorbed notes.
+    /// The sum of all subaccounts and of the received payments that they have not absorbed.
     pub total: u128,
     /// The sum of the payments that the wallet is still trying to make.
     pub pending: u128,
+    /// The number of payments that have not ended, including those that are about to fail.
+    pub pending_count: usize,
+    /// The number of operations that the wallet is preparing or has submitted, including those that pay nothing.
+    pub attempt_count: usize,
     /// The number of unabsorbed notes.
     pub note_count: usize,
-    /// The number of receipts to deliver and of history entries to read.
+    /// The number of receipts to deliver, outputs to read and aliases to record on the ledger.
     pub job_count: usize,
     /// Whether the wallet lacks some of the account's operations, so that `total` may be wrong.
     pub is_restoring: bool,
+    /// Whether messages were lost or dropped in a flood, so that only a scan of all outputs may find some payments.
+    pub may_lack_payments: bool,
 }
 
 pub(crate) struct Identity {
@@ -82,6 +91,16 @@ pub(crate) struct Progress {
     pub access_time_ms: u64,
     /// The number of the last restart of the ledger that the wallet has applied.
     pub restart_count: u32,
+    /// The account may use subaccounts other than 0. An own operation in subaccount 0 sets this, so a copy without it
+    /// conflicts there with every copy that has it.
+    pub is_parallel: bool,
+    pub may_lack_payments: bool,
+    /// The block time until which an imported attempt of the first circuit can commit.
+    pub first_circuit_expiry_ms: u64,
+    /// A freeze has interrupted such an attempt, and its notes are unspent.
+    pub has_frozen_attempt: bool,
+    /// The block time before which banks could attribute a withdrawal to the account.
+    pub withdrawal_time_ms: u64,
 }
 
 #[derive(Default)]
@@ -114,7 +133,14 @@ pub struct Account {
     pub(crate) payments: Payments,
     pub(crate) jobs: Jobs,
     pub(crate) scanner: Scanner,
+    pub(crate) notices: Notices,
     pub(crate) import: Poll,
+    /// The payments that were failing when the running import of a frozen account began.
+    pub(crate) importing_failing_ids: BTreeSet<PaymentId>,
+    /// The anchor time of the last witness, if it showed that the account is frozen.
+    pub(crate) frozen_time_ms: Option<u64>,
+    /// The time of the last step.
+    time_ms: u64,
     /// The floor of a hold, if a witness has shown one since the last [`Input::Pay`].
     pub(crate) floor: Option<Amount>,
     pub(crate) request_ids: RequestIds,
@@ -135,12 +161,16 @@ pub struct UnsavedStep {
 }
 
 impl UnsavedStep {
-    /// Calls `write_changes` unless there are none. That function must store them atomically and durably.
+    /// Calls `write_changes` unless the step has neither changes nor events. That function must store the changes
+    /// atomically and durably. It may store the events with them, but must not show them.
     ///
     /// If it fails, nobody knows what is stored, so the account is dropped and the driver must load it again.
-    pub fn save<E>(self, write_changes: impl FnOnce(&[Change]) -> Result<(), E>) -> Result<(Account, Output), E> {
-        if !self.changes.is_empty() {
-            write_changes(&self.changes)?;
+    pub fn save<E>(
+        self,
+        write_changes: impl FnOnce(&[Change], &[Event]) -> Result<(), E>,
+    ) -> Result<(Account, Output), E> {
+        if !self.changes.is_empty() || !self.output.events.is_empty() {
+            write_changes(&self.changes, &self.output.events)?;
         }
         Ok((self.account, self.output))
     }
@@ -163,7 +193,11 @@ impl Account {
             payments: Payments::default(),
             jobs: Jobs::default(),
             scanner: Scanner::default(),
+            notices: Notices::default(),
             import: Poll::default(),
+            importing_failing_ids: BTreeSet::new(),
+            frozen_time_ms: None,
+            time_ms: 0,
             floor: None,
             request_ids: RequestIds::default(),
         };
@@ -172,8 +206,11 @@ impl Account {
                 WorkingValue::Progress(progress) => account.progress = progress,
                 WorkingValue::Chain(subaccount, chain) => account.chains[subaccount] = *chain,
                 WorkingValue::Note(position, note) => account.notes.load_note(position, note),
-                WorkingValue::Payment(payment) => account.payments.load_payment(payment),
+                WorkingValue::Payment(payment) => account.payments.load_payment(*payment),
                 WorkingValue::Job(job) => account.jobs.load_job(job),
+                WorkingValue::Notice(notice) => account.notices.load_notice(notice),
+                WorkingValue::Unacknowledged(id, terms) => account.payments.load_unacknowledged(id, terms),
+                WorkingValue::UnrecordedAlias(alias) => _ = account.payments.unrecorded_aliases.insert(alias),
             }
         }
         for (subaccount, attempt) in account.chains.list_attempts() {
@@ -191,19 +228,74 @@ impl Account {
     /// Returns the account's money.
     pub fn get_balance(&self) -> Balance {
         Balance {
-            total: self.chains.get_total() + self.notes.get_total(),
+            total: self.chains.get_total() + self.notes.get_total() + self.jobs.get_unlocated_total(),
             pending: self.payments.get_total(),
+            pending_count: self.payments.count_pending(),
+            attempt_count: self.chains.list_attempts().count(),
             note_count: self.notes.count_notes(),
-            job_count: self.jobs.count_jobs(),
+            job_count: self.jobs.count_jobs() + self.payments.unrecorded_aliases.len(),
+            may_lack_payments: self.progress.may_lack_payments,
             is_restoring: self.progress.is_behind || !self.progress.is_imported,
         }
     }
 
-    /// Returns the positions of the unabsorbed notes, which are all that a scan cannot restore from the seed.
-    ///
-    /// A driver stores them in the snapshot with which it acknowledges a mailbox's messages.
-    pub fn list_note_positions(&self) -> Vec<u64> {
-        self.notes.list_positions(0).collect()
+    /// Changes [`Settings::max_delay_ms`] for the delays that start from now on.
+    pub fn set_max_delay(&mut self, max_delay_ms: u32) {
+        self.settings.max_delay_ms = max_delay_ms;
+    }
+
+    /// Returns whether the wallet has had an [`Input::Open`].
+    pub fn is_started(&self) -> bool {
+        self.progress.is_started
+    }
+
+    /// Returns whether the first circuit is closed to the account, and its whole history is imported.
+    pub fn is_imported(&self) -> bool {
+        self.progress.is_imported
+    }
+
+    /// Returns whether the wallet is about to read an output or look for a notice's payment. A sync waits for that.
+    pub fn has_due_reads(&self) -> bool {
+        self.jobs.list_reads().next().is_some() || self.notices.has_due_lookup(self.time_ms, self.settings.max_delay_ms)
+    }
+
+    /// Returns the positions whose paths a later [`Request::FetchWitness`] can ask for.
+    pub fn list_witness_positions(&self) -> Vec<u64> {
+        let heads = list_subaccounts().filter_map(|subaccount| self.chains[subaccount].head);
+        heads.map(|head| head.position).chain(self.notes.list_positions(0)).collect()
+    }
+
+    /// Lists the instructions that have not ended yet.
+    pub fn list_pending(&self) -> impl Iterator<Item = &Instruction> {
+        self.payments.list_instructions()
+    }
+
+    /// Returns the pending instruction that has either key of `id`.
+    pub fn find_pending(&self, id: PaymentId) -> Option<&Instruction> {
+        self.payments.get_instruction(self.payments.resolve_id(id)?)
+    }
+
+    /// Returns the committed payment that has either key of `id`.
+    pub fn find_payment(&self, reader: &dyn RecordReader, id: PaymentId) -> Result<Option<SentPayment>, StorageError> {
+        Step::run_query(reader, 0, |step| paid_ids::find_payment(step, id))
+    }
+
+    /// Lists the committed payments of `group`. An old copy knows them all after its first [`crate::Event::Synced`].
+    pub fn list_group_payments(
+        &self,
+        reader: &dyn RecordReader,
+        group: PaymentGroup,
+    ) -> Result<Vec<SentPayment>, StorageError> {
+        Step::run_query(reader, 0, |step| paid_ids::list_group_payments(step, group))
+    }
+
+    /// Lists the stored requests for which a payment can still commit at `time_ms`, including those that have one.
+    pub fn list_open_requests(
+        &self,
+        reader: &dyn RecordReader,
+        time_ms: u64,
+    ) -> Result<Vec<PaymentRequest>, StorageError> {
+        Step::run_query(reader, time_ms, receiving::list_open_requests)
     }
 
     /// Returns the number of the last [`Input::ApplyRestart`] that the wallet has applied, or 0.
@@ -214,7 +306,7 @@ impl Account {
     /// Applies `inputs`, which may be empty, and starts all work that is due. One step takes one write, so a busy driver
     /// passes all inputs that have arrived.
     ///
-    /// `time_ms` is the driver's clock, which must not go back while the account is loaded. `entropy` is fresh and secret.
+    /// `time_ms` is the driver's Unix time, which must not go back while the account is loaded. `entropy` is fresh and secret.
     pub fn handle_inputs(
         mut self,
         inputs: Vec<Input>,
@@ -227,10 +319,20 @@ impl Account {
         for input in inputs {
             self.apply_input(&mut step, input);
         }
+        // The ledger compares only request keys, so an old copy that cannot conflict in subaccount 0 must look for names.
+        if self.progress.is_parallel
+            && !self.scanner.has_scanned
+            && !self.progress.is_behind
+            && self.payments.has_named_payment()
+        {
+            scan::mark_behind(&mut self);
+        }
         planner::plan_attempts(&mut self, &mut step);
         attempts::start_due_requests(&mut self, &mut step);
         scan::start_due_scan(&mut self, &mut step);
         self.jobs.start_due_jobs(&mut step, &mut self.request_ids);
+        notices::start_due_lookup(&mut self, &mut step);
+        self.time_ms = time_ms;
         if self.progress != saved_progress {
             step.write_working(WorkingValue::Progress(self.progress));
         }
@@ -243,36 +345,53 @@ impl Account {
         self.get_balance().total.saturating_sub(self.floor.map_or(0, u128::from))
     }
 
+    pub(crate) fn queue_calls(&mut self, step: &mut Step, calls: Vec<Call>) {
+        // A hold may have been lifted, and only a new witness shows that.
+        self.floor = None;
+        let funds = self.get_funds();
+        self.payments.queue_calls(step, calls, get_ledger_prefix(&self.identity.ledger.id), funds);
+    }
+
     fn apply_input(&mut self, step: &mut Step, input: Input) {
         match input {
             Input::Open(notes) => {
-                settlement::import_notes(self, step, &notes);
-                self.progress.is_started = true;
-                scan::mark_behind(self);
+                import::import_notes(self, step, &notes);
+                if !std::mem::replace(&mut self.progress.is_started, true) {
+                    scan::mark_behind(self);
+                }
             }
             Input::Pay(instructions) => {
                 // The rows of a batch must not reach the banks together.
                 if instructions.len() > 1 {
                     self.progress.access_time_ms = step.time_ms;
                 }
-                // A hold may have been lifted, and only a new witness shows that.
+                self.queue_calls(step, instructions.into_iter().map(Call::new).collect());
+            }
+            Input::PayUnnamed(instruction) => {
                 self.floor = None;
                 let funds = self.get_funds();
-                self.payments.queue_instructions(step, instructions, funds);
+                self.payments.queue_unnamed(step, instruction, get_ledger_prefix(&self.identity.ledger.id), funds);
             }
+            Input::Acknowledge(id) => self.payments.acknowledge_payment(step, id),
             Input::Cancel(id) => {
+                let Some(id) = self.payments.resolve_id(id) else { return };
                 self.payments.fail_payment(step, id, Failure::Cancelled);
                 if let Some(subaccount) = self.chains.find_attempt(|attempt| attempt.payment == Some(id)) {
                     attempts::abandon_attempt(self, step, subaccount);
                 }
             }
             Input::Sync => self.scanner.request_scan(),
-            Input::Receive(delivery) => settlement::credit_delivery(self, step, &delivery),
+            Input::Import(history) => import::import_history(self, step, *history),
+            Input::WatchRequest(request) => receiving::store_request(step, &request),
+            Input::Receive(delivery) => receiving::credit_delivery(self, step, &delivery, None),
+            Input::ReceiveNote(delivery, note) => receiving::credit_delivery(self, step, &delivery, Some(note)),
+            Input::ReceiveReceipt(receipt) => receiving::credit_receipt(self, step, *receipt),
+            Input::ReceiveNotice { notice, expiry_ms } => notices::receive_notice(self, step, &notice, expiry_ms),
+            Input::MergeSnapshot(bytes) => snapshot::merge_snapshot(self, step, &bytes),
+            Input::RecordGap => self.progress.may_lack_payments = true,
+            Input::RecordFullScan => self.progress.may_lack_payments = false,
             Input::RecordAccess => self.progress.access_time_ms = step.time_ms,
-            Input::RestoreNotes(positions) => {
-                positions.into_iter().for_each(|position| self.jobs.add_job(step, Job::ReadOutput(position)));
-            }
-            Input::ApplyRestart(restart) => rollback::apply_restart(self, step, restart),
+            Input::ApplyRestart(restart) => rollback::apply_restart(self, step, &restart),
             Input::Answer(request, _) if request.0 < self.request_ids.first_valid => {}
             Input::Answer(request, answer) => self.apply_answer(step, request, answer),
         }
@@ -287,17 +406,22 @@ impl Account {
                 operations.sort_by_key(|operation| operation.sequence);
                 operations.iter().for_each(|operation| settlement::settle_operation(self, step, operation, is_scan));
             }
-            Answer::Output(delivery) => settlement::credit_delivery(self, step, delivery),
+            Answer::Output(delivery) => receiving::credit_delivery(self, step, delivery, None),
+            Answer::Spends { outputs, .. } => {
+                outputs.iter().for_each(|(_, delivery)| receiving::credit_delivery(self, step, delivery, None));
+            }
             _ => {}
         }
         if is_scan {
             scan::finish_round(self, step, matches!(answer, Answer::Operations { .. }));
         } else if self.import.is_waiting_for(request) {
-            settlement::finish_import(self, step, answer);
+            import::finish_import(self, step, answer);
+        } else if self.notices.is_waiting_for(request) {
+            notices::finish_lookup(self, step, &answer);
+        } else if let Some(id) = self.jobs.finish_request(request) {
+            receiving::finish_job(self, step, id, &answer);
         } else if let Some(subaccount) = self.chains.find_attempt(|attempt| attempt.is_waiting_for(request)) {
             attempts::advance_attempt(self, step, subaccount, request, answer);
-        } else {
-            self.jobs.finish_request(step, request, matches!(answer, Answer::Stored | Answer::Output(_)));
         }
     }
 }

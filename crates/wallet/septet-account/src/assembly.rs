@@ -1,11 +1,12 @@
 //! Builds the body and the proof's inputs of one attempt. The result depends only on the arguments.
 
+use crate::PaymentId;
 use crate::account::Identity;
 use crate::ciphertext::encrypt_note;
 use crate::state_record::{RecordKind, StateRecord};
-use crate::{Destination, Instruction, Memo, Notice, Payee, Witness};
+use crate::{Destination, Instruction, Memo, Notice, PaymentLabel, Recipient, Terms, Witness};
 use borsh::BorshSerialize;
-use septet_crypto::{AccountState, Amount, Hasher, Note, NoteCommitment, PaymentId, Subaccount};
+use septet_crypto::{AccountState, Amount, Hasher, Note, NoteCommitment, Subaccount};
 use septet_ledger::{
     AccountBody, AccountKind, NoteTag, OutputNote, SweepBody, TransitionHeader, Withdrawal, WithdrawalClaim,
 };
@@ -48,6 +49,7 @@ pub(crate) enum Purpose<'a> {
     Absorption,
     Payment(&'a Instruction),
     Move(Amount),
+    Alias(PaymentId),
 }
 
 /// All choices of the wallet that make up one attempt.
@@ -85,7 +87,8 @@ pub(crate) fn assemble_operation(identity: &Identity, draft: &Draft, witness: &W
         month_key: witness.month_key,
     };
     let values = (draft, header, &witness.paths, &witness.freeze_witness);
-    let salt = keys.derive_salt(&Hasher::new("septet/attempt/v1").update_value(&values).finalize());
+    let mut salt = keys.derive_salt(&Hasher::new("septet/attempt/v1").update_value(&values).finalize());
+    get_label(&draft.purpose).inspect(|label| label.write_into_salt(&mut salt));
     let encrypt_record = |state: &AccountState, commitment: &NoteCommitment| {
         let (id, kind, memo) = describe_purpose(&draft.purpose);
         let AccountState { subaccount, counter, index, .. } = *state;
@@ -107,10 +110,11 @@ pub(crate) fn assemble_operation(identity: &Identity, draft: &Draft, witness: &W
     let AccountEffects { inputs, new_state, output: note } = operation.compute_effects(&context).ok()?;
     let state_nullifier = inputs.transition.state_nullifier;
     let (address, memo, request, withdrawal) = match draft.purpose {
-        Purpose::Payment(Instruction { payee: Payee::Account { address, memo, request }, .. }) => {
-            (Some(*address), memo.clone(), *request, None)
-        }
-        Purpose::Payment(Instruction { payee: Payee::Withdrawal { paying_bank, beneficiary }, amount, .. }) => {
+        Purpose::Payment(Instruction {
+            recipient: Recipient::Withdrawal { paying_bank, beneficiary, .. },
+            amount,
+            ..
+        }) => {
             let blinding = keys.derive_beneficiary_blinding(&salt);
             let withdrawal = Withdrawal {
                 amount: amount.0.try_into().ok()?,
@@ -119,6 +123,9 @@ pub(crate) fn assemble_operation(identity: &Identity, draft: &Draft, witness: &W
             };
             (None, Memo::default(), None, Some(withdrawal))
         }
+        Purpose::Payment(instruction) => {
+            (instruction.get_address(), instruction.to_terms().memo, instruction.get_request(), None)
+        }
         _ => (None, Memo::default(), None, None),
     };
     let encryption_key = address.map(|address| address.encryption_key);
@@ -126,9 +133,9 @@ pub(crate) fn assemble_operation(identity: &Identity, draft: &Draft, witness: &W
         commitment: inputs.output_commitment,
         tag: request.map_or_else(
             || NoteTag(keys.derive_output_tag(&salt)),
-            |request| request.derive_output_tag(&state_nullifier),
+            |request| request.get_lookup_tag().derive_payment_tag((&state_nullifier).into()),
         ),
-        ciphertext: encrypt_note(&keys.derive_output_secret(&salt), encryption_key, &note, memo.clone(), request),
+        ciphertext: encrypt_note(&keys.derive_output_secret(&salt), encryption_key, &note, &memo, request),
     };
     let body = AccountBody {
         header,
@@ -148,7 +155,7 @@ pub(crate) fn assemble_operation(identity: &Identity, draft: &Draft, witness: &W
         note,
         nullifier: state_nullifier,
         anchor_time_ms: header.anchor_time_ms,
-        request_name: request.map(|request| request.name),
+        request_name: request.map(|request| request.tag),
         memo,
     });
     let inputs = body.to_public_inputs(body.compute_hash(), ledger.escrow_key, &witness.month_key);
@@ -160,22 +167,33 @@ fn describe_purpose(purpose: &Purpose) -> (PaymentId, RecordKind, Memo) {
     match purpose {
         Purpose::Opening | Purpose::Absorption => (PaymentId([0; 16]), RecordKind::Absorption, Memo::default()),
         Purpose::Move(_) => (PaymentId([0; 16]), RecordKind::Move, Memo::default()),
-        Purpose::Payment(Instruction { id, payee, .. }) => match payee {
-            Payee::Account { memo, .. } => (*id, RecordKind::Payment, memo.clone()),
-            Payee::Withdrawal { beneficiary, .. } => (*id, RecordKind::Withdrawal, beneficiary.clone()),
-        },
+        Purpose::Alias(alias) => (*alias, RecordKind::Alias, Memo::default()),
+        Purpose::Payment(instruction) => {
+            let Terms { memo, .. } = instruction.to_terms();
+            (instruction.id, get_label(purpose).map_or(RecordKind::Payment, |_| RecordKind::LabelledPayment), memo)
+        }
     }
+}
+
+/// Returns the label that the salt must hold, since the state record has no free byte.
+fn get_label(purpose: &Purpose) -> Option<PaymentLabel> {
+    let Purpose::Payment(Instruction { label, .. }) = purpose else { return None };
+    matches!(label, PaymentLabel::Group(_) | PaymentLabel::Confirmed).then_some(*label)
 }
 
 fn build_action(identity: &Identity, purpose: &Purpose, witness: &Witness) -> Option<AccountAction> {
     let sender = identity.keys.address.account_id;
     let (id, recipient, amount, withdrawal_amount) = match *purpose {
         Purpose::Opening => return Some(AccountAction::Opening),
-        Purpose::Absorption => (None, sender, Amount::ZERO, Amount::ZERO),
+        Purpose::Absorption | Purpose::Alias(_) => (None, sender, Amount::ZERO, Amount::ZERO),
         Purpose::Move(amount) => (None, sender, amount, Amount::ZERO),
         Purpose::Payment(instruction) => match instruction.to_terms().destination {
-            Destination::Account(recipient) => (Some(instruction.id), recipient, instruction.amount, Amount::ZERO),
-            Destination::Withdrawal(_) => (Some(instruction.id), sender, Amount::ZERO, instruction.amount),
+            Destination::Account(recipient) => {
+                (Some(instruction.id.to_ledger_id()), recipient, instruction.amount, Amount::ZERO)
+            }
+            Destination::Withdrawal(_) => {
+                (Some(instruction.id.to_ledger_id()), sender, Amount::ZERO, instruction.amount)
+            }
         },
     };
     let freeze_witness = witness.freeze_witness.clone()?;
@@ -209,6 +227,6 @@ fn build_transition<const NOTE_COUNT: usize>(
         source,
         notes: std::array::from_fn(|_| notes.next()),
         state_blinding: identity.keys.derive_state_blinding(salt),
-        escrow_randomness: identity.keys.derive_escrow_randomness(salt),
+        escrow_randomness: identity.keys.derive_state_randomness(salt),
     })
 }

@@ -2,11 +2,13 @@
 //!
 //! Every doubt has one remedy: look the attempt's nullifiers up, and then prove again under a new anchor.
 
+use crate::PaymentId;
 use crate::assembly::{Assembly, Draft, Purpose, assemble_operation};
 use crate::chains::{Action, Attempt, Head, Phase, Proving, list_subaccounts};
-use crate::step::Step;
-use crate::{Account, Answer, Failure, Request, RequestId, Witness};
-use septet_crypto::{FreezeWitness, Note, Nullifier, PaymentId, Subaccount};
+use crate::step::{MAX_RETRY_DELAY_MS, Step};
+use crate::{Account, Answer, Failure, OperationBody, Request, RequestId, Witness};
+use crate::{Instruction, Recipient, settlement::MAX_WITHDRAWAL_DELAY_MS};
+use septet_crypto::{FreezeWitness, Note, Nullifier, Subaccount};
 
 /// An attempt remembers this many of its submissions. The commit of an earlier one only causes a scan.
 const MAX_REMEMBERED_SUBMISSIONS: usize = 8;
@@ -109,7 +111,7 @@ pub(crate) fn advance_attempt(
         (Phase::Checking(_), Answer::Operations { time_ms, .. }) if !is_behind => {
             let is_expired = attempt.submissions.as_ref().is_some_and(|submissions| time_ms > submissions.expiry_ms);
             if let Some(id) = attempt.payment.filter(|_| is_expired) {
-                account.payments.fail_payment(step, id, Failure::Expired);
+                account.payments.fail_payment(step, id, Failure::AnchorExpired);
                 detach_payment(account, step, subaccount);
             }
             request_witness(account, step, subaccount);
@@ -138,7 +140,7 @@ pub(crate) fn advance_attempt(
 
 fn delay_attempt(account: &mut Account, step: &mut Step, subaccount: Subaccount) {
     let attempt = get_attempt(account, subaccount);
-    attempt.phase = Phase::Waiting { due_time_ms: step.schedule_retry(&mut attempt.failure_count) };
+    attempt.phase = Phase::Waiting { due_time_ms: step.schedule_retry(&mut attempt.failure_count, MAX_RETRY_DELAY_MS) };
 }
 
 fn request_check(account: &mut Account, step: &mut Step, subaccount: Subaccount) {
@@ -148,7 +150,7 @@ fn request_check(account: &mut Account, step: &mut Step, subaccount: Subaccount)
     nullifiers.extend(attempt.positions.iter().map(|&position| derive_note_nullifier(account, position)));
     nullifiers.extend(attempt.payment.map(|id| {
         let (keys, escrow_key) = (&identity.keys, &identity.ledger.escrow_key);
-        keys.spending_key.derive_id_nullifier(keys.address.account_id, id.into(), escrow_key)
+        keys.spending_key.derive_id_nullifier(keys.address.account_id, id.to_ledger_id().into(), escrow_key)
     }));
     let request = account.request_ids.add_request(step, Request::FindSubmitted(nullifiers));
     get_attempt(account, subaccount).phase = Phase::Checking(request);
@@ -169,7 +171,13 @@ fn check_witness(account: &mut Account, step: &mut Step, subaccount: Subaccount,
     if action == Action::Open || positions.len() > 1 {
         return true;
     }
+    account.frozen_time_ms = witness.freeze_witness.is_none().then_some(witness.anchor.time_ms);
     let Some(freeze_witness) = &witness.freeze_witness else {
+        if let Some(submissions) = &mut get_attempt(account, subaccount).submissions
+            && !std::mem::replace(&mut submissions.is_attributable, true)
+        {
+            account.chains.save_chain(step, subaccount);
+        }
         // A submitted payment could commit after an unfreeze, so it stays pending until its anchor expires.
         if submissions.is_none() && matches!(action, Action::Pay | Action::Move(_)) {
             end_attempt(account, step, subaccount);
@@ -193,15 +201,35 @@ fn check_witness(account: &mut Account, step: &mut Step, subaccount: Subaccount,
         }
         _ => action == Action::Pay,
     });
-    let expired_id = instruction
-        .filter(|instruction| submissions.is_none() && witness.anchor.time_ms > instruction.expiry_ms)
-        .map(|instruction| instruction.id);
-    expired_id.inspect(|&id| account.payments.fail_payment(step, id, Failure::Expired));
-    if is_blocked || expired_id.is_some() {
+    let failure = instruction.filter(|_| submissions.is_none()).and_then(|instruction| {
+        Some((instruction.id, check_start(account, instruction, witness.anchor.time_ms).err()?))
+    });
+    failure.inspect(|&(id, failure)| account.payments.fail_payment(step, id, failure));
+    if is_blocked || failure.is_some() {
         abandon_attempt(account, step, subaccount);
         return false;
     }
     true
+}
+
+/// Checks that the first attempt at `instruction` may start at block time `time_ms`.
+fn check_start(account: &Account, instruction: &Instruction, time_ms: u64) -> Result<(), Failure> {
+    if time_ms >= instruction.get_expiry_ms() {
+        return Err(Failure::Expired);
+    }
+    let is_attributable = |attempt: &Attempt| {
+        attempt.action == Action::Absorb && attempt.submissions.as_ref().is_some_and(|other| other.is_attributable)
+    };
+    let remaining_ms = match account.chains.find_attempt(is_attributable) {
+        Some(_) => MAX_WITHDRAWAL_DELAY_MS.into(),
+        None => account.progress.withdrawal_time_ms.saturating_sub(time_ms),
+    };
+    match instruction.recipient {
+        Recipient::Withdrawal { allows_linking: false, .. } if remaining_ms > 0 => {
+            Err(Failure::LinkableWithdrawal { remaining_ms })
+        }
+        _ => Ok(()),
+    }
 }
 
 fn request_proof(
@@ -216,6 +244,7 @@ fn request_proof(
         Action::Open => Purpose::Opening,
         Action::Absorb => Purpose::Absorption,
         Action::Move(amount) => Purpose::Move(amount),
+        Action::RecordAlias(alias) => Purpose::Alias(alias),
         Action::Pay => {
             let instruction = attempt.payment.and_then(|id| account.payments.get_instruction(id));
             Purpose::Payment(instruction.expect("an attempt stops paying when its payment ends"))
@@ -227,6 +256,9 @@ fn request_proof(
     let Some(Assembly { body, task, notice }) = assemble_operation(&account.identity, &draft, witness) else {
         return delay_attempt(account, step, subaccount);
     };
+    if notice.is_some() {
+        record_submission(account, step, subaccount, &body, witness.anchor_expiry_ms);
+    }
     let proof_request = account.request_ids.add_request(step, Request::Prove(task));
     let notice_request =
         notice.map(|notice| account.request_ids.add_request(step, Request::StoreNotice(notice.into())));
@@ -235,17 +267,30 @@ fn request_proof(
     get_attempt(account, subaccount).phase = Phase::Proving(proving.into());
 }
 
-/// This is the only source of [`Request::Submit`], and it saves the attempt in the same step.
+/// Saves the attempt with `body` among its submissions, unless that has happened.
+fn record_submission(
+    account: &mut Account,
+    step: &mut Step,
+    subaccount: Subaccount,
+    body: &OperationBody,
+    expiry_ms: u64,
+) {
+    let submissions = get_attempt(account, subaccount).submissions.get_or_insert_default();
+    if submissions.state_commitments.first() != Some(&body.get_state_commitment()) {
+        submissions.expiry_ms = submissions.expiry_ms.max(expiry_ms);
+        submissions.state_commitments.insert(0, body.get_state_commitment());
+        submissions.state_commitments.truncate(MAX_REMEMBERED_SUBMISSIONS);
+        account.chains.save_chain(step, subaccount);
+    }
+}
+
+/// This is the only source of [`Request::Submit`], and the attempt is saved by the end of its step.
 fn submit_when_ready(account: &mut Account, step: &mut Step, subaccount: Subaccount, proving: Box<Proving>) {
     let (Some(proof), None) = (proving.proof, proving.notice_request) else {
         get_attempt(account, subaccount).phase = Phase::Proving(proving);
         return;
     };
-    let submissions = get_attempt(account, subaccount).submissions.get_or_insert_default();
-    submissions.expiry_ms = submissions.expiry_ms.max(proving.anchor_expiry_ms);
-    submissions.state_commitments.insert(0, proving.body.get_state_commitment());
-    submissions.state_commitments.truncate(MAX_REMEMBERED_SUBMISSIONS);
-    account.chains.save_chain(step, subaccount);
+    record_submission(account, step, subaccount, &proving.body, proving.anchor_expiry_ms);
     let request = account.request_ids.add_request(step, Request::Submit(proving.body, proof));
     get_attempt(account, subaccount).phase = Phase::Submitting(request);
 }

@@ -1,10 +1,12 @@
 //! The latest state of each subaccount, and the one attempt that is to consume it.
 
+use crate::PaymentId;
 use crate::records::WorkingValue;
 use crate::step::Step;
 use crate::{OperationBody, RequestId};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{AccountState, Amount, NoteCommitment, PaymentId, Subaccount};
+use septet_crypto::{AccountState, Amount, NoteCommitment, Subaccount};
+use septet_ledger::Sequence;
 use septet_proof::Proof;
 use std::ops::{Index, IndexMut};
 
@@ -12,6 +14,9 @@ use std::ops::{Index, IndexMut};
 pub(crate) struct Head {
     pub state: AccountState,
     pub position: u64,
+    /// The operation that has created the state, and the time of its block.
+    pub sequence: Sequence,
+    pub time_ms: u64,
     /// When the wallet learned of the state, by its own clock.
     pub settlement_time_ms: u64,
 }
@@ -23,6 +28,7 @@ pub(crate) enum Action {
     Absorb,
     Pay,
     Move(Amount),
+    RecordAlias(PaymentId),
 }
 
 /// The answer that an attempt waits for.
@@ -57,13 +63,15 @@ pub(crate) struct Proving {
     pub notice_request: Option<RequestId>,
 }
 
-/// What banks may have received of an attempt.
+/// What banks may have received of an attempt. A notice counts too, because it shows the payee the state nullifier.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Submissions {
     /// None of them can commit after this block time.
     pub expiry_ms: u64,
     /// The new states of the latest ones. Any other operation suggests that another copy of the wallet is in use.
     pub state_commitments: Vec<NoteCommitment>,
+    /// A freeze has interrupted them, so banks can attribute them to one of the newly frozen accounts.
+    pub is_attributable: bool,
 }
 
 /// The work that is to consume a state. From its first submission until that state is spent, it is saved, gains no note,

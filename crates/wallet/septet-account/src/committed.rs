@@ -2,8 +2,8 @@
 
 use crate::account::Identity;
 use crate::state_record::{RecordKind, StateRecord};
-use crate::{Destination, SentPayment, Terms};
-use septet_crypto::{AccountState, Digest, EscrowKeystream, MonthKey, Note, Nullifier};
+use crate::{Destination, PaymentId, PaymentLabel, SentPayment, Terms};
+use septet_crypto::{AccountState, EscrowKeystream, MonthKey, Note, Nullifier};
 use septet_ledger::{
     AccountBody, AccountKind, OutputNote, PaymentReference, Sequence, StateCiphertext, SweepBody, TransitionHeader,
 };
@@ -25,6 +25,8 @@ pub enum CommittedBody {
 pub struct CommittedOperation {
     /// The operation's index in the ledger.
     pub sequence: Sequence,
+    /// The time of its block.
+    pub time_ms: u64,
     /// The position of its first leaf in the note tree.
     pub position: u64,
     /// The operation.
@@ -38,6 +40,7 @@ pub(crate) struct Effects {
     pub state: AccountState,
     pub absorbed_positions: Vec<u64>,
     pub payment: Option<SentPayment>,
+    pub alias: Option<PaymentId>,
     /// The output, if it is a nonempty note of this account.
     pub own_output: Option<(Note, OutputNote)>,
 }
@@ -53,7 +56,7 @@ pub(crate) fn decrypt_operation(identity: &Identity, operation: &CommittedOperat
         CommittedBody::Account(body, month_key) => {
             let transition = (&body.header, &body.transition, &body.state_ciphertext);
             let (record, effects) = decrypt_transition(identity, transition, month_key)?;
-            decrypt_output(identity, body, (operation.sequence, body.compute_hash()), record, effects)
+            decrypt_output(identity, body, operation, record, effects)
         }
     }
 }
@@ -70,7 +73,7 @@ fn decrypt_transition<const NOTE_COUNT: usize, const ELEMENT_COUNT: usize>(
     let record = StateRecord::decrypt(keys, &transition.state_commitment, ciphertext)?;
     let account = keys.address.account_id;
     let tracing_key = tracing_secret.derive_tracing_key(account, header.month, month_key);
-    let balance_point = keys.derive_escrow_randomness(&record.salt).derive_shared_point(month_key.get_public_key());
+    let balance_point = keys.derive_state_randomness(&record.salt).derive_shared_point(month_key.get_public_key());
     let state = AccountState {
         account,
         subaccount: record.subaccount,
@@ -83,21 +86,24 @@ fn decrypt_transition<const NOTE_COUNT: usize, const ELEMENT_COUNT: usize>(
     let positions: [Option<u64>; NOTE_COUNT] =
         tracing_key.decrypt_positions(&transition.ephemeral_key, &transition.position_ciphertext).ok()?;
     let absorbed_positions = positions.into_iter().flatten().collect();
-    let effects = Effects { state, absorbed_positions, payment: None, own_output: None };
+    let effects = Effects { state, absorbed_positions, payment: None, alias: None, own_output: None };
     (state.commit(tracing_secret) == transition.state_commitment).then_some((record, effects))
 }
 
 fn decrypt_output(
     Identity { keys, ledger, .. }: &Identity,
     body: &AccountBody,
-    (sequence, body_hash): (Sequence, Digest),
+    operation: &CommittedOperation,
     record: StateRecord,
     effects: Effects,
 ) -> Option<Effects> {
-    if record.kind == RecordKind::Absorption {
-        return Some(effects);
-    }
-    let shared_point = keys.derive_escrow_randomness(&record.salt).derive_shared_point(&ledger.escrow_key);
+    let label = match record.kind {
+        RecordKind::Absorption => return Some(effects),
+        RecordKind::Alias => return Some(Effects { alias: Some(record.id), ..effects }),
+        RecordKind::LabelledPayment => PaymentLabel::from_first_circuit_salt(&record.salt),
+        RecordKind::Payment | RecordKind::Move => PaymentLabel::Plain,
+    };
+    let shared_point = keys.derive_state_randomness(&record.salt).derive_shared_point(&ledger.escrow_key);
     let keystream = EscrowKeystream::derive(&shared_point.to_affine());
     let plaintext = keystream.decrypt(&body.get_escrow()).ok()?;
     let blinding = keystream.get_output_blinding();
@@ -114,7 +120,10 @@ fn decrypt_output(
     };
     let payment = (record.kind != RecordKind::Move).then(|| SentPayment {
         id: record.id,
-        reference: PaymentReference::new(sequence, &body_hash),
+        reference: PaymentReference::new(operation.sequence, &body.compute_hash()),
+        time_ms: operation.time_ms,
+        position: operation.position + 1,
+        label,
         terms: Terms { amount, destination, memo: record.memo },
         shared_point,
         beneficiary_blinding,

@@ -1,107 +1,37 @@
 //! What the user asks the wallet to pay.
 
+use crate::{Memo, PaymentGroup, PaymentId, PaymentLabel, PaymentRequest};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{AccountId, Address, Amount, BankId, DecodeError, Nullifier, PaymentId, hash_value};
-use septet_ledger::{NoteTag, view::NullifierPrefix};
-use std::{io, str::FromStr};
-
-/// Up to 64 bytes of text that only the payer and the payee can read.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Memo(String);
-
-impl Memo {
-    /// Largest length in UTF-8 bytes.
-    pub const MAX_BYTES: usize = 64;
-
-    /// Returns the text, which another person may have chosen.
-    pub fn as_str(&self) -> &str {
-        &self.0
-    }
-}
-
-impl FromStr for Memo {
-    type Err = DecodeError;
-
-    fn from_str(text: &str) -> Result<Self, DecodeError> {
-        if text.len() > Self::MAX_BYTES {
-            let cause = format!("the text has {} bytes, expected at most {}", text.len(), Self::MAX_BYTES);
-            return Err(DecodeError::new(cause));
-        }
-        Ok(Self(text.to_owned()))
-    }
-}
-
-impl BorshSerialize for Memo {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(&[self.0.len() as u8])?;
-        writer.write_all(self.0.as_bytes())
-    }
-}
-
-impl BorshDeserialize for Memo {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut bytes = vec![0; u8::deserialize_reader(reader)?.into()];
-        reader.read_exact(&mut bytes)?;
-        Ok(str::from_utf8(&bytes).map_err(DecodeError::new)?.parse()?)
-    }
-}
-
-/// The values by which a payee recognizes the payment of one of its requests.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct PaidRequest {
-    /// The 12 secret bytes of the request's tag, and its nonce.
-    pub name: NoteTag,
-    /// The hash of the request's name and expiry.
-    pub fingerprint: [u8; 8],
-}
-
-impl PaidRequest {
-    const SECRET_BYTES: usize = 12;
-    const VERSION_SUFFIX: [u8; 4] = [0, 0, 0, 2];
-    const SLOT_END: usize = 5;
-
-    pub(crate) fn get_nonce(&self) -> [u8; 4] {
-        *self.name.0.last_chunk().expect("a tag is longer than a nonce")
-    }
-
-    /// Returns the output's tag in an operation with `state_nullifier`, as `docs/protocol/wallets.md` specifies it.
-    pub(crate) fn derive_output_tag(&self, state_nullifier: &Nullifier) -> NoteTag {
-        const SLOT_START: usize = NoteTag::AUTHENTICATOR_BYTES;
-        let mut secret = self.name.0;
-        secret[Self::SECRET_BYTES..].copy_from_slice(&Self::VERSION_SUFFIX);
-        let authenticator =
-            hash_value("septet/tag-authenticator/v1", &(secret, NullifierPrefix::from(state_nullifier)));
-        let mut tag: [u8; 16] = hash_value("septet/request-id/v1", &secret).0.as_chunks().0[0];
-        tag[..SLOT_START].copy_from_slice(&authenticator.0[..SLOT_START]);
-        tag[SLOT_START..Self::SLOT_END].copy_from_slice(&secret[SLOT_START..Self::SLOT_END]);
-        NoteTag(tag)
-    }
-}
+use septet_crypto::{AccountId, Address, Amount, BankId, DecodeError};
+use septet_ledger::Beneficiary;
 
 /// Who receives an instruction's amount.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Payee {
-    /// An account on the ledger.
-    Account { address: Address, memo: Memo, request: Option<PaidRequest> },
-    /// An account outside the ledger. `beneficiary` must be a valid [`septet_ledger::Beneficiary`].
-    Withdrawal { paying_bank: BankId, beneficiary: Memo },
+pub enum Recipient {
+    /// An account on the ledger, by its bare address.
+    Address { address: Address, memo: Memo },
+    /// The account that has issued this request.
+    Request(PaymentRequest),
+    /// An account outside the ledger. `beneficiary` must be a valid [`Beneficiary`]. With `allows_linking`, the
+    /// withdrawal starts even while banks could attribute it to the account.
+    Withdrawal { paying_bank: BankId, beneficiary: Memo, allows_linking: bool },
 }
 
 /// A payment or a withdrawal that the wallet is to make.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Instruction {
-    /// The ledger accepts one operation of this account with this id.
+    /// The wallet makes no two payments whose ids share a key.
     pub id: PaymentId,
     /// The amount, which must not be zero.
     pub amount: Amount,
     /// The recipient.
-    pub payee: Payee,
-    /// The ledger time after which no first attempt starts, such as the expiry of the payee's request.
-    pub expiry_ms: u64,
+    pub recipient: Recipient,
+    /// What the wallet records with the payment.
+    pub label: PaymentLabel,
 }
 
-/// The part of a [`Payee`] that the ledger keeps for the payer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// The part of a [`Recipient`] that the ledger keeps for the payer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Destination {
     /// The owner of the output.
     Account(AccountId),
@@ -110,7 +40,7 @@ pub enum Destination {
 }
 
 /// The values that a repeated instruction must not change.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Terms {
     /// The amount.
     pub amount: Amount,
@@ -121,11 +51,78 @@ pub struct Terms {
 }
 
 impl Instruction {
+    /// Pays a bare address.
+    pub fn for_address(address: &Address, amount: Amount, memo: Memo, id: PaymentId) -> Self {
+        Self { id, amount, recipient: Recipient::Address { address: *address, memo }, label: PaymentLabel::Plain }
+    }
+
+    /// Pays `request`, at most once. `amount` is needed if the request has none, and must otherwise agree with it.
+    pub fn for_request(request: &PaymentRequest, amount: Option<Amount>) -> Result<Self, DecodeError> {
+        let amount = match (request.amount, amount) {
+            (Some(requested), Some(amount)) if requested != amount => {
+                Err("the amount differs from that of the payment request")
+            }
+            (requested, amount) => {
+                requested.or(amount).ok_or("the payment request has no amount, so one must be given")
+            }
+        };
+        let (id, amount) = (PaymentId::from_request(request), amount.map_err(DecodeError::new)?);
+        Ok(Self { id, amount, recipient: Recipient::Request(request.clone()), label: PaymentLabel::Plain })
+    }
+
+    /// Withdraws `amount` through `paying_bank` to `beneficiary`.
+    pub fn for_withdrawal(paying_bank: BankId, amount: Amount, beneficiary: Beneficiary, id: PaymentId) -> Self {
+        let recipient = Recipient::Withdrawal { paying_bank, beneficiary: beneficiary.into(), allows_linking: false };
+        Self { id, amount, recipient, label: PaymentLabel::Plain }
+    }
+
+    /// Names the payment by `id`. A request is then paid only if neither it nor `id` has been paid, so a payee that
+    /// replaces its request is not paid twice.
+    pub fn with_id(self, id: PaymentId) -> Self {
+        let first_id = if self.get_request().is_some() { self.id } else { id };
+        Self { id: PaymentId::from_keys(first_id.get_request_key(), id.get_caller_key()), ..self }
+    }
+
+    /// Puts the payment in `group`.
+    pub fn with_group(self, group: PaymentGroup) -> Self {
+        Self { label: PaymentLabel::Group(group), ..self }
+    }
+
+    /// Sets whether a withdrawal starts even while banks could attribute it to the account.
+    pub fn with_linking(mut self, is_allowed: bool) -> Self {
+        if let Recipient::Withdrawal { allows_linking, .. } = &mut self.recipient {
+            *allows_linking = is_allowed;
+        }
+        self
+    }
+
+    /// Returns the request that the instruction pays.
+    pub fn get_request(&self) -> Option<&PaymentRequest> {
+        if let Recipient::Request(request) = &self.recipient { Some(request) } else { None }
+    }
+
+    /// Returns the payee's address, unless the instruction is a withdrawal.
+    pub fn get_address(&self) -> Option<Address> {
+        match self.recipient {
+            Recipient::Address { address, .. } | Recipient::Request(PaymentRequest { address, .. }) => Some(address),
+            Recipient::Withdrawal { .. } => None,
+        }
+    }
+
+    /// Returns the ledger time from which no first attempt starts.
+    pub fn get_expiry_ms(&self) -> u64 {
+        self.get_request().map_or(u64::MAX, |request| request.expiry_seconds.saturating_mul(1_000))
+    }
+
     /// Returns the values that a repetition must not change.
     pub fn to_terms(&self) -> Terms {
-        let (destination, memo) = match &self.payee {
-            Payee::Account { address, memo, .. } => (Destination::Account(address.account_id), memo),
-            Payee::Withdrawal { paying_bank, beneficiary } => (Destination::Withdrawal(*paying_bank), beneficiary),
+        let (destination, memo) = match &self.recipient {
+            Recipient::Address { address, memo } | Recipient::Request(PaymentRequest { address, memo, .. }) => {
+                (Destination::Account(address.account_id), memo)
+            }
+            Recipient::Withdrawal { paying_bank, beneficiary, .. } => {
+                (Destination::Withdrawal(*paying_bank), beneficiary)
+            }
         };
         Terms { amount: self.amount, destination, memo: memo.clone() }
     }

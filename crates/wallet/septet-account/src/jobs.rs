@@ -1,26 +1,50 @@
-//! Saved requests that follow a commit, and are repeated until they succeed. No payment waits for them.
+//! Saved requests that follow a commit, and are repeated until they succeed. No payment's result waits for them.
 
 use crate::account::RequestIds;
 use crate::records::{WorkingKey, WorkingValue};
-use crate::step::Step;
-use crate::{Request, RequestId, RestartCutoff};
+use crate::step::{MAX_RETRY_DELAY_MS, Step};
+use crate::{Request, RequestId};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::Address;
+use septet_crypto::{Address, Amount};
 use septet_ledger::Sequence;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// The limit applies to reads and to receipts separately, so a host that is down delays no read.
 const MAX_RUNNING_JOBS: usize = 128;
+/// The first failure after this time since the commit ends a receipt's delivery. Hosts recognize a repetition that long.
+const RECEIPT_LIFETIME_MS: u64 = 3 * 86_400_000;
+const MAX_RECEIPT_RETRY_DELAY_MS: u64 = 600_000;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Job {
-    StoreReceipt { sequence: Sequence, payee: Address, receipt: Vec<u8> },
+    /// `start_time_ms` is by the wallet's clock.
+    StoreReceipt {
+        sequence: Sequence,
+        payee: Address,
+        receipt: Vec<u8>,
+        start_time_ms: u64,
+    },
     ReadOutput(u64),
+    /// `amount` is that of the history's entry, or 0 if the wallet knows only the sequence number.
+    LocateOutput {
+        sequence: Sequence,
+        amount: Amount,
+        receipt: Vec<u8>,
+        excluded_positions: Vec<u64>,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
 pub(crate) enum JobId {
     StoreReceipt(Sequence),
     ReadOutput(u64),
+    LocateOutput(Sequence),
+}
+
+impl JobId {
+    pub fn is_read(self) -> bool {
+        !matches!(self, Self::StoreReceipt(_))
+    }
 }
 
 impl Job {
@@ -28,17 +52,39 @@ impl Job {
         match *self {
             Self::StoreReceipt { sequence, .. } => JobId::StoreReceipt(sequence),
             Self::ReadOutput(position) => JobId::ReadOutput(position),
+            Self::LocateOutput { sequence, .. } => JobId::LocateOutput(sequence),
         }
     }
+
+    fn get_unlocated_amount(&self) -> u128 {
+        if let Self::LocateOutput { amount, .. } = *self { amount.into() } else { 0 }
+    }
+
+    fn to_request(&self) -> Request {
+        match self.clone() {
+            Self::StoreReceipt { payee, receipt, .. } => Request::StoreReceipt { payee, receipt },
+            Self::ReadOutput(position) => Request::ReadOutput(position),
+            Self::LocateOutput { sequence, receipt, excluded_positions, .. } => {
+                Request::LocateOutput { sequence, receipt, excluded_positions }
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Queue {
+    /// The jobs that are not running, by due time. Some may have ended since.
+    waiting: BTreeSet<(u64, JobId)>,
+    running: BTreeMap<RequestId, JobId>,
 }
 
 #[derive(Default)]
 pub(crate) struct Jobs {
     /// Each job with its number of failures.
     jobs: BTreeMap<JobId, (Job, u32)>,
-    /// The jobs that are not running, by due time.
-    queue: BTreeSet<(u64, JobId)>,
-    running: BTreeMap<RequestId, JobId>,
+    /// The receipts and the reads.
+    queues: [Queue; 2],
+    unlocated_total: u128,
 }
 
 impl Jobs {
@@ -46,55 +92,76 @@ impl Jobs {
         self.jobs.len()
     }
 
+    /// Returns the sum of the received payments whose position is not known yet.
+    pub fn get_unlocated_total(&self) -> u128 {
+        self.unlocated_total
+    }
+
+    pub fn list_reads(&self) -> impl Iterator<Item = JobId> {
+        self.jobs.range(JobId::ReadOutput(0)..).map(|(&id, _)| id)
+    }
+
+    pub fn get_job(&self, id: JobId) -> Option<&Job> {
+        self.jobs.get(&id).map(|(job, _)| job)
+    }
+
     pub fn load_job(&mut self, job: Job) {
         let id = job.get_id();
-        if self.jobs.insert(id, (job, 0)).is_none() {
-            self.queue.insert((0, id));
+        self.unlocated_total += job.get_unlocated_amount();
+        match self.jobs.insert(id, (job, 0)) {
+            Some((previous, _)) => self.unlocated_total -= previous.get_unlocated_amount(),
+            None => _ = self.queues[usize::from(id.is_read())].waiting.insert((0, id)),
         }
     }
 
+    /// Adds `job`, or replaces the one with its id.
     pub fn add_job(&mut self, step: &mut Step, job: Job) {
         step.write_working(WorkingValue::Job(job.clone()));
         self.load_job(job);
     }
 
-    /// Deletes the jobs for lost operations, and starts all others again.
-    pub fn discard_lost_jobs(&mut self, step: &mut Step, restart: &RestartCutoff) {
-        for (id, (job, _)) in std::mem::take(self).jobs {
-            let is_lost = match id {
-                JobId::StoreReceipt(sequence) => sequence.0 >= restart.entry_count,
-                JobId::ReadOutput(position) => position >= restart.note_count,
-            };
-            if is_lost {
-                step.delete_working(WorkingKey::Job(id));
-            } else {
-                self.load_job(job);
+    pub fn remove_job(&mut self, step: &mut Step, id: JobId) {
+        if let Some((job, _)) = self.jobs.remove(&id) {
+            self.unlocated_total -= job.get_unlocated_amount();
+            step.delete_working(WorkingKey::Job(id));
+        }
+    }
+
+    /// Starts all jobs again, because the answers to their requests will be ignored.
+    pub fn restart_jobs(&mut self) {
+        std::mem::take(self).jobs.into_values().for_each(|(job, _)| self.load_job(job));
+    }
+
+    pub fn start_due_jobs(&mut self, step: &mut Step, request_ids: &mut RequestIds) {
+        for Queue { waiting, running } in &mut self.queues {
+            while running.len() < MAX_RUNNING_JOBS
+                && let Some(&(due_time_ms, id)) = waiting.first()
+                && (!self.jobs.contains_key(&id) || step.poll_time(due_time_ms))
+            {
+                waiting.pop_first();
+                if let Some((job, _)) = self.jobs.get(&id) {
+                    running.insert(request_ids.add_request(step, job.to_request()), id);
+                }
             }
         }
     }
 
-    pub fn start_due_jobs(&mut self, step: &mut Step, request_ids: &mut RequestIds) {
-        while self.running.len() < MAX_RUNNING_JOBS
-            && let Some(&(due_time_ms, id)) = self.queue.first()
-            && step.poll_time(due_time_ms)
-        {
-            self.queue.pop_first();
-            let request = match self.jobs[&id].0.clone() {
-                Job::StoreReceipt { payee, receipt, .. } => Request::StoreReceipt { payee, receipt },
-                Job::ReadOutput(position) => Request::ReadOutput(position),
-            };
-            self.running.insert(request_ids.add_request(step, request), id);
-        }
+    /// Returns the job to which `request` belongs, which the caller must then remove or retry.
+    pub fn finish_request(&mut self, request: RequestId) -> Option<JobId> {
+        self.queues.iter_mut().find_map(|queue| queue.running.remove(&request))
     }
 
-    /// Does nothing unless `request` belongs to a running job.
-    pub fn finish_request(&mut self, step: &mut Step, request: RequestId, is_success: bool) {
-        let Some(id) = self.running.remove(&request) else { return };
-        if is_success {
-            self.jobs.remove(&id);
-            step.delete_working(WorkingKey::Job(id));
-        } else if let Some((_, failure_count)) = self.jobs.get_mut(&id) {
-            self.queue.insert((step.schedule_retry(failure_count), id));
-        }
+    /// Does nothing if the job has ended.
+    pub fn retry_job(&mut self, step: &mut Step, id: JobId) {
+        let Some((job, failure_count)) = self.jobs.get_mut(&id) else { return };
+        let max_delay_ms = match *job {
+            Job::StoreReceipt { start_time_ms, .. } if step.time_ms > start_time_ms + RECEIPT_LIFETIME_MS => {
+                return self.remove_job(step, id);
+            }
+            Job::StoreReceipt { .. } => MAX_RECEIPT_RETRY_DELAY_MS,
+            _ => MAX_RETRY_DELAY_MS,
+        };
+        let due_time_ms = step.schedule_retry(failure_count, max_delay_ms);
+        self.queues[usize::from(id.is_read())].waiting.insert((due_time_ms, id));
     }
 }

@@ -1,5 +1,6 @@
 //! Everything that derives from the seed, as `docs/protocol/wallets.md` and `docs/protocol/accounts.md` specify it.
 
+use crate::RequestTag;
 use borsh::BorshSerialize;
 use hkdf::Hkdf;
 use septet_crypto::{
@@ -14,6 +15,7 @@ use zeroize::Zeroizing;
 pub(crate) type Salt = [u8; 16];
 
 /// The secrets of one account.
+#[derive(Clone)]
 pub struct Keys {
     root_key: Zeroizing<[u8; 32]>,
     pub(crate) home_bank: BankId,
@@ -57,6 +59,36 @@ impl Keys {
         &self.spending_key
     }
 
+    /// Returns the bank that registers the account.
+    pub fn get_home_bank(&self) -> BankId {
+        self.home_bank
+    }
+
+    /// Returns the secret of the address's encryption key, which also opens its mailboxes.
+    pub fn get_decryption_key(&self) -> &StaticSecret {
+        &self.decryption_key
+    }
+
+    /// Returns `K(label, context, N)` of `docs/protocol/wallets.md`.
+    pub fn derive_key<const N: usize>(&self, label: &str, context: &impl BorshSerialize) -> Zeroizing<[u8; N]> {
+        expand_key(&self.root_key, label, context)
+    }
+
+    /// Like [`Self::derive_key`], for a field element.
+    pub fn derive_element(&self, label: &str, context: &impl BorshSerialize) -> FieldElement {
+        expand_element(&self.root_key, label, context)
+    }
+
+    /// Returns the key that encrypts the local files with `purpose`.
+    pub fn derive_file_key(&self, purpose: &str) -> Zeroizing<[u8; 32]> {
+        self.derive_key("file-key", &purpose)
+    }
+
+    /// Returns the tag of the request to which versions up to 0.3.0 gave `index`.
+    pub fn derive_request_tag(&self, ledger_id: &LedgerId, index: u32) -> RequestTag {
+        RequestTag::from_secret(&self.derive_key("request-tag", &(ledger_id, index)))
+    }
+
     pub(crate) fn derive_tracing_secret(&self, ledger_id: &LedgerId) -> TracingSecret {
         TracingSecret::from_uniform_bytes(&expand_key(&self.root_key, "tracing-secret", ledger_id))
     }
@@ -66,7 +98,7 @@ impl Keys {
         *expand_key(&self.root_key, "state-salt", digest)
     }
 
-    pub(crate) fn derive_escrow_randomness(&self, salt: &Salt) -> EscrowRandomness {
+    pub(crate) fn derive_state_randomness(&self, salt: &Salt) -> EscrowRandomness {
         EscrowRandomness::from_uniform_bytes(&expand_key(&self.root_key, "state-randomness", salt))
     }
 
@@ -78,7 +110,8 @@ impl Keys {
         expand_key(&self.root_key, "state-key", state_commitment)
     }
 
-    pub(crate) fn derive_beneficiary_blinding(&self, salt: &Salt) -> [u8; 32] {
+    /// Returns the blinding in the claim of the withdrawal with `salt`.
+    pub fn derive_beneficiary_blinding(&self, salt: &[u8; 16]) -> [u8; 32] {
         *expand_key(&self.root_key, "beneficiary-blinding", salt)
     }
 
@@ -96,7 +129,6 @@ impl Keys {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::PaidRequest;
     use septet_crypto::Note;
     use septet_ledger::NoteTag;
 
@@ -111,13 +143,13 @@ mod tests {
         let commitment = Note::for_registration(keys.address.account_id).commit();
         let nullifier = keys.spending_key.derive_nullifier(&commitment, 5);
         let name = NoteTag(hex::FromHex::from_hex("506aa48fb042678fdc90a877a1b2c3d4").unwrap());
-        let payment_tag = PaidRequest { name, fingerprint: [0; 8] }.derive_output_tag(&nullifier);
+        let payment_tag = RequestTag::remove_nonce(name).derive_payment_tag((&nullifier).into());
         let values = [keys.address.to_string(), nullifier.to_string(), payment_tag.to_string()];
         let salt = keys.derive_salt(&Digest::default());
         let account_values = [
             keys.derive_tracing_secret(&LedgerId(Digest::default())).derive_tracing_point().to_string(),
             hex::encode(salt),
-            keys.derive_escrow_randomness(&salt).derive_ephemeral_key().to_string(),
+            keys.derive_state_randomness(&salt).derive_ephemeral_key().to_string(),
             keys.derive_state_blinding(&salt).to_string(),
             hex::encode(keys.derive_state_key(&commitment)),
         ];

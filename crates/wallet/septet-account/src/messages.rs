@@ -1,9 +1,13 @@
 //! What the core and its driver exchange.
 
-use crate::{CommittedOperation, HistoryEntry, Instruction, Memo, OperationBody, ProofTask, SentPayment};
+use crate::PaymentId;
+use crate::{
+    CommittedOperation, FirstCircuitHistory, HistoryEntry, ImportedNote, Instruction, Memo, OperationBody,
+    PaymentRequest, ProofTask, RestartCutoff, SentPayment,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{Address, FreezeWitness, Month, MonthKey, Note, NotePath, Nullifier, PaymentId};
-use septet_ledger::{Anchor, BeneficiaryError, NoteTag, OutputNote, PaymentReference};
+use septet_crypto::{Address, FreezeWitness, Month, MonthKey, Note, NotePath, Nullifier};
+use septet_ledger::{Anchor, BeneficiaryError, NoteTag, OutputNote, PaymentReference, Sequence};
 use septet_proof::Proof;
 
 /// A command of the user, or something that the driver has learned.
@@ -15,14 +19,33 @@ pub enum Input {
     /// Queues all unpaid instructions, or none. Each then ends in [`Event::Paid`] or [`Event::Failed`]. A command can be
     /// repeated at any time, and is how a driver learns a result that a crash has kept from it.
     Pay(Vec<Instruction>),
+    /// Pays an instruction with a random id, which its caller cannot repeat after an interruption. Until the user has seen
+    /// the result, an instruction with equal terms stands for the same payment, and pays nothing more.
+    PayUnnamed(Instruction),
+    /// The user has seen the result of the unnamed payment with this [`SentPayment::id`].
+    Acknowledge(PaymentId),
     /// Stops a pending payment. It can still end as paid.
     Cancel(PaymentId),
     /// Looks for the operations of other copies of the wallet, and ends in [`Event::Synced`].
     Sync,
+    /// Adds what a wallet of the first circuit knows. It may precede [`Self::Open`].
+    Import(Box<FirstCircuitHistory>),
+    /// Stores a request of [`crate::Keys::create_request`], so that payers of earlier versions can pay it too.
+    WatchRequest(PaymentRequest),
     /// Credits an output, unless its position is already credited or it belongs to another account.
     Receive(Box<Delivery>),
-    /// Credits the outputs at the positions of a snapshot, which [`crate::Account::list_note_positions`] has returned.
-    RestoreNotes(Vec<u64>),
+    /// The same for the output of a receipt file, which opens the note even if the payer's ciphertext does not.
+    ReceiveNote(Box<Delivery>, Note),
+    /// Records a payment at once, unless it is known or belongs to another account, and then looks for its position.
+    ReceiveReceipt(Box<VerifiedReceipt>),
+    /// Looks for a payment if no receipt follows. `expiry_ms` is the block time at which the notice's anchor expires.
+    ReceiveNotice { notice: Box<Notice>, expiry_ms: u64 },
+    /// Looks for what a snapshot of [`crate::Account::create_snapshot`] names.
+    MergeSnapshot(Vec<u8>),
+    /// The mailboxes have lost messages that no snapshot covers.
+    RecordGap,
+    /// The driver has passed the account's outputs from a scan of the whole ledger.
+    RecordFullScan,
     /// Undoes the lost blocks of a restart, once. It must precede every input that comes from the restarted ledger.
     ApplyRestart(RestartCutoff),
     /// The driver has just done something that could identify the wallet, such as reading its mailbox.
@@ -31,48 +54,30 @@ pub enum Input {
     Answer(RequestId, Answer),
 }
 
-/// A restart of the ledger, which has discarded everything beyond these counts.
-#[derive(Clone, Copy, Debug)]
-pub struct RestartCutoff {
-    /// The number of the ledger's restarts, including this one.
-    pub number: u32,
-    /// The number of entries that it has kept.
-    pub entry_count: u64,
-    /// The number of leaves that it has kept.
-    pub note_count: u64,
-}
-
 /// An output whose commit and position the driver has verified.
 #[derive(Clone, Copy, Debug)]
 pub struct Delivery {
     /// The payment or the deposit.
     pub reference: PaymentReference,
+    /// The time of its block.
+    pub time_ms: u64,
     /// The output's position in the note tree.
     pub position: u64,
     /// The output.
     pub output: OutputNote,
 }
 
-/// A note that is part of the account's history under the first circuit.
-#[derive(Clone, Copy, Debug)]
-pub struct ImportedNote {
-    /// The note, with or without the registration flag.
-    pub note: Note,
-    /// Its position in the note tree.
-    pub position: u64,
-    /// What has happened to its nullifier.
-    pub status: ImportedNoteStatus,
-}
-
-/// What has happened to the nullifier of an [`ImportedNote`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ImportedNoteStatus {
-    /// No bank has seen it.
-    Unseen,
-    /// It is unspent, but a bank may have seen it in an attempt.
-    Exposed,
-    /// It is on the ledger.
-    Spent,
+/// A receipt from a mailbox whose certificate the driver has verified.
+#[derive(Clone, Debug)]
+pub struct VerifiedReceipt {
+    /// The payment or the deposit.
+    pub reference: PaymentReference,
+    /// The time of its block.
+    pub time_ms: u64,
+    /// Its last output.
+    pub output: OutputNote,
+    /// What the driver needs in order to find that output's position. The core stores it unread until then.
+    pub receipt: Vec<u8>,
 }
 
 /// Pairs an answer with its request. It is unique until the account is loaded again.
@@ -97,6 +102,11 @@ pub enum Request {
     FindStates(Vec<Nullifier>),
     /// Asks for the [`Answer::Output`] at a position, which a snapshot or another copy's operation names.
     ReadOutput(u64),
+    /// Asks for the [`Answer::Output`] of an operation. `receipt` is [`VerifiedReceipt::receipt`], or empty if a snapshot
+    /// has named the operation. `excluded_positions` have the same commitment, and belong to other deposits.
+    LocateOutput { sequence: Sequence, receipt: Vec<u8>, excluded_positions: Vec<u64> },
+    /// Asks for the [`Answer::Spends`] of the nullifiers in notices. The driver must use private reads.
+    FindNotices(Vec<Nullifier>),
     /// Asks for the [`Answer::FirstCircuit`] history, as of a checkpoint that is later than this request.
     ImportFirstCircuit,
 }
@@ -119,7 +129,11 @@ pub enum Answer {
     /// The output at the position.
     Output(Box<Delivery>),
     /// All notes that the first circuit has created for the account or spent, and all its payments.
-    FirstCircuit { notes: Vec<ImportedNote>, payments: Vec<SentPayment> },
+    FirstCircuit(Box<FirstCircuitHistory>),
+    /// The last output of each operation that spent one of the nullifiers. `time_ms` is as in [`Self::Operations`].
+    Spends { outputs: Vec<(Nullifier, Delivery)>, time_ms: u64 },
+    /// The ledger has no such output, because a restart has lost it or every candidate is excluded.
+    Absent,
     /// The request has no result, and may or may not have taken effect.
     Failed,
 }
@@ -167,8 +181,14 @@ pub enum Failure {
     InsufficientFunds,
     #[error("a court order has frozen the account")]
     Frozen,
-    #[error("the instruction or its last anchor has expired")]
+    #[error("the payment request has expired")]
     Expired,
+    #[error("the payment did not commit before its anchor expired")]
+    AnchorExpired,
+    #[error("a freeze interrupted an earlier payment, so banks could attribute a withdrawal to this account")]
+    LinkableWithdrawal { remaining_ms: u64 },
+    #[error("an equal instruction paid {0} over a day ago, and its result was never acknowledged")]
+    PossibleDuplicate(PaymentReference),
     #[error("the payment was cancelled")]
     Cancelled,
     #[error("the banks have rejected the payment")]
@@ -186,7 +206,11 @@ pub enum Refusal {
     ZeroAmount,
     #[error(transparent)]
     InvalidBeneficiary(BeneficiaryError),
-    #[error("the id occurs twice in the command")]
+    #[error("the payment request is for another ledger")]
+    WrongLedger,
+    #[error("too many repetitions of this payment are waiting for its result")]
+    TooManyCalls,
+    #[error("the id or the request occurs twice in the command")]
     RepeatedId,
     #[error("the id is paid or pending with another amount, recipient or memo")]
     IdConflict,
@@ -197,8 +221,9 @@ pub enum Refusal {
 /// Something to tell the user.
 #[derive(Debug)]
 pub enum Event {
-    /// An instruction is paid, by this or another copy of the wallet.
-    Paid(SentPayment),
+    /// An instruction is paid, by this or another copy of the wallet. The payment shares a key with the given id, or
+    /// is an earlier unnamed one.
+    Paid(PaymentId, SentPayment),
     /// An instruction has ended unpaid.
     Failed(PaymentId, Failure),
     /// An [`Input::Pay`] is invalid because of the instruction with this id.

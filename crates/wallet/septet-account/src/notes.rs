@@ -4,6 +4,7 @@ use crate::records::{IndexKey, WorkingKey, WorkingValue};
 use crate::step::Step;
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Amount, Note};
+use septet_ledger::Sequence;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -17,9 +18,17 @@ pub(crate) struct UnspentNote {
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PositionUse {
     /// The note, once it is credited.
-    note: Option<Note>,
-    is_spent: bool,
-    is_spent_in_first_circuit: bool,
+    pub note: Option<Note>,
+    /// The received payment that has credited it. An imported note and one between subaccounts have none.
+    pub sequence: Option<Sequence>,
+    pub is_spent: bool,
+    pub is_spent_in_first_circuit: bool,
+}
+
+impl PositionUse {
+    pub fn read(step: &mut Step, position: u64) -> Self {
+        step.read_index(IndexKey::Position(position)).unwrap_or_default()
+    }
 }
 
 /// The unspent notes by position. One that an attempt has reserved is in neither of the two sets.
@@ -77,29 +86,27 @@ impl Notes {
         self.add_unreserved(position, unspent);
     }
 
-    /// Returns whether `position` is credited for the first time. The note stays out if its spend is already known.
-    pub fn credit_note(&mut self, step: &mut Step, position: u64, unspent: UnspentNote) -> bool {
-        let known: PositionUse = step.read_index(IndexKey::Position(position)).unwrap_or_default();
-        if known.note.is_some() {
-            return false;
+    /// Credits `position` once. The note stays out if its spend is already known.
+    pub fn credit_note(&mut self, step: &mut Step, position: u64, unspent: UnspentNote, sequence: Option<Sequence>) {
+        let known = PositionUse::read(step, position);
+        if known.note.is_none() {
+            step.write_index(
+                IndexKey::Position(position),
+                &PositionUse { note: Some(unspent.note), sequence, ..known },
+            );
+            if !known.is_spent {
+                self.add_note(step, position, unspent);
+            }
         }
-        step.write_index(IndexKey::Position(position), &PositionUse { note: Some(unspent.note), ..known });
-        if !known.is_spent {
-            self.add_note(step, position, unspent);
-        }
-        true
     }
 
     /// Undoes a lost spend, and returns whether the wallet now has the note.
     pub fn revive_note(&mut self, step: &mut Step, position: u64) -> bool {
-        let PositionUse { note, .. } = step.read_index(IndexKey::Position(position)).unwrap_or_default();
-        step.write_index(IndexKey::Position(position), &PositionUse { note, ..Default::default() });
-        note.inspect(|&note| self.add_note(step, position, UnspentNote { note, is_exposed: true }));
+        let PositionUse { note, sequence, is_spent, .. } = PositionUse::read(step, position);
+        step.write_index(IndexKey::Position(position), &PositionUse { note, sequence, ..Default::default() });
+        note.filter(|_| is_spent)
+            .inspect(|&note| self.add_note(step, position, UnspentNote { note, is_exposed: true }));
         self.notes.contains_key(&position)
-    }
-
-    pub fn is_spent_in_first_circuit(step: &mut Step, position: u64) -> bool {
-        step.read_index(IndexKey::Position(position)).is_some_and(|known: PositionUse| known.is_spent_in_first_circuit)
     }
 
     /// Ignores an empty note, with which anyone could make the wallet compute proofs for nothing.
@@ -112,7 +119,7 @@ impl Notes {
 
     /// Records that the note at `position` is spent, and returns whether it has been credited.
     pub fn spend_note(&mut self, step: &mut Step, position: u64, is_spent_in_first_circuit: bool) -> bool {
-        let known: PositionUse = step.read_index(IndexKey::Position(position)).unwrap_or_default();
+        let known = PositionUse::read(step, position);
         step.write_index(
             IndexKey::Position(position),
             &PositionUse { is_spent: true, is_spent_in_first_circuit, ..known },

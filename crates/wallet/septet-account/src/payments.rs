@@ -1,32 +1,75 @@
-//! The instructions that have not ended yet, and the ids that are paid.
+//! The instructions that have not ended yet.
 
-use crate::records::{IndexKey, WorkingKey, WorkingValue};
+use crate::paid_ids;
+use crate::records::{WorkingKey, WorkingValue};
 use crate::step::Step;
-use crate::{Event, Failure, HistoryEntry, Instruction, Payee, Refusal, SentPayment};
+use crate::{Event, Failure, Instruction, PaymentId, Recipient, Refusal, SentPayment, Terms};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::PaymentId;
 use septet_ledger::Beneficiary;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The largest number of instructions that can be pending at once: two payrolls of the largest size.
 pub const MAX_PENDING_PAYMENTS: usize = 20_000;
+/// The largest number of calls that can wait for one payment.
+const MAX_CALL_COUNT: usize = 64;
+/// An unnamed payment that is older than this may be unrelated to an equal instruction.
+const REPETITION_PERIOD_MS: u64 = 86_400_000;
+
+/// One demand of the caller to pay an instruction.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Call {
+    pub instruction: Instruction,
+    /// The id under which the caller expects the result. It differs in the repetition of an unnamed payment.
+    result_id: PaymentId,
+    /// Whether the caller has given the payment a name, which the ledger does not compare if there is also a request.
+    is_named: bool,
+}
+
+impl Call {
+    pub fn new(instruction: Instruction) -> Self {
+        let is_named =
+            instruction.get_request().is_none_or(|request| PaymentId::from_request(request) != instruction.id);
+        Self { result_id: instruction.id, is_named, instruction }
+    }
+}
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PendingPayment {
-    pub instruction: Instruction,
+    /// The call whose instruction the attempts pay.
+    pub call: Call,
+    /// The later calls that share a key with an earlier one.
+    joined_calls: Vec<Call>,
     /// The number of its command, and its index in that command.
     order: (u64, u32),
     /// Once set, no further attempt pays it.
     failure: Option<Failure>,
 }
 
+impl PendingPayment {
+    fn list_calls(&self) -> impl Iterator<Item = &Call> {
+        [&self.call].into_iter().chain(&self.joined_calls)
+    }
+
+    /// A joined request that has only the payment's name is not paid by it, so it adds no request key.
+    fn list_keys(&self) -> impl Iterator<Item = [u8; 8]> {
+        let id = self.call.instruction.id;
+        self.list_calls().map(|call| call.instruction.id.get_caller_key()).chain([id.get_request_key()])
+    }
+}
+
 /// The pending payments. One that a chain's attempt holds is in neither `waiting` nor `failing`.
 #[derive(Default)]
 pub(crate) struct Payments {
     pending: BTreeMap<PaymentId, PendingPayment>,
+    /// The request keys and the caller keys of `pending`.
+    keys: BTreeSet<([u8; 8], PaymentId)>,
     waiting: BTreeMap<(u64, u32), PaymentId>,
     /// These end unpaid after the next scan, unless it finds that another copy has paid them.
     failing: BTreeSet<PaymentId>,
+    /// The unnamed payments whose result the user may not have seen.
+    unacknowledged: BTreeMap<PaymentId, Terms>,
+    /// The aliases that the ledger lacks.
+    pub unrecorded_aliases: BTreeSet<PaymentId>,
     /// The sum of the payments without a failure.
     total: u128,
     next_command_number: u64,
@@ -38,11 +81,45 @@ impl Payments {
     }
 
     pub fn get_instruction(&self, id: PaymentId) -> Option<&Instruction> {
-        self.pending.get(&id).map(|payment| &payment.instruction)
+        self.pending.get(&id).map(|payment| &payment.call.instruction)
+    }
+
+    pub fn list_instructions(&self) -> impl Iterator<Item = &Instruction> {
+        self.pending.values().map(|payment| &payment.call.instruction)
+    }
+
+    /// Lists the ids that become aliases once their payments commit.
+    pub fn list_pending_aliases(&self) -> impl Iterator<Item = PaymentId> {
+        self.pending.iter().flat_map(|(id, payment)| {
+            let ids = payment.joined_calls.iter().filter(|call| call.is_named).map(|call| call.instruction.id);
+            ids.filter(move |alias| alias.is_alias_of(*id))
+        })
+    }
+
+    pub fn has_named_payment(&self) -> bool {
+        self.pending.values().any(|payment| payment.call.is_named)
+    }
+
+    /// Lists the pending payments that have `key`.
+    pub fn list_by_key(&self, key: [u8; 8]) -> impl Iterator<Item = PaymentId> {
+        self.keys.range((key, PaymentId([0; 16]))..=(key, PaymentId([u8::MAX; 16]))).map(|&(_, id)| id)
+    }
+
+    /// Returns the id of the pending payment that has either key of `id`, or whose result is expected under `id`.
+    pub fn resolve_id(&self, id: PaymentId) -> Option<PaymentId> {
+        let is_repetition = |other: &PaymentId| {
+            self.pending.get(other).is_some_and(|payment| payment.list_calls().any(|call| call.result_id == id))
+        };
+        let find_repetition = || self.unacknowledged.keys().copied().find(is_repetition);
+        id.to_keys().into_iter().flat_map(|key| self.list_by_key(key)).next().or_else(find_repetition)
     }
 
     pub fn get_next_waiting(&self) -> Option<&Instruction> {
         self.get_instruction(*self.waiting.values().next()?)
+    }
+
+    pub fn count_pending(&self) -> usize {
+        self.pending.len()
     }
 
     pub fn count_waiting(&self) -> usize {
@@ -54,47 +131,120 @@ impl Payments {
     }
 
     pub fn load_payment(&mut self, payment: PendingPayment) {
-        let id = payment.instruction.id;
+        let Instruction { id, amount, .. } = payment.call.instruction;
         self.next_command_number = self.next_command_number.max(payment.order.0 + 1);
-        self.total += payment.failure.map_or(payment.instruction.amount.into(), |_| 0);
+        self.total += payment.failure.map_or(amount.into(), |_| 0);
+        self.keys.extend(payment.list_keys().map(|key| (key, id)));
         self.pending.insert(id, payment);
         self.release_payment(id);
     }
 
-    /// Queues the new ones among `instructions`, which `funds` must cover together with all pending payments.
-    pub fn queue_instructions(&mut self, step: &mut Step, instructions: Vec<Instruction>, funds: u128) {
-        let (mut ids, mut paid, mut unpaid) = (BTreeSet::new(), Vec::new(), Vec::new());
-        for instruction in instructions {
-            let id = instruction.id;
-            let sent: Option<SentPayment> = step.read_index(IndexKey::PaidId(id));
+    pub fn load_unacknowledged(&mut self, id: PaymentId, terms: Terms) {
+        self.unacknowledged.insert(id, terms);
+    }
+
+    pub fn add_unacknowledged(&mut self, step: &mut Step, id: PaymentId, terms: Terms) {
+        step.write_working(WorkingValue::Unacknowledged(id, terms.clone()));
+        self.load_unacknowledged(id, terms);
+    }
+
+    pub fn acknowledge_payment(&mut self, step: &mut Step, id: PaymentId) {
+        if self.unacknowledged.remove(&id).is_some() {
+            step.delete_working(WorkingKey::Unacknowledged(id));
+        }
+    }
+
+    /// Queues an instruction with a random id, under the id of an equal one that the user has not acknowledged.
+    pub fn queue_unnamed(&mut self, step: &mut Step, instruction: Instruction, ledger_prefix: [u8; 4], funds: u128) {
+        let (result_id, terms) = (instruction.id, instruction.to_terms());
+        let id = self.unacknowledged.iter().find(|(_, other)| **other == terms).map_or(result_id, |(&id, _)| id);
+        let call = Call { instruction: Instruction { id, ..instruction }, result_id, is_named: false };
+        if self.queue_calls(step, vec![call], ledger_prefix, funds) {
+            self.add_unacknowledged(step, id, terms);
+        }
+    }
+
+    /// Queues the new ones among `calls`, which `funds` must cover together with all pending payments. Returns whether
+    /// all are valid.
+    pub fn queue_calls(&mut self, step: &mut Step, calls: Vec<Call>, ledger_prefix: [u8; 4], funds: u128) -> bool {
+        let (mut keys, mut new_count, mut total) = (BTreeSet::new(), 0, 0);
+        for Call { instruction, result_id, .. } in &calls {
+            let sent = paid_ids::find_payment(step, instruction.id);
+            let pending = self.resolve_id(instruction.id).filter(|_| sent.is_none()).map(|id| &self.pending[&id]);
             let known_terms =
-                sent.as_ref().map(|sent| sent.terms.clone()).or(self.get_instruction(id).map(Instruction::to_terms));
+                sent.map(|sent| sent.terms).or(pending.map(|payment| payment.call.instruction.to_terms()));
+            let is_repeated = instruction.id.to_keys().iter().any(|key| keys.contains(key));
+            keys.extend(instruction.id.to_keys());
             let refusal = match &known_terms {
-                _ if !ids.insert(id) => Some(Refusal::RepeatedId),
-                Some(terms) => (*terms != instruction.to_terms()).then_some(Refusal::IdConflict),
-                None if self.pending.len() + unpaid.len() >= MAX_PENDING_PAYMENTS => Some(Refusal::TooManyPayments),
-                None => check_instruction(&instruction).err(),
+                _ if is_repeated => Some(Refusal::RepeatedId),
+                Some(terms) if *terms != instruction.to_terms() => Some(Refusal::IdConflict),
+                Some(_) => pending
+                    .filter(|payment| payment.joined_calls.len() >= MAX_CALL_COUNT)
+                    .map(|_| Refusal::TooManyCalls),
+                None if self.pending.len() + new_count >= MAX_PENDING_PAYMENTS => Some(Refusal::TooManyPayments),
+                None => check_instruction(instruction, ledger_prefix).err(),
             };
             if let Some(refusal) = refusal {
-                return step.report_event(Event::Refused(id, refusal));
+                step.report_event(Event::Refused(*result_id, refusal));
+                return false;
             }
-            paid.extend(sent);
-            unpaid.extend(known_terms.is_none().then_some(instruction));
+            if known_terms.is_none() {
+                (new_count, total) = (new_count + 1, total + u128::from(instruction.amount));
+            }
         }
-        step.output.events.extend(paid.into_iter().map(Event::Paid));
-        let total: u128 = unpaid.iter().map(|instruction| instruction.amount).sum();
         let failure = (self.total + total > funds).then_some(Failure::InsufficientFunds);
         let command_number = self.next_command_number;
-        for (index, instruction) in (0..).zip(unpaid) {
-            self.save_payment(step, PendingPayment { instruction, order: (command_number, index), failure });
+        // The requests that expire first are paid first.
+        let mut calls = calls;
+        calls.sort_by_key(|call| call.instruction.get_expiry_ms());
+        for (index, call) in (0..).zip(calls) {
+            self.add_call(step, call, (command_number, index), failure);
+        }
+        true
+    }
+
+    /// Answers `call` if it is paid, and otherwise joins it to a pending payment or makes it one.
+    fn add_call(&mut self, step: &mut Step, call: Call, order: (u64, u32), failure: Option<Failure>) {
+        if let Some(sent) = paid_ids::find_payment(step, call.instruction.id) {
+            return self.report_payment(step, &call, sent);
+        }
+        let Some(id) = self.resolve_id(call.instruction.id) else {
+            return self.save_payment(step, PendingPayment { call, joined_calls: Vec::new(), order, failure });
+        };
+        let payment = self.pending.get_mut(&id).expect("a resolved id is pending");
+        if payment.list_calls().all(|other| other.result_id != call.result_id) {
+            self.keys.insert((call.instruction.id.get_caller_key(), id));
+            payment.joined_calls.push(call);
+            step.write_working(WorkingValue::Payment(payment.clone().into()));
+        }
+    }
+
+    fn report_payment(&mut self, step: &mut Step, call: &Call, sent: SentPayment) {
+        let (id, is_old) = (call.instruction.id, sent.time_ms.saturating_add(REPETITION_PERIOD_MS) <= step.time_ms);
+        if call.instruction.to_terms() != sent.terms {
+            return step.report_event(Event::Failed(call.result_id, Failure::IdConflict));
+        }
+        if call.result_id != id && is_old {
+            return step.report_event(Event::Failed(call.result_id, Failure::PossibleDuplicate(sent.reference)));
+        }
+        if call.is_named && id.is_alias_of(sent.id) && paid_ids::add_alias(step, id) {
+            step.write_working(WorkingValue::UnrecordedAlias(id));
+            self.unrecorded_aliases.insert(id);
+        }
+        step.report_event(Event::Paid(call.result_id, sent));
+    }
+
+    pub fn remove_unrecorded_alias(&mut self, step: &mut Step, alias: PaymentId) {
+        if self.unrecorded_aliases.remove(&alias) {
+            step.delete_working(WorkingKey::UnrecordedAlias(alias));
         }
     }
 
     /// Makes a lost payment pending again, for an attempt to hold. Returns `None` if its id is pending already.
     pub fn add_lost_payment(&mut self, step: &mut Step, instruction: Instruction) -> Option<PaymentId> {
         let id = Some(instruction.id).filter(|id| !self.pending.contains_key(id))?;
-        let order = (self.next_command_number, 0);
-        self.save_payment(step, PendingPayment { instruction, order, failure: Some(Failure::Lost) });
+        let (call, order) = (Call::new(instruction), (self.next_command_number, 0));
+        self.save_payment(step, PendingPayment { call, joined_calls: Vec::new(), order, failure: Some(Failure::Lost) });
         self.reserve_payment(id);
         Some(id)
     }
@@ -120,12 +270,12 @@ impl Payments {
     pub fn fail_payment(&mut self, step: &mut Step, id: PaymentId, failure: Failure) {
         let Some(payment) = self.pending.get_mut(&id) else { return };
         if payment.failure.is_none() {
-            self.total -= u128::from(payment.instruction.amount);
+            self.total -= u128::from(payment.call.instruction.amount);
         } else if failure != Failure::Cancelled {
             return;
         }
         payment.failure = Some(failure);
-        step.write_working(WorkingValue::Payment(payment.clone()));
+        step.write_working(WorkingValue::Payment(payment.clone().into()));
         if self.waiting.remove(&payment.order).is_some() {
             self.failing.insert(id);
         }
@@ -141,57 +291,76 @@ impl Payments {
     /// so the rest of a command that lacked funds is queued again if it is covered now.
     pub fn end_failing_payments(&mut self, step: &mut Step, ids: &BTreeSet<PaymentId>, funds: u128) {
         let mut unfunded_commands = BTreeMap::<u64, Vec<PendingPayment>>::new();
-        for payment in ids.iter().filter_map(|&id| self.remove_payment(step, id)).collect::<Vec<_>>() {
+        for id in ids.intersection(&self.failing).copied().collect::<Vec<_>>() {
+            let payment = self.remove_payment(step, id).expect("a failing payment is pending");
             match payment.failure.expect("a failing payment keeps its failure") {
                 Failure::InsufficientFunds => unfunded_commands.entry(payment.order.0).or_default().push(payment),
-                failure => step.report_event(Event::Failed(payment.instruction.id, failure)),
+                failure => self.report_failure(step, &payment, failure),
             }
         }
         for payments in unfunded_commands.into_values() {
             let is_covered =
-                self.total + payments.iter().map(|payment| payment.instruction.amount).sum::<u128>() <= funds;
+                self.total + payments.iter().map(|payment| payment.call.instruction.amount).sum::<u128>() <= funds;
             for payment in payments {
                 if is_covered {
                     self.save_payment(step, PendingPayment { failure: None, ..payment });
                 } else {
-                    step.report_event(Event::Failed(payment.instruction.id, Failure::InsufficientFunds));
+                    self.report_failure(step, &payment, Failure::InsufficientFunds);
                 }
             }
         }
     }
 
-    /// Records that an id is paid, and returns the pending instruction that this has fulfilled.
-    pub fn record_sent_payment(&mut self, step: &mut Step, sent: SentPayment) -> Option<Instruction> {
-        if step.read_index::<SentPayment>(IndexKey::PaidId(sent.id)).is_none() {
-            step.write_index(IndexKey::PaidId(sent.id), &sent);
-            step.append_history(HistoryEntry::Sent(sent.clone()));
+    fn report_failure(&mut self, step: &mut Step, payment: &PendingPayment, failure: Failure) {
+        self.acknowledge_payment(step, payment.call.instruction.id);
+        payment.list_calls().for_each(|call| step.report_event(Event::Failed(call.result_id, failure)));
+    }
+
+    /// Answers the joined calls that another payment has paid. The payment `id` itself stays pending.
+    pub fn finish_joined_calls(&mut self, step: &mut Step, id: PaymentId) {
+        let Some(payment) = self.pending.get_mut(&id) else { return };
+        payment.list_keys().for_each(|key| _ = self.keys.remove(&(key, id)));
+        let is_paid = |call: &mut Call| paid_ids::find_payment(step, call.instruction.id).is_some();
+        let paid: Vec<_> = payment.joined_calls.extract_if(.., is_paid).collect();
+        self.keys.extend(payment.list_keys().map(|key| (key, id)));
+        step.write_working(WorkingValue::Payment(payment.clone().into()));
+        paid.into_iter().for_each(|call| self.add_call(step, call, (self.next_command_number, 0), None));
+    }
+
+    /// Ends a payment that no attempt holds, and of which a key is now paid. A call without such a key is queued again.
+    pub fn finish_payment(&mut self, step: &mut Step, id: PaymentId) {
+        let Some(PendingPayment { call, joined_calls, failure, .. }) = self.remove_payment(step, id) else { return };
+        let calls = [call].into_iter().chain(joined_calls);
+        let (paid, unpaid): (Vec<_>, Vec<_>) =
+            calls.partition(|call| paid_ids::find_payment(step, call.instruction.id).is_some());
+        // The paid calls come first, because their aliases can pay the others.
+        for call in paid.into_iter().chain(unpaid) {
+            self.add_call(step, call, (self.next_command_number, 0), failure);
         }
-        let instruction = self.remove_payment(step, sent.id)?.instruction;
-        let is_same = instruction.to_terms() == sent.terms;
-        step.report_event(if is_same { Event::Paid(sent) } else { Event::Failed(sent.id, Failure::IdConflict) });
-        is_same.then_some(instruction)
     }
 
     fn save_payment(&mut self, step: &mut Step, payment: PendingPayment) {
-        step.write_working(WorkingValue::Payment(payment.clone()));
+        step.write_working(WorkingValue::Payment(payment.clone().into()));
         self.load_payment(payment);
     }
 
     fn remove_payment(&mut self, step: &mut Step, id: PaymentId) -> Option<PendingPayment> {
         self.reserve_payment(id);
         let payment = self.pending.remove(&id)?;
-        self.total -= payment.failure.map_or(payment.instruction.amount.into(), |_| 0);
+        self.total -= payment.failure.map_or(payment.call.instruction.amount.into(), |_| 0);
+        payment.list_keys().for_each(|key| _ = self.keys.remove(&(key, id)));
         step.delete_working(WorkingKey::Payment(id));
         Some(payment)
     }
 }
 
-fn check_instruction(instruction: &Instruction) -> Result<(), Refusal> {
-    if instruction.amount.0 == 0 {
-        return Err(Refusal::ZeroAmount);
+fn check_instruction(instruction: &Instruction, ledger_prefix: [u8; 4]) -> Result<(), Refusal> {
+    match &instruction.recipient {
+        _ if instruction.amount.0 == 0 => Err(Refusal::ZeroAmount),
+        Recipient::Request(request) if request.ledger_prefix != ledger_prefix => Err(Refusal::WrongLedger),
+        Recipient::Withdrawal { beneficiary, .. } => {
+            beneficiary.as_str().parse::<Beneficiary>().map(drop).map_err(Refusal::InvalidBeneficiary)
+        }
+        _ => Ok(()),
     }
-    if let Payee::Withdrawal { beneficiary, .. } = &instruction.payee {
-        beneficiary.as_str().parse::<Beneficiary>().map_err(Refusal::InvalidBeneficiary)?;
-    }
-    Ok(())
 }

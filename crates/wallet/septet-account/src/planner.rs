@@ -3,7 +3,7 @@
 use crate::attempts::start_attempt;
 use crate::chains::{Action, list_subaccounts};
 use crate::step::Step;
-use crate::{Account, Failure, Request};
+use crate::{Account, Failure, PaymentId, Request};
 use septet_crypto::{Amount, Subaccount};
 use septet_proof::SWEEP_NOTE_COUNT;
 
@@ -30,23 +30,48 @@ pub(crate) fn plan_attempts(account: &mut Account, step: &mut Step) {
         let positions = select_notes(account, subaccount, account.notes.list_urgent());
         plan_absorption(account, step, subaccount, positions);
     }
-    if account.notes.has_flagged_note() {
-        return;
-    }
-    if !account.progress.is_imported {
-        if account.import.is_due(step) {
-            account.import.request = Some(account.request_ids.add_request(step, Request::ImportFirstCircuit));
-        }
-        return;
+    if account.notes.has_flagged_note() || !account.progress.is_imported {
+        return plan_import(account, step);
     }
     while plan_next_payment(account, step) {}
-    // Fewer notes wait for later payments, each of which absorbs one at no cost.
+    // Other operations would take the notes that a payment is gathering.
+    if is_gathering(account) {
+        return;
+    }
     for subaccount in list_idle_subaccounts(account) {
-        if account.notes.list_free().len() >= SWEEP_NOTE_COUNT {
+        let is_free = |&alias: &PaymentId| {
+            account.chains.find_attempt(|attempt| attempt.action == Action::RecordAlias(alias)).is_none()
+        };
+        if let Some(alias) = account.payments.unrecorded_aliases.iter().copied().find(is_free) {
+            start_attempt(account, step, subaccount, (Action::RecordAlias(alias), None), Vec::new());
+        } else if account.notes.list_free().len() >= SWEEP_NOTE_COUNT {
+            // Fewer notes wait for later payments, each of which absorbs one at no cost.
             let positions = select_notes(account, subaccount, account.notes.list_free());
             plan_absorption(account, step, subaccount, positions);
         }
     }
+}
+
+/// The import follows the last flagged note. A frozen account cannot spend those, and imports so that payments can fail.
+fn plan_import(account: &mut Account, step: &mut Step) {
+    let failing_ids = account.payments.list_failing();
+    let can_fail = account.frozen_time_ms.is_some_and(|time_ms| time_ms > account.progress.first_circuit_expiry_ms)
+        && !account.progress.is_imported
+        && !failing_ids.is_subset(&account.scanner.imported_failing_ids);
+    if (can_fail || !account.notes.has_flagged_note()) && account.import.is_due(step) {
+        account.importing_failing_ids = if can_fail { failing_ids.clone() } else { Default::default() };
+        account.import.request = Some(account.request_ids.add_request(step, Request::ImportFirstCircuit));
+    }
+}
+
+/// Returns whether no subaccount can make the next payment with one note.
+fn is_gathering(account: &Account) -> bool {
+    let note_amount = account.notes.list_free().next_back().map_or(0, |(amount, _)| u128::from(amount));
+    account.payments.get_next_waiting().is_some_and(|instruction| {
+        let required = u128::from(instruction.amount) + account.floor.map_or(0, u128::from);
+        let mut payers = list_subaccounts().filter(|&payer| account.floor.is_none() || payer == Subaccount::MAIN);
+        payers.all(|payer| account.chains[payer].get_balance() + note_amount < required)
+    })
 }
 
 /// The opening names the account, so it must not absorb a note whose nullifier banks have seen.
@@ -66,10 +91,10 @@ fn plan_absorption(account: &mut Account, step: &mut Step, subaccount: Subaccoun
 
 /// Lists the subaccounts without an attempt that are in use or have money, in ascending order of balance.
 fn list_idle_subaccounts(account: &Account) -> Vec<Subaccount> {
+    let count = if account.progress.is_parallel { account.settings.subaccount_count.max(1) } else { 1 };
     let is_idle = |&subaccount: &Subaccount| {
         let chain = &account.chains[subaccount];
-        chain.attempt.is_none()
-            && (subaccount.get() < account.settings.subaccount_count.max(1) || chain.get_balance() > 0)
+        chain.attempt.is_none() && (subaccount.get() < count || chain.get_balance() > 0)
     };
     let mut subaccounts: Vec<_> = list_subaccounts().filter(is_idle).collect();
     subaccounts.sort_by_key(|&subaccount| account.chains[subaccount].get_balance());

@@ -1,12 +1,16 @@
 //! The wallet's persistent state, as small records that change one at a time. The driver stores and encrypts them.
 
+use crate::PaymentId;
 use crate::account::Progress;
 use crate::chains::Chain;
 use crate::jobs::{Job, JobId};
 use crate::notes::UnspentNote;
+use crate::notices::PendingNotice;
 use crate::payments::PendingPayment;
+use crate::{PaymentGroup, Terms};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{DecodeError, PaymentId, Subaccount};
+use septet_crypto::{DecodeError, NoteCommitment, Subaccount};
+use septet_ledger::{NoteTag, Sequence};
 
 /// The first byte of every value.
 pub(crate) const FORMAT_VERSION: u8 = 1;
@@ -18,8 +22,15 @@ pub enum Table {
     Working,
     /// The paid ids, the used note positions, and what undoes each operation.
     Index,
-    /// The [`crate::HistoryEntry`] values, in ledger order of their keys. The core reads them only to undo lost blocks.
+    /// The [`crate::HistoryEntry`] values, in ledger order of their keys.
     History,
+    /// The issued payment requests, in the order of their expiry.
+    Requests,
+}
+
+impl Table {
+    /// All tables.
+    pub const ALL: [Self; 4] = [Self::Working, Self::Index, Self::History, Self::Requests];
 }
 
 /// Replaces or deletes one record.
@@ -60,6 +71,9 @@ pub(crate) enum WorkingKey {
     Note(u64),
     Payment(PaymentId),
     Job(JobId),
+    Notice(NoteCommitment),
+    Unacknowledged(PaymentId),
+    UnrecordedAlias(PaymentId),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -67,8 +81,11 @@ pub(crate) enum WorkingValue {
     Progress(Progress),
     Chain(Subaccount, Box<Chain>),
     Note(u64, UnspentNote),
-    Payment(PendingPayment),
+    Payment(Box<PendingPayment>),
     Job(Job),
+    Notice(PendingNotice),
+    Unacknowledged(PaymentId, Terms),
+    UnrecordedAlias(PaymentId),
 }
 
 impl WorkingValue {
@@ -77,16 +94,35 @@ impl WorkingValue {
             Self::Progress(_) => WorkingKey::Progress,
             Self::Chain(subaccount, _) => WorkingKey::Chain(*subaccount),
             Self::Note(position, _) => WorkingKey::Note(*position),
-            Self::Payment(payment) => WorkingKey::Payment(payment.instruction.id),
+            Self::Payment(payment) => WorkingKey::Payment(payment.call.instruction.id),
             Self::Job(job) => WorkingKey::Job(job.get_id()),
+            Self::Notice(notice) => WorkingKey::Notice(notice.get_commitment()),
+            Self::Unacknowledged(id, _) => WorkingKey::Unacknowledged(*id),
+            Self::UnrecordedAlias(alias) => WorkingKey::UnrecordedAlias(*alias),
         }
     }
 }
 
+/// The expiry in seconds and the name of a request in [`Table::Requests`].
 #[derive(BorshSerialize)]
+pub(crate) struct RequestKey(#[borsh(serialize_with = "write_big_endian")] pub u64, pub NoteTag);
+
+#[derive(Clone, Copy, BorshSerialize)]
 pub(crate) enum IndexKey {
     /// The value is a [`crate::SentPayment`].
-    PaidId(PaymentId),
+    RequestKey([u8; 8]),
+    /// The value lists the request keys of the payments and aliases with this caller key.
+    CallerKey([u8; 8]),
+    /// The value lists the aliases with this request key.
+    Aliases([u8; 8]),
+    /// The value lists the request keys of the group's payments.
+    Group(PaymentGroup),
+    /// The value lists the issued requests with this public tag.
+    Requests(NoteTag),
+    /// The value is a [`crate::receiving::Reception`].
+    Reception(Sequence),
+    /// The history has a payment with this output. The value is empty.
+    Commitment(NoteCommitment),
     /// The value is the [`crate::rollback::UndoRecord`] of the operation that created this counter.
     Undo(Subaccount, u64),
     /// The value is a [`crate::notes::PositionUse`]. These keys are the last of the table, and sort by position.

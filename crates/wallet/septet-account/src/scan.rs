@@ -2,10 +2,11 @@
 //!
 //! A restore is a scan from counter 0. A scan also precedes every report that a payment has failed.
 
+use crate::PaymentId;
 use crate::chains::list_subaccounts;
-use crate::step::Step;
+use crate::step::{MAX_RETRY_DELAY_MS, Step};
 use crate::{Account, Event, Request, RequestId};
-use septet_crypto::{PaymentId, Subaccount};
+use septet_crypto::Subaccount;
 use std::collections::BTreeSet;
 
 /// Each round looks this many times as far ahead as the previous one, in the chains that have not ended.
@@ -34,7 +35,7 @@ impl Poll {
         if is_success {
             self.failure_count = 0;
         } else {
-            self.due_time_ms = step.schedule_retry(&mut self.failure_count);
+            self.due_time_ms = step.schedule_retry(&mut self.failure_count, MAX_RETRY_DELAY_MS);
         }
     }
 }
@@ -55,6 +56,10 @@ pub(crate) struct Scanner {
     /// Whether a scan must start, even if one is running.
     is_requested: bool,
     poll: Poll,
+    /// Whether a scan has ended since the account was loaded.
+    pub has_scanned: bool,
+    /// The payments that were failing when an import began, which has ended without closing the first circuit.
+    pub imported_failing_ids: BTreeSet<PaymentId>,
 }
 
 impl Scanner {
@@ -77,8 +82,9 @@ pub(crate) fn mark_behind(account: &mut Account) {
 
 pub(crate) fn start_due_scan(account: &mut Account, step: &mut Step) {
     let Account { scanner, payments, progress, chains, identity, request_ids, .. } = account;
-    // A failure must wait for the first circuit's ids too. A frozen account cannot close that circuit, so it stays pending.
-    let failing_ids = Some(payments.list_failing()).filter(|ids| progress.is_imported && !ids.is_empty());
+    // A failure must wait for the first circuit's ids too.
+    let failing_ids = if progress.is_imported { payments.list_failing() } else { &scanner.imported_failing_ids };
+    let failing_ids = Some(failing_ids).filter(|ids| !ids.is_empty());
     if scanner.scan.is_none() && (scanner.is_requested || progress.is_behind || failing_ids.is_some()) {
         let end_counters = list_subaccounts().map(|subaccount| (subaccount, 0)).collect();
         let failing_ids = failing_ids.cloned().unwrap_or_default();
@@ -108,7 +114,8 @@ pub(crate) fn finish_round(account: &mut Account, step: &mut Step, is_success: b
     if let Some(max_window) = MAX_ROUND_NULLIFIERS.checked_div(scan.end_counters.len() as u64) {
         account.scanner.scan = Some(Scan { window: (scan.window * WINDOW_GROWTH).min(max_window), ..scan });
     } else if !scan.is_outdated {
-        account.progress.is_behind = false;
+        (account.progress.is_behind, account.scanner.has_scanned) = (false, true);
+        account.scanner.imported_failing_ids.retain(|id| !scan.failing_ids.contains(id));
         let funds = account.get_funds();
         account.payments.end_failing_payments(step, &scan.failing_ids, funds);
         if !account.scanner.is_requested {

@@ -3,18 +3,22 @@
 //! The wallet's own commit, a duplicate, another copy's operation and a restore all take the same path.
 
 use crate::chains::Head;
-use crate::ciphertext::decrypt_note;
 use crate::committed::{Effects, decrypt_operation};
 use crate::jobs::Job;
-use crate::notes::{Notes, UnspentNote};
+use crate::notes::{PositionUse, UnspentNote};
+use crate::receiving::credit_delivery;
 use crate::records::IndexKey;
 use crate::rollback::UndoRecord;
 use crate::step::Step;
 use crate::{
-    Account, Answer, CommittedBody, CommittedOperation, Delivery, HistoryEntry, ImportedNote, ImportedNoteStatus,
-    Instruction, Payee, ReceivedPayment, SentPayment, attempts, scan,
+    Account, CommittedBody, CommittedOperation, Delivery, Instruction, PaymentId, SentPayment, attempts, paid_ids, scan,
 };
-use septet_crypto::{Nullifier, Subaccount};
+use septet_crypto::{NoteCommitment, Nullifier, Subaccount};
+use septet_ledger::Sequence;
+
+/// Withdrawals are public and few, so none starts for a random time after an operation that banks can attribute.
+const MIN_WITHDRAWAL_DELAY_MS: u32 = 3_600_000;
+pub(crate) const MAX_WITHDRAWAL_DELAY_MS: u32 = 4 * 3_600_000;
 
 /// Is idempotent. `is_scan` tells that a scan has found the operation, and so will find the others too.
 pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation: &CommittedOperation, is_scan: bool) {
@@ -22,7 +26,7 @@ pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation
         return spend_reserved_notes(account, step, nullifiers);
     }
     let Some(effects) = decrypt_operation(&account.identity, operation) else { return };
-    let Effects { state, absorbed_positions, payment, own_output } = effects;
+    let Effects { state, absorbed_positions, payment, alias, own_output } = effects;
     let chain = &account.chains[state.subaccount];
     if state.counter <= chain.get_counter() {
         return;
@@ -32,13 +36,17 @@ pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation
     let submissions = chain.attempt.as_ref().and_then(|attempt| attempt.submissions.as_ref());
     let commitment = state.commit(&account.identity.tracing_secret);
     let is_own = submissions.is_some_and(|submissions| submissions.state_commitments.contains(&commitment));
+    let is_attributable = submissions.is_some_and(|submissions| submissions.is_attributable) && payment.is_none();
+    let CommittedOperation { sequence, time_ms, position, .. } = *operation;
     if !is_next || !(is_own || is_scan) {
         scan::mark_behind(account);
     }
 
     if is_next {
         account.chains[state.subaccount].head =
-            Some(Head { state, position: operation.position, settlement_time_ms: step.time_ms });
+            Some(Head { state, position, sequence, time_ms, settlement_time_ms: step.time_ms });
+        account.progress.is_parallel |=
+            state.subaccount != Subaccount::MAIN || (is_own && account.settings.subaccount_count > 1);
         attempts::end_attempt(account, step, state.subaccount);
         for &position in &absorbed_positions {
             if !spend_note(account, step, position, false) {
@@ -46,21 +54,28 @@ pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation
             }
         }
         if let Some((note, output)) = own_output {
-            let position = operation.position + 1;
+            let position = position + 1;
             if let Some(SentPayment { reference, .. }) = payment {
-                credit_delivery(account, step, &Delivery { reference, position, output });
+                credit_delivery(account, step, &Delivery { reference, time_ms, position, output }, Some(note));
             }
-            account.notes.credit_note(step, position, UnspentNote { note, is_exposed: false });
+            credit_note(account, step, position, UnspentNote { note, is_exposed: false }, None);
+        }
+        if is_attributable || account.progress.has_frozen_attempt {
+            let delay_ms = u64::from(MIN_WITHDRAWAL_DELAY_MS)
+                + step.generate_number(MAX_WITHDRAWAL_DELAY_MS - MIN_WITHDRAWAL_DELAY_MS);
+            account.progress.withdrawal_time_ms = account.progress.withdrawal_time_ms.max(time_ms + delay_ms);
+            account.progress.has_frozen_attempt &= account.notes.has_flagged_note();
         }
         // The opening names the account.
         if (state.subaccount, state.counter) == (Subaccount::MAIN, 1) {
             account.progress.access_time_ms = step.time_ms;
         }
     }
-    let instruction = payment.and_then(|payment| record_payment(account, step, payment));
-    if let Some(Instruction { payee: Payee::Account { address, .. }, .. }) = instruction {
-        let (sequence, receipt) = (operation.sequence, operation.receipt.clone());
-        account.jobs.add_job(step, Job::StoreReceipt { sequence, payee: address, receipt });
+    alias.inspect(|&alias| record_alias(account, step, alias));
+    let instruction = payment.and_then(|payment| record_payment(account, step, &payment));
+    if let Some(payee) = instruction.as_ref().and_then(Instruction::get_address) {
+        let (receipt, start_time_ms) = (operation.receipt.clone(), step.time_ms);
+        account.jobs.add_job(step, Job::StoreReceipt { sequence, payee, receipt, start_time_ms });
     }
     if is_next {
         let undo = UndoRecord { previous_head, absorbed_positions, instruction };
@@ -68,61 +83,71 @@ pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation
     }
 }
 
-pub(crate) fn credit_delivery(account: &mut Account, step: &mut Step, delivery: &Delivery) {
-    let Delivery { reference, position, output } = *delivery;
-    let Some((note, content)) = decrypt_note(&account.identity.keys, &output) else { return };
-    if account.notes.credit_note(step, position, UnspentNote { note, is_exposed: false }) {
-        step.append_history(HistoryEntry::Received(ReceivedPayment {
-            reference,
-            position,
-            amount: note.amount,
-            memo: content.memo,
-            tag: output.tag,
-            request_fingerprint: content.request_fingerprint,
-            request_nonce: content.request_nonce,
-        }));
+pub(crate) fn credit_note(
+    account: &mut Account,
+    step: &mut Step,
+    position: u64,
+    unspent: UnspentNote,
+    sequence: Option<Sequence>,
+) {
+    if PositionUse::read(step, position).note.is_some_and(|note| note != unspent.note) {
+        discard_lost_note(account, step, position, None);
+    }
+    account.notes.credit_note(step, position, unspent, sequence);
+}
+
+/// Forgets the note at `position` unless it has the ledger's `commitment`. A restart can lose an imported note unnoticed.
+pub(crate) fn discard_lost_note(
+    account: &mut Account,
+    step: &mut Step,
+    position: u64,
+    commitment: Option<NoteCommitment>,
+) {
+    if PositionUse::read(step, position).note.is_some_and(|note| Some(note.commit()) != commitment) {
+        spend_note(account, step, position, false);
+        step.delete_index(IndexKey::Position(position));
     }
 }
 
-/// Adds no history: the importer has that of the first circuit.
-pub(crate) fn import_notes(account: &mut Account, step: &mut Step, notes: &[ImportedNote]) {
-    for &ImportedNote { note, position, status } in notes {
-        if status == ImportedNoteStatus::Spent {
-            spend_note(account, step, position, true);
-        }
-        account.notes.credit_note(
-            step,
-            position,
-            UnspentNote { note, is_exposed: status != ImportedNoteStatus::Unseen },
-        );
+/// Returns the pending instruction that `payment` fulfils.
+pub(crate) fn record_payment(account: &mut Account, step: &mut Step, payment: &SentPayment) -> Option<Instruction> {
+    let pending = account.payments.resolve_id(payment.id).and_then(|id| account.payments.get_instruction(id));
+    let instruction = pending.filter(|instruction| instruction.to_terms() == payment.terms).cloned();
+    paid_ids::add_payment(step, payment);
+    finish_pending_payments(account, step, payment.id);
+    instruction
+}
+
+/// Applies an alias that is on the ledger.
+pub(crate) fn record_alias(account: &mut Account, step: &mut Step, alias: PaymentId) {
+    paid_ids::add_alias(step, alias);
+    account.payments.remove_unrecorded_alias(step, alias);
+    if paid_ids::find_by_request_key(step, alias.get_request_key()).is_some() {
+        finish_pending_payments(account, step, alias);
     }
 }
 
-/// The history is complete only if it has no unspent flagged note, with which an old copy could add to it.
-pub(crate) fn finish_import(account: &mut Account, step: &mut Step, answer: Answer) {
-    account.import.finish_request(step, matches!(answer, Answer::FirstCircuit { .. }));
-    account.progress.access_time_ms = step.time_ms;
-    if let Answer::FirstCircuit { notes, payments } = answer {
-        for note in notes.iter().filter(|note| note.status != ImportedNoteStatus::Spent) {
-            // A restart has lost the payment that spent it.
-            if Notes::is_spent_in_first_circuit(step, note.position) {
-                account.notes.revive_note(step, note.position);
+/// Ends the pending payments that have a key of the paid `id` or of its aliases. Their attempts must not pay any more.
+fn finish_pending_payments(account: &mut Account, step: &mut Step, id: PaymentId) {
+    let mut visited_keys = Vec::new();
+    // Ending a payment can add an alias.
+    loop {
+        let aliases = paid_ids::list_aliases(step, id.get_request_key());
+        let mut keys = id.to_keys().into_iter().chain(aliases.into_iter().map(PaymentId::get_caller_key));
+        let Some(key) = keys.find(|key| !visited_keys.contains(key)) else { return };
+        visited_keys.push(key);
+        for pending_id in account.payments.list_by_key(key).collect::<Vec<_>>() {
+            let is_paid = paid_ids::find_payment(step, pending_id).is_some();
+            if !is_paid {
+                account.payments.finish_joined_calls(step, pending_id);
+                continue;
             }
+            if let Some(subaccount) = account.chains.find_attempt(|attempt| attempt.payment == Some(pending_id)) {
+                attempts::detach_payment(account, step, subaccount);
+            }
+            account.payments.finish_payment(step, pending_id);
         }
-        import_notes(account, step, &notes);
-        for payment in payments {
-            record_payment(account, step, payment);
-        }
-        account.progress.is_imported = !account.notes.has_flagged_note();
     }
-}
-
-/// Returns the pending instruction that `payment` fulfils. An attempt in another subaccount can no longer make it.
-fn record_payment(account: &mut Account, step: &mut Step, payment: SentPayment) -> Option<Instruction> {
-    if let Some(subaccount) = account.chains.find_attempt(|attempt| attempt.payment == Some(payment.id)) {
-        attempts::detach_payment(account, step, subaccount);
-    }
-    account.payments.record_sent_payment(step, payment)
 }
 
 /// Returns whether the note had been credited.

@@ -1,10 +1,11 @@
 //! The plaintext of a state ciphertext: what a wallet cannot decrypt from the rest of its own operation.
 
+use crate::PaymentId;
 use crate::ciphertext::{open_content, seal_content};
 use crate::keys::Salt;
 use crate::{Keys, Memo};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{NoteCommitment, PaymentId, Subaccount};
+use septet_crypto::{NoteCommitment, Subaccount};
 use septet_ledger::{STATE_CIPHERTEXT_SIZE, StateCiphertext};
 use std::io;
 
@@ -13,10 +14,14 @@ use std::io;
 pub(crate) enum RecordKind {
     /// Nothing leaves.
     Absorption,
+    /// A payment or a withdrawal.
     Payment,
-    Withdrawal,
+    /// The same, with a [`crate::PaymentLabel`] at the start of the salt.
+    LabelledPayment,
     /// The output is a note for another subaccount.
     Move,
+    /// Nothing leaves, and the id is a further name of a paid request.
+    Alias,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,7 +32,7 @@ pub(crate) struct StateRecord {
     pub counter: u64,
     #[borsh(serialize_with = "write_counter", deserialize_with = "read_counter")]
     pub index: u64,
-    /// Zeros, unless `kind` is a payment or a withdrawal.
+    /// Zeros, unless `kind` is a payment or an alias.
     pub id: PaymentId,
     pub kind: RecordKind,
     /// The memo of a payment, or the beneficiary of a withdrawal.
@@ -71,7 +76,7 @@ mod tests {
             counter: 0x0706_0504_0302,
             index: 8,
             id: PaymentId([9; 16]),
-            kind: RecordKind::Withdrawal,
+            kind: RecordKind::LabelledPayment,
             memo: "m".repeat(Memo::MAX_BYTES).parse().unwrap(),
         };
         let fields: [&[u8]; 7] =

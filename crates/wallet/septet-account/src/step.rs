@@ -8,7 +8,7 @@ use septet_crypto::{encode, hash_value};
 use std::collections::{BTreeMap, BTreeSet};
 
 const FIRST_RETRY_DELAY_MS: u64 = 100;
-const MAX_RETRY_DELAY_MS: u64 = 10_000;
+pub(crate) const MAX_RETRY_DELAY_MS: u64 = 10_000;
 
 pub(crate) struct Step<'a> {
     pub time_ms: u64,
@@ -23,6 +23,17 @@ pub(crate) struct Step<'a> {
 impl<'a> Step<'a> {
     pub fn new(time_ms: u64, entropy: [u8; 32], reader: &'a dyn RecordReader) -> Self {
         Self { time_ms, output: Output::default(), entropy, reader, changes: BTreeMap::new(), read_error: None }
+    }
+
+    /// Runs a `query` that changes no record and needs no entropy.
+    pub fn run_query<T>(
+        reader: &'a dyn RecordReader,
+        time_ms: u64,
+        query: impl FnOnce(&mut Self) -> T,
+    ) -> Result<T, StorageError> {
+        let mut step = Self::new(time_ms, [0; 32], reader);
+        let result = query(&mut step);
+        step.finish().map(|_| result)
     }
 
     pub fn finish(self) -> Result<(Vec<Change>, Output), StorageError> {
@@ -42,8 +53,8 @@ impl<'a> Step<'a> {
     }
 
     /// Counts a failure, and returns the time of the next try, with an exponential and randomized delay.
-    pub fn schedule_retry(&mut self, failure_count: &mut u32) -> u64 {
-        let delay_ms = (FIRST_RETRY_DELAY_MS << (*failure_count).min(16)).min(MAX_RETRY_DELAY_MS);
+    pub fn schedule_retry(&mut self, failure_count: &mut u32, max_delay_ms: u64) -> u64 {
+        let delay_ms = (FIRST_RETRY_DELAY_MS << (*failure_count).min(16)).min(max_delay_ms);
         *failure_count = failure_count.saturating_add(1);
         self.time_ms + delay_ms / 2 + self.generate_number(delay_ms as u32 / 2)
     }
@@ -80,6 +91,21 @@ impl<'a> Step<'a> {
         self.read_record(Table::Index, encode(&key))
     }
 
+    /// Reads a list, which is empty if the record is absent.
+    pub fn read_list<T: BorshDeserialize>(&mut self, key: IndexKey) -> Vec<T> {
+        self.read_index(key).unwrap_or_default()
+    }
+
+    pub fn update_list<T: BorshSerialize + BorshDeserialize>(
+        &mut self,
+        key: IndexKey,
+        update: impl FnOnce(&mut Vec<T>),
+    ) {
+        let mut list = self.read_list(key);
+        update(&mut list);
+        if list.is_empty() { self.delete_index(key) } else { self.write_index(key, &list) }
+    }
+
     /// Like [`Self::read_index`], but the step fails if the record is absent.
     pub fn read_required_index<T: BorshDeserialize>(&mut self, key: IndexKey) -> Option<T> {
         let result = self.read_index(key).ok_or_else(|| StorageError("a record of the index is missing".to_owned()));
@@ -93,19 +119,21 @@ impl<'a> Step<'a> {
         }
     }
 
-    /// Removes and returns the entries from sequence number `entry_count` on.
-    pub fn truncate_history(&mut self, entry_count: u64) -> Vec<HistoryEntry> {
-        let mut entries = Vec::new();
-        for key in self.list_keys(Table::History, entry_count.to_be_bytes().into()) {
-            entries.extend(self.read_record::<HistoryEntry>(Table::History, key.clone()));
-            self.changes.insert((Table::History, key), None);
-        }
-        entries
+    /// Returns the values of `table` from `start_key` on.
+    pub fn list_records<T: BorshDeserialize>(&mut self, table: Table, start_key: &[u8]) -> Vec<T> {
+        self.list_keys(table, start_key.into()).into_iter().filter_map(|key| self.read_record(table, key)).collect()
     }
 
+    pub fn delete_history(&mut self, entry: &HistoryEntry) {
+        self.changes.insert((Table::History, encode(&entry.get_key())), None);
+    }
+
+    /// Does nothing if the history has the entry.
     pub fn append_history(&mut self, entry: HistoryEntry) {
-        self.write_record(Table::History, &entry.get_key(), &entry);
-        self.report_event(Event::Recorded(entry));
+        if self.read_record::<HistoryEntry>(Table::History, encode(&entry.get_key())).is_none() {
+            self.write_record(Table::History, &entry.get_key(), &entry);
+            self.report_event(Event::Recorded(entry));
+        }
     }
 
     fn check_read<T>(&mut self, result: Result<T, StorageError>) -> Option<T> {
@@ -126,7 +154,7 @@ impl<'a> Step<'a> {
         self.check_read(decode_versioned(FORMAT_VERSION, &bytes).map_err(StorageError::from))
     }
 
-    fn write_record(&mut self, table: Table, key: &impl BorshSerialize, value: &impl BorshSerialize) {
+    pub fn write_record(&mut self, table: Table, key: &impl BorshSerialize, value: &impl BorshSerialize) {
         self.changes.insert((table, encode(key)), Some(encode_versioned(FORMAT_VERSION, value)));
     }
 }

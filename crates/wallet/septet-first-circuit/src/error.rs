@@ -81,6 +81,12 @@ pub enum WalletError {
     LostBlocks,
 }
 
+impl From<septet_crypto::DecodeError> for WalletError {
+    fn from(error: septet_crypto::DecodeError) -> Self {
+        Self::from_invalid_input(error)
+    }
+}
+
 impl From<anyhow::Error> for WalletError {
     fn from(error: anyhow::Error) -> Self {
         Self::Storage(error)

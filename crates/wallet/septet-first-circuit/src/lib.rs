@@ -14,20 +14,17 @@ mod migration;
 mod note_encryption;
 mod payment_delay;
 mod planner;
-mod receipt;
-mod request;
 mod state;
 mod storage;
 mod wallet;
 
 pub use account::{Account, Balance, Prover};
-pub use bip39::Mnemonic;
 pub use error::WalletError;
-pub use instruction::{Destination, Instruction, Memo, PaymentGroup, PaymentId, Transfer};
-pub use keys::{derive_home_bank, generate_mnemonic, generate_mnemonic_for_bank, parse_mnemonic};
-pub use receipt::Receipt;
-pub use request::{MAX_REQUEST_LIFETIME, Payee, PaymentRequest, RequestFingerprint};
-pub use septet_account::RequestTag;
+pub use instruction::{Destination, Instruction, Transfer};
+pub use septet_account::{
+    MAX_REQUEST_LIFETIME, Memo, Mnemonic, Payee, PaymentGroup, PaymentId, PaymentRequest, Receipt, RequestFingerprint,
+    RequestTag, derive_home_bank, generate_mnemonic, generate_mnemonic_for_bank, parse_mnemonic,
+};
 pub use septet_wallet_network::{Banks, ConnectionSettings, DelayHandler, reads, settlement};
 pub use state::{Event, HistoryEntry};
 pub use wallet::{

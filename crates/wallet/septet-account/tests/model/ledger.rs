@@ -4,7 +4,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use septet_account::{
     Answer, CommittedBody, CommittedOperation, Delivery, Destination, ImportedNote, ImportedNoteStatus, Keys, Memo,
-    OperationBody, ProofTask, RestartCutoff, SentPayment, Terms, Witness,
+    OperationBody, PaymentLabel, ProofTask, RestartCutoff, SentPayment, Terms, Witness,
 };
 use septet_crypto::poseidon::Domain;
 use septet_crypto::*;
@@ -70,6 +70,8 @@ pub struct Ledger {
     /// Whether every witness goes through the constraint system, and not only through the native checks.
     pub checks_constraints: bool,
     outputs: BTreeMap<u64, Delivery>,
+    outputs_by_sequence: BTreeMap<Sequence, Delivery>,
+    positions_by_commitment: HashMap<FieldElement, Vec<u64>>,
     spenders: HashMap<FieldElement, usize>,
     ephemeral_keys: HashMap<EscrowPoint, Digest>,
     month_keys: HashMap<Month, MonthKey>,
@@ -78,8 +80,10 @@ pub struct Ledger {
     freeze_tree: Rc<FreezeTree>,
     /// The number of notes under each anchor, by its time and root.
     anchors: HashMap<(u64, NoteRoot), u64>,
-    pub restarts: Vec<RestartCutoff>,
-    next_sequence: u64,
+    /// Each restart with the number of leaves that it has kept.
+    pub restarts: Vec<(RestartCutoff, u64)>,
+    /// The time of each entry.
+    entry_times_ms: Vec<u64>,
 }
 
 fn generate_point(seed: u64) -> EscrowPoint {
@@ -135,6 +139,8 @@ impl Ledger {
             forbidden: HashSet::new(),
             checks_constraints: false,
             outputs: BTreeMap::new(),
+            outputs_by_sequence: BTreeMap::new(),
+            positions_by_commitment: HashMap::new(),
             spenders: HashMap::new(),
             ephemeral_keys: HashMap::new(),
             month_keys: HashMap::new(),
@@ -143,21 +149,26 @@ impl Ledger {
             freeze_tree: Rc::default(),
             anchors: HashMap::new(),
             restarts: Vec::new(),
-            next_sequence: 0,
+            entry_times_ms: Vec::new(),
         }
     }
 
     /// Discards the entries that `earlier` lacks. A lost cancellation no longer stops its attempt.
-    pub fn lose_blocks(&mut self, earlier: &Self) -> RestartCutoff {
+    pub fn lose_blocks(&mut self, earlier: &Self) -> u64 {
         let Self { time_ms, statements, ephemeral_keys, mut anchors, mut restarts, .. } =
             std::mem::replace(self, earlier.clone());
-        let (entry_count, note_count) = (self.next_sequence, self.frontier.note_count());
-        let restart = RestartCutoff { number: restarts.len() as u32 + 1, entry_count, note_count };
-        restarts.push(restart);
+        // The last three of the kept entries are above the highest block that a store has certified.
+        let (certain_count, note_count) = (self.entry_times_ms.len().saturating_sub(3), self.frontier.note_count());
+        let restart = RestartCutoff {
+            number: restarts.len() as u32 + 1,
+            first_uncertain_sequence: Sequence(certain_count as u64),
+            kept_times_ms: self.entry_times_ms[certain_count..].to_vec(),
+        };
+        restarts.push((restart, note_count));
         anchors.retain(|_, anchor_note_count| *anchor_note_count <= note_count);
         (self.time_ms, self.statements, self.ephemeral_keys) = (time_ms, statements, ephemeral_keys);
         (self.anchors, self.restarts, self.forbidden) = (anchors, restarts, HashSet::new());
-        restart
+        note_count
     }
 
     pub fn get_account(&mut self, account: AccountId) -> &mut AccountModel {
@@ -169,8 +180,9 @@ impl Ledger {
         for completed in self.frontier.append(leaves) {
             self.levels[usize::from(completed.tile_level)].extend(completed.nodes);
         }
-        self.next_sequence += 1;
-        (Sequence(self.next_sequence - 1), position)
+        self.time_ms += 1;
+        self.entry_times_ms.push(self.time_ms);
+        (Sequence(self.entry_times_ms.len() as u64 - 1), position)
     }
 
     fn add_flagged_note(&mut self, keys: &Keys, note: Note) -> (Sequence, u64) {
@@ -188,8 +200,8 @@ impl Ledger {
     }
 
     /// Lets a wallet of the first circuit withdraw 1, if it still has a flagged note.
-    pub fn pay_with_first_circuit(&mut self, keys: &Keys, id: PaymentId) {
-        let (owner, time_ms) = (keys.get_address().account_id, self.time_ms);
+    pub fn pay_with_first_circuit(&mut self, keys: &Keys, id: septet_account::PaymentId) {
+        let owner = keys.get_address().account_id;
         let model = &self.accounts[&owner];
         let unspent =
             model.first_circuit_notes.iter().find(|(_, _, nullifier)| !self.spenders.contains_key(&nullifier.0));
@@ -199,16 +211,16 @@ impl Ledger {
             model.first_circuit_payments.len(),
             "a payment preceded the last flagged note"
         );
-        if model.paid_ids.contains_key(&id) {
+        if model.paid_ids.contains_key(&id.to_ledger_id()) {
             return;
         }
         let (sequence, position) = self.add_flagged_note(keys, Note { amount: Amount(note.amount.0 - 1), ..note });
         self.spenders.insert(nullifier.0, self.operations.len());
-        let body = CommittedBody::FirstCircuit([nullifier; 2]);
-        self.operations.push(CommittedOperation { sequence, position, body, receipt: Vec::new() });
+        let (body, time_ms) = (CommittedBody::FirstCircuit([nullifier; 2]), self.time_ms);
+        self.operations.push(CommittedOperation { sequence, time_ms, position, body, receipt: Vec::new() });
         let model = self.get_account(owner);
         model.money -= 1;
-        model.paid_ids.insert(id, (time_ms, 1));
+        model.paid_ids.insert(id.to_ledger_id(), (time_ms, 1));
         model.first_circuit_payments.push(SentPayment {
             id,
             reference: PaymentReference::new(sequence, &Digest::default()),
@@ -217,6 +229,9 @@ impl Ledger {
                 destination: Destination::Withdrawal(BankId::ALL[0]),
                 memo: Memo::default(),
             },
+            time_ms,
+            position: position + 1,
+            label: PaymentLabel::Plain,
             shared_point: generate_point(0),
             beneficiary_blinding: None,
         });
@@ -241,8 +256,13 @@ impl Ledger {
         let mut ciphertext = NoteCiphertext([0; NOTE_CIPHERTEXT_SIZE]);
         ciphertext.0[..8].copy_from_slice(&amount.to_le_bytes());
         let output = OutputNote { commitment, tag: NoteTag(derive_account_tag(&account)), ciphertext };
-        let delivery = Delivery { reference: PaymentReference::new(sequence, &Digest::default()), position, output };
-        self.outputs.insert(position, delivery);
+        let delivery = Delivery {
+            reference: PaymentReference::new(sequence, &Digest::default()),
+            time_ms: self.time_ms,
+            position,
+            output,
+        };
+        self.add_output(delivery);
         let model = self.get_account(account);
         model.money += u128::from(amount);
         model.deliveries.push((delivery, amount, None));
@@ -250,13 +270,39 @@ impl Ledger {
     }
 
     /// A flagged note has no readable output here, so the answer is that of an output of another account.
-    pub fn read_output(&self, position: u64) -> Delivery {
-        self.outputs.get(&position).copied().unwrap_or_else(|| {
+    pub fn read_output(&self, position: u64) -> Option<Delivery> {
+        self.outputs.get(&position).copied().or_else(|| {
             let ciphertext = NoteCiphertext([0; NOTE_CIPHERTEXT_SIZE]);
-            let commitment = NoteCommitment(self.levels[0][position as usize]);
+            let commitment = NoteCommitment(*self.levels[0].get(position as usize)?);
             let output = OutputNote { commitment, tag: NoteTag([0; 16]), ciphertext };
-            Delivery { reference: PaymentReference::new(Sequence(0), &Digest::default()), position, output }
+            Some(Delivery {
+                reference: PaymentReference::new(Sequence(0), &Digest::default()),
+                time_ms: 0,
+                position,
+                output,
+            })
         })
+    }
+
+    /// Answers as a host does whose location is false: with the first output that has the operation's commitment.
+    pub fn locate_output(&self, sequence: Sequence, excluded_positions: &[u64]) -> Option<Delivery> {
+        let delivery = *self.outputs_by_sequence.get(&sequence)?;
+        let mut positions = self.positions_by_commitment[&delivery.output.commitment.0].iter().copied();
+        Some(Delivery { position: positions.find(|position| !excluded_positions.contains(position))?, ..delivery })
+    }
+
+    fn add_output(&mut self, delivery: Delivery) {
+        self.outputs.insert(delivery.position, delivery);
+        self.outputs_by_sequence.insert(delivery.reference.sequence, delivery);
+        self.positions_by_commitment.entry(delivery.output.commitment.0).or_default().push(delivery.position);
+    }
+
+    pub fn find_outputs(&self, nullifiers: &[Nullifier]) -> Answer {
+        let find_output = |nullifier: &Nullifier| {
+            let operation = &self.operations[*self.spenders.get(&nullifier.0)?];
+            Some((*nullifier, *self.outputs_by_sequence.get(&operation.sequence)?))
+        };
+        Answer::Spends { outputs: nullifiers.iter().filter_map(find_output).collect(), time_ms: self.time_ms }
     }
 
     fn get_month_key(&mut self, month: Month) -> MonthKey {
@@ -377,8 +423,8 @@ impl Ledger {
             OperationBody::Sweep(body) => CommittedBody::Sweep(body, month_key),
             OperationBody::Account(body) => {
                 let reference = PaymentReference::new(sequence, &hash);
-                let delivery = Delivery { reference, position: position + 1, output: body.output };
-                self.outputs.insert(delivery.position, delivery);
+                let delivery = Delivery { reference, time_ms, position: position + 1, output: body.output };
+                self.add_output(delivery);
                 if let Some(id) = statement.id {
                     let earlier = self.get_account(statement.sender).paid_ids.insert(id, (time_ms, outflow));
                     assert_eq!(earlier, None, "{id:?} is paid twice");
@@ -392,7 +438,8 @@ impl Ledger {
                 CommittedBody::Account(body, month_key)
             }
         };
-        let operation = CommittedOperation { sequence, position, body, receipt: (position + 1).to_le_bytes().into() };
+        let operation =
+            CommittedOperation { sequence, time_ms, position, body, receipt: (position + 1).to_le_bytes().into() };
         self.operations.push(operation.clone());
         self.accepted.push(hash);
         Answer::Committed(operation.into())

@@ -12,13 +12,9 @@ const ACTION_COUNT: usize = 120;
 /// Copies mostly agree on the terms of an id.
 fn generate_instruction(world: &mut World, number: u32) -> Instruction {
     let amount = u64::from(1 + number * number % 97 * (1 + number % 3)) + u64::from(world.rng.random_bool(0.03));
-    let instruction = match number % 4 {
+    match number % 4 {
         3 => create_withdrawal(number, amount),
         payee_owner => create_payment(number, payee_owner as u8, amount),
-    };
-    Instruction {
-        expiry_ms: if world.rng.random_bool(0.1) { world.ledger.time_ms + 2_000 } else { u64::MAX },
-        ..instruction
     }
 }
 

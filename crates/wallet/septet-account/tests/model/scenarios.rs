@@ -4,7 +4,7 @@ use crate::ledger::{ANCHOR_LIFETIME_MS, Restriction, Statement};
 use crate::world::{BENEFICIARY, World, create_id, create_payment, create_withdrawal, derive_keys};
 use septet_account::*;
 use septet_crypto::{Amount, BankId, Subaccount};
-use septet_ledger::{AccountKind, NoteTag, WithdrawalClaim};
+use septet_ledger::{AccountKind, WithdrawalClaim};
 use std::collections::BTreeSet;
 
 const PAYER: usize = 0;
@@ -30,7 +30,7 @@ fn list_accepted(world: &World) -> Vec<&Statement> {
 /// Returns how the wallet's payments have ended since the last call.
 fn take_results(world: &mut World, index: usize) -> Vec<Result<u64, Failure>> {
     let get_result = |event| match event {
-        Event::Paid(payment) => Some(Ok(payment.terms.amount.0)),
+        Event::Paid(_, payment) => Some(Ok(payment.terms.amount.0)),
         Event::Failed(_, failure) => Some(Err(failure)),
         _ => None,
     };
@@ -61,21 +61,19 @@ fn set_restriction(world: &mut World, restriction: Restriction) {
 #[test]
 fn absorbs_and_pays_a_request_in_one_operation() {
     let mut world = create_world(Settings::default(), 100);
-    let request = Some(PaidRequest { name: NoteTag(std::array::from_fn(|index| index as u8)), fingerprint: [5; 8] });
-    let payee = Payee::Account { address: derive_keys(1).get_address(), memo: "Rent".parse().unwrap(), request };
-    let instruction = Instruction { payee, ..create_payment(1, 1, 30) };
+    let request =
+        derive_keys(1).create_request(&world.ledger.constants.id, None, "Rent".parse().unwrap(), 1_000, [1; 32]);
+    let instruction = Instruction::for_request(&request, Some(Amount(30))).unwrap();
     for _ in 0..2 {
         assert_eq!(run_payments(&mut world, PAYER, vec![instruction.clone()]), [Ok(30)]);
     }
     world.check_final_state();
     assert_eq!(list_accepted(&world).len(), 1);
     let received = world.wallets[PAYEE].events.iter().filter_map(|event| match event {
-        Event::Recorded(HistoryEntry::Received(payment)) => {
-            Some((payment.memo.as_str(), payment.request_fingerprint, payment.request_nonce))
-        }
+        Event::Recorded(HistoryEntry::Received(payment)) => Some((payment.memo.as_str(), payment.is_for(&request))),
         _ => None,
     });
-    assert_eq!(received.collect::<Vec<_>>(), [("Rent", Some([5; 8]), Some([12, 13, 14, 15]))]);
+    assert_eq!(received.collect::<Vec<_>>(), [("Rent", true)]);
 }
 
 #[test]
@@ -86,7 +84,7 @@ fn restores_the_claim_of_a_withdrawal_from_the_seed() {
     world.run_until_idle();
     world.pay_instructions(restored, vec![create_withdrawal(1, 40)]);
     world.run_until_idle();
-    let Some(Event::Paid(payment)) = world.wallets[restored].events.last() else { panic!("the id is not paid") };
+    let Some(Event::Paid(_, payment)) = world.wallets[restored].events.last() else { panic!("the id is not paid") };
     let CommittedBody::Account(body, _) = &world.ledger.operations.last().unwrap().body else {
         panic!("wrong circuit")
     };
@@ -100,10 +98,14 @@ fn restores_the_claim_of_a_withdrawal_from_the_seed() {
 fn queues_no_row_of_an_invalid_or_unfunded_batch() {
     let mut world = create_world(Settings::default(), 100);
     assert_eq!(run_payments(&mut world, PAYER, vec![create_payment(1, 1, 30)]), [Ok(30)]);
-    let payee = Payee::Withdrawal { paying_bank: BankId::ALL[0], beneficiary: "Rent".parse().unwrap() };
+    let recipient = Recipient::Withdrawal {
+        paying_bank: BankId::ALL[0],
+        beneficiary: "Rent".parse().unwrap(),
+        allows_linking: false,
+    };
     for (row, expected) in [
         (create_payment(3, 1, 0), "ZeroAmount"),
-        (Instruction { payee, ..create_withdrawal(3, 1) }, "InvalidBeneficiary"),
+        (Instruction { recipient, ..create_withdrawal(3, 1) }, "InvalidBeneficiary"),
         (create_payment(2, 1, 5), "RepeatedId"),
         (create_payment(1, 1, 31), "IdConflict"),
     ] {
@@ -179,7 +181,7 @@ fn keeps_a_payment_that_a_freeze_interrupts_pending_until_its_anchor_expires() {
     world.run_until(|world| world.ledger.time_ms > start_ms + ANCHOR_LIFETIME_MS / 2);
     assert_eq!(take_results(&mut world, PAYER), [Err(Failure::Frozen)]);
     world.run_until(|world| world.ledger.time_ms > start_ms + 2 * ANCHOR_LIFETIME_MS);
-    assert_eq!(take_results(&mut world, PAYER), [Err(Failure::Expired)]);
+    assert_eq!(take_results(&mut world, PAYER), [Err(Failure::AnchorExpired)]);
     assert_eq!(world.replays.len(), submission_count, "a frozen account has submitted an operation");
     set_restriction(&mut world, Restriction::Unrestricted);
     world.check_final_state();
@@ -283,7 +285,7 @@ fn restores_a_long_chain_in_few_rounds_and_its_notes_from_a_snapshot() {
     );
     world.make_deposit(PAYER, 50);
     world.run_until_idle();
-    let positions = world.wallets[PAYER].account.as_ref().unwrap().list_note_positions();
+    let snapshot = world.wallets[PAYER].account.as_ref().unwrap().create_snapshot(1_000).unwrap();
     let restored = world.add_wallet(0, Settings::default());
     let mut round_count = 0;
     while let Some(index) = world.messages.iter().position(|message| matches!(message.request, Request::FindStates(_)))
@@ -293,7 +295,7 @@ fn restores_a_long_chain_in_few_rounds_and_its_notes_from_a_snapshot() {
         round_count += 1;
     }
     assert_eq!((round_count, world.get_balance(restored).total), (4, 800));
-    world.wallets[restored].inputs.push(Input::RestoreNotes(positions));
+    world.wallets[restored].inputs.push(Input::MergeSnapshot(snapshot));
     world.run_until_idle();
     assert_eq!(world.get_balance(restored).total, 850);
 }

@@ -4,7 +4,7 @@ use crate::ledger::{Ledger, compute_body_hash};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use septet_account::*;
-use septet_crypto::{AccountId, Amount, BankId, Digest, Nullifier, PaymentId};
+use septet_crypto::{AccountId, Amount, BankId, Digest, Nullifier, PaymentId as LedgerPaymentId};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 const MAX_TICK_COUNT: usize = 100_000;
@@ -15,18 +15,16 @@ pub fn derive_keys(owner: u8) -> Keys {
 }
 
 pub fn create_id(number: u32) -> PaymentId {
-    PaymentId(u128::from(number).to_le_bytes())
+    PaymentId::derive(&number)
 }
 
 pub fn create_payment(number: u32, payee_owner: u8, amount: u64) -> Instruction {
     let memo = format!("Invoice {number}").parse().unwrap();
-    let payee = Payee::Account { address: derive_keys(payee_owner).get_address(), memo, request: None };
-    Instruction { id: create_id(number), amount: Amount(amount), payee, expiry_ms: u64::MAX }
+    Instruction::for_address(&derive_keys(payee_owner).get_address(), Amount(amount), memo, create_id(number))
 }
 
 pub fn create_withdrawal(number: u32, amount: u64) -> Instruction {
-    let payee = Payee::Withdrawal { paying_bank: BankId::ALL[2], beneficiary: BENEFICIARY.parse().unwrap() };
-    Instruction { id: create_id(number), amount: Amount(amount), payee, expiry_ms: u64::MAX }
+    Instruction::for_withdrawal(BankId::ALL[2], Amount(amount), BENEFICIARY.parse().unwrap(), create_id(number))
 }
 
 /// The saved records of one copy, with what the test knows that this copy has submitted.
@@ -34,8 +32,8 @@ pub fn create_withdrawal(number: u32, amount: u64) -> Instruction {
 pub struct Disk {
     pub records: BTreeMap<(Table, Vec<u8>), Vec<u8>>,
     /// The id and the outflow of the last submission with each nullifier and its leaf's generation.
-    exposures: HashMap<(Nullifier, u32), (Option<PaymentId>, u64)>,
-    submissions: BTreeMap<PaymentId, Vec<Digest>>,
+    exposures: HashMap<(Nullifier, u32), (Option<LedgerPaymentId>, u64)>,
+    submissions: BTreeMap<LedgerPaymentId, Vec<Digest>>,
 }
 
 impl RecordReader for Disk {
@@ -171,7 +169,7 @@ impl World {
         {
             self.deliver_message(index, true);
         }
-        let note_count = self.ledger.lose_blocks(earlier).note_count;
+        let note_count = self.ledger.lose_blocks(earlier);
         self.mailboxes.values_mut().for_each(|mailbox| mailbox.retain(|delivery| delivery.position < note_count));
         for wallet in &mut self.wallets {
             wallet.inputs.retain(|input| !matches!(input, Input::Receive(_)));
@@ -215,10 +213,10 @@ impl World {
             [(); 2].map(|()| self.rng.random_bool(self.fault_rate / 4.0));
         let wallet = &mut self.wallets[index];
         let (account, inputs) = (wallet.account.take().unwrap(), std::mem::take(&mut wallet.inputs));
-        let restarts = self.ledger.restarts[account.get_restart_count() as usize..].iter().copied();
-        let inputs = restarts.map(Input::ApplyRestart).chain(inputs).collect();
+        let restarts = self.ledger.restarts[account.get_restart_count() as usize..].iter().cloned();
+        let inputs = restarts.map(|(restart, _)| Input::ApplyRestart(restart)).chain(inputs).collect();
         let step = account.handle_inputs(inputs, self.ledger.time_ms, entropy, &wallet.disk).unwrap();
-        let result = step.save(|changes| {
+        let result = step.save(|changes, _| {
             if is_killed_before_save {
                 return Err(());
             }
@@ -254,15 +252,15 @@ impl World {
         let wallet = &mut self.wallets[index];
         let paid_ids = &self.ledger.accounts[&wallet.account_id].paid_ids;
         match event {
-            Event::Paid(payment) => assert_eq!(paid_ids[&payment.id].1, payment.terms.amount.0),
-            Event::Failed(id, Failure::IdConflict) => assert!(paid_ids.contains_key(id)),
+            Event::Paid(_, payment) => assert_eq!(paid_ids[&payment.id.to_ledger_id()].1, payment.terms.amount.0),
+            Event::Failed(id, Failure::IdConflict) => assert!(paid_ids.contains_key(&id.to_ledger_id())),
             Event::Failed(id, failure) => {
                 let command_time_ms = wallet.command_times_ms.insert(*id, self.ledger.time_ms).unwrap_or(0);
                 assert!(
-                    paid_ids.get(id).is_none_or(|&(time_ms, _)| time_ms >= command_time_ms),
+                    paid_ids.get(&id.to_ledger_id()).is_none_or(|&(time_ms, _)| time_ms >= command_time_ms),
                     "paid id has {failure:?}"
                 );
-                let bodies = wallet.disk.submissions.remove(id).unwrap_or_default();
+                let bodies = wallet.disk.submissions.remove(&id.to_ledger_id()).unwrap_or_default();
                 assert!(bodies.iter().all(|hash| !self.ledger.accepted.contains(hash)), "own commit has {failure:?}");
                 self.ledger.forbidden.extend(bodies);
             }
@@ -278,7 +276,7 @@ impl World {
         for (&nullifier, &position) in statement.consumed.iter().zip([0].iter().chain(&statement.positions)) {
             // A wallet forgets a lost note, so it cannot know that a new one at the same position is equal.
             let generation =
-                self.ledger.restarts.iter().filter(|restart| position >= restart.note_count).count() as u32;
+                self.ledger.restarts.iter().filter(|(_, note_count)| position >= *note_count).count() as u32;
             let earlier = disk.exposures.insert((nullifier, generation), purpose);
             assert!(
                 purpose == (None, 0) || earlier.is_none_or(|earlier| earlier == purpose),
@@ -291,6 +289,8 @@ impl World {
     }
 
     fn execute_request(&mut self, account_id: AccountId, request: &Request) -> Answer {
+        let to_answer =
+            |delivery: Option<Delivery>| delivery.map_or(Answer::Absent, |delivery| Answer::Output(delivery.into()));
         match request {
             Request::FetchWitness { positions, is_sweep } => {
                 Answer::Witness(self.ledger.fetch_witness(account_id, positions, *is_sweep).into())
@@ -303,15 +303,23 @@ impl World {
             Request::Submit(body, proof) => self.ledger.submit_operation(body, proof),
             Request::StoreReceipt { payee, receipt } => {
                 let delivery = self.ledger.read_output(u64::from_le_bytes(receipt[..].try_into().unwrap()));
-                self.mailboxes.entry(payee.account_id).or_default().push(delivery);
+                self.mailboxes.entry(payee.account_id).or_default().extend(delivery);
                 Answer::Stored
             }
             Request::FindSubmitted(nullifiers) | Request::FindStates(nullifiers) => self.ledger.find_spends(nullifiers),
-            Request::ReadOutput(position) => Answer::Output(self.ledger.read_output(*position).into()),
-            Request::ImportFirstCircuit => Answer::FirstCircuit {
-                notes: self.ledger.list_first_circuit_notes(account_id, ImportedNoteStatus::Exposed),
-                payments: self.ledger.accounts[&account_id].first_circuit_payments.clone(),
-            },
+            Request::ReadOutput(position) => to_answer(self.ledger.read_output(*position)),
+            Request::LocateOutput { sequence, excluded_positions, .. } => {
+                to_answer(self.ledger.locate_output(*sequence, excluded_positions))
+            }
+            Request::FindNotices(nullifiers) => self.ledger.find_outputs(nullifiers),
+            Request::ImportFirstCircuit => {
+                let payments = self.ledger.accounts[&account_id].first_circuit_payments.iter().cloned();
+                Answer::FirstCircuit(Box::new(FirstCircuitHistory {
+                    notes: self.ledger.list_first_circuit_notes(account_id, ImportedNoteStatus::Exposed),
+                    entries: payments.map(HistoryEntry::Sent).collect(),
+                    ..FirstCircuitHistory::default()
+                }))
+            }
         }
     }
 
@@ -411,13 +419,13 @@ impl World {
             let (mut sent, mut received) = (Vec::new(), Vec::new());
             for bytes in wallet.disk.list_values(Table::History) {
                 match HistoryEntry::from_bytes(bytes).unwrap() {
-                    HistoryEntry::Sent(payment) => sent.push((payment.id, payment.terms.amount.0)),
-                    HistoryEntry::Received(payment) => received.push((payment.position, payment.amount.0)),
+                    HistoryEntry::Sent(payment) => sent.push((payment.id.to_ledger_id(), payment.terms.amount.0)),
+                    HistoryEntry::Received(payment) => received.push((payment.reference, payment.amount.0)),
                 }
             }
             sent.sort();
             assert_eq!(sent, model.paid_ids.iter().map(|(&id, &(_, amount))| (id, amount)).collect::<Vec<_>>());
-            let deliveries = model.deliveries.iter().map(|&(delivery, amount, _)| (delivery.position, amount));
+            let deliveries = model.deliveries.iter().map(|&(delivery, amount, _)| (delivery.reference, amount));
             assert_eq!(received, deliveries.collect::<Vec<_>>());
         }
     }

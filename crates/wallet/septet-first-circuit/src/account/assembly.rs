@@ -1,13 +1,16 @@
 //! Builds one attempt at a payment.
 
 use super::Account;
-use crate::keys::Salt;
-use crate::note_encryption::{ChangeRecord, encrypt_note};
+use crate::instruction::generate_salt;
+use crate::keys::{FirstCircuitKeys, Salt};
+use crate::note_encryption::ChangeRecord;
 use crate::state::PendingPayment;
-use crate::{Destination, Instruction, Memo, PaymentGroup, PaymentRequest, Result, Transfer, WalletError};
+use crate::{Destination, Instruction, Memo, PaymentRequest, Result, Transfer, WalletError};
+use septet_account::{PaymentLabel, encrypt_note};
 use septet_crypto::{Amount, EscrowPoint, FreezeRoot, GapWitness};
 use septet_ledger::{Anchor, NoteTag, OutputNote, Payment, PaymentBody, Withdrawal, WithdrawalClaim};
 use septet_proof::{Proof, ProveError, ProvingKey, PublicInputs, SpentNote, Witness};
+use x25519_dalek::StaticSecret;
 
 /// A function that creates payment proofs. The witness contains the spending key.
 pub type Prover = fn(&ProvingKey, &PublicInputs, &Witness) -> Result<Proof, ProveError>;
@@ -55,9 +58,12 @@ impl Account {
     ) -> Result<UnprovedPayment> {
         let transfer = &instruction.transfer;
         let previous_attempt = self.state.pending.iter().find(|pending| pending.instruction.transfer.id == transfer.id);
-        let group = previous_attempt.map(|pending| PaymentGroup::from_salt(&pending.salt)).or(instruction.group);
-        let salt =
-            group.unwrap_or_else(|| PaymentGroup::generate(self.is_batch_confirmed == Some(true))).generate_salt();
+        let plain_label =
+            if self.is_batch_confirmed == Some(true) { PaymentLabel::Confirmed } else { PaymentLabel::Plain };
+        let mut salt = generate_salt(instruction.group.map_or(plain_label, PaymentLabel::Group));
+        if let Some(pending) = previous_attempt {
+            salt[..8].copy_from_slice(&pending.salt[..8]);
+        }
         let witness = self.build_witness(context, transfer, inputs, &salt)?;
         let effects = witness.compute_effects(&context.escrow_key);
         let [change_commitment, commitment] = effects.outputs.map(|note| note.commit());
@@ -80,6 +86,7 @@ impl Account {
             commitment,
             tag: instruction.request.as_ref().map_or_else(|| NoteTag(rand::random()), derive_tag),
             ciphertext: encrypt_note(
+                &StaticSecret::from(rand::random::<[u8; 32]>()),
                 instruction.encryption_key,
                 &effects.outputs[1],
                 memo,
@@ -108,7 +115,7 @@ impl Account {
         inputs: (u64, Option<u64>),
         salt: &Salt,
     ) -> Result<Witness> {
-        let owner = self.keys.address.account_id;
+        let owner = self.keys.get_address().account_id;
         let positions: Vec<_> = [inputs.0].into_iter().chain(inputs.1).collect();
         let is_unspent = positions.iter().all(|position| self.state.notes.contains_key(position));
         let paths = self.state.paths.tree.compute_paths(&positions, context.anchor.note_count).filter(|_| is_unspent);
@@ -126,7 +133,7 @@ impl Account {
             Destination::Withdrawal { .. } | Destination::Merge | Destination::PageList { .. } => (owner, Amount::ZERO),
         };
         Ok(Witness {
-            spending_key: self.keys.spending_key.clone(),
+            spending_key: self.keys.get_spending_key().clone(),
             home_bank: self.identity.home_bank,
             inputs,
             change_amount: change_amount

@@ -1,19 +1,20 @@
 //! How the outputs on the ledger change the wallet's state. They may arrive in any order, and more than once.
 
 use super::Account;
-use crate::keys::Salt;
-use crate::note_encryption::{ChangeRecord, NoteContent, decrypt_note, read_public_note};
+use crate::keys::{FirstCircuitKeys, Salt};
+use crate::note_encryption::ChangeRecord;
 use crate::reads::LookupKey;
-use crate::request::get_ledger_prefix;
 use crate::state::{
     PAGE_SIZE, PendingPayment, RecoveryPhase, Requests, SCANNED_PREFIX_LENGTH, SentPayment, State, Watch,
 };
 use crate::{
-    Destination, Event, HistoryEntry, Instruction, MAX_REQUEST_LIFETIME, Memo, PaymentGroup, PaymentId, PaymentRequest,
-    RequestTag, Transfer,
+    Destination, Event, HistoryEntry, Instruction, MAX_REQUEST_LIFETIME, Memo, PaymentId, PaymentRequest, RequestTag,
+    Transfer,
 };
 use rayon::prelude::*;
+use septet_account::NoteContent;
 use septet_account::RequestNonce;
+use septet_account::get_ledger_prefix;
 use septet_crypto::{Amount, EscrowKeystream, EscrowPoint, Note, derive_account_tag};
 use septet_ledger::view::{BucketEntry, NullifierPrefix};
 use septet_ledger::{NoteTag, PaymentReference, Sequence};
@@ -32,7 +33,7 @@ pub(crate) fn compute_watch_deadline(issue_time_ms: u64, lifetime: Duration) -> 
 
 impl Account {
     pub(crate) fn derive_account_tag(&self) -> NoteTag {
-        NoteTag(derive_account_tag(&self.keys.address.account_id))
+        NoteTag(derive_account_tag(&self.keys.get_address().account_id))
     }
 
     fn derive_request_tag(&self, index: u32) -> RequestTag {
@@ -99,7 +100,7 @@ impl Account {
         self.watch_requests(index + 1, position, deadline_ms);
         self.extend_request_watch(index, position, deadline_ms);
         PaymentRequest {
-            address: self.keys.address,
+            address: self.keys.get_address(),
             ledger_prefix: get_ledger_prefix(&self.identity.ledger_id),
             tag: RequestNonce(rand::random()).insert_into(self.derive_request_tag(index).0),
             expiry_seconds: time_ms / 1000 + lifetime.as_secs(),
@@ -187,7 +188,7 @@ impl Account {
 
     /// Applies `entry` if it is the account's registration or one of its deposits.
     pub(crate) fn apply_public_entry(&mut self, entry: &BucketEntry) {
-        let Some(note) = read_public_note(&self.keys, &entry.output) else { return };
+        let Some(note) = self.keys.read_public_note(&entry.output) else { return };
         let event = if note.is_registered { Event::Registration } else { Event::Deposit { amount: note.amount } };
         self.credit_note(entry, note, event);
     }
@@ -195,7 +196,7 @@ impl Account {
     /// Applies `entry`, whose payment has `nullifier_prefix`, if it pays the request with `index`.
     pub(crate) fn apply_request_entry(&mut self, index: u32, nullifier_prefix: NullifierPrefix, entry: &BucketEntry) {
         let Some(tag) = self.derive_request_tag(index).match_output(&entry.output.tag) else { return };
-        let Some(content) = decrypt_note(&self.keys, &entry.output) else { return };
+        let Some(content) = self.keys.decrypt_payment(&entry.output) else { return };
         self.record_request_count(index + 1, entry.time_ms);
         self.credit_content(entry, content, Some((index, tag)));
         self.state.unrecorded_positions.remove(&entry.position);
@@ -209,8 +210,7 @@ impl Account {
             && let Some((record, change)) = ChangeRecord::decrypt(&self.keys, &entry.output)
         {
             let is_own_attempt = |pending: &PendingPayment| {
-                pending.instruction.transfer.id == record.transfer.id
-                    && PaymentGroup::from_salt(&pending.salt) == PaymentGroup::from_salt(&record.salt)
+                pending.instruction.transfer.id == record.transfer.id && pending.salt[..8] == record.salt[..8]
             };
             if !self.state.pending.iter().any(is_own_attempt) {
                 self.watch_unknown_requests();
@@ -246,7 +246,7 @@ impl Account {
     /// Credits the `entries` that pay the wallet, whatever their tags. Returns the positions of the new unspent notes.
     fn credit_decrypted_entries(&mut self, entries: &[BucketEntry]) -> Vec<u64> {
         let unknown = entries.par_iter().filter(|entry| !self.state.notes.contains_key(&entry.position));
-        let decrypted = unknown.filter_map(|entry| Some((entry, decrypt_note(&self.keys, &entry.output)?)));
+        let decrypted = unknown.filter_map(|entry| Some((entry, self.keys.decrypt_payment(&entry.output)?)));
         let mut positions = Vec::new();
         for (entry, content) in decrypted.collect::<Vec<_>>() {
             self.credit_payment(entry, content);
@@ -256,7 +256,7 @@ impl Account {
     }
 
     /// Credits a payment to which no lookup of a request has led. It may still be the payment of one.
-    pub(crate) fn credit_payment(&mut self, entry: &BucketEntry, content: NoteContent) {
+    pub(crate) fn credit_payment(&mut self, entry: &BucketEntry, content: (Note, NoteContent)) {
         self.credit_content(entry, content, self.find_request(&entry.output.tag));
     }
 
@@ -267,8 +267,8 @@ impl Account {
     }
 
     /// `request` is the index and the tag that the output matches. Its payer may still hold another copy's request.
-    fn credit_content(&mut self, entry: &BucketEntry, content: NoteContent, request: Option<(u32, NoteTag)>) {
-        let (note, memo, fingerprint, nonce) = content;
+    fn credit_content(&mut self, entry: &BucketEntry, content: (Note, NoteContent), request: Option<(u32, NoteTag)>) {
+        let (note, NoteContent { memo, request_fingerprint: fingerprint, request_nonce: nonce, .. }) = content;
         let request = request.map(|(index, tag)| (index, nonce.map_or(tag, |nonce| nonce.insert_into(tag))));
         let request = request.filter(|(index, tag)| {
             let issued = self.state.issued_requests.get(index).filter(|issued| issued.tag == *tag);
@@ -355,7 +355,7 @@ impl Account {
 
     pub(crate) fn pays_bare_address(&self, instruction: &Instruction) -> bool {
         let Instruction { request, encryption_key, .. } = instruction;
-        request.is_none() && encryption_key.is_some_and(|key| key != self.keys.address.encryption_key)
+        request.is_none() && encryption_key.is_some_and(|key| key != self.keys.get_address().encryption_key)
     }
 
     /// Call it before the pending payment with `id` is first recorded as committed.

@@ -2,6 +2,7 @@
 
 use super::Account;
 use crate::{Destination, Event, HistoryEntry, Instruction, PaymentGroup, PaymentId, Result, Transfer, WalletError};
+use septet_account::PaymentLabel;
 use septet_ledger::RuleVersion;
 use std::collections::{HashMap, HashSet};
 
@@ -21,12 +22,15 @@ impl Account {
 
     /// Returns the group of the committed payment with exactly `id`. One in 65,536 of versions up to 0.2.0 has a random one.
     pub fn get_payment_group(&self, id: &PaymentId) -> Option<PaymentGroup> {
-        Some(PaymentGroup::from_salt(&self.state.sent.get(id)?.salt)).filter(PaymentGroup::is_derived)
+        PaymentLabel::from_first_circuit_salt(&self.state.sent.get(id)?.salt).get_group()
     }
 
     /// Returns whether a version up to 0.2.0, which recorded no group, made the committed payment with exactly `id`.
     pub fn is_from_earlier_version(&self, id: &PaymentId) -> bool {
-        self.state.sent.get(id).is_some_and(|sent| PaymentGroup::from_salt(&sent.salt).is_unmarked())
+        self.state
+            .sent
+            .get(id)
+            .is_some_and(|sent| PaymentLabel::from_first_circuit_salt(&sent.salt) == PaymentLabel::Unmarked)
     }
 
     /// Returns the committed and the pending transfers by [`PaymentId::get_caller_key`], including aliases.
@@ -101,7 +105,7 @@ impl Account {
             let Some((terms, sent)) = get_terms(transfer).zip(self.state.sent.get(id)) else { continue };
             let has_name =
                 batch_ids.contains(id) || self.state.id_aliases.range(id.to_request_range()).next().is_some();
-            if PaymentGroup::from_salt(&sent.salt).is_confirmed() {
+            if PaymentLabel::from_first_circuit_salt(&sent.salt) == PaymentLabel::Confirmed {
                 references.remove(&terms);
             } else if self.is_from_earlier_version(id) && !has_name {
                 references.insert(terms, entry.reference);

@@ -11,10 +11,11 @@ pub use assembly::Prover;
 pub(crate) use assembly::{PaymentContext, UnprovedPayment};
 pub(crate) use discovery::{REQUEST_GAP_LIMIT, compute_watch_deadline};
 
-use crate::keys::Keys;
+use crate::keys::FirstCircuitKeys;
 use crate::planner::SpendableNote;
 use crate::state::{Identity, Paths, State};
 use crate::{Destination, Event, HistoryEntry, Instruction, PaymentId, Result, Transfer, WalletError, storage};
+use septet_account::Keys;
 use septet_crypto::{AccountKey, Address, BankId, EscrowKeystream, FieldElement, Nullifier};
 use septet_ledger::{Genesis, NetworkFile, PaymentReference, ReturnClaim, WithdrawalClaim};
 use septet_wallet_network::is_outdated;
@@ -90,12 +91,12 @@ impl Account {
 
     /// Returns the value that the home bank needs for registration.
     pub fn get_account_key(&self) -> AccountKey {
-        self.keys.spending_key.derive_account_key()
+        self.keys.get_spending_key().derive_account_key()
     }
 
     /// Returns the account's permanent address.
     pub fn get_address(&self) -> Address {
-        self.keys.address
+        self.keys.get_address()
     }
 
     /// Returns whether the wallet has seen its registration.
@@ -202,7 +203,7 @@ impl Account {
         };
         let shared_point = self.keys.derive_escrow_randomness(&sent.salt).derive_shared_point(&escrow_key);
         let blinding = EscrowKeystream::derive(&shared_point.to_affine()).get_output_blinding();
-        Ok(ReturnClaim { reference, account_id: self.keys.address.account_id, blinding })
+        Ok(ReturnClaim { reference, account_id: self.keys.get_address().account_id, blinding })
     }
 
     /// Returns the committed or pending transfer with `id`.
@@ -220,7 +221,7 @@ impl Account {
     }
 
     fn derive_nullifier(&self, position: u64) -> Nullifier {
-        self.keys.spending_key.derive_nullifier(&self.state.notes[&position].commit(), position)
+        self.keys.get_spending_key().derive_nullifier(&self.state.notes[&position].commit(), position)
     }
 
     /// Returns whether the note at `position` is the registration or a deposit.

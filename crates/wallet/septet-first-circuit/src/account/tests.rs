@@ -1,13 +1,12 @@
 //! Rules that need days of ledger time, or the data of an earlier version.
 
 use super::Account;
+use crate::instruction::generate_salt;
 use crate::keys::Salt;
 use crate::state::Watch;
 use crate::storage::Storage;
-use crate::{
-    ConnectionSettings, Event, Instruction, Memo, PaymentGroup, PaymentId, PaymentRequest, Wallet,
-    fuzzing::WalletContent,
-};
+use crate::{ConnectionSettings, Event, Instruction, Memo, PaymentId, PaymentRequest, Wallet, fuzzing::WalletContent};
+use septet_account::PaymentLabel;
 use septet_crypto::{Amount, BankId, Note};
 use septet_ledger::view::{BucketEntry, NullifierPrefix};
 use septet_ledger::{GenesisContent, NetworkFile, NoteCiphertext, OutputNote, RuleVersion};
@@ -108,7 +107,10 @@ async fn attributes_no_payment_without_a_fingerprint_that_has_other_terms() {
         let tag = request.get_lookup_tag().derive_payment_tag(NullifierPrefix([1; 5]));
         let output = OutputNote { commitment: note.commit(), tag, ciphertext: NoteCiphertext([0; _]) };
         let entry = BucketEntry { position: 0, reference: "P1-00000000".parse().unwrap(), time_ms: 0, output };
-        account.credit_payment(&entry, (note, memo.parse().unwrap(), None, None));
+        account.credit_payment(
+            &entry,
+            (note, septet_account::NoteContent { memo: memo.parse().unwrap(), ..Default::default() }),
+        );
         let event = &account.list_history().next().unwrap().event;
         assert_eq!(matches!(event, Event::Received { tag, .. } if *tag == request.tag), expected, "{amount} {memo}");
     }
@@ -116,7 +118,7 @@ async fn attributes_no_payment_without_a_fingerprint_that_has_other_terms() {
 
 #[tokio::test]
 async fn recognizes_a_restored_payment_of_version_0_1_0() {
-    let current_salt = PaymentGroup::generate(false).generate_salt();
+    let current_salt = generate_salt(PaymentLabel::Plain);
     for (format_version, salt, expected) in [
         (RuleVersion::V1, EARLIER_VERSION_SALT, true),
         (RuleVersion::V1, current_salt, false),
@@ -167,12 +169,12 @@ async fn suspects_a_payment_only_while_it_is_ambiguous() {
 
     record_payment(&mut account, &february, EARLIER_VERSION_SALT, 0);
     account.add_id_aliases(&[february.with_id(PaymentId::derive("february"))]);
-    record_payment(&mut account, &single, PaymentGroup::generate(false).generate_salt(), 0);
+    record_payment(&mut account, &single, generate_salt(PaymentLabel::Plain), 0);
     assert!(is_suspected(&account, &[&new]), "later payments hide the first");
     account.add_id_aliases(&[january.with_id(PaymentId::derive("january"))]);
     assert!(!is_suspected(&account, &[&new]), "both payments have a name");
     account.state.id_aliases.clear();
 
-    record_payment(&mut account, &confirmed, PaymentGroup::generate(true).generate_salt(), 0);
+    record_payment(&mut account, &confirmed, generate_salt(PaymentLabel::Confirmed), 0);
     assert!(!is_suspected(&account, &[&new]), "a confirmed row has the same terms");
 }

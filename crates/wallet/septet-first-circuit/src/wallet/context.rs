@@ -188,7 +188,7 @@ impl Wallet {
         let checkpoint = status.certified_checkpoint.checkpoint;
         self.record_checkpoint(&checkpoint);
         if let Some(update) = freeze_update {
-            let (account_id, previous) = (&self.keys.address.account_id, self.state.freeze_view.as_ref());
+            let (account_id, previous) = (&self.keys.get_address().account_id, self.state.freeze_view.as_ref());
             let was_frozen = update.changes.iter().flatten().any(|change| *change == FreezeChange::Freeze(*account_id));
             self.account.state.freeze_view =
                 Some(FreezeView::apply_update(&self.banks, account_id, previous, update).await?);

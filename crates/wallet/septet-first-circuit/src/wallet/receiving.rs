@@ -3,12 +3,13 @@
 use super::change::POLL_INTERVAL;
 use super::context::get_clock_time_ms;
 use super::{SyncOptions, Wallet};
-use crate::keys::Keys;
-use crate::note_encryption::{decrypt_note, decrypt_request_payment};
+use crate::keys::FirstCircuitKeys;
+use crate::note_encryption::decrypt_request_payment;
 use crate::{
     Destination, Event, HistoryEntry, Instruction, MAX_REQUEST_LIFETIME, Memo, PaymentRequest, Receipt, Result,
     Transfer, WalletError,
 };
+use septet_account::{Keys, NoteContent};
 use septet_crypto::Amount;
 use septet_ledger::PaymentReference;
 use std::time::{Duration, Instant};
@@ -165,7 +166,7 @@ impl Wallet {
         let shared_point = self.keys.derive_escrow_randomness(&sent.salt).derive_shared_point(&escrow_key);
         Ok(Receipt {
             committee_changes: self.get_committees().get_links_before(payment.certificate.get_checkpoint()).to_vec(),
-            body: payment.body,
+            operation: septet_ledger::Operation::Payment(payment.body),
             certificate: payment.certificate,
             shared_point,
             position: change_position + 1,
@@ -178,7 +179,7 @@ impl Wallet {
         let sequence = receipt.certificate.entry.to_reference().sequence;
         let is_unspent_request_payment = || {
             self.state.notes.contains_key(&receipt.position)
-                && self.find_request(&receipt.body.outputs[1].tag).is_some()
+                && receipt.get_output().is_ok_and(|output| self.find_request(&output.tag).is_some())
         };
         self.state.unreported_entries.contains(&(sequence, true))
             && (self.state.first_seen_entries.contains(&sequence) || is_unspent_request_payment())
@@ -187,7 +188,7 @@ impl Wallet {
     /// Credits the payment of `receipt`, once. A restore finds it without a scan only after [`Self::merge_note`].
     pub async fn import_receipt(&mut self, receipt: &Receipt) -> Result<HistoryEntry> {
         let note = receipt.verify_output(&self.get_committees())?.1;
-        if note.owner != self.keys.address.account_id {
+        if note.owner != self.keys.get_address().account_id {
             return Err(WalletError::from_invalid_input("the receipt is of a payment to another account"));
         }
         let (checkpoint, reference) =
@@ -205,15 +206,16 @@ impl Wallet {
             return Err(WalletError::Unavailable("the ledger does not advance".to_owned()));
         }
         let entries = self.fetch_notes(&anchor, (position < anchor.note_count).then_some(position), None).await?;
-        let entry = entries.iter().find(|entry| {
-            (entry.position, entry.reference, entry.output) == (position, reference, receipt.body.outputs[1])
-        });
+        let output = receipt.get_output()?;
+        let entry = entries
+            .iter()
+            .find(|entry| (entry.position, entry.reference, entry.output) == (position, reference, output));
         let entry = entry
             .ok_or_else(|| WalletError::from_invalid_input("invalid receipt: its output is at another position"))?;
         // The receipt opens the note even if the payer's ciphertext does not.
-        match decrypt_note(&self.keys, &entry.output) {
+        match self.keys.decrypt_payment(&entry.output) {
             Some(_) => self.account.apply_scanned_entries(&[*entry]),
-            None => self.account.credit_payment(entry, (note, Memo::default(), None, None)),
+            None => self.account.credit_payment(entry, (note, NoteContent::default())),
         }
         self.account.mark_entry_reported((reference.sequence, true));
         self.save_state()?;

@@ -1,8 +1,7 @@
 //! Payment requests and their URIs.
 
-use crate::{Memo, RequestTag};
+use crate::{Keys, Memo, RequestNonce, RequestTag};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_account::RequestNonce;
 use septet_crypto::{Address, Amount, DecodeError, LedgerId, hash_value};
 use septet_ledger::NoteTag;
 use serde::{Deserialize, Serialize};
@@ -34,8 +33,52 @@ pub struct PaymentRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RequestFingerprint([u8; 8]);
 
-pub(crate) fn get_ledger_prefix(ledger_id: &LedgerId) -> [u8; 4] {
+/// Returns the part of `ledger_id` that a request names.
+pub fn get_ledger_prefix(ledger_id: &LedgerId) -> [u8; 4] {
     ledger_id.0.0.as_chunks().0[0]
+}
+
+/// The bytes of a request's secret that a payment returns to the payee, inside the output's ciphertext.
+pub type SecretHint = [u8; 8];
+
+/// The indexes of the hint in a request's name. The output's tag has bytes 3 and 4, and its content has the nonce.
+const HINT_INDEXES: [usize; 8] = [0, 1, 2, 5, 6, 7, 8, 9];
+/// The rest of the secret, for which a payment has no room. It derives from the bytes before it.
+const DERIVED_BYTES: std::ops::Range<usize> = 10..12;
+
+impl Keys {
+    /// Creates a request from fresh, secret `entropy`. It needs no state, so no copy of the wallet issues it again.
+    pub fn create_request(
+        &self,
+        ledger_id: &LedgerId,
+        amount: Option<Amount>,
+        memo: Memo,
+        expiry_seconds: u64,
+        entropy: [u8; 32],
+    ) -> PaymentRequest {
+        let mut tag = NoteTag(*self.derive_key("request-name", &(entropy, ledger_id, amount, &memo, expiry_seconds)));
+        let suffix = self.derive_secret_suffix(&tag);
+        tag.0[DERIVED_BYTES].copy_from_slice(&suffix);
+        let ledger_prefix = get_ledger_prefix(ledger_id);
+        PaymentRequest { address: self.address, ledger_prefix, tag, expiry_seconds, amount, memo }
+    }
+
+    fn derive_secret_suffix(&self, name: &NoteTag) -> [u8; 2] {
+        *self.derive_key("request-suffix", &&name.0[..DERIVED_BYTES.start])
+    }
+
+    /// Returns the name of the request that an output with `output_tag` pays, from what its payer has encrypted.
+    ///
+    /// The first candidate is right for a request of [`Self::create_request`]. An earlier one takes up to 65,536 hashes.
+    pub fn recover_request_name(&self, output_tag: &NoteTag, hint: SecretHint, nonce: RequestNonce) -> Option<NoteTag> {
+        let mut name = nonce.insert_into(*output_tag);
+        HINT_INDEXES.into_iter().zip(hint).for_each(|(index, byte)| name.0[index] = byte);
+        let first_suffix = u16::from_le_bytes(self.derive_secret_suffix(&name));
+        (0..=u16::MAX).find_map(|difference| {
+            name.0[DERIVED_BYTES].copy_from_slice(&(first_suffix ^ difference).to_le_bytes());
+            RequestTag::remove_nonce(name).match_output(output_tag).map(|_| name)
+        })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,7 +96,7 @@ struct Parameters {
 }
 
 impl PaymentRequest {
-    /// Returns the tag from which that of output 1 derives. Two copies of a wallet can issue the same.
+    /// Returns the tag from which that of output 1 derives. Two copies of a wallet up to version 0.3.0 can issue the same.
     pub fn get_lookup_tag(&self) -> RequestTag {
         RequestTag::remove_nonce(self.tag)
     }
@@ -72,6 +115,10 @@ impl PaymentRequest {
             Some(fingerprint) => fingerprint == self.compute_fingerprint(),
             None => self.amount.is_none_or(|requested| requested == amount) && self.memo == *memo,
         }
+    }
+
+    pub(crate) fn get_secret_hint(&self) -> SecretHint {
+        HINT_INDEXES.map(|index| self.tag.0[index])
     }
 
     fn compute_checksum(&self) -> [u8; 4] {

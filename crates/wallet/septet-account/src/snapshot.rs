@@ -1,0 +1,78 @@
+//! What a wallet leaves at its hosts when it deletes its messages: all that a scan cannot restore from the seed.
+//!
+//! A snapshot only names ledger data, which a wallet then reads. An old one therefore costs reads, and credits nothing twice.
+
+use crate::Account;
+use crate::jobs::{Job, JobId};
+use crate::notes::PositionUse;
+use crate::notices::{AnnouncedPayment, watch_payment};
+use crate::receiving::Reception;
+use crate::records::{FORMAT_VERSION, IndexKey};
+use crate::step::Step;
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_crypto::Amount;
+use septet_crypto::encoding::{decode_versioned, encode_versioned};
+use septet_ledger::Sequence;
+
+const ANNOUNCED_PAYMENT_BYTES: usize = 80;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Snapshot {
+    /// The positions of the unabsorbed notes.
+    positions: Vec<u64>,
+    /// The received payments whose position is not known yet.
+    sequences: Vec<Sequence>,
+    announced_payments: Vec<AnnouncedPayment>,
+    may_lack_payments: bool,
+}
+
+impl Account {
+    /// Returns the snapshot with which the driver acknowledges all messages that it has passed to the core.
+    ///
+    /// `None` means that it would exceed `max_bytes`. The messages must then stay until more notes are absorbed.
+    pub fn create_snapshot(&self, max_bytes: usize) -> Option<Vec<u8>> {
+        let mut snapshot = Snapshot {
+            positions: self.notes.list_positions(0).take(max_bytes).collect(),
+            sequences: Vec::new(),
+            announced_payments: Vec::new(),
+            may_lack_payments: self.progress.may_lack_payments,
+        };
+        for id in self.jobs.list_reads().take(max_bytes) {
+            match id {
+                JobId::ReadOutput(position) => snapshot.positions.push(position),
+                JobId::LocateOutput(sequence) => snapshot.sequences.push(sequence),
+                JobId::StoreReceipt(_) => {}
+            }
+        }
+        // A flood of notices must not keep the mailbox full.
+        let free_bytes = max_bytes.checked_sub(encode_versioned(FORMAT_VERSION, &snapshot).len())?;
+        let mut payments = self.notices.list_payments();
+        snapshot.announced_payments.extend(payments.by_ref().take(free_bytes / ANNOUNCED_PAYMENT_BYTES));
+        snapshot.may_lack_payments |= payments.next().is_some();
+        Some(encode_versioned(FORMAT_VERSION, &snapshot))
+    }
+}
+
+pub(crate) fn merge_snapshot(account: &mut Account, step: &mut Step, bytes: &[u8]) {
+    let Ok(snapshot) = decode_versioned::<Snapshot>(FORMAT_VERSION, bytes) else {
+        account.progress.may_lack_payments = true;
+        return;
+    };
+    account.progress.may_lack_payments |= snapshot.may_lack_payments;
+    for position in snapshot.positions {
+        if PositionUse::read(step, position).note.is_none() {
+            account.jobs.add_job(step, Job::ReadOutput(position));
+        }
+    }
+    for sequence in snapshot.sequences {
+        if step.read_index::<Reception>(IndexKey::Reception(sequence)).is_none() {
+            let (receipt, excluded_positions) = Default::default();
+            account
+                .jobs
+                .add_job(step, Job::LocateOutput { sequence, amount: Amount::ZERO, receipt, excluded_positions });
+        }
+    }
+    for payment in snapshot.announced_payments {
+        watch_payment(account, step, payment, None);
+    }
+}
