@@ -75,6 +75,10 @@ pub fn create_router<E: Environment>(worker: Arc<Worker<E>>, directory: &BankDir
     };
     let wait_for_tag = async |call: Call<E>, uri: Uri| call.finish_response(call.wait_for_tag(uri.path()).await);
     let get_proving_key = async |call: Call<E>, uri: Uri| call.finish_response(call.get_proving_key(uri.path()).await);
+    let get_proving_key_part =
+        async |call: Call<E>, uri: Uri| call.finish_response(call.get_proving_key_part(uri.path()).await);
+    let get_note_operation =
+        async |call: Call<E>, uri: Uri| call.finish_response(call.get_note_operation(uri.path()).await);
     let get_parameters = async |call: Call<E>, uri: Uri| call.finish_response(call.get_parameters(uri.path()).await);
     let get_status = async |call: Call<E>| {
         let response = call.finish_response(call.get_status(BINARY_MEDIA_TYPE, encode_response));
@@ -103,6 +107,8 @@ pub fn create_router<E: Environment>(worker: Arc<Worker<E>>, directory: &BankDir
         .route(endpoint::PARAMETERS.path, get(get_parameters))
         .route(endpoint::CHECKPOINT.path, get(get_checkpoint))
         .route(endpoint::PROVING_KEY.path, get(get_proving_key))
+        .route(endpoint::PROVING_KEY_PART.path, get(get_proving_key_part))
+        .route(endpoint::NOTE_OPERATION.path, get(get_note_operation))
         .route(endpoint::GENESIS.path, create_document_route(&directory.genesis))
         .route(endpoint::OPENAPI.path, create_document_route(&septet_api::generate_openapi_document()))
         .fallback(async |call: Call<E>| call.finish_response(Err(ErrorCode::NotFound.into())))
@@ -213,9 +219,33 @@ impl<E: Environment> Call<E> {
         Ok(encode_response(&self.api.worker.answer_query(Q::from_path(path)?).await?))
     }
 
-    /// Each file is read once, and all downloads share that copy. An unknown hash never waits for the disk.
+    async fn get_note_operation(&self, path: &str) -> Result<Response<Bytes>, ApiError> {
+        let (worker, position): (_, u64) =
+            (&self.api.worker, endpoint::NOTE_OPERATION.parse_parameter(path, "position")?);
+        let query = view::GetBucket { prefix: 0, prefix_bits: 0, positions: position..position.saturating_add(1) };
+        let operation = match worker.answer_query(query).await?.entries.pop() {
+            Some(entry) => worker.answer_query(view::GetWalletOperation(entry.reference.sequence)).await?,
+            None => None,
+        };
+        Ok(create_response(BINARY_MEDIA_TYPE, UNCACHEABLE, encode_response(&operation)))
+    }
+
     async fn get_proving_key(&self, path: &str) -> Result<Response<Bytes>, ApiError> {
-        let hash = endpoint::PROVING_KEY.parse_parameter(path, "hash")?;
+        let key = self.load_proving_key(endpoint::PROVING_KEY.parse_parameter(path, "hash")?).await?;
+        Ok(create_response(BINARY_MEDIA_TYPE, IMMUTABLE, key))
+    }
+
+    async fn get_proving_key_part(&self, path: &str) -> Result<Response<Bytes>, ApiError> {
+        const MAX_PART_BYTES: usize = 1 << 20;
+        let parse_number = |name| endpoint::PROVING_KEY_PART.parse_parameter::<usize>(path, name);
+        let (offset, size) = (parse_number("offset")?, parse_number("size")?.min(MAX_PART_BYTES));
+        let key = self.load_proving_key(endpoint::PROVING_KEY_PART.parse_parameter(path, "hash")?).await?;
+        let part = &key[offset.min(key.len())..offset.saturating_add(size).min(key.len())];
+        Ok(create_response(BINARY_MEDIA_TYPE, IMMUTABLE, encode_response(&(key.len() as u64, part))))
+    }
+
+    /// Each file is read once, and all downloads share that copy. An unknown hash never waits for the disk.
+    async fn load_proving_key(&self, hash: Digest) -> Result<Bytes, ApiError> {
         let view = self.api.worker.ledger.get_last_view().ok_or(ErrorCode::Unavailable)?;
         if !view.status.parameters.circuits.iter().any(|circuit| circuit.proving_key_hash == hash) {
             return Err(ErrorCode::NotFound.into());
@@ -226,7 +256,7 @@ impl<E: Environment> Call<E> {
             None => self.api.worker.read_proving_key(hash).await.ok_or(ErrorCode::NotFound)?.into(),
         };
         keys.insert(hash, key.clone());
-        Ok(create_response(BINARY_MEDIA_TYPE, IMMUTABLE, key))
+        Ok(key)
     }
 }
 

@@ -2,21 +2,23 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt as _, stream::FuturesUnordered};
+use futures::{StreamExt as _, future::try_join_all, stream::FuturesUnordered};
 use rand::seq::SliceRandom as _;
 use septet_crypto::{AccountId, BankId, MAX_FAULTY_BANKS, NoteCommitment, PartialNoteTree};
-use septet_ledger::{CommitCertificate, CurrentCommittee, view::ProvingParameters};
+use septet_ledger::{CommitCertificate, CurrentCommittee, GatewayId, view::ProvingParameters};
 use septet_mailbox::{
     Context, FreezeView, GetContext, GetFreezeChanges, GetFreezeShards, GetParameters, GetTile, HostRequest,
     MailboxError, NoteLocation, TILE_NODE_COUNT, Witness,
 };
-use septet_oblivious::{Destination, get_time_ms};
-use tokio::time::{sleep, timeout};
+use septet_oblivious::{Destination, RequestOptions, get_time_ms};
+use tokio::time::timeout;
 
-use crate::{HostError, MailboxClient};
+use crate::{HostError, MailboxClient, decode_response, encode_request};
 
-/// The time without a valid response after which one more host is asked.
-const HEDGE_DELAY: Duration = Duration::from_millis(700);
+/// A read gives up after this many hosts, so that an overload of all does not multiply it further.
+const MAX_ASKED_HOSTS: usize = 4;
+/// The usual time until a host has the anchor after a commit.
+const ANCHOR_DELAY: Duration = Duration::from_millis(300);
 /// Covers the time for which a host waits for an anchor.
 const ANCHOR_WAIT: Duration = Duration::from_millis(2_200);
 /// How long a recent context waits for that of the second host.
@@ -27,11 +29,12 @@ const MAX_CONTEXT_AGE_MS: u64 = 2_500;
 const MAX_SEARCHED_TILES: usize = 16;
 
 impl MailboxClient {
-    /// Returns all hosts in random order. A wallet that preferred its own would show which they are.
+    /// Returns random hosts, with those that have failed last. A wallet that preferred its own would show which they are.
     fn shuffle_hosts(&self) -> Vec<String> {
-        let mut hosts =
-            Vec::from_iter(self.relays.get_discovery().get_directory().hosts.iter().map(|host| host.name.clone()));
+        let mut hosts = self.list_hosts();
         hosts.shuffle(&mut rand::rng());
+        hosts.sort_by_cached_key(|host| self.is_suspected(host));
+        hosts.truncate(MAX_ASKED_HOSTS);
         hosts
     }
 
@@ -40,30 +43,19 @@ impl MailboxClient {
         &self,
         hosts: &[String],
         request: &R,
-        hedge_delay: Duration,
         verify_response: impl Fn(R::Response) -> Result<T, MailboxError>,
     ) -> Result<T, HostError> {
-        let ask_host = |host: String| async {
-            let response = self.send_request(&host, request).await;
-            (host, response)
+        let accept_response = |destination: &Destination, response| {
+            let Destination::Host(host) = destination else { unreachable!("every destination is a host") };
+            let response = decode_response::<R>(host, response)?;
+            verify_response(response).map_err(|error| HostError::from_invalid_response(host, error))
         };
-        let (mut attempts, mut hosts, mut last_error) = (FuturesUnordered::new(), hosts.iter(), HostError::NoHost);
-        loop {
-            attempts.extend(hosts.next().cloned().map(ask_host));
-            tokio::select! {
-                attempt = attempts.next() => {
-                    let Some((host, response)) = attempt else { return Err(last_error) };
-                    let convert_error = |error| HostError::from_invalid_response(&host, error);
-                    match response.and_then(|response| verify_response(response).map_err(convert_error)) {
-                        Ok(result) => return Ok(result),
-                        // Only this error tells the caller that it may need the committee's changes.
-                        Err(_) if is_certificate_error(&last_error) => {}
-                        Err(error) => last_error = error,
-                    }
-                }
-                () = sleep(hedge_delay), if hosts.len() > 0 => {}
-            }
-        }
+        let destinations = Vec::from_iter(hosts.iter().cloned().map(Destination::Host));
+        let result = self.relays.send_to_any(&destinations, &encode_request(request), accept_response).await;
+        // Only a certificate error tells the caller that it may need the committee's changes.
+        result.map_err(|errors| {
+            errors.into_iter().min_by_key(|error| !is_certificate_error(error)).unwrap_or(HostError::NoHost)
+        })
     }
 
     /// Returns the newer context of two random hosts, so that one cannot mark a payment with an old anchor.
@@ -84,35 +76,50 @@ impl MailboxClient {
     }
 
     async fn fetch_newer_context(&self, min_note_count: u64) -> Result<Context, HostError> {
-        let committee = &CurrentCommittee(self.relays.get_discovery().get_committees().clone());
+        let committee = &CurrentCommittee(self.relays.read_discovery(|discovery| discovery.get_committees().clone()));
         let (hosts, request) = (self.shuffle_hosts(), &GetContext { min_note_count });
-        let (client, hedge_delay) =
-            if min_note_count == 0 { (self, HEDGE_DELAY) } else { (&self.with_hedge_delay(ANCHOR_WAIT), ANCHOR_WAIT) };
-        let ask_half = |hosts| client.ask_hosts(hosts, request, hedge_delay, |response| response.verify(committee));
-        let mut results = FuturesUnordered::from_iter(<[_; 2]>::from(hosts.split_at(hosts.len() / 2)).map(ask_half));
-        let first = results.next().await.expect("there are two halves");
-        let Ok(first) = first else {
-            let second = results.next().await.expect("there are two halves");
-            return second.or_else(|error| if is_certificate_error(&error) { Err(error) } else { first });
+        let options = RequestOptions { wait: ANCHOR_DELAY * u32::from(min_note_count > 0), ..Default::default() };
+        let client = &Self::new(self.relays.with_request_options(options));
+        let halves = [0, 1].map(|index| Vec::from_iter(hosts.iter().skip(index).step_by(2).cloned()));
+        let halves = &halves;
+        let ask_half = |index: usize| async move {
+            (index, client.ask_hosts(&halves[index], request, |response| response.verify(committee)).await)
         };
-        let checkpoint = first.get_checkpoint();
-        let is_recent =
-            checkpoint.time_ms + MAX_CONTEXT_AGE_MS >= get_time_ms() && checkpoint.anchor.note_count >= min_note_count;
-        match timeout(if is_recent { STRAGGLER_DELAY } else { ANCHOR_WAIT }, results.next()).await {
-            Ok(Some(Ok(second))) if second.get_checkpoint().time_ms > checkpoint.time_ms => Ok(second),
-            _ => Ok(first),
-        }
+        let mut results = FuturesUnordered::from_iter([0, 1].map(ask_half));
+        let (first_index, first) = results.next().await.expect("there are two halves");
+        let is_recent = |context: &Context| {
+            let checkpoint = context.get_checkpoint();
+            checkpoint.time_ms + MAX_CONTEXT_AGE_MS >= get_time_ms() && checkpoint.anchor.note_count >= min_note_count
+        };
+        let other_hosts = &halves[1 - first_index];
+        let straggler_delay = match &first {
+            Err(_) => Duration::MAX,
+            Ok(context) if !is_recent(context) => ANCHOR_WAIT,
+            // An anchor that has just been made cannot be an old one.
+            Ok(_) if min_note_count > 0 || other_hosts.iter().all(|host| self.is_suspected(host)) => return first,
+            Ok(_) => STRAGGLER_DELAY,
+        };
+        let Ok(Some((_, second))) = timeout(straggler_delay, results.next()).await else {
+            other_hosts.iter().take(1).for_each(|host| self.relays.record_failure(GatewayId::Host(host.clone())));
+            return first;
+        };
+        // After a change of the committee or a restart, a lying host's old context verifies, and an honest host's does not.
+        let rank_result = |result: &Result<Context, HostError>| match result {
+            Ok(context) => (if is_recent(context) { 3 } else { 1 }, context.get_checkpoint().time_ms),
+            Err(error) => (if is_certificate_error(error) { 2 } else { 0 }, 0),
+        };
+        std::cmp::max_by_key(first, second, rank_result)
     }
 
     /// Returns the parameters of `context`. A wallet needs them only when `parameters_hash` has changed.
     pub async fn fetch_parameters(&self, context: &Context) -> Result<ProvingParameters, HostError> {
         let request = GetParameters(context.get_checkpoint().parameters_hash);
         let verify_parameters = |parameters| context.verify_parameters(&parameters).map(|()| parameters);
-        self.ask_hosts(&self.shuffle_hosts(), &request, HEDGE_DELAY, verify_parameters).await
+        self.ask_hosts(&self.shuffle_hosts(), &request, verify_parameters).await
     }
 
     async fn fetch_tile(&self, context: &Context, tile: GetTile) -> Result<PartialNoteTree, HostError> {
-        self.ask_hosts(&self.shuffle_hosts(), &tile, HEDGE_DELAY, |nodes| tile.verify_response(context, &nodes)).await
+        self.ask_hosts(&self.shuffle_hosts(), &tile, |nodes| tile.verify_response(context, &nodes)).await
     }
 
     /// Returns the path of `commitment` at `position` under the anchor of `context`, with at most one request.
@@ -135,20 +142,54 @@ impl MailboxClient {
         context.compute_witness(&nodes, position, commitment).ok_or(HostError::MissingNote)
     }
 
+    /// Returns the path of each position under the anchor of `context`, given the nodes of its earlier [`Witness`].
+    ///
+    /// Positions that need the same tile share one request.
+    pub async fn fetch_witnesses(
+        &self,
+        context: &Context,
+        known_nodes: &[(u64, PartialNoteTree)],
+    ) -> Result<Vec<Witness>, HostError> {
+        let mut tiles = Vec::new();
+        for tile in known_nodes.iter().filter_map(|(position, nodes)| GetTile::for_path(context, nodes, *position)) {
+            tiles.extend((!tiles.contains(&tile)).then_some(tile));
+        }
+        let mut new_nodes = PartialNoteTree::default();
+        for nodes in try_join_all(tiles.into_iter().map(|tile| self.fetch_tile(context, tile))).await? {
+            new_nodes.merge_nodes(nodes);
+        }
+        let mut witnesses = Vec::new();
+        for (position, nodes) in known_nodes {
+            let mut nodes = nodes.clone();
+            nodes.merge_nodes(new_nodes.extract_paths(&[*position], context.get_checkpoint().anchor.note_count));
+            let mut witness = context.compute_leaf_witness(&nodes, *position);
+            // The known nodes can be those of lost blocks.
+            if witness.is_none() {
+                let nodes = self.fetch_tile(context, GetTile::for_leaf(context, *position)).await?;
+                witness = context.compute_leaf_witness(&nodes, *position);
+            }
+            witnesses.push(witness.ok_or(HostError::MissingNote)?);
+        }
+        Ok(witnesses)
+    }
+
     /// Returns the path of the note `commitment` that the operation of `certificate` created.
     ///
     /// Without a correct `location`, it searches the leaves of that operation's block. The anchor must include that block.
+    /// `excluded_positions` are those of other notes with the same commitment.
     pub async fn find_witness(
         &self,
         context: &Context,
         certificate: &CommitCertificate,
         commitment: NoteCommitment,
         location: Option<&NoteLocation>,
+        excluded_positions: &[u64],
     ) -> Result<Witness, HostError> {
         let end =
             certificate.certified_checkpoint.checkpoint.note_count.min(context.get_checkpoint().anchor.note_count);
         let positions = NoteLocation::compute_min_position(certificate)..end;
-        if let Some(location) = location.filter(|location| positions.contains(&location.position)) {
+        let is_candidate = |position: &u64| positions.contains(position) && !excluded_positions.contains(position);
+        if let Some(location) = location.filter(|location| is_candidate(&location.position)) {
             match self.fetch_witness(context, location.position, commitment, &location.to_nodes(commitment)).await {
                 Err(HostError::MissingNote) => {}
                 result => return result,
@@ -157,7 +198,7 @@ impl MailboxClient {
         for index in (positions.start / TILE_NODE_COUNT..end.div_ceil(TILE_NODE_COUNT)).take(MAX_SEARCHED_TILES) {
             let first_position = index * TILE_NODE_COUNT;
             let nodes = self.fetch_tile(context, GetTile::for_leaf(context, first_position)).await?;
-            let mut candidates = positions.start.max(first_position)..end.min(first_position + TILE_NODE_COUNT);
+            let mut candidates = (first_position..first_position + TILE_NODE_COUNT).filter(is_candidate);
             if let Some(position) = candidates.find(|position| nodes.get_node((0, *position)) == Some(commitment.0)) {
                 return context.compute_witness(&nodes, position, commitment).ok_or(HostError::MissingNote);
             }
@@ -184,14 +225,15 @@ impl MailboxClient {
                 Err(MailboxError::Uncertified("freeze summary"))
             }
         };
-        let update = self.ask_hosts(&self.shuffle_hosts(), &request, HEDGE_DELAY, verify_summary).await?;
+        let update =
+            self.allow_slow_response(Duration::ZERO).ask_hosts(&self.shuffle_hosts(), &request, verify_summary).await?;
         if let Some(view) = FreezeView::from_update(root, account, previous, &update) {
             return Ok(view);
         }
         let fetch_shards = |account_count| async move {
             let request = GetFreezeShards::for_account(root, account, account_count);
             let verify_excerpt = |excerpt| FreezeView::from_excerpt(&request, account, &excerpt);
-            self.ask_hosts(&self.shuffle_hosts(), &request, HEDGE_DELAY, verify_excerpt).await
+            self.allow_slow_response(Duration::ZERO).ask_hosts(&self.shuffle_hosts(), &request, verify_excerpt).await
         };
         // The group is too large if the list is uneven, or if the host has understated the number of accounts.
         match fetch_shards(update.summary.account_count).await {

@@ -15,9 +15,9 @@ use axum::http::{Request, Response, StatusCode, header::CONTENT_TYPE};
 use bytes::Bytes;
 use septet_api::{ClientError, endpoint::BINARY_MEDIA_TYPE};
 use septet_crypto::LedgerId;
-use septet_ledger::{HOSTS_PER_MAILBOX, HostEntry};
+use septet_ledger::{GatewayId, HOSTS_PER_MAILBOX, HostEntry};
 use septet_mailbox::{HostRequest, MailboxError, Refusal, RefusalCode};
-use septet_oblivious::{Destination, ObliviousClient};
+use septet_oblivious::{Destination, ObliviousClient, RequestOptions};
 
 pub use delivery::Delivery;
 pub use owner::OwnerSession;
@@ -70,8 +70,28 @@ impl MailboxClient {
 
     /// Returns the two hosts of the address with `encryption_key`.
     pub fn select_hosts(&self, encryption_key: &[u8; 32]) -> Result<[HostEntry; HOSTS_PER_MAILBOX], HostError> {
-        let discovery = self.relays.get_discovery();
-        Ok(discovery.get_directory().select_hosts(encryption_key).ok_or(HostError::NoHost)?.map(Clone::clone))
+        self.relays.read_discovery(|discovery| {
+            Ok(discovery.get_directory().select_hosts(encryption_key).ok_or(HostError::NoHost)?.map(Clone::clone))
+        })
+    }
+
+    /// Returns the directory's entry of the host with `name`.
+    pub fn find_host(&self, name: &str) -> Option<HostEntry> {
+        self.relays.read_discovery(|discovery| discovery.get_directory().find_host(name).cloned())
+    }
+
+    /// Returns the names of all hosts.
+    pub fn list_hosts(&self) -> Vec<String> {
+        self.relays.read_discovery(|known| known.get_directory().hosts.iter().map(|host| host.name.clone()).collect())
+    }
+
+    /// Returns the time after which a small request is overdue.
+    pub fn get_hedge_delay(&self) -> Duration {
+        self.relays.get_hedge_delay()
+    }
+
+    fn is_suspected(&self, host: &str) -> bool {
+        self.relays.is_suspected(&GatewayId::Host(host.to_owned()))
     }
 
     /// Returns the unverified response of `host` to `request`.
@@ -80,12 +100,14 @@ impl MailboxClient {
         decode_response::<R>(host, response)
     }
 
-    fn with_hedge_delay(&self, delay: Duration) -> Self {
-        Self::new(self.relays.with_hedge_delay(delay))
+    /// Returns a client for requests that a host may hold for `wait`, and whose responses can be large.
+    fn allow_slow_response(&self, wait: Duration) -> Self {
+        let options = RequestOptions { wait, received_size: Some(Default::default()), relay_index: None };
+        Self::new(self.relays.with_request_options(options))
     }
 
     fn get_ledger_id(&self) -> LedgerId {
-        self.relays.get_discovery().get_committees().get_genesis().get_ledger_id()
+        self.relays.read_discovery(|discovery| discovery.get_committees().get_genesis().get_ledger_id())
     }
 }
 

@@ -15,10 +15,10 @@ use septet_api::{
 use septet_crypto::DecodeError;
 use septet_ledger::{HOSTS_PER_MAILBOX, HostEntry};
 use septet_mailbox::{
-    Cursor, Inbox, MAX_WAIT_MS, Mailbox, OwnerCommand, OwnerKey, OwnerRequest, OwnerResponse, RefusalCode,
-    SealedSnapshot, Snapshot,
+    Cursor, HostRequest as _, Inbox, MAX_WAIT_MS, Mailbox, OwnerCommand, OwnerKey, OwnerRequest, OwnerResponse,
+    RefusalCode, SealedSnapshot, Snapshot,
 };
-use septet_oblivious::{get_time_ms, message::MAX_RESPONSE_BYTES, send_bounded_request};
+use septet_oblivious::{Destination, Traffic, get_time_ms, message::MAX_RESPONSE_BYTES, send_bounded_request};
 
 use crate::{HostError, MailboxClient, decode_response, encode_request};
 
@@ -121,8 +121,7 @@ impl OwnerSession {
 
     async fn run_command(&self, command: OwnerCommand, wait_time: Duration) -> Result<OwnerResponse, HostError> {
         let time_limit = wait_time + RESPONSE_TIMEOUT;
-        let mut client =
-            if wait_time.is_zero() { self.client.clone() } else { self.client.with_hedge_delay(time_limit) };
+        let mut client = self.client.allow_slow_response(wait_time);
         for remaining_count in (0..MAX_ATTEMPT_COUNT).rev() {
             let time_ms = get_time_ms().saturating_add_signed(self.clock_offset_ms.load(Ordering::Relaxed));
             let request = self.key.authenticate_command(
@@ -134,14 +133,14 @@ impl OwnerSession {
             )?;
             let result = match &self.direct_connection {
                 Some(connection) => {
-                    let response = send_bounded_request(
-                        connection,
-                        encode_request(&request),
-                        MAX_RESPONSE_BYTES,
-                        time_limit,
-                        |_| Ok(()),
-                    );
-                    decode_response::<OwnerRequest>(&self.host.name, response.await)
+                    let (request, host) = (encode_request(&request), Destination::Host(self.host.name.clone()));
+                    let record_traffic =
+                        |traffic| client.relays.record_traffic(Some(&host), OwnerRequest::PATH, traffic);
+                    record_traffic(Traffic::from_request(request.body().len()));
+                    let response =
+                        send_bounded_request(connection, request, MAX_RESPONSE_BYTES, time_limit, |_| Ok(())).await;
+                    response.iter().for_each(|response| record_traffic(Traffic::from_response(response.body().len())));
+                    decode_response::<OwnerRequest>(&self.host.name, response)
                 }
                 None => client.send_request(&self.host.name, &request).await,
             };
@@ -152,7 +151,7 @@ impl OwnerSession {
                         .store(time_ms.checked_signed_diff(get_time_ms()).unwrap_or_default(), Ordering::Relaxed);
                 }
                 // A slow relay has delivered the request too. The next attempt must not overtake itself again.
-                (RefusalCode::ReplayedRequest, _) => client = client.with_hedge_delay(time_limit),
+                (RefusalCode::ReplayedRequest, _) => client = client.allow_slow_response(time_limit),
                 _ => return result,
             }
         }

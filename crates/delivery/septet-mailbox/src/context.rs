@@ -79,6 +79,12 @@ impl Context {
         parameters.verify(self.get_checkpoint()).map_err(|_| MailboxError::Uncertified("parameter set"))
     }
 
+    /// Like [`Self::compute_witness`], for the leaf that `nodes` or the frontier has at `position`.
+    pub fn compute_leaf_witness(&self, nodes: &PartialNoteTree, position: u64) -> Option<Witness> {
+        let leaf = self.frontier.get_node((0, position)).or(nodes.get_node((0, position)))?;
+        self.compute_witness(nodes, position, NoteCommitment(leaf))
+    }
+
     /// Returns the path of `commitment` at `position`, if the unverified `nodes` and the frontier lead to the anchor.
     pub fn compute_witness(
         &self,

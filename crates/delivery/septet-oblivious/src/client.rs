@@ -1,113 +1,70 @@
-//! A client that reaches gateways through the relays of the directory, and fails over between them.
+//! A client that reaches gateways through the relays of the directory.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicI64, Ordering},
-    },
+    slice,
+    sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
 
-use axum::{
-    body::{Body, HttpBody as _},
-    http::{Request, Response, StatusCode, header::CONTENT_TYPE},
-};
+use axum::http::{Request, Response, header::CONTENT_TYPE};
 use bytes::Bytes;
-use futures::{StreamExt as _, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom as _;
 use septet_api::{
-    ClientError, ClientOptions, WalletQuery, decode_response,
+    ClientError, WalletQuery, decode_response,
     endpoint::BINARY_MEDIA_TYPE,
     format_submission_path,
-    transport::{Connection, Dialer, Route, create_dialer},
+    transport::{Dialer, create_dialer},
 };
-use septet_ledger::{CommitCertificate, GatewayId, Payment, RelayEntry, ScheduledKey};
-use tokio::time::{sleep, timeout};
+use septet_ledger::{CommitCertificate, GatewayId, Payment};
 
-use crate::{
-    BodyError, Destination, Discovery, DiscoveryDocument, ObliviousError, encapsulate_request, get_time_ms,
-    message::MAX_ENCAPSULATED_RESPONSE_BYTES, read_body, resources,
-};
+use crate::{Destination, Discovery, Health, Statistics, Traffic, get_time_ms, health::HedgeBudget, relay::Relay};
 
-/// Covers the largest directory, the keys of all its gateways, and hundreds of committee changes.
-const MAX_DOCUMENT_BYTES: usize = 4 << 20;
-const MAX_REFUSAL_CHARACTERS: usize = 200;
+/// The time that a bank may need to commit a payment.
+const SETTLEMENT_TIME: Duration = Duration::from_millis(500);
 
 /// How a client reaches relays.
 #[derive(Clone)]
 pub struct RelayOptions {
     /// Opens the streams to relays.
     pub dialer: Arc<dyn Dialer>,
-    /// The time limit of one attempt through one relay, including the connection and the keys.
+    /// The time without progress after which one attempt through one relay fails.
     pub timeout: Duration,
-    /// The time without a response after which the request also goes through the next relay.
+    /// A request gets another attempt once it has had no response for this time and twice the usual latency.
     pub hedge_delay: Duration,
+    /// The usual latency until the client has measured one.
+    pub initial_latency: Duration,
 }
 
 impl RelayOptions {
     /// Returns the default options, with the SOCKS5 proxy at `proxy_address` or with direct connections.
     pub fn new(proxy_address: Option<&str>) -> Result<Self, ClientError> {
-        let hedge_delay = Duration::from_millis(if proxy_address.is_some() { 3_000 } else { 700 });
-        Ok(Self { dialer: create_dialer(proxy_address)?, timeout: Duration::from_secs(20), hedge_delay })
+        let [timeout, hedge_delay, initial_latency] =
+            if proxy_address.is_some() { [60_000, 1_000, 500] } else { [20_000, 100, 150] }.map(Duration::from_millis);
+        Ok(Self { dialer: create_dialer(proxy_address)?, timeout, hedge_delay, initial_latency })
     }
 }
 
-/// Sends `request`, whose URI is a path, on `connection`, and reads a response of up to `max_size` bytes.
-///
-/// A request that is still unanswered after `time_limit` discards the connection, which may have broken silently.
-/// `reserve_body` receives the largest size that the body can have, and its result is held while the body arrives.
-pub async fn send_bounded_request<R>(
-    connection: &Connection,
-    mut request: Request<Bytes>,
-    max_size: usize,
-    time_limit: Duration,
-    reserve_body: impl FnOnce(usize) -> Result<R, ClientError>,
-) -> Result<Response<Bytes>, ClientError> {
-    let uri = format!("{}{}", connection.get_url(), request.uri());
-    *request.uri_mut() = uri.parse().map_err(|error| ClientError::Configuration(format!("{uri:?}: {error}")))?;
-    let exchange = async {
-        let (head, body) = connection.send_request(request.map(Into::into)).await?.into_parts();
-        let _reservation = reserve_body(body.size_hint().upper().unwrap_or(u64::MAX).min(max_size as u64) as usize)?;
-        match read_body(Body::new(body), max_size).await {
-            Ok(body) => Ok(Response::from_parts(head, body)),
-            Err(error @ BodyError::Incomplete) => Err(ClientError::Transport(error.to_string())),
-            Err(error @ BodyError::TooLarge(_)) => Err(ClientError::InvalidResponse(error.to_string())),
-        }
-    };
-    timeout(time_limit, exchange).await.unwrap_or_else(|_| {
-        connection.discard();
-        Err(ClientError::Transport("operation timed out".into()))
-    })
+/// How one request differs from a small one that its gateway answers at once.
+#[derive(Clone, Default)]
+pub struct RequestOptions {
+    /// The time that the gateway may wait or work before it answers. It postpones each hedge.
+    pub wait: Duration,
+    /// Counts the bytes that have arrived of a large response. No hedge starts while it grows.
+    pub received_size: Option<Arc<AtomicUsize>>,
+    /// Set by a caller with its own schedule of retries. The request then has no hedge, and starts with the relay at
+    /// this index of the preference. It uses another only after a failure that the gateway cannot have caused.
+    pub relay_index: Option<usize>,
 }
 
-struct Relay {
-    entry: RelayEntry,
-    /// An unusable URL or certificate makes only this relay fail.
-    connection: Result<Connection, ClientError>,
-    /// The relay's clock minus this machine's. With it, all clients of a relay change keys at the same instant.
-    clock_offset_ms: AtomicI64,
-    /// Held while the document is fetched, so that concurrent requests fetch it once.
-    document_lock: tokio::sync::Mutex<()>,
-}
-
-impl Relay {
-    fn new(entry: &RelayEntry, dialer: Arc<dyn Dialer>) -> Self {
-        let root_certificates = entry.tls_certificate.clone().map(String::into_bytes);
-        let options = ClientOptions { allow_direct_connection: true, root_certificates, ..Default::default() };
-        let connection = Route::new(&entry.url, &options, dialer).map(|route| Connection::new(route.into()));
-        Self { entry: entry.clone(), connection, clock_offset_ms: 0.into(), document_lock: Default::default() }
-    }
-
-    fn get_time_ms(&self) -> u64 {
-        get_time_ms().saturating_add_signed(self.clock_offset_ms.load(Ordering::Relaxed))
-    }
-}
-
-struct State {
+pub(crate) struct State {
     discovery: Discovery,
+    discovery_revision: u64,
     /// The relays of the directory, in the order in which requests try them.
-    relays: Vec<Arc<Relay>>,
+    pub relays: Vec<Arc<Relay>>,
+    pub health: Health,
+    pub hedge_budget: HedgeBudget,
+    statistics: Statistics,
 }
 
 impl State {
@@ -129,21 +86,30 @@ impl State {
 /// A relay can link the requests of one client. A gateway cannot, because each has its own HPKE context.
 #[derive(Clone)]
 pub struct ObliviousClient {
-    state: Arc<Mutex<State>>,
-    options: RelayOptions,
+    pub(crate) state: Arc<Mutex<State>>,
+    pub(crate) options: RelayOptions,
+    pub(crate) request_options: RequestOptions,
 }
 
 impl ObliviousClient {
     /// Creates a client that prefers a random relay of `discovery`. It connects on demand.
     pub fn new(discovery: Discovery, options: RelayOptions) -> Self {
-        let mut state = State { discovery, relays: Vec::new() };
+        let (health, statistics) = Default::default();
+        let mut state = State {
+            discovery,
+            discovery_revision: 0,
+            relays: Vec::new(),
+            health,
+            hedge_budget: HedgeBudget::new(),
+            statistics,
+        };
         state.update_relays(&options.dialer);
-        Self { state: Arc::new(state.into()), options }
+        Self { state: Arc::new(state.into()), options, request_options: RequestOptions::default() }
     }
 
-    /// Returns a clone with another [`RelayOptions::hedge_delay`]. A long poll needs one that exceeds its wait.
-    pub fn with_hedge_delay(&self, hedge_delay: Duration) -> Self {
-        Self { state: self.state.clone(), options: RelayOptions { hedge_delay, ..self.options.clone() } }
+    /// Returns a clone whose requests have `request_options`.
+    pub fn with_request_options(&self, request_options: RequestOptions) -> Self {
+        Self { state: self.state.clone(), options: self.options.clone(), request_options }
     }
 
     /// Returns what the client knows by now. A client that starts from it needs no request for the same keys.
@@ -151,10 +117,21 @@ impl ObliviousClient {
         self.state.lock().discovery.clone()
     }
 
+    /// Returns the result of `read` for what the client knows, without a copy.
+    pub fn read_discovery<T>(&self, read: impl FnOnce(&Discovery) -> T) -> T {
+        read(&self.state.lock().discovery)
+    }
+
+    /// Returns a number that grows whenever the result of [`Self::get_discovery`] may have changed.
+    pub fn get_discovery_revision(&self) -> u64 {
+        self.state.lock().discovery_revision
+    }
+
     /// Changes what the client knows, for example to add a directory that a bank has sent.
     pub fn update_discovery<T>(&self, update: impl FnOnce(&mut Discovery) -> T) -> T {
         let mut state = self.state.lock();
         let result = update(&mut state.discovery);
+        state.discovery_revision += 1;
         state.update_relays(&self.options.dialer);
         result
     }
@@ -167,6 +144,58 @@ impl ObliviousClient {
     /// Makes requests try the relay with `name` first, until another one answers a request sooner.
     pub fn prefer_relay(&self, name: &str) {
         self.state.lock().relays.sort_by_key(|relay| relay.entry.name != name);
+    }
+
+    pub(crate) fn demote_relay(&self, name: &str) {
+        self.state.lock().relays.sort_by_key(|relay| relay.entry.name == name);
+    }
+
+    /// Returns the order of the relays, the latency and the recent failures.
+    pub fn get_health(&self) -> Health {
+        let mut health = self.state.lock().health.clone();
+        health.relays = self.list_relays();
+        health
+    }
+
+    /// Continues from the result of [`Self::get_health`] in an earlier process.
+    pub fn restore_health(&self, health: Health) {
+        health.relays.iter().rev().for_each(|name| self.prefer_relay(name));
+        self.state.lock().health = health;
+    }
+
+    /// Returns whether `gateway` has recently failed or stalled, and has not answered since.
+    pub fn is_suspected(&self, gateway: &GatewayId) -> bool {
+        self.state.lock().health.is_suspected(gateway, get_time_ms())
+    }
+
+    /// Makes requests prefer other gateways to `gateway` for a while.
+    pub fn record_failure(&self, gateway: GatewayId) {
+        self.state.lock().health.record_failure(gateway, get_time_ms());
+    }
+
+    pub(crate) fn get_latency(&self) -> Duration {
+        self.state.lock().health.get_latency().unwrap_or(self.options.initial_latency)
+    }
+
+    /// Returns the time after which a small request on an open connection is overdue.
+    pub fn get_hedge_delay(&self) -> Duration {
+        self.options.hedge_delay + 2 * self.get_latency()
+    }
+
+    /// Returns the traffic of this client and its clones.
+    pub fn get_statistics(&self) -> Statistics {
+        self.state.lock().statistics.clone()
+    }
+
+    /// Counts `traffic` for the resource at `path` of `destination`, or of a relay.
+    pub fn record_traffic(&self, destination: Option<&Destination>, path: &str, traffic: Traffic) {
+        self.state.lock().statistics.record_traffic(destination, path, traffic);
+    }
+
+    /// Connects to the preferred relay ahead of the first request.
+    pub async fn open_connection(&self) -> Result<(), ClientError> {
+        let Some(relay) = self.state.lock().relays.first().cloned() else { return Ok(()) };
+        relay.open_connection(self).await.map(drop)
     }
 
     /// Submits `payment` and returns its unverified certificate, as `ApiClient::submit_with_hold` does.
@@ -188,7 +217,8 @@ impl ObliviousClient {
     ) -> Result<CommitCertificate, ClientError> {
         let request = Request::post(format_submission_path(hold)).header(CONTENT_TYPE, BINARY_MEDIA_TYPE);
         let request = request.body(payment).expect("the path and the header are valid");
-        let response = self.with_hedge_delay(self.options.hedge_delay + hold).send_request(worker, &request).await?;
+        let options = RequestOptions { wait: hold + SETTLEMENT_TIME, ..RequestOptions::default() };
+        let response = self.with_request_options(options).send_request(worker, &request).await?;
         decode_response(response.status().as_u16(), response.body())
     }
 
@@ -203,143 +233,15 @@ impl ObliviousClient {
         decode_response(response.status().as_u16(), response.body())
     }
 
-    /// Returns the response of `destination` to `request`, whatever its status. No relay can forge it.
+    /// Like [`Self::send_to_any`], and returns the response of `destination` whatever its status.
     ///
-    /// The request must be idempotent, because it can arrive through several relays. An error means that none of them
-    /// returned a response, which is also the case if the destination is down.
+    /// An error means that no relay has returned a response, which is also the case if the destination is down.
     pub async fn send_request(
         &self,
         destination: &Destination,
         request: &Request<Bytes>,
     ) -> Result<Response<Bytes>, ClientError> {
-        let (mut attempts, mut tried_relays, mut failures) = (FuturesUnordered::new(), Vec::new(), Vec::new());
-        loop {
-            // An attempt can bring a directory with further relays.
-            let next_relay =
-                self.state.lock().relays.iter().find(|relay| !tried_relays.contains(&relay.entry)).cloned();
-            if let Some(relay) = next_relay.clone() {
-                tried_relays.push(relay.entry.clone());
-                attempts.push(async move { (self.send_through_relay(&relay, destination, request).await, relay) });
-            }
-            tokio::select! {
-                attempt = attempts.next() => match attempt {
-                    Some((Ok(response), relay)) => {
-                        self.prefer_relay(&relay.entry.name);
-                        return Ok(response);
-                    }
-                    Some((Err(AttemptError::Request(error)), _)) => {
-                        return Err(ClientError::Configuration(error.to_string()));
-                    }
-                    Some((Err(AttemptError::Relay(cause)), relay)) => {
-                        failures.push(format!("relay {}: {cause}", relay.entry.name));
-                    }
-                    None => return Err(ClientError::Transport(failures.join("; "))),
-                },
-                () = sleep(self.options.hedge_delay), if next_relay.is_some() => {}
-            }
-        }
+        let result = self.send_to_any(slice::from_ref(destination), request, |_, response| response).await;
+        result.map_err(|mut errors| errors.pop().expect("each destination has an error"))
     }
-
-    async fn send_through_relay(
-        &self,
-        relay: &Relay,
-        destination: &Destination,
-        request: &Request<Bytes>,
-    ) -> Result<Response<Bytes>, AttemptError> {
-        let gateway = destination.get_gateway();
-        let key = self.acquire_key(relay, &gateway, None).await?;
-        match self.send_with_key(relay, destination, &key, request).await {
-            // The gateway refuses a key of another day, or of a schedule that a newer directory has replaced.
-            Err(AttemptError::Relay(RelayFailure::Refusal { status: StatusCode::BAD_REQUEST, .. })) => {
-                let new_key = self.acquire_key(relay, &gateway, Some(&key)).await?;
-                self.send_with_key(relay, destination, &new_key, request).await
-            }
-            result => result,
-        }
-    }
-
-    /// Returns the key of `gateway` by the clock of `relay`. It fetches the relay's document if that is `refused_key`.
-    async fn acquire_key(
-        &self,
-        relay: &Relay,
-        gateway: &GatewayId,
-        refused_key: Option<&ScheduledKey>,
-    ) -> Result<ScheduledKey, RelayFailure> {
-        let find_key = || {
-            let key = self.state.lock().discovery.find_key(gateway, relay.get_time_ms()).cloned();
-            key.filter(|key| Some(key) != refused_key)
-        };
-        if let Some(key) = find_key() {
-            return Ok(key);
-        }
-        let fetch_key = async {
-            let _guard = relay.document_lock.lock().await;
-            if find_key().is_none() {
-                self.fetch_document(relay).await?;
-            }
-            find_key().ok_or_else(|| RelayFailure::MissingKey(gateway.clone()))
-        };
-        let timeout_error = || ClientError::Transport("operation timed out".into()).into();
-        timeout(self.options.timeout, fetch_key).await.unwrap_or_else(|_| Err(timeout_error()))
-    }
-
-    async fn fetch_document(&self, relay: &Relay) -> Result<(), RelayFailure> {
-        let request = Request::get(resources::DISCOVERY_PATH).body(Bytes::new()).expect("the path is valid");
-        let document: DiscoveryDocument =
-            decode_response(200, &self.call_relay(relay, request, MAX_DOCUMENT_BYTES).await?)?;
-        let clock_offset_ms = document.time_ms.checked_signed_diff(get_time_ms()).unwrap_or_default();
-        relay.clock_offset_ms.store(clock_offset_ms, Ordering::Relaxed);
-        // A relay whose directory is outdated can still have the keys, and the caller reports a missing one.
-        let _ = self.update_discovery(|discovery| discovery.add_document(document));
-        Ok(())
-    }
-
-    async fn send_with_key(
-        &self,
-        relay: &Relay,
-        destination: &Destination,
-        key: &ScheduledKey,
-        request: &Request<Bytes>,
-    ) -> Result<Response<Bytes>, AttemptError> {
-        let (ciphertext, decapsulator) = encapsulate_request(key, request).map_err(AttemptError::Request)?;
-        let outer = Request::post(destination.format_relay_path()).header(CONTENT_TYPE, resources::REQUEST_MEDIA_TYPE);
-        let outer = outer.body(ciphertext.into()).expect("the directory lists the destination, so its path is valid");
-        let ciphertext = self.call_relay(relay, outer, MAX_ENCAPSULATED_RESPONSE_BYTES).await?;
-        Ok(decapsulator.decapsulate_response(&ciphertext).map_err(RelayFailure::InvalidResponse)?)
-    }
-
-    async fn call_relay(&self, relay: &Relay, request: Request<Bytes>, max_size: usize) -> Result<Bytes, RelayFailure> {
-        let connection = relay.connection.as_ref().map_err(Clone::clone)?;
-        let (head, body) =
-            send_bounded_request(connection, request, max_size, self.options.timeout, |_| Ok(())).await?.into_parts();
-        if head.status == StatusCode::OK {
-            return Ok(body);
-        }
-        // Wallets print the message, so it is shortened and limited to printable ASCII.
-        let error: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
-        let characters = error["message"].as_str().unwrap_or("no message").chars();
-        let message = characters.filter(|character| matches!(character, ' '..='~')).take(MAX_REFUSAL_CHARACTERS);
-        Err(RelayFailure::Refusal { status: head.status, message: message.collect() })
-    }
-}
-
-#[derive(Debug, thiserror::Error)]
-enum RelayFailure {
-    #[error(transparent)]
-    Exchange(#[from] ClientError),
-    #[error("HTTP status {}: {message}", status.as_u16())]
-    Refusal { status: StatusCode, message: String },
-    #[error("it has no certified key that {0} accepts")]
-    MissingKey(GatewayId),
-    #[error("the response is not the gateway's: {0}")]
-    InvalidResponse(ObliviousError),
-}
-
-#[derive(Debug, thiserror::Error)]
-enum AttemptError {
-    /// The request cannot be encapsulated, so no relay can carry it.
-    #[error(transparent)]
-    Request(ObliviousError),
-    #[error(transparent)]
-    Relay(#[from] RelayFailure),
 }

@@ -47,6 +47,29 @@ impl Discovery {
         Ok(network.verify_directory(&committees)?.map(|directory| Self::new(committees, directory)))
     }
 
+    /// Continues from a `document` that this client has written itself, so that an earlier committee's proof counts.
+    pub fn from_stored_document(committees: CommitteeChain, document: DiscoveryDocument) -> Result<Self, AnswerError> {
+        let directory = document.directory.verify(committees.get_genesis(), &committees)?;
+        let mut discovery = Self::new(committees, directory);
+        document.keys.into_iter().for_each(|(gateway, key)| discovery.add_key(gateway, key, document.time_ms));
+        Ok(discovery)
+    }
+
+    /// Adopts the directory and the keys of `other`, unless its version is lower than the known one.
+    pub fn merge_discovery(&mut self, other: Self) {
+        if other.directory.version >= self.directory.version {
+            self.replace_directory(other.directory);
+            self.keys.extend(other.keys);
+        }
+    }
+
+    fn replace_directory(&mut self, directory: VerifiedDirectory) {
+        self.keys.retain(|(gateway, _), _| {
+            directory.find_key_schedule(gateway) == self.directory.find_key_schedule(gateway)
+        });
+        self.directory = directory;
+    }
+
     /// Returns the known committees.
     pub fn get_committees(&self) -> &CommitteeChain {
         &self.committees
@@ -81,10 +104,7 @@ impl Discovery {
         let directory = Self::from_proof(self.committees.clone(), proof)?.directory;
         // An equal version brings a certificate of the current committee, which other clients require.
         if directory.version >= self.directory.version {
-            self.keys.retain(|(gateway, _), _| {
-                directory.find_key_schedule(gateway) == self.directory.find_key_schedule(gateway)
-            });
-            self.directory = directory;
+            self.replace_directory(directory);
         }
         Ok(())
     }

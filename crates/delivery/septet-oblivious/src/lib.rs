@@ -10,24 +10,32 @@ mod body;
 mod client;
 mod discovery;
 mod encapsulation;
+mod exchange;
+mod failover;
 mod gateway;
+mod health;
 mod key_file;
 pub mod message;
 mod refresh;
 mod refusal;
+mod relay;
 pub mod resources;
 mod secret;
+mod statistics;
 
 pub use body::{BodyError, read_body};
-pub use client::{ObliviousClient, RelayOptions, send_bounded_request};
+pub use client::{ObliviousClient, RelayOptions, RequestOptions};
 pub use discovery::{Discovery, DiscoveryDocument};
 pub use encapsulation::{ObliviousError, ResponseDecapsulator, encapsulate_request, encode_key_config};
+pub use exchange::send_bounded_request;
 pub use gateway::{Gateway, MinResponseSize};
+pub use health::Health;
 pub use key_file::KeyFile;
 pub use refresh::{QuerySender, fetch_directory};
 pub use refusal::{Refusal, read_encapsulated_request};
 pub use resources::Destination;
 pub use secret::GatewaySecret;
+pub use statistics::{Statistics, Traffic};
 
 /// Returns this machine's Unix time in milliseconds.
 pub fn get_time_ms() -> u64 {

@@ -22,7 +22,7 @@ use septet_ledger::{CommitCertificate, NoteTag, Payment, ProvenOperation, view::
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
-    ClientError, HealthyBanks, WalletQuery,
+    ClientError, HealthyBanks, Tunnel, TunnelOptions, WalletQuery,
     endpoint::{self, BINARY_MEDIA_TYPE, Endpoint},
     format_submission_path,
     reads::{ReadRequest, ReadResponse},
@@ -70,6 +70,7 @@ pub struct ApiClient(Arc<ClientState>);
 
 struct ClientState {
     connection: Connection,
+    detour: Option<Detour>,
     timeout: Duration,
     healthy_banks: Mutex<Option<HealthyBanks>>,
     /// The total size of all [`PartialBody`] values.
@@ -78,6 +79,14 @@ struct ClientState {
     request_count: AtomicUsize,
     /// The latest time until which the body of a request in flight may still be leaving.
     upload_end: Mutex<Option<Instant>>,
+}
+
+/// A tunnel that carries the requests in place of the connection.
+#[derive(Clone)]
+struct Detour {
+    tunnel: Arc<dyn Tunnel>,
+    /// Whether the client may use the connection while the tunnel has no route.
+    is_optional: bool,
 }
 
 /// The received part of a response.
@@ -131,12 +140,31 @@ impl ApiClient {
 
     /// Like [`Self::new`], with the streams of `dialer`.
     pub fn with_dialer(base_url: &str, options: &ClientOptions, dialer: Arc<dyn Dialer>) -> Result<Self, ClientError> {
-        Ok(Self::from_route(Route::new(base_url, options, dialer)?.into(), options.timeout))
+        Ok(Self::from_route(Route::new(base_url, options, dialer)?.into(), None, options.timeout))
     }
 
-    fn from_route(route: Arc<Route>, timeout: Duration) -> Self {
+    /// Creates a client that sends its requests through `tunnel`.
+    ///
+    /// It connects to `base_url` only while the tunnel has no route, and only if [`Self::with_dialer`] would.
+    pub fn with_tunnel(
+        base_url: &str,
+        options: &ClientOptions,
+        dialer: Arc<dyn Dialer>,
+        tunnel: Arc<dyn Tunnel>,
+    ) -> Result<Self, ClientError> {
+        let route = Route::new(base_url, options, dialer.clone());
+        let detour = Detour { tunnel, is_optional: route.is_ok() };
+        // This route only holds the URL.
+        let route = route.or_else(|_| {
+            Route::new(base_url, &ClientOptions { allow_direct_connection: true, ..options.clone() }, dialer)
+        });
+        Ok(Self::from_route(route?.into(), Some(detour), options.timeout))
+    }
+
+    fn from_route(route: Arc<Route>, detour: Option<Detour>, timeout: Duration) -> Self {
         Self(Arc::new(ClientState {
             connection: Connection::new(route),
+            detour,
             timeout,
             healthy_banks: Mutex::default(),
             partial_size: AtomicUsize::new(0),
@@ -147,7 +175,7 @@ impl ApiClient {
 
     /// Returns another client of the same worker, which the bank cannot link to this one.
     pub fn isolate_connection(&self) -> Self {
-        Self::from_route(self.0.connection.route.clone(), self.0.timeout)
+        Self::from_route(self.0.connection.route.clone(), self.0.detour.clone(), self.0.timeout)
     }
 
     /// Returns the base URL, without a trailing slash.
@@ -173,6 +201,9 @@ impl ApiClient {
 
     /// Connects ahead of the first request, and sends none.
     pub async fn open_connection(&self) -> Result<(), ClientError> {
+        if self.0.detour.is_some() {
+            return Ok(());
+        }
         self.run_with_timeout(&mut self.create_deadline(), self.0.connection.open()).await
     }
 
@@ -192,7 +223,35 @@ impl ApiClient {
         operation: &ProvenOperation,
         hold: Duration,
     ) -> Result<CommitCertificate, ClientError> {
-        self.call_endpoint(&endpoint::PAYMENTS, &format_submission_path(hold), Some(operation.to_bytes())).await
+        self.submit_attempt(operation, hold, 0).await
+    }
+
+    /// Like [`Self::submit_operation`], with the [`TunnelOptions::route_index`] of a client that has a tunnel.
+    pub async fn submit_attempt(
+        &self,
+        operation: &ProvenOperation,
+        hold: Duration,
+        route_index: usize,
+    ) -> Result<CommitCertificate, ClientError> {
+        let (path, body) = (format_submission_path(hold), Some(operation.to_bytes()));
+        decode_response(200, &self.fetch_body(&endpoint::PAYMENTS, &path, body, Some(route_index), |_, _| {}).await?)
+    }
+
+    /// Returns the bank's unverified operation with the leaf at `position`.
+    pub async fn get_note_operation(&self, position: u64) -> Result<Option<CommittedOperation>, ClientError> {
+        let path = format!("{}{position}", endpoint::NOTE_OPERATION.get_prefix());
+        self.call_endpoint(&endpoint::NOTE_OPERATION, &path, None).await
+    }
+
+    /// Returns the size of the proving key with `hash`, and up to `size` of its bytes from `offset` on, all unverified.
+    pub async fn get_proving_key_part(
+        &self,
+        hash: &Digest,
+        offset: u64,
+        size: u32,
+    ) -> Result<(u64, Vec<u8>), ClientError> {
+        let path = format!("{}{hash}/{offset}/{size}", endpoint::PROVING_KEY_PART.get_prefix());
+        self.call_endpoint(&endpoint::PROVING_KEY_PART, &path, None).await
     }
 
     /// Returns the bank's unverified answer to `query`.
@@ -229,7 +288,7 @@ impl ApiClient {
         report_progress: impl FnMut(u64, Option<u64>),
     ) -> Result<Vec<u8>, ClientError> {
         let path = format!("{}{hash}", endpoint::PROVING_KEY.get_prefix());
-        self.fetch_body(&endpoint::PROVING_KEY, &path, None, report_progress).await
+        self.fetch_body(&endpoint::PROVING_KEY, &path, None, None, report_progress).await
     }
 
     /// Sends a POST with `body`, or a GET without one, and decodes the response.
@@ -239,7 +298,7 @@ impl ApiClient {
         path: &str,
         body: Option<Vec<u8>>,
     ) -> Result<T, ClientError> {
-        decode_response(200, &self.fetch_body(endpoint, path, body, |_, _| {}).await?)
+        decode_response(200, &self.fetch_body(endpoint, path, body, None, |_, _| {}).await?)
     }
 
     /// Returns the body of a response with status 200. A redirect is an error, so that no bank chooses a host to contact.
@@ -248,27 +307,37 @@ impl ApiClient {
         endpoint: &Endpoint,
         path: &str,
         body: Option<Vec<u8>>,
+        route_index: Option<usize>,
         mut report_progress: impl FnMut(u64, Option<u64>),
     ) -> Result<Vec<u8>, ClientError> {
-        let mut request = Request::builder().uri(format!("{}{path}", self.get_url())).header(ACCEPT, "*/*");
-        if body.is_some() {
-            request = request.method(Method::POST).header(CONTENT_TYPE, BINARY_MEDIA_TYPE);
-        }
         let upload_time = compute_upload_time(body.as_ref().map_or(0, Vec::len));
-        let request = request.body(Bytes::from(body.unwrap_or_default()).into());
-        let request = request.map_err(|error| ClientError::Configuration(error.to_string()))?;
+        let body = body.map(Bytes::from);
+        let create_request = |base_url: &str| {
+            let mut request = Request::builder().uri(format!("{base_url}{path}")).header(ACCEPT, "*/*");
+            if body.is_some() {
+                request = request.method(Method::POST).header(CONTENT_TYPE, BINARY_MEDIA_TYPE);
+            }
+            request
+                .body(body.clone().unwrap_or_default())
+                .map_err(|error| ClientError::Configuration(error.to_string()))
+        };
         let mut partial_body = PartialBody::new(&self.0);
-        let mut deadline = self.create_deadline();
         if !upload_time.is_zero() {
-            deadline.time += upload_time;
             let mut upload_end = self.0.upload_end.lock();
-            *upload_end = upload_end.max(Some(deadline.start + upload_time));
+            *upload_end = upload_end.max(Some(Instant::now() + upload_time));
         }
+        if let Some(Detour { tunnel, is_optional }) = &self.0.detour {
+            let options = TunnelOptions { route_index, received_size: self.0.connection.received_size.clone() };
+            match tunnel.send_request(create_request("")?, options).await.map(hyper::Response::into_parts) {
+                Ok((head, bytes)) => return self.accept_response(&head, bytes.into()),
+                Err(ClientError::Connection(_)) if *is_optional => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let (request, mut deadline) = (create_request(self.get_url())?.map(Into::into), self.create_deadline());
+        deadline.time += upload_time;
         let response = self.run_with_timeout(&mut deadline, self.0.connection.send_request(request)).await?;
         let (head, mut frames) = response.into_parts();
-        if let Some(banks) = HealthyBanks::from_headers(&head.headers) {
-            *self.0.healthy_banks.lock() = Some(banks);
-        }
         let (size_limit, total_size, mut bytes) = (endpoint.max_response_bytes, frames.size_hint().exact(), Vec::new());
         while let next_frame = async { frames.frame().await.transpose().map_err(convert_transport_error) }
             && let Some(frame) = self.run_with_timeout(&mut deadline, next_frame).await?
@@ -283,6 +352,13 @@ impl ApiClient {
             partial_body.add_chunk(chunk.len());
             bytes.extend_from_slice(&chunk);
             report_progress(bytes.len() as u64, total_size);
+        }
+        self.accept_response(&head, bytes)
+    }
+
+    fn accept_response(&self, head: &hyper::http::response::Parts, bytes: Vec<u8>) -> Result<Vec<u8>, ClientError> {
+        if let Some(banks) = HealthyBanks::from_headers(&head.headers) {
+            *self.0.healthy_banks.lock() = Some(banks);
         }
         if head.status == 200 { Ok(bytes) } else { Err(decode_error(head.status.as_u16(), &bytes)) }
     }

@@ -78,6 +78,8 @@ define_endpoints! {
         "`NullifierStatus`: the payment that spent the nullifier, with its certificate, if there is one.";
     OPERATION = "get_operation", "/v1/operations/{sequence}", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
         "`Option<CommittedOperation>`: the payment, registration or deposit with this sequence number.";
+    NOTE_OPERATION = "get_note_operation", "/v1/note-operations/{position}", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
+        "`Option<CommittedOperation>`: the operation that created the leaf at this position of the note tree.";
     STATUS = "get_status", "/v1/status", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
         "`LedgerStatus`: the newest certified checkpoint and the public parameters.";
     PARAMETERS = "get_parameters", "/v1/parameters/{hash}", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
@@ -98,6 +100,8 @@ define_endpoints! {
         "`Option<CommittedOperation>`: the newest resolution that has set the relays, the hosts and the gateway keys.";
     PROVING_KEY = "get_proving_key", "/v1/proving-keys/{hash}", BINARY_MEDIA_TYPE, MAX_PROVING_KEY_BYTES,
         "The proving key file with this hash.";
+    PROVING_KEY_PART = "get_proving_key_part", "/v1/proving-key-parts/{hash}/{offset}/{size}", BINARY_MEDIA_TYPE,
+        MAX_EXCERPT_BYTES, "`(u64, Vec<u8>)`: the size of that file, and up to `size` bytes from `offset`, at most 1 MiB.";
     CHECKPOINT = "get_checkpoint", "/v1/checkpoint", JSON_MEDIA_TYPE, MAX_RESPONSE_BYTES,
         "The newest certified checkpoint in readable form.";
     GENESIS = "get_genesis", "/v1/genesis", JSON_MEDIA_TYPE, MAX_RESPONSE_BYTES,

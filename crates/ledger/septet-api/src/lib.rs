@@ -13,6 +13,7 @@ pub mod reads;
 mod response;
 mod submission;
 pub mod transport;
+mod tunnel;
 
 pub use client::{ApiClient, ClientOptions, MAX_TRANSFER_TIME, MIN_PROGRESS_BYTES, compute_upload_time};
 pub use committees::fetch_committees;
@@ -21,3 +22,4 @@ pub use openapi::generate_openapi_document;
 pub use query::WalletQuery;
 pub use response::{decode_response, encode_response};
 pub use submission::{HEALTHY_BANKS_HEADER, HealthyBanks, format_submission_path, parse_hold, select_entry_worker};
+pub use tunnel::{Tunnel, TunnelOptions};

@@ -40,7 +40,7 @@ async fn read_all_messages(session: &OwnerSession) -> (Vec<Message>, Cursor) {
 
 /// Sends every write twice, as a relay can.
 async fn deliver_twice(client: &MailboxClient, key: &OwnerKey, message: &Message) {
-    for mut delivery in vec![client.prepare_delivery(key.get_encryption_key(), message).unwrap(); 2] {
+    for mut delivery in vec![client.prepare_delivery(key.get_encryption_key(), message, &mut rand::rng()).unwrap(); 2] {
         let deliver =
             async || client.deliver_message(&mut delivery, TIMEOUT).await.ok().filter(|()| delivery.is_complete());
         retry_until_some(deliver).await;
@@ -77,7 +77,7 @@ async fn check_delivery(devnet: &TestDevnet, client: &MailboxClient) {
     };
     let (context, commitment) = (retry_until_some(fetch_context).await, payment.body.outputs[1].commitment);
     context.get_certified_checkpoint().verify(&committees).unwrap();
-    let witness = client.find_witness(&context, &committed.certificate, commitment, None).await.unwrap();
+    let witness = client.find_witness(&context, &committed.certificate, commitment, None, &[]).await.unwrap();
     assert_eq!(witness.path.compute_root(Domain::NoteNode, commitment.0), Some(context.get_checkpoint().anchor.root.0));
     assert!(client.fetch_parameters(&context).await.unwrap().public.escrow_key.is_some());
     let gap = client.fetch_freeze_view(&context, &AccountId(1.into()), None).await.unwrap().gap.unwrap();

@@ -1,6 +1,7 @@
 //! The failures of network access.
 
 use septet_api::ApiError;
+use septet_mailbox_client::HostError;
 
 /// The failure of a request, after all failover.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -28,5 +29,18 @@ pub enum NetworkError {
 impl NetworkError {
     pub(crate) fn from_invalid_input(cause: impl ToString) -> Self {
         Self::InvalidInput(cause.to_string())
+    }
+
+    pub(crate) fn from_unavailable(cause: impl ToString) -> Self {
+        Self::Unavailable(cause.to_string())
+    }
+}
+
+impl From<HostError> for NetworkError {
+    fn from(error: HostError) -> Self {
+        match error {
+            HostError::InvalidInput(cause) => Self::from_invalid_input(cause),
+            error => Self::from_unavailable(error),
+        }
     }
 }

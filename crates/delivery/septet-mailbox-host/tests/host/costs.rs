@@ -70,8 +70,11 @@ async fn measure_costs() {
     let session = session.connect_directly(RelayOptions::new(None).unwrap().dialer).unwrap();
     let (mut cursor, mut delays) = (Cursor::default(), Vec::new());
     for amount in 0..200 {
-        let (host, write) =
-            client.prepare_delivery(key.get_encryption_key(), &create_notice(amount)).unwrap().pending_writes.remove(0);
+        let (host, write) = client
+            .prepare_delivery(key.get_encryption_key(), &create_notice(amount), &mut rand::rng())
+            .unwrap()
+            .pending_writes
+            .remove(0);
         let read = async { (session.read_messages(cursor, TIMEOUT).await.unwrap(), Instant::now()) };
         let write = async {
             tokio::time::sleep(Duration::from_millis(10)).await;

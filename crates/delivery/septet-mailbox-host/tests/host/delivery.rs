@@ -62,7 +62,7 @@ pub fn create_receipt(checkpoint: Checkpoint, position: u64, path_length: usize)
 }
 
 async fn deliver_message(network: &Network, key: &OwnerKey, message: &Message) {
-    let mut delivery = network.client.prepare_delivery(key.get_encryption_key(), message).unwrap();
+    let mut delivery = network.client.prepare_delivery(key.get_encryption_key(), message, &mut rand::rng()).unwrap();
     require_send(network.client.deliver_message(&mut delivery, TIMEOUT)).await.unwrap();
     assert!(delivery.is_complete());
 }
@@ -95,8 +95,13 @@ async fn finds_five_old_payments_in_under_100_kb() {
     for message in &inboxes[0].messages {
         if let Message::Receipt(receipt) = message {
             let commitment = receipt.verify(&committees).unwrap().commitment;
-            let witness =
-                client.find_witness(&context, &receipt.committed.certificate, commitment, receipt.location.as_ref());
+            let witness = client.find_witness(
+                &context,
+                &receipt.committed.certificate,
+                commitment,
+                receipt.location.as_ref(),
+                &[],
+            );
             found_positions.push(require_send(witness).await.unwrap().path.position);
         }
     }
@@ -121,8 +126,10 @@ async fn encrypts_each_copy_for_one_owner_and_host() {
     };
     let signatures = &mut receipt.committed.certificate.certified_checkpoint.signatures.0;
     signatures.extend(BankId::ALL[5..].iter().map(|bank| (*bank, Signature([0; 64]))));
-    let delivery =
-        network.client.prepare_delivery(key.get_encryption_key(), &Message::Receipt(receipt.clone().into())).unwrap();
+    let delivery = network
+        .client
+        .prepare_delivery(key.get_encryption_key(), &Message::Receipt(receipt.clone().into()), &mut rand::rng())
+        .unwrap();
     let [(first_host, first), (second_host, second)] = &delivery.pending_writes[..] else { panic!("{delivery:?}") };
     assert!(
         first.mailbox_id != second.mailbox_id
@@ -139,11 +146,15 @@ async fn encrypts_each_copy_for_one_owner_and_host() {
         other_key.open_message(&key.to_mailbox(ledger_id, first_host), &sealed),
         Err(MailboxError::Undecryptable)
     );
-    assert_eq!(network.client.prepare_delivery(&[0; 32], &create_notice(1)), Err(MailboxError::WeakKey.into()));
+    assert_eq!(
+        network.client.prepare_delivery(&[0; 32], &create_notice(1), &mut rand::rng()),
+        Err(MailboxError::WeakKey.into())
+    );
 
     // A false location costs the payee one request, and a note that is not there is an error.
-    let find_witness =
-        |leaf| network.client.find_witness(&context, &receipt.committed.certificate, leaf, receipt.location.as_ref());
+    let find_witness = |leaf| {
+        network.client.find_witness(&context, &receipt.committed.certificate, leaf, receipt.location.as_ref(), &[])
+    };
     assert_eq!(find_witness(derive_leaf(7)).await.unwrap().path.position, 7);
     assert_eq!(find_witness(derive_leaf(8)).await, Err(HostError::MissingNote));
 }
@@ -154,8 +165,12 @@ async fn reports_skipped_and_invalid_messages_and_keeps_snapshots() {
     let [session, other_session] = network.client.open_sessions(&key).unwrap();
     let session = session.connect_directly(RelayOptions::new(None).unwrap().dialer).unwrap();
     deliver_message(&network, &key, &create_notice(1)).await;
-    let (host, mut write) =
-        network.client.prepare_delivery(key.get_encryption_key(), &create_notice(2)).unwrap().pending_writes.remove(0);
+    let (host, mut write) = network
+        .client
+        .prepare_delivery(key.get_encryption_key(), &create_notice(2), &mut rand::rng())
+        .unwrap()
+        .pending_writes
+        .remove(0);
     write.message[40] ^= 1;
     network.client.send_request(&host, &write).await.unwrap();
     let inbox = session.read_messages(Cursor::default(), TIMEOUT).await.unwrap();

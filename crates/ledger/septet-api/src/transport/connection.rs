@@ -1,6 +1,9 @@
 //! One HTTP/2 connection, which opens on demand and carries all requests of a client.
 
-use std::sync::{Arc, atomic::AtomicUsize};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicUsize, Ordering},
+};
 
 use bytes::Bytes;
 use http_body_util::Full;
@@ -32,12 +35,19 @@ pub struct Connection {
     pub(crate) received_size: Arc<AtomicUsize>,
     /// Held while connecting, so that concurrent requests open one connection.
     sender: Mutex<Option<http2::SendRequest<Body>>>,
+    has_used_http2: AtomicBool,
 }
 
 impl Connection {
     /// Returns a connection that is not open yet.
     pub fn new(route: Arc<Route>) -> Self {
-        Self { route, circuit: CircuitId::generate(), received_size: Arc::default(), sender: Mutex::default() }
+        Self {
+            route,
+            circuit: CircuitId::generate(),
+            received_size: Arc::default(),
+            sender: Mutex::default(),
+            has_used_http2: false.into(),
+        }
     }
 
     /// Returns the server's base URL, without a trailing slash.
@@ -48,6 +58,16 @@ impl Connection {
     /// Connects, unless the connection is open.
     pub async fn open(&self) -> Result<(), ClientError> {
         self.acquire_sender().await.map(drop)
+    }
+
+    /// Returns whether a request would need no handshake.
+    pub fn is_open(&self) -> bool {
+        self.sender.try_lock().is_ok_and(|sender| sender.as_ref().is_some_and(|sender| !sender.is_closed()))
+    }
+
+    /// Returns whether the server has ever accepted HTTP/2, without which [`Self::open`] gains nothing.
+    pub fn has_used_http2(&self) -> bool {
+        self.has_used_http2.load(Ordering::Relaxed)
     }
 
     /// Makes the next request open a new connection. Requests in flight continue on the old one.
@@ -97,6 +117,7 @@ impl Connection {
         builder.max_local_error_reset_streams(None);
         let (sender, connection) = builder.handshake(stream).await.map_err(convert_transport_error)?;
         tokio::spawn(connection);
+        self.has_used_http2.store(true, Ordering::Relaxed);
         Ok(Sender::Http2(shared_sender.insert(sender).clone()))
     }
 }

@@ -1,32 +1,33 @@
 //! Learns the changes of the committee and the restarts of the ledger from banks' answers, and moves every session to the addresses that they publish.
 
-use super::{Banks, ConnectionSettings, reject_response};
+use super::{Banks, ConnectionSettings, reject_response, tunnel::RelayTunnel};
 use crate::{NetworkError, Result};
 use rand::seq::SliceRandom;
 use septet_api::{ApiClient, ClientError, ClientOptions, fetch_committees, transport::Dialer};
 use septet_crypto::BankId;
-use septet_ledger::{BlockPosition, CertifiedCheckpoint, CommitteeChain, CurrentCommittee, NetworkFile};
+use septet_ledger::{
+    BlockPosition, CertificateError, CertifiedCheckpoint, ChainLink, CommitteeChain, CurrentCommittee, NetworkFile,
+};
+use septet_oblivious::{Destination, ObliviousClient};
 use std::sync::Arc;
 
 /// A verified chain and the network file that reflects it. All sessions of a wallet share one.
 pub(super) struct KnownNetwork {
     pub file: Arc<NetworkFile>,
     pub committees: CommitteeChain,
-    /// The newest block on which the wallet's state depends. It no longer advances once a restart has lost it.
-    position: BlockPosition,
     dialer: Arc<dyn Dialer>,
+    relays: Option<ObliviousClient>,
 }
 
 impl KnownNetwork {
-    pub fn verify_file(file: Arc<NetworkFile>, dialer: Arc<dyn Dialer>) -> Result<Self> {
+    pub fn verify_file(
+        file: Arc<NetworkFile>,
+        dialer: Arc<dyn Dialer>,
+        relays: Option<ObliviousClient>,
+    ) -> Result<Self> {
         let create_error =
             |cause| NetworkError::InvalidInput(format!("committee_changes of the network file: {cause}"));
-        Ok(Self {
-            committees: file.verify_committees().map_err(create_error)?,
-            file,
-            position: BlockPosition::default(),
-            dialer,
-        })
+        Ok(Self { committees: file.verify_committees().map_err(create_error)?, file, dialer, relays })
     }
 
     pub fn create_clients(
@@ -41,8 +42,14 @@ impl KnownNetwork {
             root_certificates: network.tls_certificates[bank.to_index()].clone().map(String::into_bytes),
             ..ClientOptions::default()
         };
-        let urls = network.wallet_urls[bank.to_index()].iter();
-        urls.map(|url| ApiClient::with_dialer(url, &options, self.dialer.clone())).collect()
+        let create_client = |(worker_index, url): (usize, &String)| match self.relays.clone() {
+            Some(relays) => {
+                let tunnel = RelayTunnel { relays, worker: Destination::Worker { bank, worker_index } };
+                ApiClient::with_tunnel(url, &options, self.dialer.clone(), Arc::new(tunnel))
+            }
+            None => ApiClient::with_dialer(url, &options, self.dialer.clone()),
+        };
+        network.wallet_urls[bank.to_index()].iter().enumerate().map(create_client).collect()
     }
 
     /// Returns `clients`, the result of connecting to `bank`. An unusable address that a resolution has published
@@ -82,38 +89,48 @@ impl Banks {
         let send_query = |query| async move { client.send_query(&query).await };
         let fetched = fetch_committees(self.get_committees(), certified, send_query).await?;
         let position = BlockPosition::new(&certified.checkpoint, &fetched);
-        let KnownNetwork { file, committees, position: newest, .. } = &mut *self.known_network.lock();
-        if committees.extend(fetched.get_links().iter().cloned()).map_err(reject_response)? {
-            Arc::make_mut(file).apply_changes(committees).map_err(reject_response)?;
-        }
+        let committees = self.add_links(fetched.get_links()).map_err(reject_response)?;
         // Another session may have learned of a restart meanwhile.
-        if position.is_lost(committees) {
+        if position.is_lost(&committees) {
             return Err(reject_response("a restart of the ledger has lost the checkpoint's block"));
         }
-        raise_position(newest, position, committees);
+        raise_position(&mut self.position.lock(), position, &committees);
+        Ok(committees)
+    }
+
+    /// Adopts what is new in `links`, and returns the resulting chain.
+    pub(crate) fn add_links(&self, links: &[ChainLink]) -> Result<CommitteeChain, CertificateError> {
+        let KnownNetwork { file, committees, .. } = &mut *self.known_network.lock();
+        if committees.extend(links.iter().cloned())? {
+            Arc::make_mut(file).apply_changes(committees)?;
+        }
         Ok(committees.clone())
+    }
+
+    /// Returns the network file with the addresses that the known committee changes have published.
+    pub(crate) fn get_network_file(&self) -> Arc<NetworkFile> {
+        self.known_network.lock().file.clone()
     }
 
     /// Returns the newest block that any session of the wallet has seen.
     pub fn get_position(&self) -> BlockPosition {
-        self.known_network.lock().position
+        *self.position.lock()
     }
 
     /// Records that stored data depends on the block at `position`.
     pub fn add_position(&self, position: BlockPosition) {
-        let KnownNetwork { committees, position: newest, .. } = &mut *self.known_network.lock();
-        raise_position(newest, position, committees);
+        let committees = self.get_committees();
+        raise_position(&mut self.position.lock(), position, &committees);
     }
 
     /// Records that the wallet has discarded all that it had read.
     pub fn reset_position(&self) {
-        self.known_network.lock().position = BlockPosition::default();
+        *self.position.lock() = BlockPosition::default();
     }
 
     /// Fails with [`NetworkError::LostBlocks`] if a known restart has lost a block that the wallet has seen.
     pub fn require_kept_blocks(&self) -> Result<()> {
-        let known = self.known_network.lock();
-        if known.position.is_lost(&known.committees) { Err(NetworkError::LostBlocks) } else { Ok(()) }
+        if self.get_position().is_lost(&self.get_committees()) { Err(NetworkError::LostBlocks) } else { Ok(()) }
     }
 
     /// Replaces the clients of each bank that has moved, and returns the addresses that the session now uses.

@@ -4,10 +4,14 @@ mod collection;
 mod committees;
 mod failures;
 mod long_poll;
+mod operations;
 mod schedule;
 mod shared_read;
 mod spare_connections;
 mod submission;
+mod tunnel;
+
+pub(crate) use operations::Spend;
 
 use crate::{NetworkError, Result};
 use committees::{KnownNetwork, has_moved};
@@ -18,11 +22,12 @@ use schedule::{Attempt, RequestKind};
 use septet_api::transport::{Dialer, create_dialer};
 use septet_api::{ApiClient, ClientError};
 use septet_crypto::{BankId, MAX_FAULTY_BANKS, QUORUM};
-use septet_ledger::NetworkFile;
+use septet_ledger::{BlockPosition, NetworkFile};
 use septet_ledger::{
     Height,
     view::{GetStatus, LedgerStatus},
 };
+use septet_oblivious::ObliviousClient;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, atomic::AtomicBool};
@@ -73,6 +78,8 @@ pub fn is_outdated(time_ms: u64) -> bool {
 #[derive(Clone)]
 pub struct Banks {
     known_network: Arc<Mutex<KnownNetwork>>,
+    /// The newest block on which the caller's state depends. It no longer advances once a restart has lost it.
+    position: Arc<Mutex<BlockPosition>>,
     /// The addresses of `workers`.
     session_network: Arc<Mutex<Arc<NetworkFile>>>,
     settings: ConnectionSettings,
@@ -101,7 +108,17 @@ impl Banks {
         settings: ConnectionSettings,
         dialer: Arc<dyn Dialer>,
     ) -> Result<Self> {
-        let known = KnownNetwork::verify_file(network.clone(), dialer)?;
+        Self::with_relays(network, settings, dialer, None)
+    }
+
+    /// With `relays`, the session connects to a bank only if no relay accepts a connection and `settings` allow it.
+    pub(crate) fn with_relays(
+        network: Arc<NetworkFile>,
+        settings: ConnectionSettings,
+        dialer: Arc<dyn Dialer>,
+        relays: Option<ObliviousClient>,
+    ) -> Result<Self> {
+        let known = KnownNetwork::verify_file(network.clone(), dialer, relays)?;
         let create_clients = |bank| known.check_clients(bank, known.create_clients(&network, &settings, bank));
         let workers = BankId::ALL.into_iter().map(create_clients).collect::<Result<_>>()?;
         Ok(Self::from_clients(Arc::new(Mutex::new(known)), network, settings, workers, Arc::new(|_| {})))
@@ -126,6 +143,7 @@ impl Banks {
             has_connected: Arc::default(),
             delay_handler,
             known_network,
+            position: Arc::default(),
             session_network: Arc::new(Mutex::new(network)),
             settings,
         }
@@ -133,6 +151,11 @@ impl Banks {
 
     /// Returns a session that shares no connection, proxy circuit or choice of banks with this one.
     pub fn isolate_connections(&self) -> Self {
+        Self { position: self.position.clone(), ..self.start_session() }
+    }
+
+    /// Like [`Self::isolate_connections`], for a caller that depends on no block yet.
+    pub(crate) fn start_session(&self) -> Self {
         let session_network = self.session_network.lock();
         let workers =
             self.workers.iter().map(|clients| clients.lock().iter().map(ApiClient::isolate_connection).collect());
@@ -257,6 +280,24 @@ impl Banks {
                 .sort_by_key(|other| other.get_url() == client.get_url());
         }
         (attempt, answer)
+    }
+
+    /// Orders the banks by `get_rank`, and keeps the order among equals.
+    pub(crate) fn rank_banks<K: Ord>(&self, get_rank: impl Fn(BankId) -> K) {
+        self.preference.lock().sort_by_key(|&bank| get_rank(bank));
+    }
+
+    /// Returns the banks, the preferred one first.
+    pub(crate) fn list_banks(&self) -> Vec<BankId> {
+        self.preference.lock().clone()
+    }
+
+    /// Returns the result of `request` for one worker of `bank`.
+    pub(crate) async fn ask_bank<T, F>(&self, bank: BankId, request: impl Fn(ApiClient) -> F) -> F::Output
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        self.call_bank(Attempt::from(bank), &|_, client| request(client)).await.1
     }
 
     fn demote_banks(&self, banks: &[BankId]) {

@@ -5,13 +5,13 @@ use crate::{Banks, NetworkError, Result};
 use septet_api::reads::{CHANGE_SUBTREE_SIZE, ChangeRow, Table};
 use septet_crypto::PartialNoteTree;
 use septet_ledger::execution::MIN_ANCHOR_INTERVAL_MS;
-use septet_ledger::{Anchor, CommitCertificate};
+use septet_ledger::{Anchor, CommitCertificate, Sequence};
 use std::time::Duration;
 
 /// A busy ledger fills a subtree of [`CHANGE_SUBTREE_SIZE`] notes in this time, which takes 730 payments/s.
 const MAX_SUBTREE_INTERVAL_MS: u64 = 700;
 /// How long a wallet waits for the subtree on a ledger that was busy.
-const SUBTREE_TIMEOUT: Duration = Duration::from_millis(1_200);
+pub(crate) const SUBTREE_TIMEOUT: Duration = Duration::from_millis(1_200);
 
 /// Where a payment's outputs are.
 #[derive(Debug)]
@@ -25,11 +25,17 @@ pub struct Change {
 }
 
 /// Returns whether a ledger that gains `note_count` notes in `interval_ms` is busy.
-fn is_busy(note_count: u64, interval_ms: u64) -> bool {
+pub(crate) fn is_busy(note_count: u64, interval_ms: u64) -> bool {
     note_count * MAX_SUBTREE_INTERVAL_MS >= CHANGE_SUBTREE_SIZE * interval_ms.max(MIN_ANCHOR_INTERVAL_MS)
 }
 
 impl Banks {
+    /// Returns the position of the first leaf of the operation with a proof at `sequence`. Three banks see that number.
+    pub(crate) async fn fetch_position(&self, sequence: Sequence) -> Result<u64> {
+        let table = Table::Change { sequence, since_note_count: 0, awaits_subtree: false };
+        Ok(self.read_single_row::<ChangeRow>(table, Duration::ZERO).await?.position)
+    }
+
     /// Locates the outputs of the payment with `certificate` and `anchor`.
     ///
     /// On a busy ledger it waits until the subtree of the outputs is full, so that the next context read can complete

@@ -12,6 +12,7 @@ mod request_poll;
 mod status;
 
 pub use change::Change;
+pub(crate) use change::{SUBTREE_TIMEOUT, is_busy};
 pub use cohort::Cohort;
 pub use context::{Context, ContextQuery};
 pub use cover::list_windows;

@@ -1,0 +1,199 @@
+//! The newest anchor and the parameters, from the hosts or else from the banks.
+
+use crate::reads::{ContextQuery, is_busy};
+use crate::{NetworkError, Result, SharedNetwork, is_outdated, reject_response};
+use parking_lot::Mutex;
+use septet_account::Ledger;
+use septet_api::ApiClient;
+use septet_crypto::{BankId, Digest, list_path_nodes};
+use septet_ledger::execution::MIN_ANCHOR_INTERVAL_MS;
+use septet_ledger::view::ProvingParameters;
+use septet_ledger::{CertifiedCheckpoint, Checkpoint, CircuitParameters, CurrentCommittee, GatewayId};
+use septet_mailbox::{Context, ContextResponse};
+use septet_mailbox_client::MailboxClient;
+use septet_oblivious::get_time_ms;
+use septet_proof::circuit::Circuit;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// The banks are asked too once the hosts have been silent for this many hedge delays. Two hedges fit that time.
+const FALLBACK_DELAY_FACTOR: u32 = 10;
+/// The same, while every host is suspected.
+const SUSPECTED_FALLBACK_DELAY_FACTOR: u32 = 2;
+
+pub(crate) struct Parameters {
+    pub hash: Digest,
+    pub value: ProvingParameters,
+}
+
+struct NewestCheckpoint {
+    checkpoint: Checkpoint,
+    signers: Vec<BankId>,
+    /// The time and the note count of an earlier checkpoint, from which the rate of notes is measured.
+    sample: (u64, u64),
+    is_ledger_busy: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct LedgerData {
+    newest: Mutex<Option<NewestCheckpoint>>,
+    parameters: Mutex<Option<Arc<Parameters>>>,
+    /// Held while the parameters are fetched.
+    parameters_lock: tokio::sync::Mutex<()>,
+}
+
+impl LedgerData {
+    /// `certified` must be verified.
+    pub fn record_checkpoint(&self, certified: &CertifiedCheckpoint) {
+        let (checkpoint, newest) = (certified.checkpoint, &mut *self.newest.lock());
+        let (mut sample, mut is_ledger_busy) = ((checkpoint.time_ms, checkpoint.note_count), false);
+        match newest {
+            Some(newest) if newest.checkpoint.time_ms >= checkpoint.time_ms => return,
+            Some(newest) if sample.0 - newest.sample.0 < MIN_ANCHOR_INTERVAL_MS => {
+                (sample, is_ledger_busy) = (newest.sample, newest.is_ledger_busy);
+            }
+            Some(newest) => {
+                is_ledger_busy = is_busy(sample.1.saturating_sub(newest.sample.1), sample.0 - newest.sample.0)
+            }
+            None => {}
+        }
+        let signers = certified.signatures.0.keys().copied().collect();
+        *newest = Some(NewestCheckpoint { checkpoint, signers, sample, is_ledger_busy });
+    }
+
+    pub fn list_signers(&self) -> Vec<BankId> {
+        self.newest.lock().as_ref().map(|newest| newest.signers.clone()).unwrap_or_default()
+    }
+
+    /// Returns whether the ledger fills the subtree of a new note within about a second.
+    pub fn is_ledger_busy(&self) -> bool {
+        self.newest.lock().as_ref().is_some_and(|newest| newest.is_ledger_busy)
+    }
+
+    pub fn get_parameters(&self) -> Option<Arc<Parameters>> {
+        self.parameters.lock().clone()
+    }
+
+    pub fn restore_parameters(&self, value: Option<ProvingParameters>) {
+        if let (parameters @ None, Some(value)) = (&mut *self.parameters.lock(), value) {
+            *parameters = Some(Parameters { hash: value.compute_hash(), value }.into());
+        }
+    }
+}
+
+impl Parameters {
+    pub fn select_circuit(&self, is_sweep: bool) -> Result<&CircuitParameters> {
+        let public = &self.value.public;
+        public.find_circuit(if is_sweep { &Circuit::SWEEP } else { &Circuit::ACCOUNT }).ok_or_else(|| {
+            match public.circuits.last() {
+                Some(newest) => NetworkError::UnsupportedCircuit { circuit_version: newest.circuit_version },
+                None => NetworkError::from_unavailable("the ledger has no proof parameters yet"),
+            }
+        })
+    }
+}
+
+impl SharedNetwork {
+    /// Returns the newest checkpoint that this process has verified.
+    pub fn get_checkpoint(&self) -> Option<Checkpoint> {
+        self.state.ledger_data.newest.lock().as_ref().map(|newest| newest.checkpoint)
+    }
+
+    /// Returns the first result of `ask_hosts` and `ask_banks`. The latter starts only if the hosts fail or stall.
+    pub(crate) async fn read_with_fallback<T, F: Future<Output = Result<T>>>(
+        &self,
+        allowance: Duration,
+        ask_hosts: impl FnOnce(MailboxClient) -> F,
+        ask_banks: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        // Only rare reads need the large state of this future.
+        let mut ask_banks = Box::pin(ask_banks);
+        let (Ok(hosts), Some(relays)) = (self.get_hosts(), self.get_relays()) else { return ask_banks.await };
+        let is_suspected = |name: &String| relays.is_suspected(&GatewayId::Host(name.clone()));
+        let is_outage = hosts.list_hosts().iter().all(is_suspected);
+        let factor = if is_outage { SUSPECTED_FALLBACK_DELAY_FACTOR } else { FALLBACK_DELAY_FACTOR };
+        let mut ask_hosts = pin!(ask_hosts(hosts));
+        match timeout(relays.get_hedge_delay() * factor + allowance, &mut ask_hosts).await {
+            Ok(Ok(result)) => Ok(result),
+            Ok(Err(_)) => ask_banks.await,
+            Err(_) => tokio::select! {
+                Ok(result) = ask_hosts => Ok(result),
+                result = &mut ask_banks => result,
+            },
+        }
+    }
+
+    /// Returns the newest context. The servers see `min_note_count`, and wait briefly for an anchor that has so many.
+    pub(crate) async fn fetch_context(&self, min_note_count: u64) -> Result<Context> {
+        let ask_hosts = async |hosts: MailboxClient| {
+            let context = hosts.fetch_context(min_note_count).await?;
+            let time_ms = context.get_checkpoint().time_ms;
+            if time_ms < get_time_ms() && is_outdated(time_ms) {
+                return Err(NetworkError::from_unavailable("the hosts' checkpoints are outdated"));
+            }
+            Ok(context)
+        };
+        let context =
+            self.read_with_fallback(Duration::ZERO, ask_hosts, self.fetch_bank_context(min_note_count)).await?;
+        self.state.ledger_data.record_checkpoint(context.get_certified_checkpoint());
+        Ok(context)
+    }
+
+    async fn fetch_bank_context(&self, min_note_count: u64) -> Result<Context> {
+        let query = ContextQuery { min_note_count, ..ContextQuery::default() };
+        let context = self.create_bank_session().fetch_context(&query).await?;
+        let note_count = context.certified_checkpoint.checkpoint.anchor.note_count;
+        let frontier_nodes = list_path_nodes(note_count, note_count).filter_map(|node| context.nodes.get_node(node));
+        let response = ContextResponse {
+            frontier_nodes: frontier_nodes.collect(),
+            certified_checkpoint: context.certified_checkpoint,
+        };
+        response.verify(&CurrentCommittee(self.get_committees())).map_err(NetworkError::from_unavailable)
+    }
+
+    /// Returns the parameters of `context`, without a request if they are the known ones.
+    pub(crate) async fn fetch_parameters(&self, context: &Context) -> Result<Arc<Parameters>> {
+        let (data, checkpoint) = (&self.state.ledger_data, context.get_checkpoint());
+        let hash = checkpoint.parameters_hash;
+        let _guard = data.parameters_lock.lock().await;
+        if let Some(parameters) = data.get_parameters().filter(|parameters| parameters.hash == hash) {
+            return Ok(parameters);
+        }
+        let ask_hosts = async |hosts: MailboxClient| Ok(hosts.fetch_parameters(context).await?);
+        let request = |client: ApiClient| async move {
+            let parameters = client.get_parameters(&hash).await?;
+            parameters.verify(checkpoint).map(|()| parameters).map_err(reject_response)
+        };
+        let ask_banks = async { self.create_bank_session().request_verified(request).await };
+        let value = self.read_with_fallback(Duration::ZERO, ask_hosts, ask_banks).await?;
+        Ok(data.parameters.lock().insert(Parameters { hash, value }.into()).clone())
+    }
+
+    async fn fetch_newest_parameters(&self) -> Result<Arc<Parameters>> {
+        self.fetch_parameters(&self.fetch_context(0).await?).await
+    }
+
+    /// Returns the ledger's id and escrow key, without a request once they are known.
+    pub async fn fetch_ledger(&self) -> Result<Ledger> {
+        let get_key = |parameters: Arc<Parameters>| parameters.value.public.escrow_key;
+        let escrow_key = match self.state.ledger_data.get_parameters().and_then(get_key) {
+            Some(key) => Some(key),
+            None => get_key(self.fetch_newest_parameters().await?),
+        };
+        let escrow_key =
+            escrow_key.ok_or_else(|| NetworkError::from_unavailable("the ledger has no escrow key yet"))?;
+        Ok(Ledger { id: self.get_committees().get_genesis().get_ledger_id(), escrow_key })
+    }
+
+    /// Returns the newest accepted version of the account circuit or the sweep circuit.
+    pub async fn fetch_circuit(&self, is_sweep: bool) -> Result<CircuitParameters> {
+        self.fetch_newest_parameters().await?.select_circuit(is_sweep).cloned()
+    }
+
+    /// Like [`Self::fetch_circuit`], as of the last witness.
+    pub fn get_circuit(&self, is_sweep: bool) -> Option<CircuitParameters> {
+        self.state.ledger_data.get_parameters()?.select_circuit(is_sweep).ok().cloned()
+    }
+}

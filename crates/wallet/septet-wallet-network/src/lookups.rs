@@ -1,0 +1,263 @@
+//! Finds states, outputs and the payments of requests at the banks, by private reads.
+
+use crate::operations::{convert_operation, create_located_receipt};
+use crate::reads::{ContextQuery, KeyMatch, LookupKey, round_start, select_cover_start};
+use crate::records::Key;
+use crate::witness::{MAX_READ_CONTEXT_AGE, NoteCount};
+use crate::{Banks, Mail, Network, NetworkError, Result, is_outdated};
+use futures::{StreamExt as _, TryStreamExt as _, stream};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use septet_account::{Answer, Delivery, Input, RequestTag};
+use septet_api::reads::{MAX_TABLES, PathRow, get_window};
+use septet_crypto::{Nullifier, PartialNoteTree};
+use septet_ledger::view::{BucketEntry, CommittedOperation, NullifierPrefix};
+use septet_ledger::{Anchor, Height};
+use std::collections::BTreeMap;
+use tokio::sync::oneshot;
+
+/// The wallet remembers the search of this many unspent nullifiers. A scan of all chains has 64.
+const MAX_UNSPENT_NULLIFIERS: usize = 256;
+/// A relay lets one client have 512 requests in flight.
+const MAX_CONCURRENT_OPERATIONS: usize = 32;
+
+/// The end of the ledger as three banks know it.
+pub(crate) struct Horizon {
+    /// It has every note that had committed at `time_ms`.
+    pub anchor: Anchor,
+    /// The anchor's frontier.
+    pub nodes: PartialNoteTree,
+    pub time_ms: u64,
+}
+
+type OutputSender = oneshot::Sender<Result<Option<Delivery>>>;
+
+/// The positions that wait for a read. One read takes all of them, since its cost depends mostly on the windows.
+#[derive(Default)]
+pub(crate) struct OutputQueue {
+    waiting: Mutex<Vec<(u64, OutputSender)>>,
+    read_lock: tokio::sync::Mutex<()>,
+}
+
+pub(crate) fn convert_entry(&BucketEntry { position, reference, time_ms, output }: &BucketEntry) -> Delivery {
+    Delivery { reference, time_ms, position, output }
+}
+
+fn get_first_nullifier(committed: &CommittedOperation) -> Option<Nullifier> {
+    committed.operation.to_proven_body().map(|body| body.get_first_nullifier())
+}
+
+impl Network {
+    pub(crate) async fn fetch_horizon(&self, banks: &Banks) -> Result<Horizon> {
+        let mut context = banks.fetch_context(&ContextQuery::default()).await?;
+        let mut certified = context.certified_checkpoint.clone();
+        // Two of the three may lie while the third is cut off.
+        if is_outdated(certified.checkpoint.time_ms) {
+            certified = banks.fetch_status(Height::ZERO, true).await?.certified_checkpoint;
+        }
+        let (note_count, time_ms) = (certified.checkpoint.note_count, certified.checkpoint.time_ms);
+        if context.certified_checkpoint.checkpoint.anchor.note_count < note_count {
+            context = banks.wait_for_context(PathRow::default(), Height::ZERO, note_count).await?;
+        }
+        self.shared.state.ledger_data.record_checkpoint(&context.certified_checkpoint);
+        Ok(Horizon { anchor: context.certified_checkpoint.checkpoint.anchor, nodes: context.nodes, time_ms })
+    }
+
+    /// Returns the matches of `keys` up to `note_count`. The search of each starts at its position, or at the registration.
+    async fn look_up_keys(
+        &self,
+        banks: &Banks,
+        keys: impl Iterator<Item = (LookupKey, Option<u64>)>,
+        note_count: u64,
+    ) -> Result<Vec<KeyMatch>> {
+        let first_position = self.get_registration().map_or(0, |registration| registration.position);
+        let starts =
+            BTreeMap::from_iter(keys.map(|(key, start)| (key, start.unwrap_or(first_position).min(note_count))));
+        let mut rounded_starts = starts.clone();
+        rounded_starts.values_mut().for_each(|start| *start = round_start(*start..note_count).start);
+        let mut matches = Vec::new();
+        loop {
+            let (new_matches, end) = banks.look_up_keys(&rounded_starts, note_count, MAX_TABLES).await?;
+            matches.extend(new_matches.into_iter().filter(|found| found.position >= starts[&found.key]));
+            if end == note_count {
+                return Ok(matches);
+            }
+            rounded_starts.values_mut().for_each(|start| *start = end.max(*start));
+        }
+    }
+
+    /// Returns the first leaves of the operations whose first nullifiers start like `nullifiers`.
+    async fn look_up_nullifiers(&self, nullifiers: &[Nullifier]) -> Result<(Vec<KeyMatch>, Horizon)> {
+        let banks = self.shared.create_bank_session();
+        let horizon = self.fetch_horizon(&banks).await?;
+        let get_ends = || self.lock_records().get_value(&Key::UnspentNullifiers).unwrap_or_default();
+        let (ends, note_count): (BTreeMap<NullifierPrefix, u64>, _) = (get_ends(), horizon.anchor.note_count);
+        let prefixes = Vec::from_iter(nullifiers.iter().map(NullifierPrefix::from));
+        let keys =
+            Vec::from_iter(prefixes.iter().map(|prefix| (LookupKey::Change(*prefix), ends.get(prefix).copied())));
+        let matches = self.look_up_keys(&banks, keys.into_iter(), note_count).await?;
+
+        let mut ends: BTreeMap<_, _> = get_ends();
+        let is_unspent = |prefix: &&NullifierPrefix| matches.iter().all(|found| found.nullifier_prefix != **prefix);
+        // The later nullifiers of a long round are far ahead of their chains.
+        ends.extend(
+            prefixes.iter().filter(is_unspent).take(MAX_UNSPENT_NULLIFIERS / 4).map(|prefix| (*prefix, note_count)),
+        );
+        let mut ends = Vec::from_iter(ends);
+        ends.sort_by_key(|(_, end)| std::cmp::Reverse(*end));
+        ends.truncate(MAX_UNSPENT_NULLIFIERS);
+        self.lock_records().set_value(Key::UnspentNullifiers, &BTreeMap::from_iter(ends));
+        Ok((matches, horizon))
+    }
+
+    /// Returns the operation at `position`, if it has one of `nullifiers`. Each request goes to another random bank.
+    ///
+    /// `is_unique` tells that no other operation has the prefix, so that one with the nullifier cannot be elsewhere.
+    async fn fetch_state_operation(
+        &self,
+        position: u64,
+        is_unique: bool,
+        nullifiers: &[Nullifier],
+        prefix: NullifierPrefix,
+    ) -> Result<Option<(CommittedOperation, u64)>> {
+        let is_expected = |committed: &CommittedOperation| {
+            get_first_nullifier(committed)
+                .is_some_and(|nullifier| NullifierPrefix::from(&nullifier) == prefix && nullifiers.contains(&nullifier))
+        };
+        let banks = self.shared.create_bank_session();
+        if is_unique && let Some(committed) = Some(banks.fetch_claimed_operation(position).await?).filter(is_expected) {
+            return Ok(Some((committed, position)));
+        }
+        let Some(entry) = banks.fetch_outputs(position..position + 1).await?.pop() else { return Ok(None) };
+        let committed = banks.find_operation(entry.reference.sequence).await?;
+        let committed =
+            committed.ok_or_else(|| NetworkError::from_unavailable("the banks withhold a listed operation"))?;
+        Ok(is_expected(&committed).then_some((committed, position)))
+    }
+
+    /// No bank learns an unspent nullifier. One bank sees each request for an operation that the lookup has found.
+    pub(crate) async fn find_states(&self, nullifiers: &[Nullifier]) -> Result<Answer> {
+        let (matches, horizon) = self.look_up_nullifiers(nullifiers).await?;
+        let mut operations = Vec::new();
+        if !matches.is_empty() {
+            let note_count = NoteCount::Secret(horizon.anchor.note_count);
+            let parameters =
+                self.shared.fetch_parameters(&self.wait_for_context(note_count, MAX_READ_CONTEXT_AGE).await?).await?;
+            let fetch_operation = |found: KeyMatch| {
+                let is_unique = matches.iter().filter(|other| other.key == found.key).count() == 1;
+                self.fetch_state_operation(found.position, is_unique, nullifiers, found.nullifier_prefix)
+            };
+            let requests = stream::iter(matches.clone()).map(fetch_operation).buffered(MAX_CONCURRENT_OPERATIONS);
+            for (committed, position) in requests.try_collect::<Vec<_>>().await?.into_iter().flatten() {
+                operations.push(convert_operation(create_located_receipt(committed, position), position, &parameters)?);
+            }
+        }
+        Ok(Answer::Operations { operations, time_ms: horizon.time_ms })
+    }
+
+    pub(crate) async fn find_notices(&self, nullifiers: &[Nullifier]) -> Result<Answer> {
+        let (matches, horizon) = self.look_up_nullifiers(nullifiers).await?;
+        let positions = Vec::from_iter(matches.iter().map(|found| found.position + 1));
+        let mut outputs = Vec::new();
+        for delivery in self.fetch_outputs(&horizon, positions).await? {
+            // Another operation with the same prefix only has an output that the payee cannot decrypt.
+            let found = matches.iter().find(|found| found.position + 1 == delivery.position);
+            let has_prefix =
+                |nullifier: &&Nullifier| found.is_some_and(|found| found.nullifier_prefix == (*nullifier).into());
+            outputs.extend(nullifiers.iter().find(has_prefix).map(|nullifier| (*nullifier, delivery)));
+        }
+        Ok(Answer::Spends { outputs, time_ms: horizon.time_ms })
+    }
+
+    /// Reads the outputs at those `positions` that are under the anchor, and keeps the paths of the account's own.
+    async fn fetch_outputs(&self, horizon: &Horizon, mut positions: Vec<u64>) -> Result<Vec<Delivery>> {
+        let Horizon { anchor, nodes, .. } = horizon;
+        positions.retain(|&position| position < anchor.note_count);
+        positions.sort_unstable();
+        positions.dedup();
+        let cover_start = select_cover_start(0, anchor.note_count);
+        let notes = self.shared.create_bank_session().fetch_notes(anchor, nodes, &positions, cover_start).await?;
+        for entry in notes.entries.iter().filter(|entry| self.state.keys.decrypt_note(&entry.output).is_some()) {
+            self.store_path(entry.position, &notes.nodes, anchor.note_count);
+        }
+        Ok(notes.entries.iter().map(convert_entry).collect())
+    }
+
+    pub(crate) async fn read_output(&self, position: u64) -> Result<Option<Delivery>> {
+        let queue = &self.state.output_queue;
+        loop {
+            let (sender, mut receiver) = oneshot::channel();
+            queue.waiting.lock().push((position, sender));
+            let _guard = tokio::select! {
+                biased;
+                result = &mut receiver => match result {
+                    Ok(result) => return result,
+                    // The request that had taken the position was dropped.
+                    Err(_) => continue,
+                },
+                guard = queue.read_lock.lock() => guard,
+            };
+            // Further positions arrive meanwhile.
+            let horizon = self.fetch_horizon(&self.shared.create_bank_session()).await;
+            let waiting = std::mem::take(&mut *queue.waiting.lock());
+            let positions = waiting.iter().map(|(position, _)| *position).collect();
+            let deliveries = async { self.fetch_outputs(&horizon?, positions).await }.await;
+            for (position, sender) in waiting {
+                let find_delivery =
+                    |deliveries: &Vec<Delivery>| deliveries.iter().find(|found| found.position == position).copied();
+                // The receiver may have been dropped.
+                let _ = sender.send(deliveries.as_ref().map(find_delivery).map_err(Clone::clone));
+            }
+            if let Ok(result) = receiver.try_recv() {
+                return result;
+            }
+        }
+    }
+
+    /// Finds the payments of the requests with `tags` that no accepted call has found.
+    pub async fn find_request_payments(&self, tags: &[RequestTag]) -> Result<Mail> {
+        self.read_mail_consistently(|| async {
+            let banks = self.shared.create_bank_session();
+            let horizon = self.fetch_horizon(&banks).await?;
+            let ends: BTreeMap<[u8; 16], u64> = self.lock_records().get_value(&Key::RequestLookups).unwrap_or_default();
+            let keys = Vec::from_iter(tags.iter().map(|tag| (LookupKey::Request(*tag), ends.get(&tag.0.0).copied())));
+            let matches = self.look_up_keys(&banks, keys.into_iter(), horizon.anchor.note_count).await?;
+            let deliveries = self.fetch_outputs(&horizon, matches.iter().map(|found| found.position).collect()).await?;
+            let mut mail = Mail::default();
+            mail.inputs.extend(deliveries.into_iter().map(|delivery| Input::Receive(delivery.into())));
+            mail.progress.request_ends = Some(tags.iter().map(|tag| (tag.0.0, horizon.anchor.note_count)).collect());
+            Ok(mail)
+        })
+        .await
+    }
+
+    /// Downloads the outputs from `start` to the end of its window, and returns the account's own with the next start.
+    ///
+    /// It needs no host, and the banks learn nothing but `start`.
+    pub async fn scan_outputs(&self, start: u64) -> Result<(Vec<Delivery>, Option<u64>)> {
+        let (deliveries, end, note_count) = self.read_consistently(|| self.scan_window(start, u64::MAX)).await?;
+        Ok((deliveries, (end < note_count).then_some(end)))
+    }
+
+    /// Returns the account's outputs, the end of the scan and that of the ledger. It fails if over `max_count` remain.
+    pub(crate) async fn scan_window(&self, start: u64, max_count: u64) -> Result<(Vec<Delivery>, u64, u64)> {
+        let banks = self.shared.create_bank_session();
+        let note_count = self.fetch_horizon(&banks).await?.anchor.note_count;
+        if start >= note_count {
+            return Ok((Vec::new(), start, note_count));
+        } else if note_count - start > max_count {
+            let count = note_count - start;
+            return Err(NetworkError::Unavailable(format!("{count} outputs are unread, expected at most {max_count}")));
+        }
+        let end = get_window(start, note_count).end;
+        let (entries, keys) = (banks.fetch_outputs(start..end).await?, self.state.keys.clone());
+        let decrypt_outputs = move || {
+            entries.par_iter().filter(|entry| keys.decrypt_note(&entry.output).is_some()).map(convert_entry).collect()
+        };
+        Ok((
+            tokio::task::spawn_blocking(decrypt_outputs).await.map_err(NetworkError::from_unavailable)?,
+            end,
+            note_count,
+        ))
+    }
+}

@@ -1,0 +1,108 @@
+//! Waits for mail with one long poll at each host.
+
+use super::Mail;
+use crate::Network;
+use crate::backoff::increase_repeat_delay;
+use futures::stream::{self, BoxStream, SelectAll, StreamExt as _};
+use septet_mailbox::MAX_WAIT_MS;
+use septet_mailbox_client::OwnerSession;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+/// The interval at which the listener looks for a new directory, which can move a mailbox.
+const DIRECTORY_INTERVAL: Duration = Duration::from_mins(10);
+/// A listener that no host has answered for this long searches at the banks, and again at this interval.
+const FALLBACK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The result of one poll, and the index of its host.
+type Poll = (usize, Option<Mail>);
+
+/// Long polls at the account's hosts. Each continues while the other returns, so neither host can delay the other's mail.
+pub struct MailListener {
+    network: Network,
+    is_direct: bool,
+    polls: SelectAll<BoxStream<'static, Poll>>,
+    /// Whether the latest poll of each host has failed.
+    failures: Vec<bool>,
+    refresh_time: Instant,
+    fallback_time: Instant,
+}
+
+impl Network {
+    /// Starts from the last accepted mail. With `is_direct`, the hosts see the connections, and no relay does.
+    pub fn listen_for_mail(&self, is_direct: bool) -> MailListener {
+        let (polls, failures, now) = (SelectAll::new(), Vec::new(), Instant::now());
+        let mut listener =
+            MailListener { network: self.clone(), is_direct, polls, failures, refresh_time: now, fallback_time: now };
+        listener.start_polls();
+        listener
+    }
+
+    fn poll_host(&self, session: OwnerSession) -> impl stream::Stream<Item = Option<Mail>> + use<> {
+        let position = self.get_mailbox_record(session.get_host_name()).position;
+        stream::unfold(
+            (self.clone(), session, position, Duration::ZERO),
+            async |(network, session, position, delay)| {
+                sleep(delay).await;
+                let (start, wait_time) = (Instant::now(), Duration::from_millis(MAX_WAIT_MS.into()));
+                let page = network.read_consistently(|| network.read_page(&session, position, wait_time)).await.ok();
+                // A host that answers at once and has nothing for the account must not keep the wallet busy.
+                let is_useful =
+                    page.as_ref().is_some_and(|page| !page.mail.inputs.is_empty() || start.elapsed() > wait_time / 2);
+                let delay = if is_useful { Duration::ZERO } else { increase_repeat_delay(delay) };
+                let position = page.as_ref().map_or(position, |page| page.position);
+                Some((page.map(|page| page.mail), (network, session, position, delay)))
+            },
+        )
+    }
+}
+
+impl MailListener {
+    fn start_polls(&mut self) {
+        let Self { network, is_direct, .. } = &*self;
+        let connect = |session: OwnerSession| {
+            if *is_direct { session.connect_directly(network.shared.state.dialer.clone()).ok() } else { Some(session) }
+        };
+        let sessions = network.open_sessions().unwrap_or_default().into_iter().filter_map(connect).enumerate();
+        self.polls = sessions
+            .map(|(index, session)| network.poll_host(session).map(move |mail| (index, mail)).boxed())
+            .collect();
+        self.failures = vec![false; self.polls.len()];
+        self.refresh_time = Instant::now() + DIRECTORY_INTERVAL;
+    }
+
+    /// Returns the next mail. Every result must go to the core, in order. It is safe to cancel.
+    pub async fn wait_for_mail(&mut self) -> Mail {
+        loop {
+            if Instant::now() >= self.refresh_time {
+                self.refresh_time = Instant::now() + DIRECTORY_INTERVAL;
+                // The known directory serves until the next refresh.
+                let _ = self.network.shared.refresh_directory().await;
+                self.start_polls();
+            }
+            let is_outage = self.failures.iter().all(|has_failed| *has_failed);
+            if is_outage && Instant::now() >= self.fallback_time {
+                let result = self.network.read_mail().await;
+                let has_more = result.as_ref().is_ok_and(|mail| mail.has_more);
+                self.fallback_time = Instant::now() + if has_more { Duration::ZERO } else { FALLBACK_INTERVAL };
+                if self.polls.is_empty() {
+                    self.start_polls();
+                }
+                if let Ok(mail) = result {
+                    return mail;
+                }
+            }
+            let deadline = if is_outage { self.fallback_time } else { self.refresh_time };
+            match timeout_at(deadline, self.polls.next()).await {
+                Ok(Some((index, mail))) => {
+                    self.failures[index] = mail.is_none();
+                    if let Some(mail) = mail.filter(|mail| !mail.inputs.is_empty()) {
+                        return mail;
+                    }
+                }
+                Ok(None) => sleep_until(deadline).await,
+                Err(_) => {}
+            }
+        }
+    }
+}

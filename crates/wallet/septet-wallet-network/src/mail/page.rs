@@ -1,0 +1,117 @@
+//! Turns one page of a mailbox into inputs for the core. Anyone can have written it, and the host can lie.
+
+use super::{Mail, MailboxPosition};
+use crate::witness::NoteCount;
+use crate::{Network, Result};
+use septet_account::{Input, VerifiedReceipt};
+use septet_crypto::encode;
+use septet_ledger::{CurrentCommittee, Height, Sequence};
+use septet_mailbox::{Continuity, Message, Notice, Receipt};
+use septet_mailbox_client::OwnerSession;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A sync stops reading a host after this many full pages without a new payment. The next one continues.
+const MAX_FRUITLESS_PAGES: usize = 64;
+
+pub(super) struct Page {
+    pub mail: Mail,
+    pub position: MailboxPosition,
+    /// Whether the host lacks messages that neither this copy nor a snapshot has.
+    pub has_gap: bool,
+}
+
+/// For each host that announces more, the payments in its consecutive pages and the number of pages without a new one.
+#[derive(Default)]
+pub(crate) struct PageRuns(BTreeMap<String, (BTreeSet<Sequence>, usize)>);
+
+impl PageRuns {
+    /// Returns whether the wallet should read the next page, which the host claims to have if `has_more`.
+    fn continue_run(&mut self, host: &str, inputs: &[Input], has_more: bool) -> bool {
+        let (mut sequences, mut fruitless_count) = self.0.remove(host).unwrap_or_default();
+        let known_count = sequences.len();
+        sequences.extend(inputs.iter().filter_map(|input| match input {
+            Input::ReceiveReceipt(receipt) => Some(receipt.reference.sequence),
+            Input::Receive(delivery) => Some(delivery.reference.sequence),
+            _ => None,
+        }));
+        fruitless_count += usize::from(sequences.len() == known_count);
+        let continues = has_more && fruitless_count < MAX_FRUITLESS_PAGES;
+        self.0.extend(continues.then(|| (host.to_owned(), (sequences, fruitless_count))));
+        continues
+    }
+}
+
+impl Network {
+    /// Reads the page after `position`. If there is no message, the host waits up to `wait_time` for one.
+    pub(super) async fn read_page(
+        &self,
+        session: &OwnerSession,
+        position: MailboxPosition,
+        wait_time: Duration,
+    ) -> Result<Page> {
+        let (host, mut mail) = (session.get_host_name(), Mail::default());
+        let inbox = session.read_messages(position.cursor, wait_time).await?;
+        // This copy may have stored a snapshot during the wait.
+        let mut snapshot_version =
+            position.snapshot_version.max(self.get_mailbox_record(host).position.snapshot_version);
+        if inbox.snapshot_version > snapshot_version
+            && let Some(snapshot) = session.read_snapshot().await?.filter(|found| found.version > snapshot_version)
+        {
+            (snapshot_version, mail.has_other_copy) = (snapshot.version, true);
+            mail.inputs.push(Input::MergeSnapshot(snapshot.content.to_vec()));
+        }
+        let has_gap = inbox.continuity != Continuity::Continued && !mail.has_other_copy;
+        for message in inbox.messages {
+            mail.inputs.extend(match message {
+                Message::Notice(notice) => self.convert_notice(notice),
+                Message::Receipt(receipt) => self.convert_receipt(&receipt).await?,
+            });
+        }
+        mail.has_more = self.state.page_runs.lock().continue_run(host, &mail.inputs, inbox.has_more);
+        let position = MailboxPosition { cursor: inbox.cursor, snapshot_version };
+        mail.progress.mailboxes.push((host.to_owned(), position));
+        Ok(Page { mail, position, has_gap })
+    }
+
+    fn convert_notice(&self, notice: Notice) -> Option<Input> {
+        let Notice { note, nullifier, anchor_time_ms, request_tag: request_name, memo } = notice;
+        let (payee, memo) = (self.state.keys.get_address(), memo.parse().ok()?);
+        let expiry_ms = anchor_time_ms.saturating_add(self.shared.get_committees().get_genesis().anchor_lifetime_ms);
+        let notice = septet_account::Notice { payee, note, nullifier, anchor_time_ms, request_name, memo };
+        Some(Input::ReceiveNotice { notice: notice.into(), expiry_ms })
+    }
+
+    /// Returns `None` only if the receipt is certainly useless, since the wallet will not read it again.
+    async fn convert_receipt(&self, receipt: &Receipt) -> Result<Option<Input>> {
+        let (certificate, keys) = (&receipt.committed.certificate, &self.state.keys);
+        let output = septet_ledger::execution::list_outputs(&receipt.committed.operation).pop();
+        let Some(output) = output.filter(|output| keys.decrypt_note(output).is_some()) else { return Ok(None) };
+        let is_current = || receipt.verify(&CurrentCommittee(self.shared.get_committees())).is_ok();
+        if !is_current() {
+            self.learn_committees_until(certificate.get_checkpoint().time_ms).await?;
+            if !is_current() {
+                // Replaced keys can sign anything, so the output must also be under a current anchor.
+                if receipt.verify(&self.shared.get_committees()).is_err() {
+                    return Ok(None);
+                }
+                let delivery = self.locate_receipt(certificate.entry.sequence, &encode(receipt), &[]).await?;
+                return Ok(delivery.map(|delivery| Input::Receive(delivery.into())));
+            }
+        }
+        let (reference, time_ms) = (certificate.entry.to_reference(), certificate.entry.time_ms);
+        Ok(Some(Input::ReceiveReceipt(VerifiedReceipt { reference, time_ms, output, receipt: encode(receipt) }.into())))
+    }
+
+    /// Returns once the wallet knows every committee change and restart up to block time `time_ms`, or up to now.
+    async fn learn_committees_until(&self, time_ms: u64) -> Result<()> {
+        let is_known = || self.shared.get_checkpoint().is_some_and(|checkpoint| checkpoint.time_ms >= time_ms);
+        if !is_known() {
+            self.wait_for_context(NoteCount::Secret(0), Duration::ZERO).await?;
+        }
+        if !is_known() {
+            self.shared.create_bank_session().fetch_status(Height::ZERO, true).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,95 @@
+//! Finds the registration and the deposits, with the same requests as every other account of the cohort.
+
+use crate::lookups::convert_entry;
+use crate::reads::{Cohort, PublicRows};
+use crate::records::Key;
+use crate::{Mail, Network, Result};
+use septet_account::{Delivery, ImportedNote, ImportedNoteStatus, Input};
+use septet_api::reads::MAX_PUBLIC_ROWS;
+use septet_crypto::{Note, derive_account_tag};
+use septet_ledger::NoteTag;
+use septet_ledger::view::BucketKey;
+use std::time::Duration;
+
+const REGISTRATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Network {
+    /// Returns the account's registration note, once [`Self::find_public_notes`] has found it.
+    pub fn get_registration(&self) -> Option<ImportedNote> {
+        let note = Note::for_registration(self.state.keys.get_address().account_id);
+        let position = self.lock_records().get_value(&Key::Registration)?;
+        // Only a wallet file can tell that no earlier copy has shown its nullifier.
+        Some(ImportedNote { note, position, status: ImportedNoteStatus::Exposed })
+    }
+
+    /// Returns the registration note as soon as the ledger has it.
+    pub async fn wait_for_registration(&self) -> Result<ImportedNote> {
+        let mut start = 0;
+        loop {
+            if let Some(registration) = self.get_registration() {
+                return Ok(registration);
+            }
+            let restart_time_ms = self.get_restart_time_ms();
+            let (_, end) = self.read_consistently(|| self.read_public_notes(start)).await?;
+            start = if self.get_restart_time_ms() == restart_time_ms { end } else { 0 };
+            if self.get_registration().is_none() {
+                tokio::time::sleep(REGISTRATION_POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Finds the registration, and the deposits that no accepted call has found.
+    pub async fn find_public_notes(&self) -> Result<Mail> {
+        self.read_mail_consistently(|| async {
+            let start = self.lock_records().get_value(&Key::PublicNotes).unwrap_or(0);
+            let (deposits, end) = self.read_public_notes(start).await?;
+            let mut mail = Mail::default();
+            mail.inputs.extend(deposits.into_iter().map(|deposit| Input::Receive(deposit.into())));
+            mail.progress.public_notes_end = Some(end);
+            Ok(mail)
+        })
+        .await
+    }
+
+    /// Returns the deposits from position `start` on.
+    pub(crate) async fn find_deposits(&self, start: u64) -> Result<Vec<Delivery>> {
+        Ok(self.read_public_notes(start).await?.0)
+    }
+
+    /// Returns the deposits from position `start` on, and the end of the search. It records the registration.
+    async fn read_public_notes(&self, start: u64) -> Result<(Vec<Delivery>, u64)> {
+        let (banks, keys) = (self.shared.create_bank_session(), &self.state.keys);
+        let horizon = self.fetch_horizon(&banks).await?;
+        let (anchor, tag) = (&horizon.anchor, NoteTag(derive_account_tag(&keys.get_address().account_id)));
+        if start >= anchor.note_count {
+            return Ok((Vec::new(), start));
+        }
+        let mut cohort: Cohort = self.lock_records().get_value(&Key::Cohort).unwrap_or_default();
+        cohort.update_size(&banks, anchor.note_count).await?;
+        self.lock_records().set_value(Key::Cohort, &cohort);
+        let bucket = cohort.select_bucket(&tag, start..anchor.note_count);
+        let (mut reads, mut excess_reads) = (Vec::new(), Vec::new());
+        for page in banks.fetch_public_keys(bucket.clone()).await?.chunks(MAX_PUBLIC_ROWS) {
+            let (common_rows, excess_rows) =
+                PublicRows::select_notes(&bucket, page, BucketKey::for_account(&tag), start);
+            reads.push((banks.clone(), common_rows));
+            // These rows point to the account, so they have another session.
+            excess_reads.extend(excess_rows.map(|rows| (banks.isolate_connections(), rows)));
+        }
+        let mut deposits = Vec::new();
+        for (banks, rows) in reads.into_iter().chain(excess_reads) {
+            let notes = banks.fetch_public_notes(anchor, &horizon.nodes, &rows).await?;
+            for entry in notes.entries.iter().filter(|entry| entry.position >= start && entry.output.tag == tag) {
+                let Some(note) = keys.read_public_note(&entry.output) else { continue };
+                self.store_path(entry.position, &notes.nodes, anchor.note_count);
+                if note.is_registered {
+                    self.lock_records().set_value(Key::Registration, &entry.position);
+                } else {
+                    deposits.push(convert_entry(entry));
+                }
+            }
+        }
+        deposits.sort_by_key(|deposit| deposit.position);
+        Ok((deposits, anchor.note_count))
+    }
+}

@@ -1,0 +1,162 @@
+//! The ledger's values for one proof: the anchor, the paths, the freeze witness and the month's key.
+
+use crate::reads::SUBTREE_TIMEOUT;
+use crate::records::Key;
+use crate::{Network, NetworkError, Result};
+use septet_account::Witness;
+use septet_api::reads::CHANGE_SUBTREE_SIZE;
+use septet_crypto::{FreezeWitness, NotePath, PartialNoteTree, TILE_HEIGHT};
+use septet_mailbox::Context;
+use septet_mailbox_client::MailboxClient;
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+/// A proof uses a context that arrived at most this long ago. An older anchor would mark the operation.
+const MAX_PROOF_CONTEXT_AGE: Duration = Duration::from_millis(300);
+/// The same, for the reads that no bank can compare with an operation.
+pub(crate) const MAX_READ_CONTEXT_AGE: Duration = Duration::from_secs(2);
+/// The pause before the next request, after a server has answered without waiting for a newer anchor.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The number of paths that one round of requests completes.
+const MAX_CONCURRENT_PATHS: usize = 32;
+
+struct CachedContext {
+    context: Context,
+    arrival_time: Instant,
+    restart_time_ms: u64,
+}
+
+/// The wallet's latest context. It is locked during a fetch, so that concurrent requests share one.
+#[derive(Default)]
+pub(crate) struct ContextCache(tokio::sync::Mutex<Option<CachedContext>>);
+
+/// The notes that an anchor must have.
+#[derive(Clone, Copy)]
+pub(crate) enum NoteCount {
+    /// A count that would show a server one of the wallet's notes.
+    Secret(u64),
+    /// The count of a checkpoint that has just been made.
+    Public(u64),
+}
+
+impl Network {
+    /// Returns a context that arrived within `max_age`, once its anchor has `note_count` notes.
+    pub(crate) async fn wait_for_context(&self, note_count: NoteCount, max_age: Duration) -> Result<Context> {
+        let (required_count, mut named_count) = match note_count {
+            NoteCount::Secret(count) => (count, 0),
+            NoteCount::Public(count) => (count, count),
+        };
+        let (start, get_count) = (Instant::now(), |context: &Context| context.get_checkpoint().anchor.note_count);
+        loop {
+            let mut cache = self.state.context_cache.0.lock().await;
+            if let Some(cached) = &*cache
+                && cached.arrival_time + max_age >= start
+                && cached.restart_time_ms == self.get_restart_time_ms()
+                && get_count(&cached.context) >= required_count
+            {
+                return Ok(cached.context.clone());
+            }
+            if start.elapsed() > self.shared.get_timeout() {
+                return Err(NetworkError::from_unavailable(
+                    "no host or bank has a recent anchor with the wallet's notes",
+                ));
+            }
+            let context = self.shared.fetch_context(named_count).await?;
+            let (arrival_time, restart_time_ms, count) =
+                (Instant::now(), self.get_restart_time_ms(), get_count(&context));
+            *cache = Some(CachedContext { context: context.clone(), arrival_time, restart_time_ms });
+            drop(cache);
+            if count >= required_count {
+                return Ok(context);
+            } else if count < named_count {
+                sleep(POLL_INTERVAL).await;
+            }
+            named_count = named_count.max(count + 1);
+        }
+    }
+
+    pub(crate) async fn fetch_witness(&self, positions: &[u64], is_sweep: bool) -> Result<Witness> {
+        let note_count = positions.iter().max().map_or(0, |position| position + 1);
+        let context = self.wait_for_context(NoteCount::Secret(note_count), MAX_PROOF_CONTEXT_AGE).await?;
+        let fetch_gap =
+            async { Ok(if is_sweep { None } else { self.update_freeze_view(&context).await?.gap.clone() }) };
+        let (parameters, paths, gap) =
+            tokio::try_join!(self.shared.fetch_parameters(&context), self.fetch_paths(&context, positions), fetch_gap)?;
+        let (anchor, circuit_version) =
+            (context.get_checkpoint().anchor, parameters.select_circuit(is_sweep)?.circuit_version);
+        let month_key = parameters.value.find_month_key(anchor.time_ms);
+        let (month, &month_key) =
+            month_key.ok_or_else(|| NetworkError::from_unavailable("the ledger has no monthly key yet"))?;
+        let anchor_expiry_ms = anchor.time_ms + self.shared.get_committees().get_genesis().anchor_lifetime_ms;
+        let freeze_witness = gap.map(FreezeWitness::Gap);
+        Ok(Witness { circuit_version, anchor, anchor_expiry_ms, month, month_key, paths, freeze_witness })
+    }
+
+    /// Fetches the parts of a witness that depend on no note, which shows whether the ledger is reachable.
+    pub async fn prefetch_witness(&self) -> Result<()> {
+        let context = self.wait_for_context(NoteCount::Secret(0), MAX_PROOF_CONTEXT_AGE).await?;
+        tokio::try_join!(self.shared.fetch_parameters(&context), self.update_freeze_view(&context)).map(drop)
+    }
+
+    fn get_path_nodes(&self, position: u64) -> PartialNoteTree {
+        self.lock_records().get_value(&Key::Path(position)).unwrap_or_default()
+    }
+
+    /// Keeps the verified `nodes` that belong to the path of `position` among `note_count` notes.
+    pub(crate) fn store_path(&self, position: u64, nodes: &PartialNoteTree, note_count: u64) {
+        let mut known_nodes = self.get_path_nodes(position);
+        let path = septet_crypto::list_path_nodes(position, note_count);
+        known_nodes.extend(path.filter_map(|node| Some((node, nodes.get_node(node)?))));
+        self.lock_records().set_value(Key::Path(position), &known_nodes);
+    }
+
+    /// Returns the paths of `positions`, which are under the anchor of `context`.
+    async fn fetch_paths(&self, context: &Context, positions: &[u64]) -> Result<Vec<NotePath>> {
+        let anchor = context.get_checkpoint().anchor;
+        let known_nodes = Vec::from_iter(positions.iter().map(|&position| (position, self.get_path_nodes(position))));
+        let ask_hosts = async |hosts: MailboxClient| Ok(hosts.fetch_witnesses(context, &known_nodes).await?);
+        let ask_banks = async {
+            let compute_witness =
+                |(position, nodes): &(u64, PartialNoteTree)| context.compute_leaf_witness(nodes, *position);
+            let missing = known_nodes.iter().filter(|known| compute_witness(known).is_none());
+            let missing = Vec::from_iter(BTreeSet::from_iter(missing.map(|(position, _)| *position)));
+            let banks = self.shared.create_bank_session();
+            let nodes = banks.fetch_notes(&anchor, context.get_frontier(), &missing, None).await?.nodes;
+            let complete_witness =
+                |known| compute_witness(known).or_else(|| context.compute_leaf_witness(&nodes, known.0));
+            let witnesses = known_nodes.iter().map(complete_witness).collect::<Option<Vec<_>>>();
+            witnesses.ok_or_else(|| NetworkError::from_unavailable("the banks have sent an incomplete path"))
+        };
+        let witnesses = self.shared.read_with_fallback(Duration::ZERO, ask_hosts, ask_banks).await?;
+        witnesses.iter().for_each(|witness| self.store_path(witness.path.position, &witness.nodes, anchor.note_count));
+        Ok(witnesses.into_iter().map(|witness| witness.path).collect())
+    }
+
+    /// Fetches the lowest nodes in the paths of `positions`, and forgets the paths of all other earlier positions.
+    ///
+    /// A later payment then names no range of fewer than 8,192 operations. On a busy ledger, this waits up to about a
+    /// second for the newest of those nodes.
+    pub async fn complete_paths(&self, positions: &[u64]) -> Result<()> {
+        let kept = BTreeSet::from_iter(positions.iter().copied());
+        let Some(&last_position) = kept.last() else { return Ok(()) };
+        let is_obsolete =
+            |key: &Key| matches!(key, Key::Path(other) if *other < last_position && !kept.contains(other));
+        self.lock_records().delete_values(is_obsolete);
+        let has_subtree = |position: u64| {
+            self.get_path_nodes(position).get_node((TILE_HEIGHT as u8, position / CHANGE_SUBTREE_SIZE)).is_some()
+        };
+        let incomplete = Vec::from_iter(kept.iter().copied().filter(|&position| !has_subtree(position)));
+        let Some(last_position) = incomplete.last().filter(|_| self.shared.get_hosts().is_ok()) else { return Ok(()) };
+        if self.shared.state.ledger_data.is_ledger_busy() {
+            let note_count = NoteCount::Secret((last_position + 1).next_multiple_of(CHANGE_SUBTREE_SIZE));
+            // The paths are then completed as far as the ledger allows.
+            let _ = timeout(SUBTREE_TIMEOUT, self.wait_for_context(note_count, MAX_READ_CONTEXT_AGE)).await;
+        }
+        let context = self.wait_for_context(NoteCount::Secret(last_position + 1), MAX_READ_CONTEXT_AGE).await?;
+        for positions in incomplete.chunks(MAX_CONCURRENT_PATHS) {
+            self.read_consistently(|| self.fetch_paths(&context, positions)).await?;
+        }
+        Ok(())
+    }
+}
