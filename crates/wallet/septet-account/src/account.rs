@@ -325,7 +325,7 @@ impl Account {
             && !self.progress.is_behind
             && self.payments.has_named_payment()
         {
-            scan::mark_behind(&mut self);
+            self.progress.is_behind = true;
         }
         planner::plan_attempts(&mut self, &mut step);
         attempts::start_due_requests(&mut self, &mut step);

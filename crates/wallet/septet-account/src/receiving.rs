@@ -142,7 +142,12 @@ pub(crate) fn finish_job(account: &mut Account, step: &mut Step, id: JobId, answ
         (Some(Job::LocateOutput { excluded_positions, .. }), Some(delivery)) => {
             !excluded_positions.contains(&delivery.position)
         }
-        _ => matches!(answer, Answer::Stored | Answer::Output(_) | Answer::Absent),
+        // Without a restart or an excluded position, the output exists, and the answer is from an old checkpoint.
+        (job, _) if matches!(answer, Answer::Absent) => {
+            account.progress.restart_count > 0
+                || matches!(job, Some(Job::LocateOutput { excluded_positions, .. }) if !excluded_positions.is_empty())
+        }
+        _ => matches!(answer, Answer::Stored | Answer::Output(_)),
     };
     if !is_finished {
         return account.jobs.retry_job(step, id);

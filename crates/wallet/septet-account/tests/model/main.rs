@@ -1,6 +1,10 @@
 //! Runs wallets against a model of the ledger. `SEPTET_SEEDS=START..END` selects the seeds of the random runs.
 
+mod costs;
+mod ids;
 mod ledger;
 mod random;
+mod receiving;
 mod scenarios;
+mod setup;
 mod world;

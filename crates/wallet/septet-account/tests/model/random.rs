@@ -12,9 +12,16 @@ const ACTION_COUNT: usize = 120;
 /// Copies mostly agree on the terms of an id.
 fn generate_instruction(world: &mut World, number: u32) -> Instruction {
     let amount = u64::from(1 + number * number % 97 * (1 + number % 3)) + u64::from(world.rng.random_bool(0.03));
-    match number % 4 {
-        3 => create_withdrawal(number, amount),
-        payee_owner => create_payment(number, payee_owner as u8, amount),
+    let payee_owner = number as u8 % 4;
+    match number % 12 {
+        _ if payee_owner == 3 => create_withdrawal(number, amount),
+        0..4 => create_payment(number, payee_owner, amount),
+        _ => {
+            let expiry_seconds = if number.is_multiple_of(5) { 20 } else { u64::MAX };
+            let request = world.create_request(payee_owner, number, amount, expiry_seconds);
+            let instruction = Instruction::for_request(&request, None).unwrap();
+            if world.rng.random_bool(0.5) { instruction.with_id(create_id(number)) } else { instruction }
+        }
     }
 }
 
@@ -35,7 +42,13 @@ fn run_action(world: &mut World, backups: &mut [Disk]) {
         45..47 => (0..17).for_each(|_| world.make_deposit(index, 1 + amount / 10)),
         47..55 => world.read_mailbox(index),
         55..60 => world.wallets[index].inputs.extend((0..ID_COUNT).map(|number| Input::Cancel(create_id(number)))),
-        60..64 => world.wallets[index].inputs.push(Input::Sync),
+        60..62 => {
+            let snapshot = world.get_account(index).create_snapshot(2_000);
+            for wallet in world.wallets.iter_mut().filter(|wallet| wallet.owner == owner) {
+                wallet.inputs.extend(snapshot.clone().map(Input::MergeSnapshot));
+            }
+        }
+        62..64 => world.wallets[index].inputs.push(Input::Sync),
         64..69 => world.restart_wallet(index),
         69..74 => backups[index] = world.wallets[index].disk.clone(),
         // One account never loses records, so all of its receipts must arrive.

@@ -1,62 +1,12 @@
 //! One behaviour each.
 
 use crate::ledger::{ANCHOR_LIFETIME_MS, Restriction, Statement};
+use crate::setup::*;
 use crate::world::{BENEFICIARY, World, create_id, create_payment, create_withdrawal, derive_keys};
 use septet_account::*;
 use septet_crypto::{Amount, BankId, Subaccount};
-use septet_ledger::{AccountKind, WithdrawalClaim};
+use septet_ledger::AccountKind;
 use std::collections::BTreeSet;
-
-const PAYER: usize = 0;
-const PAYEE: usize = 1;
-const SHOP: Settings = Settings { subaccount_count: 16, can_sweep: true, max_delay_ms: 4_500 };
-
-/// Returns two opened accounts, of which the payer has one note of `amount`.
-fn create_world(settings: Settings, amount: u64) -> World {
-    let mut world = World::new(0);
-    world.add_wallet(0, settings);
-    world.add_wallet(1, Settings::default());
-    world.make_deposit(PAYER, amount);
-    world.run_until_idle();
-    world.ledger.accepted.clear();
-    world.wallets[PAYER].events.clear();
-    world
-}
-
-fn list_accepted(world: &World) -> Vec<&Statement> {
-    world.ledger.accepted.iter().map(|hash| &world.ledger.statements[hash]).collect()
-}
-
-/// Returns how the wallet's payments have ended since the last call.
-fn take_results(world: &mut World, index: usize) -> Vec<Result<u64, Failure>> {
-    let get_result = |event| match event {
-        Event::Paid(_, payment) => Some(Ok(payment.terms.amount.0)),
-        Event::Failed(_, failure) => Some(Err(failure)),
-        _ => None,
-    };
-    world.wallets[index].events.drain(..).filter_map(get_result).collect()
-}
-
-fn run_payments(world: &mut World, index: usize, instructions: Vec<Instruction>) -> Vec<Result<u64, Failure>> {
-    world.pay_instructions(index, instructions);
-    world.run_until_idle();
-    take_results(world, index)
-}
-
-fn has_submission(world: &World) -> bool {
-    world.messages.iter().any(|message| matches!(message.request, Request::Submit(..)))
-}
-
-/// Starts a payment of 30, whose first submission the network loses.
-fn lose_submission(world: &mut World) {
-    world.pay_instructions(PAYER, vec![create_payment(1, 1, 30)]);
-    world.run_until(has_submission);
-    world.deliver_message(0, true);
-}
-
-fn set_restriction(world: &mut World, restriction: Restriction) {
-    world.ledger.get_account(world.wallets[PAYER].account_id).restriction = restriction;
-}
 
 #[test]
 fn absorbs_and_pays_a_request_in_one_operation() {
@@ -89,8 +39,12 @@ fn restores_the_claim_of_a_withdrawal_from_the_seed() {
         panic!("wrong circuit")
     };
     let AccountKind::Private { withdrawal: Some(withdrawal), .. } = body.kind else { panic!("no withdrawal") };
-    let commitment = WithdrawalClaim::commit_beneficiary(BENEFICIARY, &payment.beneficiary_blinding.unwrap());
-    assert_eq!(withdrawal.beneficiary_commitment, commitment);
+    let claim = payment.to_withdrawal_claim().unwrap();
+    assert_eq!(
+        (claim.beneficiary.as_str(), claim.compute_commitment()),
+        (BENEFICIARY, withdrawal.beneficiary_commitment)
+    );
+    assert!(payment.to_return_claim(world.wallets[PAYER].account_id).unwrap().is_opening_of(&body.output));
     world.check_final_state();
 }
 
@@ -106,6 +60,7 @@ fn queues_no_row_of_an_invalid_or_unfunded_batch() {
     for (row, expected) in [
         (create_payment(3, 1, 0), "ZeroAmount"),
         (Instruction { recipient, ..create_withdrawal(3, 1) }, "InvalidBeneficiary"),
+        (pay_request(&PaymentRequest { ledger_prefix: [0; 4], ..world.create_request(1, 0, 1, 9) }), "WrongLedger"),
         (create_payment(2, 1, 5), "RepeatedId"),
         (create_payment(1, 1, 31), "IdConflict"),
     ] {
@@ -371,4 +326,109 @@ fn releases_nothing_after_a_failed_read() {
     let inputs = vec![Input::Pay(vec![create_payment(1, 1, 30)])];
     let error = account.handle_inputs(inputs, 0, [0; 32], &FailingReader).err().unwrap();
     assert_eq!(error.to_string(), "cannot read the wallet's records: the disk has failed");
+}
+
+#[test]
+fn reports_a_retry_of_an_archived_entry_as_paid() {
+    for answer in [Answer::Failed, Answer::Rejected] {
+        let mut world = create_world(Settings::default(), 100);
+        world.pay_instructions(PAYER, vec![create_payment(1, 1, 30)]);
+        world.run_until(has_submission);
+        world.deliver_message(0, false);
+        let Some(Input::Answer(_, certificate)) = world.wallets[PAYER].inputs.last_mut() else { panic!("no answer") };
+        *certificate = answer;
+        world.run_until_idle();
+        assert_eq!((take_results(&mut world, PAYER), list_accepted(&world).len()), (vec![Ok(30)], 1));
+        world.check_final_state();
+    }
+}
+
+#[test]
+fn pays_nothing_with_a_state_that_a_notice_has_shown() {
+    let mut world = create_world(Settings::default(), 100);
+    world.pay_instructions(PAYER, vec![create_payment(1, 1, 30)]);
+    world.run_until(|world| world.messages.iter().any(|message| matches!(message.request, Request::StoreNotice(_))));
+    world.wallets[PAYER].inputs.push(Input::Cancel(create_id(1)));
+    assert_eq!(run_payments(&mut world, PAYER, vec![create_withdrawal(2, 10)]).len(), 2);
+    let nullifier = world.notices.values().flatten().next().unwrap().nullifier;
+    assert!(matches!(list_accepted(&world)[..], [Statement { id: None, consumed, .. }, _] if consumed[0] == nullifier));
+}
+
+#[test]
+fn starts_no_payment_of_an_expired_request() {
+    let mut world = create_world(Settings::default(), 100);
+    let instruction = pay_request(&world.create_request(1, 0, 30, world.ledger.time_ms / 1_000));
+    assert_eq!(run_payments(&mut world, PAYER, vec![instruction]), [Err(Failure::Expired)]);
+}
+
+#[test]
+fn delays_withdrawals_after_a_freeze_has_interrupted_a_payment() {
+    let mut world = create_world(Settings::default(), 100);
+    lose_submission(&mut world);
+    set_restriction(&mut world, Restriction::Frozen);
+    world.run_until(|world| world.get_balance(PAYER).pending_count == 0);
+    assert_eq!(take_results(&mut world, PAYER), [Err(Failure::AnchorExpired)]);
+    world.restart_wallet(PAYER);
+    set_restriction(&mut world, Restriction::Unrestricted);
+    let results = run_payments(&mut world, PAYER, vec![create_withdrawal(2, 10)]);
+    let [Err(Failure::LinkableWithdrawal { remaining_ms })] = results[..] else { panic!("{results:?}") };
+    assert!((3_590_000..=14_400_000).contains(&remaining_ms), "{remaining_ms}");
+    let rows = vec![create_payment(3, 1, 5), create_withdrawal(4, 6).with_linking(true)];
+    assert_eq!(run_payments(&mut world, PAYER, rows), [Ok(5), Ok(6)]);
+    world.ledger.time_ms += remaining_ms;
+    assert_eq!(run_payments(&mut world, PAYER, vec![create_withdrawal(2, 10)]), [Ok(10)]);
+}
+
+#[test]
+fn ends_the_payments_of_a_frozen_account_that_has_flagged_notes() {
+    let mut world = World::new(0);
+    (0..3).for_each(|_| world.ledger.register_account(&derive_keys(0), 100));
+    world.add_wallet(0, Settings::default());
+    world.ledger.pay_with_first_circuit(&derive_keys(0), create_id(1));
+    set_restriction(&mut world, Restriction::Frozen);
+    let attempt_expiry_ms = world.ledger.time_ms + ANCHOR_LIFETIME_MS;
+    let pending = vec![create_withdrawal(1, 5), create_withdrawal(2, 5)];
+    let history = FirstCircuitHistory { pending, attempt_expiry_ms, ..Default::default() };
+    world.wallets[PAYER].inputs.push(Input::Import(history.into()));
+    world.run_steps();
+    world.run_until(|world| world.get_balance(PAYER).pending_count == 0);
+    assert!(world.ledger.time_ms > attempt_expiry_ms, "an imported attempt could still commit");
+    assert_eq!(take_results(&mut world, PAYER), [Err(Failure::IdConflict), Err(Failure::Frozen)]);
+    set_restriction(&mut world, Restriction::Unrestricted);
+    world.check_final_state();
+}
+
+#[test]
+fn keeps_the_uncertain_entries_whose_blocks_a_restart_lists() {
+    let mut world = create_world(Settings::default(), 100);
+    assert_eq!(run_payments(&mut world, PAYER, vec![create_payment(1, 1, 30)]), [Ok(30)]);
+    world.make_deposit(PAYER, 7);
+    let earlier_ledger = world.ledger.clone();
+    world.make_deposit(PAYER, 9);
+    world.run_until_idle();
+    world.lose_blocks(&earlier_ledger);
+    world.wallets[PAYER].events.clear();
+    world.run_steps();
+    let events = &world.wallets[PAYER].events;
+    assert!(matches!(&events[..], [Event::Lost(HistoryEntry::Received(lost))] if lost.amount.0 == 9), "{events:?}");
+    assert_eq!(world.get_balance(PAYER).total, 77);
+    world.check_final_state();
+}
+
+#[test]
+fn forgets_an_imported_note_that_a_restart_has_lost() {
+    let mut world = create_world(Settings::default(), 100);
+    let earlier_ledger = world.ledger.clone();
+    let account_id = world.wallets[PAYER].account_id;
+    let position = world.ledger.make_deposit(account_id, 9).position;
+    let note = septet_crypto::Note::for_deposit(account_id, Amount(9));
+    let notes = vec![ImportedNote { note, position, status: ImportedNoteStatus::Unseen }];
+    world.wallets[PAYER].inputs.push(Input::Import(FirstCircuitHistory { notes, ..Default::default() }.into()));
+    world.run_until_idle();
+    assert_eq!(world.get_balance(PAYER).total, 109);
+    world.lose_blocks(&earlier_ledger);
+    world.run_until_idle();
+    assert_eq!(world.get_balance(PAYER).total, 100);
+    world.make_deposit(PAYER, 11);
+    world.check_final_state();
 }

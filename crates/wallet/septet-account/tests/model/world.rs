@@ -1,13 +1,14 @@
 //! Drivers of wallets, a network that loses, repeats and reorders, and the checks of what the wallets report.
 
-use crate::ledger::{Ledger, compute_body_hash};
+use crate::ledger::{ANCHOR_LIFETIME_MS, Ledger, compute_body_hash};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use septet_account::*;
 use septet_crypto::{AccountId, Amount, BankId, Digest, Nullifier, PaymentId as LedgerPaymentId};
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-const MAX_TICK_COUNT: usize = 100_000;
+const MAX_TICK_COUNT: usize = 1_000_000;
 pub const BENEFICIARY: &str = "DE02120300000000202051";
 
 pub fn derive_keys(owner: u8) -> Keys {
@@ -34,16 +35,20 @@ pub struct Disk {
     /// The id and the outflow of the last submission with each nullifier and its leaf's generation.
     exposures: HashMap<(Nullifier, u32), (Option<LedgerPaymentId>, u64)>,
     submissions: BTreeMap<LedgerPaymentId, Vec<Digest>>,
+    /// The payee and the amount of the last notice with each state nullifier.
+    announced: HashMap<Nullifier, (AccountId, u64)>,
+    read_count: Cell<usize>,
 }
 
 impl RecordReader for Disk {
     fn read_record(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
+        self.read_count.update(|count| count + 1);
         Ok(self.records.get(&(table, key.to_vec())).cloned())
     }
 
     fn list_keys(&self, table: Table, start_key: &[u8]) -> Result<Vec<Vec<u8>>, StorageError> {
         let records = self.records.range((table, start_key.to_vec())..).take_while(|((other, _), _)| *other == table);
-        Ok(records.map(|((_, key), _)| key.clone()).collect())
+        Ok(records.map(|((_, key), _)| key.clone()).inspect(|_| self.read_count.update(|count| count + 1)).collect())
     }
 }
 
@@ -51,6 +56,48 @@ impl Disk {
     pub fn list_values(&self, table: Table) -> impl Iterator<Item = &Vec<u8>> {
         self.records.iter().filter(move |((other, _), _)| *other == table).map(|(_, value)| value)
     }
+}
+
+/// The work that a wallet has done.
+#[derive(Clone, Debug, Default)]
+pub struct Counts {
+    pub step_count: usize,
+    pub write_count: usize,
+    pub read_count: usize,
+    /// The number of requests of each kind.
+    pub requests: BTreeMap<&'static str, usize>,
+    /// The largest number of operations that were in progress at once.
+    pub max_attempt_count: usize,
+}
+
+impl Counts {
+    pub fn count_requests(&self, kind: &str) -> usize {
+        self.requests.get(kind).copied().unwrap_or(0)
+    }
+}
+
+fn get_kind(request: &Request) -> &'static str {
+    match request {
+        Request::FetchWitness { .. } => "FetchWitness",
+        Request::Prove(_) => "Prove",
+        Request::StoreNotice(_) => "StoreNotice",
+        Request::Submit(..) => "Submit",
+        Request::StoreReceipt { .. } => "StoreReceipt",
+        Request::FindSubmitted(_) => "FindSubmitted",
+        Request::FindStates(_) => "FindStates",
+        Request::ReadOutput(_) => "ReadOutput",
+        Request::LocateOutput { .. } => "LocateOutput",
+        Request::FindNotices(_) => "FindNotices",
+        Request::ImportFirstCircuit => "ImportFirstCircuit",
+    }
+}
+
+pub fn create_receipt_input(Delivery { reference, time_ms, output, .. }: Delivery) -> Input {
+    Input::ReceiveReceipt(Box::new(VerifiedReceipt { reference, time_ms, output, receipt: vec![1] }))
+}
+
+pub fn create_notice_input(notice: Notice) -> Input {
+    Input::ReceiveNotice { expiry_ms: notice.anchor_time_ms.saturating_add(ANCHOR_LIFETIME_MS), notice: notice.into() }
 }
 
 pub struct Wallet {
@@ -63,6 +110,7 @@ pub struct Wallet {
     pub events: Vec<Event>,
     /// The largest number of bytes that one step has written.
     pub max_write_size: usize,
+    pub counts: Counts,
     /// Counts the restarts, so that an answer reaches only the process that asked.
     generation: u32,
     wake_time_ms: Option<u64>,
@@ -84,7 +132,11 @@ pub struct World {
     pub messages: Vec<Message>,
     /// Submissions that an adversary keeps, and can send at any later time.
     pub replays: Vec<(OperationBody, septet_proof::Proof)>,
+    /// The receipts at each account's hosts.
     pub mailboxes: BTreeMap<AccountId, Vec<Delivery>>,
+    pub notices: BTreeMap<AccountId, Vec<Notice>>,
+    /// Whether the hosts refuse receipts.
+    pub refuses_receipts: bool,
     /// The accounts of which some copy has lost saved records, and with them perhaps a receipt.
     pub rolled_back: BTreeSet<AccountId>,
     /// The probability of each kind of fault.
@@ -102,6 +154,8 @@ impl World {
             messages: Vec::new(),
             replays: Vec::new(),
             mailboxes: BTreeMap::new(),
+            notices: BTreeMap::new(),
+            refuses_receipts: false,
             rolled_back: BTreeSet::new(),
             fault_rate: 0.0,
             repeats_entropy: false,
@@ -124,6 +178,7 @@ impl World {
             inputs: Vec::new(),
             events: Vec::new(),
             max_write_size: 0,
+            counts: Counts::default(),
             generation: 0,
             wake_time_ms: None,
             command_times_ms: BTreeMap::new(),
@@ -172,7 +227,7 @@ impl World {
         let note_count = self.ledger.lose_blocks(earlier);
         self.mailboxes.values_mut().for_each(|mailbox| mailbox.retain(|delivery| delivery.position < note_count));
         for wallet in &mut self.wallets {
-            wallet.inputs.retain(|input| !matches!(input, Input::Receive(_)));
+            wallet.inputs.retain(|input| !matches!(input, Input::Receive(_) | Input::ReceiveReceipt(_)));
             wallet.wake_time_ms = Some(0);
             self.rolled_back.insert(wallet.account_id);
         }
@@ -189,7 +244,9 @@ impl World {
     pub fn read_mailbox(&mut self, index: usize) {
         let wallet = &mut self.wallets[index];
         let deliveries = self.mailboxes.get(&wallet.account_id).into_iter().flatten();
-        wallet.inputs.extend(deliveries.map(|&delivery| Input::Receive(delivery.into())).chain([Input::RecordAccess]));
+        let notices = self.notices.get(&wallet.account_id).into_iter().flatten().cloned();
+        wallet.inputs.extend(notices.map(create_notice_input));
+        wallet.inputs.extend(deliveries.copied().map(create_receipt_input).chain([Input::RecordAccess]));
     }
 
     pub fn pay_instructions(&mut self, index: usize, instructions: Vec<Instruction>) {
@@ -201,6 +258,22 @@ impl World {
 
     pub fn get_balance(&self, index: usize) -> Balance {
         self.wallets[index].account.as_ref().unwrap().get_balance()
+    }
+
+    pub fn get_account(&self, index: usize) -> &Account {
+        self.wallets[index].account.as_ref().unwrap()
+    }
+
+    /// Issues a request of `owner` that expires at `expiry_seconds`. Equal arguments give the same request.
+    pub fn create_request(&self, owner: u8, number: u32, amount: u64, expiry_seconds: u64) -> PaymentRequest {
+        let entropy = septet_crypto::hash_value("test/request", &number).0;
+        derive_keys(owner).create_request(
+            &self.ledger.constants.id,
+            Some(Amount(amount)),
+            Memo::default(),
+            expiry_seconds,
+            entropy,
+        )
     }
 
     fn draw_fault(&mut self) -> bool {
@@ -216,10 +289,13 @@ impl World {
         let restarts = self.ledger.restarts[account.get_restart_count() as usize..].iter().cloned();
         let inputs = restarts.map(|(restart, _)| Input::ApplyRestart(restart)).chain(inputs).collect();
         let step = account.handle_inputs(inputs, self.ledger.time_ms, entropy, &wallet.disk).unwrap();
+        wallet.counts.step_count += 1;
+        wallet.counts.read_count += wallet.disk.read_count.take();
         let result = step.save(|changes, _| {
             if is_killed_before_save {
                 return Err(());
             }
+            wallet.counts.write_count += changes.len();
             let size = changes.iter().map(|change| change.key.len() + change.value.as_ref().map_or(0, Vec::len)).sum();
             wallet.max_write_size = wallet.max_write_size.max(size);
             for Change { table, key, value } in changes.iter().cloned() {
@@ -233,6 +309,7 @@ impl World {
         let Some((account, output)) = result.ok().filter(|_| !is_killed_after_save) else {
             return self.restart_wallet(index);
         };
+        wallet.counts.max_attempt_count = wallet.counts.max_attempt_count.max(account.get_balance().attempt_count);
         (wallet.account, wallet.wake_time_ms) = (Some(account), output.wake_time_ms);
         let generation = wallet.generation;
         for event in output.events {
@@ -240,6 +317,16 @@ impl World {
             self.wallets[index].events.push(event);
         }
         for (id, request) in output.requests {
+            *self.wallets[index].counts.requests.entry(get_kind(&request)).or_default() += 1;
+            if let Request::Prove(task) = &request {
+                self.check_exposure(index, task);
+            }
+            if let Request::StoreNotice(notice) = &request {
+                self.wallets[index]
+                    .disk
+                    .announced
+                    .insert(notice.nullifier, (notice.payee.account_id, notice.note.amount.0));
+            }
             if let Request::Submit(body, proof) = &request {
                 self.check_submission(index, body);
                 self.replays.push((body.clone(), *proof));
@@ -253,7 +340,10 @@ impl World {
         let paid_ids = &self.ledger.accounts[&wallet.account_id].paid_ids;
         match event {
             Event::Paid(_, payment) => assert_eq!(paid_ids[&payment.id.to_ledger_id()].1, payment.terms.amount.0),
-            Event::Failed(id, Failure::IdConflict) => assert!(paid_ids.contains_key(&id.to_ledger_id())),
+            Event::Failed(id, Failure::IdConflict) => {
+                let payment = wallet.account.as_ref().unwrap().find_payment(&wallet.disk, *id).unwrap();
+                assert!(paid_ids.contains_key(&payment.unwrap().id.to_ledger_id()));
+            }
             Event::Failed(id, failure) => {
                 let command_time_ms = wallet.command_times_ms.insert(*id, self.ledger.time_ms).unwrap_or(0);
                 assert!(
@@ -265,6 +355,17 @@ impl World {
                 self.ledger.forbidden.extend(bodies);
             }
             _ => {}
+        }
+    }
+
+    /// A payee that has seen a state nullifier in a notice must not recognize it in another payment.
+    fn check_exposure(&self, index: usize, task: &ProofTask) {
+        if let ProofTask::Account(task) = task
+            && let septet_proof::AccountAction::Transfer(transfer) = &task.1.action
+            && let Some(&announced) = self.wallets[index].disk.announced.get(&task.0.transition.state_nullifier)
+            && transfer.id.is_some()
+        {
+            assert_eq!(announced, (transfer.recipient, transfer.amount.0), "a notice links two payments");
         }
     }
 
@@ -298,9 +399,11 @@ impl World {
             Request::Prove(task) => Answer::Proof(self.ledger.prove_task(task)),
             Request::StoreNotice(notice) => {
                 assert_eq!(notice.note.owner, notice.payee.account_id);
+                self.notices.entry(notice.payee.account_id).or_default().push((**notice).clone());
                 Answer::Stored
             }
             Request::Submit(body, proof) => self.ledger.submit_operation(body, proof),
+            Request::StoreReceipt { .. } if self.refuses_receipts => Answer::Failed,
             Request::StoreReceipt { payee, receipt } => {
                 let delivery = self.ledger.read_output(u64::from_le_bytes(receipt[..].try_into().unwrap()));
                 self.mailboxes.entry(payee.account_id).or_default().extend(delivery);
@@ -391,10 +494,14 @@ impl World {
         }
         for (account_id, model) in &self.ledger.accounts {
             let mailbox = self.mailboxes.entry(*account_id).or_default();
+            let receipt_positions: BTreeSet<_> = mailbox.iter().map(|stored| stored.position).collect();
+            let notices = self.notices.get(account_id).into_iter().flatten();
+            let announced: HashSet<_> = notices.map(|notice| notice.note.commit().0).collect();
             for (delivery, _, payer) in &model.deliveries {
-                if mailbox.iter().all(|stored| stored.position != delivery.position) {
+                // Without a receipt, the payee must find the payment by its notice. A lost notice needs a scan.
+                if !receipt_positions.contains(&delivery.position) {
                     assert!(self.rolled_back.contains(&payer.unwrap()), "{} has no receipt", delivery.reference);
-                    mailbox.push(*delivery);
+                    mailbox.extend((!announced.contains(&delivery.output.commitment.0)).then_some(*delivery));
                 }
             }
         }

@@ -1,0 +1,121 @@
+//! Counts the operations, requests and records that the common jobs take.
+
+use crate::setup::*;
+use crate::world::{Counts, World, create_payment, create_receipt_input, create_withdrawal};
+use rand::RngExt;
+use septet_account::*;
+
+/// Returns the payer's work in `run_job`, and the number of its operations.
+fn measure_job(world: &mut World, run_job: impl FnOnce(&mut World)) -> (Counts, usize) {
+    world.wallets[PAYER].counts = Counts::default();
+    world.ledger.accepted.clear();
+    run_job(world);
+    println!("{} operations, {:?}", world.ledger.accepted.len(), world.wallets[PAYER].counts);
+    (world.wallets[PAYER].counts.clone(), world.ledger.accepted.len())
+}
+
+/// Checks that the second of two jobs, which is ten times as large, takes at most 11 times the work.
+fn assert_linear([small, large]: [&Counts; 2]) {
+    let list_counts = |counts: &Counts| [counts.write_count, counts.read_count, counts.requests.values().sum()];
+    let is_linear = list_counts(small).into_iter().zip(list_counts(large)).all(|(small, large)| large <= 11 * small);
+    assert!(is_linear, "{small:?}, {large:?}");
+}
+
+#[test]
+fn pays_at_once_and_without_a_read_in_a_new_process() {
+    for settings in [Settings::default(), SHOP] {
+        let mut world = create_world(settings, 100);
+        world.ledger.time_ms += 5_000;
+        world.restart_wallet(PAYER);
+        let instruction = pay_request(&world.create_request(1, 0, 30, u64::MAX));
+        let (counts, operation_count) = measure_job(&mut world, |world| {
+            world.wallets[PAYER].inputs.push(Input::Open(Vec::new()));
+            world.pay_instructions(PAYER, vec![instruction]);
+            world.run_steps();
+            assert!(
+                matches!(&world.messages[..], [message] if matches!(message.request, Request::FetchWitness { .. }))
+            );
+            world.run_until_idle();
+        });
+        let expected = ["FetchWitness", "Prove", "StoreNotice", "Submit", "StoreReceipt"].map(|kind| (kind, 1));
+        assert_eq!((counts.requests, operation_count), (expected.into(), 1));
+    }
+}
+
+#[test]
+fn pays_a_payroll_in_linear_work_with_many_proofs_at_once() {
+    let [small, large] = [1_000, 10_000].map(|row_count| {
+        let mut world = create_world(SHOP, 0);
+        let amounts: Vec<u64> = (0..row_count).map(|_| world.rng.random_range(1_000..9_000)).collect();
+        world.make_deposit(PAYER, amounts.iter().sum());
+        let payees: Vec<_> = (1..=200).map(|owner| create_payment(0, owner, 1)).collect();
+        let create_row =
+            |(&amount, row): (&u64, &Instruction)| Instruction { amount: septet_crypto::Amount(amount), ..row.clone() };
+        let mut rows: Vec<_> = amounts.iter().zip(payees.iter().cycle()).map(create_row).collect();
+        world.get_account(PAYER).assign_row_ids(&world.wallets[PAYER].disk, "May", &mut rows, RowCheck::None).unwrap();
+        let start_ms = world.ledger.time_ms;
+        let (counts, operation_count) = measure_job(&mut world, |world| {
+            assert_eq!(run_payments(world, PAYER, rows).iter().flatten().count(), row_count)
+        });
+        assert!(counts.max_attempt_count == 16 && operation_count < row_count * 11 / 10);
+        // A row occupies its subaccount for a delay of 2.25 s on average.
+        let mean_attempt_count = row_count as u64 * 2_250 / (world.ledger.time_ms - start_ms);
+        println!("{mean_attempt_count} attempts on average");
+        assert!(mean_attempt_count >= if row_count == 1_000 { 9 } else { 14 });
+        counts
+    });
+    assert_linear([&small, &large]);
+}
+
+#[test]
+fn sweeps_sales_in_linear_work_and_withdraws_meanwhile() {
+    let [small, large] = [1_000, 10_000].map(|sale_count| {
+        let mut world = create_world(SHOP, 0);
+        let (counts, operation_count) = measure_job(&mut world, |world| {
+            let start_ms = world.ledger.time_ms;
+            for index in 0..sale_count {
+                let sale = world.ledger.make_deposit(world.wallets[PAYER].account_id, 1 + index);
+                world.wallets[PAYER].inputs.push(create_receipt_input(sale));
+                if index == sale_count / 10 {
+                    world.pay_instructions(PAYER, vec![create_withdrawal(0, index * index / 2)]);
+                }
+                while world.ledger.time_ms < start_ms + 10 * index && world.run_tick() {}
+            }
+            // The withdrawal takes nearly all that has arrived, and sales that continue must not starve it.
+            assert!(sale_count == 1_000 || take_results(world, PAYER).len() == 1);
+            world.run_until_idle();
+        });
+        assert!(world.get_balance(PAYER).note_count < 16 && operation_count < sale_count as usize / 10);
+        assert_eq!(count_payments(&world), 1);
+        counts
+    });
+    assert_linear([&small, &large]);
+}
+
+#[test]
+fn takes_one_operation_for_each_payment_of_a_person_and_restores_them_in_few_rounds() {
+    let mut world = create_world(Settings::default(), 1_000);
+    let (_, operation_count) = measure_job(&mut world, |world| {
+        for number in 0..1_000 {
+            if world.rng.random_bool(0.6) {
+                let amount = world.rng.random_range(1..100) * 1_000 + u64::from(number);
+                world.make_deposit(PAYER, amount);
+                world.run_steps();
+            }
+            let amount = world.get_balance(PAYER).total as u64 / world.rng.random_range(2..20) + 1;
+            assert_eq!(run_payments(world, PAYER, vec![create_withdrawal(number, amount)]), [Ok(amount)]);
+        }
+    });
+    assert!(operation_count <= 1_100);
+
+    restore_wallet(&mut world, PAYER);
+    let mut round_count = 0;
+    while !world.messages.is_empty() {
+        (0..world.messages.len()).for_each(|_| world.deliver_message(0, false));
+        world.run_steps();
+        round_count += 1;
+    }
+    println!("{round_count} rounds");
+    assert!(round_count <= 10 && !world.get_balance(PAYER).is_restoring, "{round_count} rounds");
+    world.check_final_state();
+}
