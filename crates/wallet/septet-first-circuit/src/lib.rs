@@ -8,6 +8,7 @@ mod error;
 mod freeze;
 #[doc(hidden)]
 pub mod fuzzing;
+mod importer;
 mod instruction;
 mod keys;
 mod migration;
@@ -20,6 +21,7 @@ mod wallet;
 
 pub use account::{Account, Balance, Prover};
 pub use error::WalletError;
+pub use importer::{FILE_VERSIONS, Horizon, ImportResult, ImportSync, Importer, SyncScope, WalletFile};
 pub use instruction::{Destination, Instruction, Transfer};
 pub use septet_account::{
     MAX_REQUEST_LIFETIME, Memo, Mnemonic, Payee, PaymentGroup, PaymentId, PaymentRequest, Receipt, RequestFingerprint,

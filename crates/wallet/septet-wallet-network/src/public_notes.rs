@@ -1,14 +1,14 @@
 //! Finds the registration and the deposits, with the same requests as every other account of the cohort.
 
 use crate::lookups::convert_entry;
-use crate::reads::{Cohort, PublicRows};
+use crate::reads::{Cohort, Notes, PublicRows};
 use crate::records::Key;
-use crate::{Mail, Network, Result};
+use crate::{Banks, Mail, Network, Result};
 use septet_account::{Delivery, ImportedNote, ImportedNoteStatus, Input};
 use septet_api::reads::MAX_PUBLIC_ROWS;
-use septet_crypto::{Note, derive_account_tag};
-use septet_ledger::NoteTag;
+use septet_crypto::{Note, PartialNoteTree, derive_account_tag};
 use septet_ledger::view::BucketKey;
+use septet_ledger::{Anchor, NoteTag};
 use std::time::Duration;
 
 const REGISTRATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -67,29 +67,49 @@ impl Network {
         let mut cohort: Cohort = self.lock_records().get_value(&Key::Cohort).unwrap_or_default();
         cohort.update_size(&banks, anchor.note_count).await?;
         self.lock_records().set_value(Key::Cohort, &cohort);
-        let bucket = cohort.select_bucket(&tag, start..anchor.note_count);
-        let (mut reads, mut excess_reads) = (Vec::new(), Vec::new());
-        for page in banks.fetch_public_keys(bucket.clone()).await?.chunks(MAX_PUBLIC_ROWS) {
-            let (common_rows, excess_rows) =
-                PublicRows::select_notes(&bucket, page, BucketKey::for_account(&tag), start);
-            reads.push((banks.clone(), common_rows));
-            // These rows point to the account, so they have another session.
-            excess_reads.extend(excess_rows.map(|rows| (banks.isolate_connections(), rows)));
-        }
+        let notes = banks.read_cohort(&cohort, &tag, start, anchor, &horizon.nodes).await?;
         let mut deposits = Vec::new();
-        for (banks, rows) in reads.into_iter().chain(excess_reads) {
-            let notes = banks.fetch_public_notes(anchor, &horizon.nodes, &rows).await?;
-            for entry in notes.entries.iter().filter(|entry| entry.position >= start && entry.output.tag == tag) {
-                let Some(note) = keys.read_public_note(&entry.output) else { continue };
-                self.store_path(entry.position, &notes.nodes, anchor.note_count);
-                if note.is_registered {
-                    self.lock_records().set_value(Key::Registration, &entry.position);
-                } else {
-                    deposits.push(convert_entry(entry));
-                }
+        for entry in &notes.entries {
+            let Some(note) = keys.read_public_note(&entry.output) else { continue };
+            self.store_path(entry.position, &notes.nodes, anchor.note_count);
+            if note.is_registered {
+                self.lock_records().set_value(Key::Registration, &entry.position);
+            } else {
+                deposits.push(convert_entry(entry));
             }
         }
-        deposits.sort_by_key(|deposit| deposit.position);
         Ok((deposits, anchor.note_count))
+    }
+}
+
+impl Banks {
+    /// Returns the public notes with the account's `tag` from position `start` on. `frontier` is that of `anchor`.
+    pub async fn read_cohort(
+        &self,
+        cohort: &Cohort,
+        tag: &NoteTag,
+        start: u64,
+        anchor: &Anchor,
+        frontier: &PartialNoteTree,
+    ) -> Result<Notes> {
+        let bucket = cohort.select_bucket(tag, start..anchor.note_count);
+        let (mut reads, mut excess_reads) = (Vec::new(), Vec::new());
+        for page in self.fetch_public_keys(bucket.clone()).await?.chunks(MAX_PUBLIC_ROWS) {
+            let (common_rows, excess_rows) =
+                PublicRows::select_notes(&bucket, page, BucketKey::for_account(tag), start);
+            reads.push((self.clone(), common_rows));
+            // These rows point to the account, so they have another session.
+            excess_reads.extend(excess_rows.map(|rows| (self.isolate_connections(), rows)));
+        }
+        let mut notes = Notes::default();
+        for (banks, rows) in reads.into_iter().chain(excess_reads) {
+            let Notes { entries, nodes } = banks.fetch_public_notes(anchor, frontier, &rows).await?;
+            notes
+                .entries
+                .extend(entries.into_iter().filter(|entry| entry.position >= start && entry.output.tag == *tag));
+            notes.nodes.merge_nodes(nodes);
+        }
+        notes.entries.sort_by_key(|entry| entry.position);
+        Ok(notes)
     }
 }
