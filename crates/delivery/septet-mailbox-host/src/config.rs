@@ -83,7 +83,8 @@ pub struct HostConfig {
     pub limits: MailboxLimits,
 }
 
-pub(crate) fn get_gateway_key_file(directory: &Path) -> KeyFile {
+/// Returns the file with the gateway keys of the host in `directory`.
+pub fn get_gateway_key_file(directory: &Path) -> KeyFile {
     KeyFile(directory.join(GATEWAY_KEY_FILE))
 }
 

@@ -34,7 +34,7 @@ use self::{
     mailboxes::Mailboxes,
     store::{EmbeddedStore, PostgresStore, Store},
 };
-pub use config::{HostConfig, MailboxLimits, PostgresConfig};
+pub use config::{HostConfig, MailboxLimits, PostgresConfig, get_gateway_key_file};
 
 const DAY_MS: u64 = 86_400_000;
 /// Twice the limit of waiting reads, so that those cannot exclude all other requests.

@@ -209,7 +209,7 @@ async fn commits_an_opening_a_payment_and_a_sweep() {
     for deposit in deposits {
         network.make_deposit(account, deposit.amount.0).await;
     }
-    let mut wallet = payee.open_wallet();
+    let mut wallet = payee.open_first_circuit_wallet();
     let request = wallet.create_request(Some(Amount(120)), Memo::default(), Duration::from_hours(1)).await.unwrap();
     drop(wallet);
 

@@ -1,14 +1,16 @@
 //! Everyday use, and recovery from the seed.
 
 use crate::common::TIMEOUT;
+use crate::gateway::HostBehavior;
 use crate::network::{HOME_BANK, Network};
 use crate::traffic::create_output;
-use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text, select_after};
+use crate::user::{User, get_text, select_after};
+use futures::future::try_join_all;
 use septet_api::endpoint::{PAYMENTS, READS};
 use septet_console::model::OfficerRole;
-use septet_crypto::Address;
-use septet_first_circuit::PaymentRequest;
-use septet_ledger::{NoteTag, OutputNote};
+use septet_crypto::{Address, Amount};
+use septet_ledger::OutputNote;
+use septet_wallet::{FeedEvent, HistoryEntry, Instruction, Memo, PaymentId};
 use std::{fs, time::Duration};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -73,7 +75,7 @@ async fn pays_withdraws_and_proves_a_payment() {
     for index in 0..receipt.len() - 8 {
         let mut bytes = receipt.clone();
         bytes[index] ^= 1;
-        let result = septet_first_circuit::Receipt::from_bytes(&bytes)
+        let result = septet_wallet::Receipt::from_bytes(&bytes)
             .and_then(|receipt| receipt.verify(&network.devnet.network.verify_committees().unwrap()));
         assert!(result.is_err(), "byte {index}");
     }
@@ -88,7 +90,7 @@ async fn restores_wallet_from_seed() {
     let reference = get_text(&user.run_command(&["history"]).await[2]["reference"]);
     assert_eq!(output, format!("{reference} is committed\n"));
     assert_eq!(user.run_example(&request).await, output);
-    let old_wallet_file = fs::read(user.get_path("septet-wallet/wallet.bin")).unwrap();
+    let backup = user.create_backup();
     user.run_command(&["withdraw", "--amount", "20", "--beneficiary", "DE02120300000000202051"]).await;
     let address = user.get_address().to_string();
     user.run_command(&["pay", &address, "--amount", "3", "--memo", "to self"]).await;
@@ -102,11 +104,11 @@ async fn restores_wallet_from_seed() {
             (&"74.00".into(), &expected.into())
         );
     }
-    let requests = user.create_requests(200).await;
+    let requests = [user.create_request("6", "").await, user.create_request("1", "").await];
     let history = user.run_command(&["history"]).await;
     assert_eq!(history.as_array().unwrap().len(), 7);
     user.delete_wallet().await;
-    other.run_command(&["pay", &requests[199].to_string(), "--amount", "6"]).await;
+    other.run_command(&["pay", &requests[0]]).await;
     network.wait_for_all_banks().await;
 
     let check_recovery = async || {
@@ -117,58 +119,50 @@ async fn restores_wallet_from_seed() {
     };
     user.run_command(&["restore", "--seed-file", "seed.txt"]).await;
     check_recovery().await;
-    user.write_file("septet-wallet/wallet.bin", old_wallet_file);
-    user.run_command(&["sync", "--full"]).await;
+    user.restore_backup(&backup);
+    check_recovery().await;
+    fs::remove_file(user.get_path("septet-wallet/records.sqlite")).unwrap();
+    assert_eq!(user.run_command(&["balance"]).await["is_restoring"], true);
     check_recovery().await;
     user.delete_wallet().await;
-    let (wallet_path, mut is_late) = (user.get_path("septet-wallet/wallet.bin"), select_after(20, READS.path));
-    // Without a scan, as on a large ledger, only tags and change records can lead to the notes.
-    assert!(
-        user.interrupt_command(&RESTORE_WITHOUT_SCAN, move |exchange| wallet_path.exists() && is_late(exchange)).await
-    );
+    assert!(user.interrupt_command(&["restore", "--seed-file", "seed.txt"], select_after(12, READS.path)).await);
     assert_eq!(user.run_command(&["balance"]).await["is_restore_complete"], false);
-    assert_ne!(user.run_command(&["sync", "--max-scan-count", "0"]).await["balance"]["unscanned_count"], 0);
     check_recovery().await;
 
     assert_eq!(user.run_command(&["pay", &request]).await["was_already_paid"], true);
-    let new_request = user.create_requests(1).await.remove(0);
-    assert!(requests.iter().all(|request| request.get_lookup_tag() != new_request.get_lookup_tag()));
-    other.run_command(&["pay", &requests[100].to_string(), "--amount", "1"]).await;
+    other.run_command(&["pay", &requests[1]]).await;
     network.wait_for_all_banks().await;
     let payment = user.run_command(&["pay", &other.create_request("81", "").await]).await;
     assert_eq!(payment["balance"]["available"], "0.00");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn restores_or_reports_payments_to_the_bare_address() {
-    let network = Network::start_with_notes(70_000).await;
-    let user = User::create(&network, 0).await;
-    user.run_command(&["sync", "--scan"]).await;
-    let untagged_request = PaymentRequest { tag: NoteTag([1; 16]), ..user.create_requests(1).await.remove(0) };
-    let pay_address = async |amount| {
-        network.commit_outputs(&[Some(create_output(&untagged_request, amount, amount))]).await;
-        // The next payment is in another page.
-        network.commit_outputs(&[None; 128]).await;
-    };
-    pay_address(100).await;
-    pay_address(200).await;
-    assert!(user.interrupt_command(&["sync"], select_after(0, PAYMENTS.path)).await);
-    assert_eq!(user.run_command(&["balance"]).await["unrecorded"], "3.00");
-    assert!(user.run_command(&["sync"]).await["balance"]["unrecorded"].is_null());
-    pay_address(400).await;
-
-    let check_balance = async |expected: &str, is_complete: bool| {
-        let balance = user.run_command(&["balance"]).await;
-        assert_eq!((&balance["available"], &balance["is_restore_complete"]), (&expected.into(), &is_complete.into()));
-        network.wait_for_all_banks().await;
-    };
-    for expected in ["3.00", "7.00"] {
-        user.delete_wallet().await;
-        user.run_command(&["restore", "--seed-file", "seed.txt"]).await;
-        check_balance(expected, false).await;
-        user.run_command(&["sync", "--scan"]).await;
-        check_balance("7.00", true).await;
+async fn finds_payments_that_no_mailbox_has_delivered() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
+    payer.gateways.discard_messages();
+    payer.run_command(&["pay", &payee.get_address().to_string(), "--amount", "1"]).await;
+    payer.run_command(&["pay", &payee.create_request("2", "").await]).await;
+    network.wait_for_anchor().await;
+    for (arguments, expected) in [(&["sync"][..], "0.00"), (&["sync", "--full"], "2.00"), (&["sync", "--scan"], "3.00")]
+    {
+        assert_eq!(payee.run_command(arguments).await["balance"]["available"], expected, "{arguments:?}");
     }
+    // The snapshot has both notes.
+    assert_eq!(payee.restore_from_seed().await["balance"]["available"], "3.00");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn delivers_a_receipt_in_a_later_command_if_the_hosts_do_not_answer() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
+    payer.gateways.set_host_policy(|request| {
+        if request.path == "/v1/messages" { HostBehavior::DropRequest } else { HostBehavior::Forward }
+    });
+    payer.run_command(&["pay", &payee.get_address().to_string(), "--amount", "1"]).await;
+    assert_eq!(payee.sync_balance().await, "0.00");
+    payer.gateways.set_host_policy(|_| HostBehavior::Forward);
+    assert_eq!([payer.sync_balance().await, payee.sync_balance().await], ["99.00", "1.00"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -176,14 +170,14 @@ async fn spends_every_credited_note() {
     let network = Network::start().await;
     let user = User::create(&network, 0).await;
     let requests = user.create_requests(2).await;
-    assert!(!user.open_wallet().wait_for_notes(Duration::from_millis(100)).await.unwrap());
+    assert!(!user.open_first_circuit_wallet().wait_for_notes(Duration::from_millis(100)).await.unwrap());
     let output = create_output(&requests[0], 100, 100);
     let overstated = create_output(&requests[0], 1, 1_000_000);
     let copied = OutputNote { commitment: overstated.commitment, ..output };
     network
         .commit_outputs(&[output, output, create_output(&requests[1], 100, 100), overstated, copied].map(Some))
         .await;
-    assert!(user.open_wallet().wait_for_notes(TIMEOUT).await.unwrap());
+    assert!(user.open_first_circuit_wallet().wait_for_notes(TIMEOUT).await.unwrap());
     assert_eq!(user.sync_balance().await, "3.00");
     let withdrawal = user.run_command(&["withdraw", "--amount", "3", "--beneficiary", "DE02120300000000202051"]).await;
     assert_eq!(withdrawal["balance"]["available"], "0.00");
@@ -197,13 +191,13 @@ async fn pays_each_payroll_row_once() {
     let rows: String = (1..=20).map(|amount| format!("{address};{amount},00\r\n")).collect();
     let file = format!("\u{feff}Payroll\r\n\r\nPayee;Amount\r\n{rows}{request};\r\n");
     employer.write_file("payroll.csv", &file);
-    let old_wallet_file = fs::read(employer.get_path("septet-wallet/wallet.bin")).unwrap();
+    let backup = employer.create_backup();
     let arguments = ["pay", "--batch", "payroll.csv", "--id", "this month", "--receipts", "receipts"];
     assert!(employer.interrupt_command(&arguments, select_after(14, PAYMENTS.path)).await);
     assert_eq!(employer.run_command(&arguments).await["balance"]["available"], "780.00");
     assert_eq!(fs::read_dir(employer.get_path("receipts")).unwrap().count(), 21);
     assert_eq!(employer.run_command(&arguments).await["paid_count"], 0);
-    employer.write_file("septet-wallet/wallet.bin", old_wallet_file);
+    employer.restore_backup(&backup);
     for new_payee in [payee.create_request("10", "").await, address.to_string()] {
         employer.write_file("payroll.csv", file.replace(&format!("{request};"), &format!("{new_payee};10")));
         assert_eq!(employer.run_command(&arguments).await["paid_count"], 0);
@@ -218,12 +212,12 @@ async fn pays_each_payroll_row_once() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn pays_from_an_old_copy_of_the_wallet_file() {
+async fn pays_from_an_old_copy_of_the_wallet() {
     let network = Network::start().await;
     let (user, payee) = tokio::join!(User::create(&network, 10_400), User::create(&network, 0));
     let (account_id, address) = (user.get_address().account_id, payee.get_address().to_string());
-    // The payroll leaves several flagged notes, so that the two copies could select disjoint inputs.
-    user.write_file("payroll.csv", format!("payee,amount\n{}", format!("{address},1\n").repeat(4)));
+    // The payroll leaves money in several subaccounts, so that the two copies could pay from different ones.
+    user.write_file("payroll.csv", format!("payee,amount\n{}", format!("{address},0.25\n").repeat(16)));
     user.run_command(&["pay", "--batch", "payroll.csv", "--id", "payroll"]).await;
     let deposit_and_sync = async |amount| {
         network.make_deposit(account_id, amount).await;
@@ -231,12 +225,7 @@ async fn pays_from_an_old_copy_of_the_wallet_file() {
         user.sync_balance().await
     };
     assert_eq!(deposit_and_sync(300).await, "103.00");
-    let old_wallet_file = fs::read(user.get_path("septet-wallet/wallet.bin")).unwrap();
-
-    // The merge of a receipt makes the oldest flagged note's successor the largest note.
-    let mut wallet = user.open_wallet();
-    wallet.merge_note(None).await.unwrap();
-    drop(wallet);
+    let backup = user.create_backup();
     assert_eq!(deposit_and_sync(20_000).await, "303.00");
     let requests = [payee.create_request("20", "rent").await, payee.create_request("20", "rent").await];
     assert_eq!(user.run_command(&["pay", &requests[0], "--id", "rent"]).await["was_already_paid"], false);
@@ -248,34 +237,22 @@ async fn pays_from_an_old_copy_of_the_wallet_file() {
         (vec!["pay", &address, "--amount", "1", "--id", "other"], true, "282.00"),
     ];
     for (arguments, was_already_paid, expected) in commands {
-        user.write_file("septet-wallet/wallet.bin", &old_wallet_file);
+        user.restore_backup(&backup);
         let result = user.run_command(&arguments).await;
-        let actual = (&result["was_already_paid"], &result["balance"]["available"]);
-        assert_eq!(actual, (&was_already_paid.into(), &expected.into()), "{arguments:?}");
+        assert_eq!(result["was_already_paid"], was_already_paid, "{arguments:?}");
+        assert_eq!(user.sync_balance().await, expected, "{arguments:?}");
     }
     network.wait_for_all_banks().await;
     assert_eq!(payee.sync_balance().await, "25.00");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn finds_or_refuses_a_payment_to_the_bare_address() {
-    let network = Network::start_with_notes(49_000).await;
+async fn delivers_a_payment_to_the_bare_address_on_a_large_ledger() {
+    let network = Network::start_with_notes(70_000).await;
     let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
-    let address = payee.get_address().to_string();
-    let arguments = ["pay", &address, "--amount", "25"];
-    payee.sync_balance().await;
-    payer.run_command(&arguments).await;
-    network.commit_outputs(&vec![None; 8_300]).await;
-
-    let error = payer.try_command(&arguments).await.unwrap_err();
-    assert!(error["code"] == "request_required" && get_text(&error["message"]).contains("--receipts"), "{error}");
-    let payment = payer.run_command(&[&arguments[..], &["--receipts", "."]].concat()).await;
-    network.commit_outputs(&[None; 600]).await;
-    assert_eq!(payee.sync_balance().await, "25.00");
-    let text = String::from_utf8(payee.create_command(&["balance"]).output().await.unwrap().stdout).unwrap();
-    assert!(text.contains("may be incomplete"), "{text}");
-    let receipt = payer.get_path(&format!("{}.receipt", get_text(&payment["reference"])));
-    assert_eq!(payee.run_command(&["receive", receipt.to_str().unwrap()]).await["balance"]["available"], "50.00");
+    payer.run_command(&["pay", &payee.get_address().to_string(), "--amount", "25"]).await;
+    let balance = &payee.run_command(&["sync"]).await["balance"];
+    assert_eq!((&balance["available"], &balance["unscanned_count"]), (&"25.00".into(), &0.into()));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -296,6 +273,7 @@ async fn recognizes_a_receipt_that_a_newer_copy_has_imported() {
     let network = Network::start().await;
     let (payee, payer) = tokio::join!(User::create(&network, 0), User::create(&network, 10_000));
     let (backup, address) = (payee.create_backup(), payee.get_address().to_string());
+    payer.gateways.discard_messages();
     let mut paths = Vec::new();
     for amount in ["4", "5"] {
         let payment =
@@ -332,4 +310,50 @@ async fn reports_each_imported_payment_of_a_request_once() {
     let report = payee.run_command(&["sync"]).await;
     assert_eq!(report["new_entries"].as_array().unwrap().len(), 1, "{report}");
     assert_eq!(report["new_entries"][0]["amount"], "3.00");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pays_while_a_relay_and_a_host_are_down() {
+    let mut network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create_direct(&network, 1_000, None), User::create(&network, 0));
+    network.services.kill_services(|service| service.name == "relay-2");
+    payee.gateways.set_host_policy(|request| {
+        if request.host_name == "host-1" { HostBehavior::Fail } else { HostBehavior::Forward }
+    });
+    payer.run_command(&["pay", &payee.create_request("4", "").await]).await;
+    assert_eq!(payee.sync_balance().await, "4.00");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_concurrent_payments_to_a_listening_wallet() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 1_000), User::create(&network, 0));
+    let (wallet, listener) = (payer.open_wallet(), payee.open_wallet());
+    let (_, mut cursor) = listener.list_unreported_events().await.unwrap();
+    let create_instruction = |amount| {
+        Instruction::for_address(&listener.get_address(), Amount(amount), Memo::default(), PaymentId::derive(&amount))
+    };
+    // Two callers pay each id.
+    let payments = try_join_all([1, 2, 3, 1, 2, 3].map(|amount| wallet.pay(create_instruction(amount))));
+    let mut amounts = Vec::new();
+    let read_feed = async {
+        while amounts.len() < 3 {
+            for (next_cursor, event) in listener.wait_for_feed(cursor, 2).await? {
+                let FeedEvent::Recorded(HistoryEntry::Received(payment)) = event else { panic!("{event:?}") };
+                amounts.push(payment.amount.0);
+                cursor = next_cursor;
+            }
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = async { tokio::try_join!(payments, read_feed) } => drop(result.unwrap()),
+        Err(error) = listener.listen(true, drop) => panic!("{error}"),
+    }
+    amounts.sort();
+    assert_eq!((amounts, wallet.get_status().available), (vec![1, 2, 3], 994));
+    // These commands need no lock.
+    assert_eq!(payee.run_command(&["balance"]).await["available"], "0.06");
+    assert_eq!(payee.run_command(&["history"]).await.as_array().unwrap().len(), 4);
+    assert_eq!(payee.get_error_code(&["sync"]).await, "wallet_in_use");
 }

@@ -94,10 +94,10 @@ async fn reads_no_output_with_a_copied_tag() {
         "DE02120300000000202051".parse().unwrap(),
         PaymentId::generate(),
     );
-    let body = user.open_wallet().prepare_payment(&withdrawal).await.unwrap().body;
+    let body = user.open_first_circuit_wallet().prepare_payment(&withdrawal).await.unwrap().body;
     let (change_tag, nullifier_bytes) = (body.outputs[0].tag, body.nullifiers[0].0.as_bytes());
     network.commit_copies(change_tag, nullifier_bytes, 4).await;
-    user.open_wallet().submit_pending_payments().await.unwrap();
+    user.open_first_circuit_wallet().submit_pending_payments().await.unwrap();
     network.commit_copies(change_tag, nullifier_bytes, 8).await;
     assert_eq!(sync_wallet().await, ("7.00".into(), 1));
 

@@ -67,7 +67,8 @@ async fn releases_notes_after_expiry() {
     network.wait_for_all_banks().await;
     // The sync must report the expiry even if another command has released the notes.
     let wallet_file = std::fs::read(payer.get_path("septet-wallet/wallet.bin")).unwrap();
-    let expired_payments = payer.open_wallet().sync(SyncOptions::default()).await.unwrap().expired_payments;
+    let expired_payments =
+        payer.open_first_circuit_wallet().sync(SyncOptions::default()).await.unwrap().expired_payments;
     assert_eq!(
         network.clients[0].submit_payment(&payment).await.unwrap_err().get_code(),
         Some(ErrorCode::ExpiredAnchor)
@@ -277,7 +278,7 @@ async fn handles_silent_overloaded_and_outdated_banks() {
     let network = Network::start().await;
     let user = User::create(&network, 1_000).await;
     let old_file = std::fs::read(user.get_path("septet-wallet/wallet.bin")).unwrap();
-    user.open_wallet().merge_note(None).await.unwrap();
+    user.open_first_circuit_wallet().merge_note(None).await.unwrap();
     network.wait_for_anchor().await;
     // The ledger has four notes, so a share selects their one group or nothing.
     let old_context = fetch_context(&network, 1).await;
@@ -360,7 +361,7 @@ async fn proves_again_after_a_freeze_unless_frozen() {
     let (payer, payee) = tokio::join!(User::create(&network, 1_000), User::create(&network, 0));
     let create_instruction =
         || Instruction::for_address(&payee.get_address(), Amount(100), Memo::default(), PaymentId::generate());
-    let mut wallet = payer.open_wallet();
+    let mut wallet = payer.open_first_circuit_wallet();
     // The banks keep the changes of a small freeze, and a large one takes an excerpt of the list.
     for (account_count, expects_excerpt) in [(1, false), (20_000, true), (1_000, false)] {
         let instruction = create_instruction();

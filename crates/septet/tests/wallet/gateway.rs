@@ -1,5 +1,7 @@
-//! HTTP servers between one wallet and the banks, which record its requests and can make any bank misbehave.
+//! HTTP servers between one wallet and the banks and mailbox hosts, which record its requests and can make any of them
+//! misbehave. They see direct requests to banks, and all requests through the wallet's [relay](crate::relay).
 
+use axum::Router;
 use axum::body::{Body, Bytes};
 use axum::extract::{ConnectInfo, connect_info::Connected};
 use axum::http::{HeaderMap, Method, StatusCode, Uri, header::HOST};
@@ -15,7 +17,7 @@ use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{net::TcpListener, sync::oneshot};
 
 #[derive(Clone)]
-struct Connection {
+pub struct Connection {
     id: u64,
     peer: SocketAddr,
 }
@@ -57,6 +59,24 @@ impl Exchange {
     }
 }
 
+/// A decrypted request to a mailbox host.
+#[derive(Clone, Debug)]
+pub struct HostRequest {
+    pub host_name: String,
+    pub path: String,
+    pub body: Bytes,
+}
+
+pub enum HostBehavior {
+    Forward,
+    /// Answers that the host is unavailable.
+    Fail,
+    /// Reports an empty success without forwarding, as a host does that loses a message.
+    Discard,
+    /// Neither forwards nor answers.
+    DropRequest,
+}
+
 pub enum Behavior {
     Forward,
     /// Forwards to the first bank, and repeats the request until it succeeds.
@@ -80,11 +100,13 @@ pub enum Behavior {
 }
 
 type Policy = Box<dyn FnMut(&Exchange) -> Behavior + Send>;
+type HostPolicy = Box<dyn FnMut(&HostRequest) -> HostBehavior + Send>;
 
 pub struct Gateways {
     client: reqwest::Client,
     first_bank_url: String,
     policy: Mutex<Policy>,
+    host_policy: Mutex<HostPolicy>,
     exchanges: Mutex<Vec<Exchange>>,
 }
 
@@ -96,28 +118,61 @@ impl Gateways {
             client,
             first_bank_url: network.wallet_urls[0][0].clone(),
             policy: Mutex::new(Box::new(|_| Behavior::Forward)),
+            host_policy: Mutex::new(Box::new(|_| HostBehavior::Forward)),
             exchanges: Mutex::default(),
         });
         for (urls, bank) in network.wallet_urls.iter_mut().zip(BankId::ALL) {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let bank_url =
                 std::mem::replace(&mut urls[0], format!("http://localhost:{}", listener.local_addr().unwrap().port()));
-            let gateways = gateways.clone();
-            let handler = move |ConnectInfo(Connection { id, peer }),
-                                method,
-                                uri: Uri,
-                                mut headers: HeaderMap,
-                                body| async move {
+            let service =
+                gateways.create_bank_router(bank, bank_url).into_make_service_with_connect_info::<Connection>();
+            tokio::spawn(axum::serve(listener, service).into_future());
+        }
+        gateways
+    }
+
+    pub fn create_bank_router(self: &Arc<Self>, bank: BankId, bank_url: String) -> Router {
+        let gateways = self.clone();
+        Router::new().fallback(
+            async move |ConnectInfo(Connection { id, peer }), method, uri: Uri, mut headers: HeaderMap, body| {
                 // HTTP/2 carries the host in the URI.
                 headers.extend(uri.authority().map(|host| (HOST, host.as_str().parse().unwrap())));
                 let path = uri.path_and_query().unwrap().to_string();
                 let exchange = Exchange { bank, connection_id: id, peer, path, headers, body, response_size: 0 };
                 gateways.handle_request(&bank_url, method, exchange).await
+            },
+        )
+    }
+
+    pub fn create_host_router(self: &Arc<Self>, host_name: String, host_url: String) -> Router {
+        let gateways = self.clone();
+        Router::new().fallback(async move |uri: Uri, headers: HeaderMap, body: Bytes| {
+            let request = HostRequest { host_name, path: uri.path().to_owned(), body };
+            let behavior = gateways.host_policy.lock()(&request);
+            let forward = async {
+                let request = gateways.client.post(format!("{host_url}{}", request.path)).body(request.body);
+                let response = request.headers(headers).send().await.ok()?;
+                Some((response.status(), response.bytes().await.ok()?))
             };
-            let service = axum::Router::new().fallback(handler).into_make_service_with_connect_info::<Connection>();
-            tokio::spawn(axum::serve(listener, service).into_future());
-        }
-        gateways
+            match behavior {
+                HostBehavior::Forward => forward.await.unwrap_or((StatusCode::BAD_GATEWAY, Bytes::new())),
+                HostBehavior::Fail => (StatusCode::SERVICE_UNAVAILABLE, Bytes::new()),
+                HostBehavior::Discard => (StatusCode::OK, encode_response(&()).into()),
+                HostBehavior::DropRequest => std::future::pending().await,
+            }
+        })
+    }
+
+    pub fn set_host_policy(&self, policy: impl FnMut(&HostRequest) -> HostBehavior + Send + 'static) {
+        *self.host_policy.lock() = Box::new(policy);
+    }
+
+    /// Makes every host lose the notices and receipts that this wallet writes.
+    pub fn discard_messages(&self) {
+        self.set_host_policy(|request| {
+            if request.path == "/v1/messages" { HostBehavior::Discard } else { HostBehavior::Forward }
+        });
     }
 
     pub fn set_policy(&self, policy: impl FnMut(&Exchange) -> Behavior + Send + 'static) {

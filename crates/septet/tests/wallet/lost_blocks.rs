@@ -39,7 +39,7 @@ async fn ignores_uncertified_claims_and_continues_an_interrupted_recovery() {
     claim_lost_blocks(&payer, 2, &[]);
     payer.run_command(&["pay", &address, "--amount", "1", "--id", "first"]).await;
     for _ in 0..10 {
-        payer.open_wallet().sync(Default::default()).await.unwrap();
+        payer.open_first_circuit_wallet().sync(Default::default()).await.unwrap();
     }
 
     // A bank keeps this payment.
@@ -51,7 +51,7 @@ async fn ignores_uncertified_claims_and_continues_an_interrupted_recovery() {
     assert_eq!(payer.get_error_code(&["sync"]).await, "unavailable");
     payer.set_connection(None, TIMEOUT.as_secs() as u32);
     claim_lost_blocks(&payer, 0, &submission.body);
-    payer.open_wallet().record_lost_blocks();
+    payer.open_first_circuit_wallet().record_lost_blocks();
     assert_eq!(payer.get_error_code(&arguments).await, "lost_blocks");
     assert_eq!(payer.get_error_code(&["pay", &address, "--amount", "1", "--id", "first"]).await, "lost_blocks");
 
@@ -78,7 +78,7 @@ async fn discard_payment_while_frozen(network: &Network) -> (User, Payment, Orde
     let order_id = commit_order(&network.devnet, &freeze).await;
     network.wait_for_all_banks().await;
     claim_lost_blocks(&payer, 0, &submission.body);
-    payer.open_wallet().record_lost_blocks();
+    payer.open_first_circuit_wallet().record_lost_blocks();
     assert_eq!(payer.get_error_code(&arguments).await, "lost_blocks");
     payer.gateways.set_policy(|_| Behavior::Forward);
     let report = payer.run_command(&["sync"]).await;

@@ -15,6 +15,7 @@ mod old_copies;
 mod payment_latency;
 mod privacy;
 mod proxy;
+mod relay;
 mod request_wait;
 mod results;
 mod scale;

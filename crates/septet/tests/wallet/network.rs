@@ -7,7 +7,7 @@ use septet_config::BankDirectory;
 use septet_console::ConsoleClient;
 use septet_console::model::{DepositRequest, OfficerRole, OrderRequest, RegistrationRequest};
 use septet_crypto::{AccountId, AccountKey, Amount, BankId, NoteCommitment, Nullifier};
-use septet_devnet::Devnet;
+use septet_devnet::{Devnet, ServiceCluster, get_service_base_port};
 use septet_ledger::view::{GetStatus, LedgerStatus};
 use septet_ledger::{Checkpoint, GenesisContent, OrderKind, Role};
 use septet_process::Cluster;
@@ -55,6 +55,8 @@ pub async fn read_metric(bank: &BankDirectory, role: Role, name: &str) -> Option
 
 pub struct Network {
     pub cluster: Cluster,
+    /// The relays and the mailbox hosts.
+    pub services: ServiceCluster,
     pub devnet: Devnet,
     /// Direct connections to each bank.
     pub clients: Vec<ApiClient>,
@@ -75,7 +77,8 @@ impl Network {
         };
         let clients = (0..septet_crypto::QUORUM).map(create_client).collect();
         let cluster = Cluster::new(&devnet.banks, septet_process::Program::from_septet(common::EXECUTABLE));
-        let network = Self { cluster, devnet, clients, _resources: None };
+        let services = ServiceCluster::start(&[], common::EXECUTABLE.as_ref()).unwrap();
+        let network = Self { cluster, services, devnet, clients, _resources: None };
         wait_until("the escrow key exists", async || network.get_status().await.parameters.escrow_key.is_some()).await;
         network
     }
@@ -108,6 +111,8 @@ impl Network {
         let (cluster, devnet, resources) = common::start_prepared_devnet(
             |options| {
                 options.parameters = Some(&TEST_PARAMETERS);
+                let base_port = options.layouts[0].config.validator.listen.port();
+                options.service_base_port = Some(get_service_base_port(base_port, 1));
                 options.edit_genesis = Box::new(edit_genesis);
             },
             prepare_files,
@@ -115,7 +120,10 @@ impl Network {
         .await;
         let create_client = |urls: &Vec<String>| ApiClient::new(&urls[0], &ClientOptions::default()).unwrap();
         let clients = devnet.network.wallet_urls.iter().map(create_client).collect();
-        let network = Self { cluster, devnet, clients, _resources: Some(resources) };
+        let mut services =
+            ServiceCluster::start(&devnet.list_services().unwrap(), common::EXECUTABLE.as_ref()).unwrap();
+        services.wait_until_ready(common::TIMEOUT).await.unwrap();
+        let network = Self { cluster, services, devnet, clients, _resources: Some(resources) };
         wait_until("the escrow key exists", async || network.get_status().await.parameters.escrow_key.is_some()).await;
         network.wait_for_all_banks().await;
         network

@@ -318,7 +318,7 @@ async fn renumbers_a_row_after_an_old_copy_finds_its_payment() {
     let network = Network::start().await;
     let (payer, payee) = tokio::join!(User::create(&network, 50_000), User::create(&network, 0));
     let backup = payer.create_backup();
-    payer.open_wallet().pay(&create_row_instruction(&payee, 1).await).await.unwrap();
+    payer.open_first_circuit_wallet().pay(&create_row_instruction(&payee, 1).await).await.unwrap();
     network.wait_for_anchor().await;
     payer.restore_backup(&backup);
     payer.write_batch([(payee.create_request("120", "").await.as_str(), 120)]);
@@ -332,7 +332,7 @@ async fn finds_a_paid_row_after_any_number_of_unpaid_ids() {
     let (payer, payee, other) =
         tokio::join!(User::create(&network, 50_000), User::create(&network, 0), User::create(&network, 0));
     let instruction = create_row_instruction(&payee, 9_999).await.with_group(PaymentGroup::derive("random"));
-    payer.open_wallet().pay(&instruction).await.unwrap();
+    payer.open_first_circuit_wallet().pay(&instruction).await.unwrap();
     network.wait_for_anchor().await;
     for (user, amount) in [(&payee, 200), (&other, 120)] {
         payer.write_batch([(user.get_address().to_string().as_str(), amount)]);
@@ -441,7 +441,7 @@ async fn pays_a_replaced_payee_once_after_the_pending_row_has_expired() {
 async fn refuses_a_row_that_combines_many_rows_with_a_paid_one() {
     let network = Network::start().await;
     let (payer, payee) = tokio::join!(User::create(&network, 50_000), User::create(&network, 0));
-    let (mut wallet, mut requests) = (payee.open_wallet(), Vec::new());
+    let (mut wallet, mut requests) = (payee.open_first_circuit_wallet(), Vec::new());
     for hour_count in (1..=30).rev() {
         let request = wallet.create_request(None, Memo::default(), Duration::from_hours(hour_count)).await;
         requests.push(request.unwrap().to_string());

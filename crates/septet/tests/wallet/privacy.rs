@@ -144,7 +144,7 @@ async fn sends_the_same_requests_for_every_account() {
     network.commit_outputs(&[None; 300]).await;
     network.wait_for_anchor().await;
     let requests = assert_equal_requests(&users[..2], async |_, user| {
-        user.open_wallet().prepare_payment(&create_withdrawal(1_000)).await.unwrap();
+        user.open_first_circuit_wallet().prepare_payment(&create_withdrawal(1_000)).await.unwrap();
     })
     .await;
     assert_eq!(requests.len(), 1, "{requests:#?}");
@@ -174,7 +174,7 @@ async fn hides_which_outputs_a_wallet_receives_and_spends() {
     assert_equal_requests(&users, async |_, user| assert_eq!(user.sync_balance().await, "11.00")).await;
 
     for user in &users {
-        user.open_wallet().pay(&create_withdrawal(1)).await.unwrap();
+        user.open_first_circuit_wallet().pay(&create_withdrawal(1)).await.unwrap();
         user.create_requests(1).await;
         network.commit_outputs(&[None; 600]).await;
     }
@@ -183,7 +183,7 @@ async fn hides_which_outputs_a_wallet_receives_and_spends() {
     assert_equal_requests(&users, async |_, user| assert_eq!(user.sync_balance().await, "10.99")).await;
     assert_equal_requests(&users, async |index, user| {
         user.write_file("septet-wallet/wallet.bin", &wallet_files[index]);
-        user.open_wallet().prepare_payment(&create_withdrawal(1_099)).await.unwrap();
+        user.open_first_circuit_wallet().prepare_payment(&create_withdrawal(1_099)).await.unwrap();
     })
     .await;
 }
@@ -197,7 +197,7 @@ async fn separates_a_first_payment_from_its_sync_and_download() {
     network.wait_for_anchor().await;
     fs::remove_file(user.get_path("septet-wallet/proving-key.bin")).unwrap();
     user.gateways.take_exchanges();
-    user.open_wallet().pay(&create_withdrawal(1_000)).await.unwrap();
+    user.open_first_circuit_wallet().pay(&create_withdrawal(1_000)).await.unwrap();
 
     let exchanges = user.gateways.take_exchanges();
     let get_connection = |exchange: &Exchange| (exchange.bank, exchange.peer);
@@ -234,7 +234,7 @@ async fn restores_public_notes_from_several_pages() {
     user.gateways.take_exchanges();
     assert_eq!(user.sync_balance().await, "15.00");
     assert!(!user.gateways.take_exchanges().iter().any(|exchange| get_page_start(exchange) == Some(0)));
-    user.open_wallet().pay(&create_withdrawal(1_500)).await.unwrap();
+    user.open_first_circuit_wallet().pay(&create_withdrawal(1_500)).await.unwrap();
 
     user.write_file("seed.txt", generate_mnemonic_for_bank(BankId::ALL[4]).to_string());
     let error = user.try_command(&["restore", "--seed-file", "seed.txt", "--wallet", "other"]).await.unwrap_err();

@@ -116,7 +116,7 @@ async fn restores_change_that_follows_a_directory_boundary() {
     const MAX_REQUEST_COUNT: usize = 1_000;
     let network = Network::start_with_notes(1 << 16).await;
     let user = User::create(&network, 1_000).await;
-    user.open_wallet().merge_note(None).await.unwrap();
+    user.open_first_circuit_wallet().merge_note(None).await.unwrap();
     network.commit_outputs(&[None; 300]).await;
     network.wait_for_anchor().await;
     user.delete_wallet().await;
@@ -134,7 +134,7 @@ async fn spends_fragmented_balance() {
     let request = supplier.create_request("50", "").await;
     assert!(merchant.interrupt_command(&["pay", &request], select_after(3 * 110, PAYMENTS.path)).await);
 
-    let (mut wallet, (sender, receiver)) = (merchant.open_wallet(), std::sync::mpsc::channel());
+    let (mut wallet, (sender, receiver)) = (merchant.open_first_circuit_wallet(), std::sync::mpsc::channel());
     wallet.set_progress_handler(Box::new(move |progress| sender.send(progress).unwrap()));
     // The payments above had real proofs. Each remaining witness must satisfy every constraint of the circuit, and only
     // the prover's group arithmetic is replaced.

@@ -167,7 +167,7 @@ async fn closes_each_session_after_its_last_request() {
             tokio::spawn(relay_connection(socket, usernames.clone(), true));
         }
     });
-    let mut wallet = user.open_wallet();
+    let mut wallet = user.open_first_circuit_wallet();
     wallet.sync(SyncOptions::default()).await.unwrap();
     wait_until("the sync has closed its connections", async || references.strong_count() == 1).await;
     let withdrawal = Instruction::for_withdrawal(
@@ -184,7 +184,7 @@ async fn closes_each_session_after_its_last_request() {
     drop(wallet);
     user.set_connection(proxy_address, 1);
     user.gateways.set_policy(|_| Behavior::DropRequest);
-    let mut monitor = user.open_wallet().create_monitor(None).unwrap();
+    let mut monitor = user.open_first_circuit_wallet().create_monitor(None).unwrap();
     monitor.fetch_payments().await.unwrap_err();
     wait_until("the monitor has closed its connections", async || references.strong_count() == 1).await;
 }
@@ -341,7 +341,7 @@ async fn expire_attempt_during_freeze() -> (Network, User, PaymentBody) {
     const ANCHOR_LIFETIME_MS: u64 = 10_000;
     let network = Network::start_with_anchor_lifetime(ANCHOR_LIFETIME_MS).await;
     let user = User::create(&network, 1_000).await;
-    let mut wallet = user.open_wallet();
+    let mut wallet = user.open_first_circuit_wallet();
     let attempt = wallet.prepare_payment(&create_withdrawal()).await.unwrap().body;
     let freeze = OrderRequest::new_sample(OrderKind::Freeze, "F-1", [wallet.get_address().account_id]);
     let order_id = commit_order(&network.devnet, &freeze).await;
@@ -355,9 +355,9 @@ async fn expire_attempt_during_freeze() -> (Network, User, PaymentBody) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn merges_the_notes_of_an_expired_attempt_before_paying_with_them() {
     let (network, user, attempt) = expire_attempt_during_freeze().await;
-    assert_eq!(user.open_wallet().sync(SyncOptions::default()).await.unwrap().expired_payments.len(), 1);
+    assert_eq!(user.open_first_circuit_wallet().sync(SyncOptions::default()).await.unwrap().expired_payments.len(), 1);
     let payment = Instruction::for_address(&user.get_address(), Amount(1), Default::default(), PaymentId::generate());
-    let nullifiers = user.open_wallet().pay(&payment).await.unwrap().body.nullifiers;
+    let nullifiers = user.open_first_circuit_wallet().pay(&payment).await.unwrap().body.nullifiers;
     assert!(!nullifiers.iter().any(|nullifier| attempt.nullifiers.contains(nullifier)), "a nullifier is exposed");
     network.wait_for_anchor().await;
     assert_eq!(user.sync_balance().await, "10.00");
@@ -409,7 +409,7 @@ async fn refuses_a_withdrawal_that_is_the_first_command_after_an_unfreeze() {
 async fn known_issue_exposed_nullifier_is_not_paid_after_an_unfreeze() {
     let network = Network::start().await;
     let user = User::create(&network, 1_000).await;
-    let mut wallet = user.open_wallet();
+    let mut wallet = user.open_first_circuit_wallet();
     let withdrawal = Instruction::for_withdrawal(
         HOME_BANK,
         Amount(1),

@@ -113,7 +113,7 @@ impl Network {
 
 impl User {
     pub async fn create_requests(&self, count: usize) -> Vec<PaymentRequest> {
-        let (mut wallet, mut requests) = (self.open_wallet(), Vec::new());
+        let (mut wallet, mut requests) = (self.open_first_circuit_wallet(), Vec::new());
         for _ in 0..count {
             requests.push(wallet.create_request(None, Memo::default(), Duration::from_hours(1)).await.unwrap());
         }

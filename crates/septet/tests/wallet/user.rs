@@ -3,8 +3,9 @@
 use crate::common::{EXECUTABLE, TIMEOUT};
 use crate::gateway::{Behavior, Exchange, Gateways};
 use crate::network::{HOME_BANK, Network};
+use crate::relay::start_relay;
 use septet_crypto::Address;
-use septet_first_circuit::{ConnectionSettings, Wallet};
+use septet_wallet::{ConnectionSettings, Options, SyncOptions, Wallet, WalletReader};
 use serde_json::Value;
 use std::{fs, path::PathBuf, sync::Arc};
 use tempfile::TempDir;
@@ -20,6 +21,8 @@ pub fn get_text(value: &Value) -> String {
 
 pub struct User {
     pub gateways: Arc<Gateways>,
+    /// The proxy that leads to the wallet's own relay.
+    relay_proxy: Option<String>,
     directory: TempDir,
 }
 
@@ -27,7 +30,9 @@ impl User {
     /// Creates a registered wallet that has synced a deposit of `amount` minor units.
     pub async fn create(network: &Network, amount: u64) -> Self {
         let mut network_file = network.devnet.network.clone();
-        let user = Self { gateways: Gateways::start(&mut network_file).await, directory: tempfile::tempdir().unwrap() };
+        let gateways = Gateways::start(&mut network_file).await;
+        let relay_proxy = start_relay(&gateways, &network.devnet).await;
+        let user = Self { gateways, relay_proxy, directory: tempfile::tempdir().unwrap() };
         user.write_file("network.json", serde_json::to_vec(&network_file).unwrap());
         let account = user.run_command(&["init", "--home-bank", &HOME_BANK.to_string()]).await;
         user.set_connection(None, TIMEOUT.as_secs() as u32);
@@ -40,20 +45,22 @@ impl User {
         user
     }
 
-    /// Like [`Self::create`], for a wallet that connects to the banks instead of its gateways.
+    /// Like [`Self::create`], for a wallet that connects to the ledger's relays and banks instead of its gateways.
     pub async fn create_direct(network: &Network, amount: u64, proxy_address: Option<String>) -> Self {
         let network_file = &network.devnet.network;
         let gateways = Gateways::start(&mut network_file.clone()).await;
-        let user = Self { gateways, directory: tempfile::tempdir().unwrap() };
+        let user = Self { gateways, relay_proxy: None, directory: tempfile::tempdir().unwrap() };
         let settings = ConnectionSettings { proxy_address, allow_direct_connection: true, ..Default::default() };
-        let (path, mnemonic) = (user.get_path("septet-wallet"), septet_first_circuit::generate_mnemonic());
-        let mut wallet = Wallet::create(&path, PASSPHRASE, network_file, &settings, &mnemonic, HOME_BANK).unwrap();
+        let (path, mnemonic) = (user.get_path("septet-wallet"), septet_wallet::generate_mnemonic());
+        let wallet =
+            Wallet::create(&path, PASSPHRASE, network_file, &settings, &mnemonic, HOME_BANK, Options::default())
+                .unwrap();
         network.register_account(wallet.get_account_key()).await;
         if amount > 0 {
             network.make_deposit(wallet.get_address().account_id, amount).await;
         }
         network.wait_for_anchor().await;
-        wallet.sync_deposits().await.unwrap();
+        wallet.sync(SyncOptions::default()).await.unwrap();
         user
     }
 
@@ -65,17 +72,24 @@ impl User {
         fs::write(self.get_path(name), content).unwrap();
     }
 
+    /// Without `proxy_address`, the wallet's requests pass through its gateways.
     pub fn set_connection(&self, proxy_address: Option<String>, timeout_seconds: u32) {
+        let proxy_address = proxy_address.or(self.relay_proxy.clone());
         let settings = ConnectionSettings { proxy_address, timeout_seconds, allow_direct_connection: false };
         self.write_file("septet-wallet/connection.json", serde_json::to_vec(&settings).unwrap());
     }
 
     pub fn open_wallet(&self) -> Wallet {
-        Wallet::open(&self.get_path("septet-wallet"), PASSPHRASE).unwrap()
+        Wallet::open(&self.get_path("septet-wallet"), PASSPHRASE, Options::default()).unwrap()
+    }
+
+    /// Fails for the wallets that this version creates. Only the tests that have yet to be ported call it.
+    pub fn open_first_circuit_wallet(&self) -> septet_first_circuit::Wallet {
+        septet_first_circuit::Wallet::open(&self.get_path("septet-wallet"), PASSPHRASE).unwrap()
     }
 
     pub fn get_address(&self) -> Address {
-        self.open_wallet().get_address()
+        WalletReader::open(&self.get_path("septet-wallet"), PASSPHRASE).unwrap().get_address()
     }
 
     /// Returns the command `septet wallet`, whose process is killed when it is dropped.
@@ -86,6 +100,11 @@ impl User {
             .env("SEPTET_WALLET_PASSPHRASE", PASSPHRASE)
             .env("SEPTET_NETWORK", "network.json")
             .env_remove("SEPTET_WALLET");
+        let has_connection_option =
+            arguments.iter().any(|name| ["--proxy", "--allow-direct-connection"].contains(name));
+        if arguments.first() == Some(&"restore") && !has_connection_option {
+            command.args(self.relay_proxy.iter().flat_map(|address| ["--proxy", address]));
+        }
         command
     }
 

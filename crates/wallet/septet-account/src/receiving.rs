@@ -74,7 +74,11 @@ fn record_payment(
     content: NoteContent,
 ) {
     let keys = &account.identity.keys;
-    let kind = keys.read_public_note(output).map_or(ReceivedKind::Payment, |_| ReceivedKind::Deposit);
+    let kind = match keys.read_public_note(output) {
+        Some(note) if note.is_registered => ReceivedKind::Registration,
+        Some(_) => ReceivedKind::Deposit,
+        None => ReceivedKind::Payment,
+    };
     let tag = match_request(keys, step, output.tag, &content).unwrap_or(output.tag);
     let NoteContent { amount, memo, request_fingerprint, .. } = content;
     let payment = ReceivedPayment { reference, time_ms, kind, amount, memo, tag, request_fingerprint };
@@ -100,6 +104,14 @@ pub(crate) fn credit_receipt(account: &mut Account, step: &mut Step, receipt: Ve
 pub(crate) fn credit_delivery(account: &mut Account, step: &mut Step, delivery: &Delivery, opening: Option<Note>) {
     let Delivery { reference, time_ms, position, output } = *delivery;
     let (keys, sequence) = (&account.identity.keys, reference.sequence);
+    // The registration's note comes with `Input::Open` or an import, which know whether it is spent.
+    if keys.read_public_note(&output).is_some_and(|note| note.is_registered) {
+        if step.read_index::<Reception>(IndexKey::Reception(sequence)).is_none() {
+            record_payment(account, step, (reference, time_ms, &output), NoteContent::default());
+            step.write_index(IndexKey::Reception(sequence), &Reception::Imported);
+        }
+        return;
+    }
     let is_own = |note: &Note| {
         note.owner == keys.address.account_id && !note.is_registered && note.commit() == output.commitment
     };

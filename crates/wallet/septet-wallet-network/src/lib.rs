@@ -25,7 +25,7 @@ mod witness;
 pub use banks::{Banks, ConnectionSettings, DelayHandler, is_outdated, reject_response};
 pub use error::NetworkError;
 pub use mail::{Mail, MailListener, MailProgress};
-pub use network::Network;
+pub use network::{Network, list_restarts};
 pub use records::RecordChange;
 pub use septet_mailbox::MAX_SNAPSHOT_CONTENT_SIZE as MAX_SNAPSHOT_BYTES;
 pub use septet_oblivious::{Statistics, Traffic};

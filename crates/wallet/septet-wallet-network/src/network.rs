@@ -9,6 +9,7 @@ use crate::witness::ContextCache;
 use crate::{NetworkError, RecordChange, Result, SharedNetwork};
 use parking_lot::{Mutex, MutexGuard};
 use septet_account::{Answer, Keys, Request, RestartCutoff};
+use septet_ledger::CommitteeChain;
 use septet_mailbox::FreezeView;
 use std::sync::Arc;
 
@@ -30,6 +31,12 @@ pub(crate) struct WalletState {
 pub struct Network {
     pub(crate) shared: SharedNetwork,
     pub(crate) state: Arc<WalletState>,
+}
+
+/// Returns the restarts of `committees` in the form that the core takes.
+pub fn list_restarts(committees: &CommitteeChain) -> Vec<RestartCutoff> {
+    // A restart can replace earlier ones, so its index would not increase. Its time does.
+    committees.list_restarts().map(|restart| RestartCutoff::new((restart.time_ms / 1_000) as u32, restart)).collect()
 }
 
 impl Network {
@@ -57,7 +64,7 @@ impl Network {
     }
 
     /// Returns the time of the newest known restart, or 0.
-    pub(crate) fn get_restart_time_ms(&self) -> u64 {
+    pub fn get_restart_time_ms(&self) -> u64 {
         self.shared.get_committees().get_restart_time_ms()
     }
 
@@ -93,12 +100,7 @@ impl Network {
 
     /// Returns all known restarts. The core must get the new ones before any result of this network.
     pub fn list_restarts(&self) -> Vec<RestartCutoff> {
-        let committees = self.shared.get_committees();
-        // A restart can replace earlier ones, so its index would not increase. Its time does.
-        committees
-            .list_restarts()
-            .map(|restart| RestartCutoff::new((restart.time_ms / 1_000) as u32, restart))
-            .collect()
+        list_restarts(&self.shared.get_committees())
     }
 
     /// Answers any request of the core except a proof or an import. The core gets [`Answer::Failed`] for an error.

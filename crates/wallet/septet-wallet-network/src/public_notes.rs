@@ -51,12 +51,12 @@ impl Network {
         .await
     }
 
-    /// Returns the deposits from position `start` on.
+    /// Returns the registration and the deposits from position `start` on.
     pub(crate) async fn find_deposits(&self, start: u64) -> Result<Vec<Delivery>> {
         Ok(self.read_public_notes(start).await?.0)
     }
 
-    /// Returns the deposits from position `start` on, and the end of the search. It records the registration.
+    /// Returns the registration and the deposits from position `start` on, and the end of the search.
     async fn read_public_notes(&self, start: u64) -> Result<(Vec<Delivery>, u64)> {
         let (banks, keys) = (self.shared.create_bank_session(), &self.state.keys);
         let horizon = self.fetch_horizon(&banks).await?;
@@ -74,9 +74,8 @@ impl Network {
             self.store_path(entry.position, &notes.nodes, anchor.note_count);
             if note.is_registered {
                 self.lock_records().set_value(Key::Registration, &entry.position);
-            } else {
-                deposits.push(convert_entry(entry));
             }
+            deposits.push(convert_entry(entry));
         }
         Ok((deposits, anchor.note_count))
     }

@@ -52,22 +52,23 @@ async fn run_steps(path: &Path, output: Output) -> Result<()> {
     let (devnet, mut cluster, _services) =
         run_step(output, "Start seven banks, two relays and two mailbox hosts", start_banks(path, &ports)).await?;
     let devnet = &devnet;
-    let (mut payer, mut payee) = run_step(output, "Open and fund wallets", payments::open_wallets(devnet)).await?;
-    let step = payments::pay_request(devnet, &mut payer, &mut payee);
-    let (payment, conflict) = run_step(output, "Pay with a zero-knowledge proof", step).await?;
+    let (payer, payee) = &run_step(output, "Open and fund wallets", payments::open_wallets(devnet)).await?;
+    let old_copy = payments::copy_wallet(devnet, payer)?;
+    let step = payments::pay_request(devnet, payer, payee);
+    let payment = run_step(output, "Pay with a zero-knowledge proof", step).await?;
     run_step(output, "What a bank sees of that payment", payments::show_bank_view(devnet, &payment)).await?;
     run_step(output, "Verify the certificate offline", async { payments::verify_certificate(devnet, &payment) })
         .await?;
-    run_step(output, "A double spend is refused", payments::submit_double_spend(devnet, &conflict)).await?;
+    run_step(output, "A double spend is refused", payments::attempt_double_spend(old_copy, payee)).await?;
 
-    let step = orders::propose_reveal(devnet, payment.reference);
+    let step = orders::propose_reveal(devnet, payment.certificate.entry.to_reference());
     let order_id = run_step(output, "Four approvals of a court order reveal nothing", step).await?;
-    let step = orders::complete_reveal(devnet, order_id, [&payer, &payee]);
+    let step = orders::complete_reveal(devnet, order_id, [payer, payee]);
     run_step(output, "The fifth approval reveals the payment", step).await?;
 
     cluster.kill_processes(|process| process.bank.get() >= 6);
-    run_step(output, "Kill banks 6 and 7, and pay again", payments::pay_again(devnet, &mut payer, &mut payee)).await?;
-    run_step(output, "A frozen wallet cannot pay", orders::freeze_payer(devnet, &mut payer, &mut payee)).await
+    run_step(output, "Kill banks 6 and 7, and pay again", payments::pay_again(devnet, payer, payee)).await?;
+    run_step(output, "A frozen wallet cannot pay", orders::freeze_payer(devnet, payer, payee)).await
 }
 
 async fn start_banks(path: &Path, ports: &PortReservation) -> Result<((Devnet, Cluster, ServiceCluster), Vec<String>)> {

@@ -6,8 +6,8 @@ use septet_console::model::{OfficerRole, OrderDetail, OrderFile, OrderRequest, O
 use septet_crypto::{BankId, OrderId, QUORUM};
 use septet_devnet::Devnet;
 use septet_evidence::{Row, verify_bundle};
-use septet_first_circuit::{Wallet, WalletError};
 use septet_ledger::{OrderKind, PaymentReference};
+use septet_wallet::{Wallet, WalletError};
 
 const PROPOSER: BankId = BankId::ALL[0];
 
@@ -67,13 +67,13 @@ pub async fn complete_reveal(devnet: &Devnet, order_id: OrderId, wallets: [&Wall
     Ok(((), details))
 }
 
-pub async fn freeze_payer(devnet: &Devnet, payer: &mut Wallet, payee: &mut Wallet) -> Result<((), Vec<String>)> {
+pub async fn freeze_payer(devnet: &Devnet, payer: &Wallet, payee: &Wallet) -> Result<((), Vec<String>)> {
     let request = OrderRequest::new_sample(OrderKind::Freeze, "demo-2", [payer.get_address().account_id]);
     let order_id = propose_order(devnet, &request, QUORUM).await?;
     let cutoff = wait_for_commit(devnet, order_id).await?.order.sequence.context("the freeze has no cutoff")?;
-    match payer.pay(&request_payment(payee).await?).await {
+    match payer.pay(request_payment(payee).await?).await {
         Err(error @ WalletError::Frozen) => Ok(((), vec![format!("from sequence number {cutoff}: {error}")])),
         Err(error) => Err(error.into()),
-        Ok(payment) => bail!("the frozen wallet paid {}", payment.reference),
+        Ok(paid) => bail!("the frozen wallet paid {}", paid.payment.reference),
     }
 }

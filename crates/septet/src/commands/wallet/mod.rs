@@ -15,11 +15,12 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use indicatif::ProgressBar;
 use septet_crypto::DecodeError;
-use septet_first_circuit::{Account, DelayHandler, Wallet, WalletError};
 use septet_ledger::AmountError;
 use septet_table::TableError;
+use septet_wallet::{DelayHandler, Options, Wallet, WalletError, WalletReader};
 use std::sync::{Arc, Once};
 use std::{fmt::Display, path::PathBuf};
+use zeroize::Zeroizing;
 
 const PASSPHRASE_VARIABLE: &str = "SEPTET_WALLET_PASSPHRASE";
 
@@ -63,7 +64,7 @@ enum Action {
     History(report::History),
     /// Write the proof of one payment, for its payee or a third party
     Receipt(receipt::CreateReceipt),
-    /// Credit a payment to the bare address from its receipt
+    /// Credit a payment from its receipt, if no mailbox has delivered it
     Receive(receipt::Receive),
     /// Check a receipt offline, without a wallet
     VerifyReceipt(receipt::VerifyReceipt),
@@ -77,12 +78,16 @@ struct Context {
 }
 
 impl Context {
-    fn open_wallet(&self) -> Result<Wallet> {
-        Ok(Wallet::open(&self.directory, &self.passphrase.read_passphrase(PASSPHRASE_VARIABLE)?)?)
+    fn read_passphrase(&self) -> Result<Zeroizing<String>> {
+        self.passphrase.read_passphrase(PASSPHRASE_VARIABLE)
     }
 
-    fn read_account(&self) -> Result<Account> {
-        Ok(Account::read(&self.directory, &self.passphrase.read_passphrase(PASSPHRASE_VARIABLE)?)?)
+    fn open_wallet(&self, options: Options) -> Result<Wallet> {
+        Ok(Wallet::open(&self.directory, &self.read_passphrase()?, options)?)
+    }
+
+    fn open_reader(&self) -> Result<WalletReader> {
+        Ok(WalletReader::open(&self.directory, &self.read_passphrase()?)?)
     }
 
     /// Returns a handler that prints the first delay above `bar`.
@@ -95,11 +100,11 @@ impl Context {
     }
 
     /// Shows the wallet's progress until the result is dropped.
-    fn show_progress(&self, wallet: &mut Wallet, activity: &str) -> ProgressBar {
+    fn show_progress(&self, wallet: &Wallet, activity: &str) -> ProgressBar {
         let bar = self.output.start_progress(activity, Some(1));
         wallet.set_delay_handler(self.create_delay_handler(&bar));
         let weak_bar = bar.downgrade();
-        wallet.set_progress_handler(Box::new(move |progress| {
+        wallet.set_progress_handler(Arc::new(move |progress| {
             if let Some(bar) = weak_bar.upgrade() {
                 bar.set_message(progress.activity);
                 bar.set_length(progress.total);
@@ -146,8 +151,9 @@ fn create_input_error(cause: impl Display) -> WalletError {
 }
 
 fn attach_error_code(error: anyhow::Error) -> anyhow::Error {
-    let code = match error.downcast_ref::<WalletError>() {
-        Some(cause) => cause.get_code(),
+    let shop_code = error.downcast_ref::<septet_first_circuit::WalletError>().map(|cause| cause.get_code());
+    let code = match error.downcast_ref::<WalletError>().map(WalletError::get_code).or(shop_code) {
+        Some(code) => code,
         None if error.is::<DecodeError>() || error.is::<AmountError>() || error.is::<TableError>() => "invalid_input",
         None => return error,
     };

@@ -1,15 +1,21 @@
 //! Single payments and withdrawals.
 
-use super::report::{BalanceReport, HistoryRow};
+use super::report::{BalanceReport, HistoryRow, find_sent_payment};
 use super::{Context, batch, create_input_error, receipt};
 use anyhow::{Context as _, Result, ensure};
 use clap::{Args, builder::NonEmptyStringValueParser};
 use septet_crypto::{Amount, BankId};
-use septet_first_circuit::{Instruction, Memo, Payee, PaymentId, Wallet};
 use septet_ledger::{Beneficiary, PaymentReference};
+use septet_wallet::{
+    Destination, HistoryEntry, Instruction, Memo, Options, Paid, Payee, PaymentId, Wallet, WalletError,
+};
 use serde_json::json;
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// How long a command waits for the payees' mailbox hosts after it has printed its result.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 pub struct Pay {
@@ -31,7 +37,7 @@ pub struct Pay {
     /// Your name for the payment or the batch, such as 2027-01. Each name is paid once, even with a reissued request
     #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
     id: Option<String>,
-    /// Write each payment's receipt into this directory. The owner of a bare address may need it to find the payment
+    /// Write each payment's receipt into this directory
     #[arg(long, value_name = "DIRECTORY")]
     receipts: Option<PathBuf>,
     /// Pay a row although version 0.1.0 may have paid that payee the same amount with the same memo
@@ -62,7 +68,7 @@ pub(super) fn create_instruction(
 }
 
 fn choose_payment_id(name: Option<&str>) -> PaymentId {
-    name.map_or_else(PaymentId::generate, |name| PaymentId::derive(&("name", name)))
+    name.map_or_else(PaymentId::generate, PaymentId::from_name)
 }
 
 impl Pay {
@@ -80,7 +86,7 @@ impl Pay {
             .await;
         }
         let payee = self.payee.unwrap_or_default().parse()?;
-        let mut wallet = context.open_wallet()?;
+        let wallet = context.open_wallet(Options::default())?;
         let (currency, id) = (&wallet.get_genesis().currency, choose_payment_id(self.id.as_deref()));
         let amount = self.amount.map(|text| currency.parse_amount(&text)).transpose()?;
         let mut instruction =
@@ -89,8 +95,7 @@ impl Pay {
             instruction = instruction.with_id(id);
         }
         let is_unnamed = self.id.is_none() && matches!(payee, Payee::Address(_));
-        wallet.set_receipt_delivery(self.receipts.is_some());
-        pay_instruction(context, wallet, instruction, is_unnamed, self.receipts.as_deref()).await
+        pay_instruction(context, &wallet, instruction, is_unnamed, self.receipts.as_deref()).await
     }
 }
 
@@ -116,12 +121,11 @@ pub struct Withdraw {
 impl Withdraw {
     pub(super) async fn run(self, context: &Context) -> Result<()> {
         let beneficiary = self.beneficiary.parse::<Beneficiary>().map_err(create_input_error)?;
-        let mut wallet = context.open_wallet()?;
+        let wallet = context.open_wallet(Options::default())?;
         let amount = wallet.get_genesis().currency.parse_amount(&self.amount)?;
         let (bank, id) = (self.bank.unwrap_or(wallet.get_home_bank()), choose_payment_id(self.id.as_deref()));
-        let instruction = Instruction::for_withdrawal(bank, amount, beneficiary, id);
-        wallet.set_withdrawal_linking(self.allow_linking);
-        pay_instruction(context, wallet, instruction, self.id.is_none(), None).await
+        let instruction = Instruction::for_withdrawal(bank, amount, beneficiary, id).with_linking(self.allow_linking);
+        pay_instruction(context, &wallet, instruction, self.id.is_none(), None).await
     }
 }
 
@@ -133,51 +137,74 @@ pub struct CreateReturnClaim {
 
 impl CreateReturnClaim {
     pub(super) fn run(self, context: &Context) -> Result<()> {
-        let claim = context.read_account()?.create_return_claim(self.reference)?;
+        let reader = context.open_reader()?;
+        let payment = find_sent_payment(reader.list_history()?, self.reference);
+        let claim = payment.and_then(|payment| payment.to_return_claim(reader.get_address().account_id));
+        let claim = claim
+            .ok_or_else(|| create_input_error(format!("{} is not a withdrawal of this wallet", self.reference)))?;
         let text = format!("Give this to the paying bank. A return shows all banks which account withdrew.\n{claim}");
         context.output.print(&json!({ "return_claim": claim }), text)
     }
 }
 
+/// Gives the receipts time to reach the payees, prepares the paths of the next payment, and closes the wallet.
+///
+/// A repeated payment can leave an operation to make, without which a restore would not know its new name.
+pub(super) async fn finish_payments(wallet: &Wallet, has_repetition: bool) -> Result<()> {
+    if has_repetition {
+        wallet.wait_for_operations().await;
+    }
+    let complete_paths = tokio::time::timeout(DELIVERY_TIMEOUT, wallet.complete_paths());
+    let _ = tokio::join!(wallet.wait_for_deliveries(DELIVERY_TIMEOUT), complete_paths);
+    Ok(wallet.close()?)
+}
+
 async fn pay_instruction(
     context: &Context,
-    mut wallet: Wallet,
-    mut instruction: Instruction,
+    wallet: &Wallet,
+    instruction: Instruction,
     is_unnamed: bool,
     receipt_directory: Option<&Path>,
 ) -> Result<()> {
-    let progress = context.show_progress(&mut wallet, "Paying");
-    let payment =
-        if is_unnamed { wallet.pay_unnamed(&mut instruction).await? } else { wallet.pay(&instruction).await? };
+    let progress = context.show_progress(wallet, "Paying");
+    let mut paid = if is_unnamed { wallet.pay_unnamed(instruction).await? } else { wallet.pay(instruction).await? };
+    let reference = paid.payment.reference;
+    if paid.committed.is_none() {
+        let committed = wallet.fetch_operation(reference).await.map_err(|error| {
+            WalletError::Pending(format!("it has committed as {reference}, but its certificate is missing: {error}"))
+        })?;
+        paid.committed = Some(committed);
+    }
     drop(progress);
-    let instructions = wallet.resolve_ids(&[instruction]);
-    let id = &instructions[0].transfer().id;
-    let was_already_paid = payment.was_already_paid;
-    let receipts = receipt::write_receipts(context, &mut wallet, receipt_directory, &instructions).await;
-    let receipts = receipts.map_err(|error| receipt::create_receipt_error("everything is paid", &error))?;
+    let receipts = receipt::write_receipts(context, wallet, receipt_directory, &[&paid]).await;
+    receipts.map_err(|error| receipt::create_receipt_error("everything is paid", &error))?;
+    print_payment(context, wallet, &paid)
+        .with_context(|| format!("{reference} is paid, but its result cannot be printed"))?;
+    let (id, entries) = (paid.payment.id, [HistoryEntry::Sent(paid.payment)]);
+    tokio::try_join!(wallet.acknowledge_payment(id), wallet.mark_entries_reported(&entries))?;
+    finish_payments(wallet, paid.was_already_paid).await
+}
 
-    let entry = wallet.find_payment(id).expect("the instruction is paid");
-    let (row, balance) = (HistoryRow::new(&wallet, entry), BalanceReport::new(&wallet));
-    let heading = if was_already_paid {
+fn print_payment(context: &Context, wallet: &Wallet, paid: &Paid) -> Result<()> {
+    let Paid { payment, was_already_paid, committed } = paid;
+    let certificate = &committed.as_ref().context("the certificate is missing")?.certificate;
+    let (row, balance) = (HistoryRow::from_sent(wallet, payment), BalanceReport::new(wallet, wallet.get_status()));
+    let heading = if *was_already_paid {
         "This was already paid, and nothing more was paid now.\n\
          A second payment takes a new request or --id, or, if you gave neither, this command once more."
     } else {
         "Paid. Five banks have certified it."
     };
-    let mut text = format!("{heading}\n{row}{balance}{receipts}");
-    if let (Some(claim), Some(withdrawal)) = (wallet.get_withdrawal_claim(entry), payment.body.withdrawal) {
-        write!(text, "Give this claim to bank {}:\n{claim}", withdrawal.paying_bank)?;
+    let mut text = format!("{heading}\n{row}{balance}");
+    if let (Some(claim), Destination::Withdrawal(bank)) = (payment.to_withdrawal_claim(), payment.terms.destination) {
+        write!(text, "Give this claim to bank {bank}:\n{claim}")?;
     }
     let mut value = json!(row);
-    value["was_already_paid"] = was_already_paid.into();
-    value["body_hash"] = json!(payment.certificate.entry.operation_hash);
-    let certificate =
-        wallet.get_committees().attach_changes(&payment.certificate, payment.certificate.get_checkpoint());
+    value["was_already_paid"] = (*was_already_paid).into();
+    value["body_hash"] = json!(certificate.entry.operation_hash);
+    let certificate = wallet.get_committees().attach_changes(certificate, certificate.get_checkpoint());
     value["certificate"] = hex::encode(certificate.to_bytes()).into();
     value["balance"] = json!(balance);
-    value["required_receipts"] = json!(receipts);
-    let describe_failure = || format!("{} is paid, but its result cannot be printed", payment.reference);
-    context.output.print_checked(&value, text).with_context(describe_failure)?;
-    wallet.clear_due_receipts()?;
-    Ok(wallet.acknowledge_payment(id)?)
+    value["required_receipts"] = json!([]);
+    Ok(context.output.print_checked(&value, text)?)
 }

@@ -1,72 +1,49 @@
 //! Writing, importing and verifying receipts.
 
-use super::Context;
-use super::report::{BalanceReport, HistoryRow};
+use super::report::{BalanceReport, HistoryRow, find_sent_payment};
+use super::{Context, create_input_error};
 use crate::output::CodedError;
 use anyhow::{Context as _, Result};
 use clap::Args;
 use septet_config::files;
 use septet_crypto::EscrowPlaintext;
 use septet_evidence::format_time;
-use septet_first_circuit::{Destination, Event, Instruction, Receipt, SyncOptions, Wallet};
 use septet_ledger::{CommitteeChain, NetworkFile, PaymentReference};
 use septet_table::read_bounded_file;
-use serde::Serialize;
+use septet_wallet::{HistoryEntry, ImportedReceipt, Options, Paid, Receipt, Wallet};
 use serde_json::json;
 use std::path::{Path, PathBuf};
-use std::{collections::BTreeMap, fmt};
 
 const MAX_RECEIPT_BYTES: usize = (16 << 10) + CommitteeChain::MAX_BYTES;
 
 fn read_receipt(path: &Path) -> Result<Receipt> {
-    Ok(Receipt::from_bytes(&read_bounded_file(path, MAX_RECEIPT_BYTES)?)?)
+    Ok(Receipt::from_bytes(&read_bounded_file(path, MAX_RECEIPT_BYTES)?).map_err(create_input_error)?)
 }
 
 fn get_file_name(reference: PaymentReference) -> PathBuf {
     format!("{reference}.receipt").into()
 }
 
-async fn write_receipt(wallet: &mut Wallet, reference: PaymentReference, path: &Path) -> Result<()> {
+fn write_receipt(receipt: &Receipt, path: &Path) -> Result<()> {
     path.parent().map(files::create_private_directory).transpose()?;
-    crate::export::write_export(path, &wallet.create_receipt(reference).await?.to_bytes())
+    crate::export::write_export(path, &receipt.to_bytes())
 }
 
-/// The paths of the receipts without which payees do not find their payments.
-#[derive(Default, Serialize)]
-pub(super) struct RequiredReceipts(Vec<String>);
-
-impl fmt::Display for RequiredReceipts {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.iter().try_for_each(|path| writeln!(formatter, "Send {path} to the payee, who needs this receipt."))
-    }
-}
-
-/// Writes the receipts of the committed `instructions`, whose ids are resolved, and all that are due into `directory`.
-/// Without one it writes only those that payees need, into the wallet's directory.
+/// Writes the receipts of `payments` into `directory`, if there is one.
 pub(super) async fn write_receipts(
     context: &Context,
-    wallet: &mut Wallet,
+    wallet: &Wallet,
     directory: Option<&Path>,
-    instructions: &[Instruction],
-) -> Result<RequiredReceipts> {
-    let select_payment = |instruction: &Instruction| {
-        let (transfer, is_required) = (instruction.transfer(), wallet.needs_receipt(instruction));
-        let is_requested = directory.is_some() && matches!(transfer.destination, Destination::Account { .. });
-        (is_required || is_requested).then_some((wallet.find_payment(&transfer.id)?.reference, is_required))
-    };
-    let due_payments = wallet.list_due_receipts().into_iter().map(|reference| (reference, true));
-    let payments: BTreeMap<_, _> = instructions.iter().filter_map(select_payment).chain(due_payments).collect();
-    let directory = directory.map_or_else(|| context.directory.join("receipts"), Path::to_owned);
+    payments: &[&Paid],
+) -> Result<()> {
+    let Some(directory) = directory else { return Ok(()) };
     let progress = context.output.start_progress("Writing receipts", Some(payments.len() as u64));
-    let mut required_paths = Vec::new();
-    for (reference, is_required) in progress.wrap_iter(payments.into_iter()) {
-        let path = directory.join(get_file_name(reference));
-        write_receipt(wallet, reference, &path)
-            .await
-            .with_context(|| format!("the receipt of {reference} is missing"))?;
-        required_paths.extend(is_required.then(|| path.display().to_string()));
+    for Paid { payment, committed, .. } in progress.wrap_iter(payments.iter()) {
+        let path = directory.join(get_file_name(payment.reference));
+        let write = async { write_receipt(&wallet.create_receipt(payment, committed.clone()).await?, &path) };
+        write.await.with_context(|| format!("the receipt of {} is missing", payment.reference))?;
     }
-    Ok(RequiredReceipts(required_paths))
+    Ok(())
 }
 
 /// Replaces the code of an `error` of [`write_receipts`], which could suggest that nothing was paid.
@@ -86,7 +63,11 @@ pub struct CreateReceipt {
 impl CreateReceipt {
     pub(super) async fn run(self, context: &Context) -> Result<()> {
         let path = self.output.unwrap_or_else(|| get_file_name(self.reference));
-        write_receipt(&mut context.open_wallet()?, self.reference, &path).await?;
+        let wallet = context.open_wallet(Options::default())?;
+        let payment = find_sent_payment(wallet.list_history().await?, self.reference);
+        let payment =
+            payment.ok_or_else(|| create_input_error(format!("{} is not a payment of this wallet", self.reference)))?;
+        write_receipt(&wallet.create_receipt(&payment, None).await?, &path)?;
         let text = format!(
             "Wrote {}. It shows this payment's sender, recipient and amount to whoever has it.",
             path.display()
@@ -101,41 +82,29 @@ pub struct Receive {
     file: PathBuf,
 }
 
-/// Returns whether the payment of `receipt` was received before. An old copy first restores the history of the newer one.
-async fn check_earlier_receipt(wallet: &mut Wallet, receipt: &Receipt) -> Result<bool> {
-    receipt.verify(&wallet.get_committees())?;
-    let reference = receipt.certificate.entry.to_reference();
-    let is_received = |wallet: &Wallet| {
-        wallet.list_history().any(|entry| entry.reference == reference && matches!(entry.event, Event::Received { .. }))
-    };
-    if !is_received(wallet) {
-        wallet.sync_unacknowledged(SyncOptions { max_scan_count: Some(0) }).await?;
-    }
-    Ok(is_received(wallet) && !wallet.is_unreported_receipt(receipt))
-}
-
 impl Receive {
     pub(super) async fn run(self, context: &Context) -> Result<()> {
         let receipt = read_receipt(&self.file)?;
-        let mut wallet = context.open_wallet()?;
-        let progress = context.show_progress(&mut wallet, "Receiving");
-        let was_already_received = check_earlier_receipt(&mut wallet, &receipt).await?;
-        let entry = wallet.import_receipt(&receipt).await?;
-        let merge = wallet.merge_note(Some(receipt.position)).await;
+        let wallet = &context.open_wallet(Options::default())?;
+        let progress = context.show_progress(wallet, "Receiving");
+        let ImportedReceipt { payment, was_already_received } = wallet.import_receipt(receipt).await?;
+        let snapshot = wallet.store_snapshot().await;
         drop(progress);
 
-        let (row, balance) = (HistoryRow::new(&wallet, &entry), BalanceReport::new(&wallet));
+        let entry = HistoryEntry::Received(payment);
+        let (row, balance) = (HistoryRow::new(wallet, &entry), BalanceReport::new(wallet, wallet.get_status()));
         let mut value = json!(row);
         value["was_already_received"] = was_already_received.into();
-        value["is_restorable"] = merge.is_ok().into();
+        value["is_restorable"] = snapshot.is_ok().into();
         value["balance"] = json!(balance);
-        let warning = merge.err().map(|error| format!("Keep the receipt, since a restore may need it: {error}."));
+        let warning = snapshot.err().map(|error| format!("Keep the receipt, since a restore may need it: {error}."));
         let heading = if was_already_received {
             "This payment was already received. The receipt adds nothing."
         } else {
             "Received."
         };
-        context.output.print(&value, format!("{heading}\n{row}{balance}{}", warning.unwrap_or_default()))
+        context.output.print(&value, format!("{heading}\n{row}{balance}{}", warning.unwrap_or_default()))?;
+        Ok(wallet.mark_entries_reported(std::slice::from_ref(&entry)).await?)
     }
 }
 
@@ -152,7 +121,7 @@ impl VerifyReceipt {
     pub(super) fn run(self, context: &Context) -> Result<()> {
         let (receipt, network): (_, NetworkFile) = (read_receipt(&self.file)?, files::read_json(&self.network)?);
         let (genesis, committees) = (&network.genesis, network.verify_committees().context("--network is invalid")?);
-        let EscrowPlaintext { sender, recipient, amount } = receipt.verify(&committees)?;
+        let EscrowPlaintext { sender, recipient, amount } = receipt.verify(&committees).map_err(create_input_error)?;
         let (reference, time) =
             (receipt.certificate.entry.to_reference(), format_time(receipt.certificate.entry.time_ms));
         let (amount, currency) = (genesis.currency.format_number(amount), &genesis.currency.code);

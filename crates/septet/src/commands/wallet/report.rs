@@ -3,11 +3,11 @@
 use super::Context;
 use crate::export::write_export;
 use anyhow::Result;
-use septet_crypto::{AccountId, Amount};
+use septet_crypto::AccountId;
 use septet_evidence::format_time;
-use septet_first_circuit::{Account, Destination, Event, HistoryEntry, Memo};
-use septet_ledger::{NoteTag, PaymentReference, WithdrawalClaim};
+use septet_ledger::{NoteTag, PaymentReference, Sequence, WithdrawalClaim};
 use septet_table::{Cell, write_csv};
+use septet_wallet::{Destination, HistoryEntry, Profile, ReceivedKind, ReceivedPayment, SentPayment, Status};
 use serde::Serialize;
 use serde_json::json;
 use std::{fmt, path::PathBuf};
@@ -28,33 +28,26 @@ pub(super) struct BalanceReport {
     /// False if a restore is unfinished or has left outputs unscanned.
     is_restore_complete: bool,
     is_restoring: bool,
-    unrestored_output_count: u64,
-    /// The number of outputs among which a payment to the bare address would be missing.
+    /// The number of outputs among which a payment that no mailbox has delivered would be missing.
     unscanned_count: u64,
-    /// The part of `available` that a restore would find only by a scan, if there is any.
-    unrecorded: Option<String>,
 }
 
 impl BalanceReport {
-    pub fn new(account: &Account) -> Self {
-        let (balance, currency) = (account.get_balance(), &account.get_genesis().currency);
+    pub fn new(profile: &Profile, status: Status) -> Self {
+        let currency = &profile.get_genesis().currency;
         Self {
-            available: currency.format_number(balance.available),
-            pending: currency.format_number(balance.pending),
+            available: currency.format_number(status.available),
+            pending: currency.format_number(status.pending),
             currency: currency.code.clone(),
-            synced_time: account.get_synced_time_ms().map(format_time),
-            is_current: account.is_current(),
-            pending_count: account.list_pending().chain(account.list_discarded_transfers()).count(),
-            note_count: account.get_note_count(),
-            is_registered: account.is_registered(),
-            is_frozen: account.is_frozen(),
-            is_restore_complete: !account.is_restoring() && account.count_unrestored_outputs() == 0,
-            is_restoring: account.is_restoring(),
-            unrestored_output_count: account.count_unrestored_outputs(),
-            unscanned_count: account.count_unscanned_outputs(),
-            unrecorded: Some(account.get_unrecorded_amount())
-                .filter(|&amount| amount > 0)
-                .map(|amount| currency.format_number(amount)),
+            synced_time: status.synced_time_ms.map(format_time),
+            is_current: status.is_current(),
+            pending_count: status.pending_count,
+            note_count: status.note_count,
+            is_registered: status.is_registered,
+            is_frozen: status.is_frozen,
+            is_restore_complete: !status.is_restoring && status.unscanned_count == 0,
+            is_restoring: status.is_restoring,
+            unscanned_count: status.unscanned_count,
         }
     }
 }
@@ -83,16 +76,9 @@ impl fmt::Display for BalanceReport {
         if self.unscanned_count > 0 {
             writeln!(
                 formatter,
-                "This balance may be incomplete: {} outputs are unscanned. `septet wallet receive` imports a payment \
-                 to the bare address among them from its receipt.",
+                "This balance may be incomplete: a mailbox has lost messages. `septet wallet sync --scan` looks for \
+                 their payments among {} outputs, and `septet wallet receive` imports one from its receipt.",
                 self.unscanned_count
-            )?;
-        }
-        if let Some(amount) = &self.unrecorded {
-            writeln!(
-                formatter,
-                "A restore would need a scan to find {amount} {}, until `septet wallet sync` can record it on the ledger.",
-                self.currency
             )?;
         }
         if !self.is_registered {
@@ -106,10 +92,16 @@ impl fmt::Display for BalanceReport {
 }
 
 pub(super) fn print_balance(context: &Context) -> Result<()> {
-    let account = context.read_account()?;
-    account.require_valid_history()?;
-    let report = BalanceReport::new(&account);
+    let reader = context.open_reader()?;
+    let report = BalanceReport::new(&reader, reader.read_status()?);
     context.output.print(&report, &report)
+}
+
+pub(super) fn find_sent_payment(history: Vec<HistoryEntry>, reference: PaymentReference) -> Option<SentPayment> {
+    history.into_iter().find_map(|entry| match entry {
+        HistoryEntry::Sent(payment) if payment.reference == reference => Some(payment),
+        _ => None,
+    })
 }
 
 #[derive(Serialize)]
@@ -132,32 +124,54 @@ impl<'a> HistoryRow<'a> {
     const HEADER: [&'static str; 9] =
         ["time", "reference", "kind", "amount", "currency", "recipient", "memo", "withdrawal_claim", "tag"];
 
-    pub fn new(account: &'a Account, entry: &'a HistoryEntry) -> Self {
-        let (kind, amount, recipient, memo) = match &entry.event {
-            Event::Registration => ("registration", Amount::ZERO, None, None),
-            Event::Deposit { amount } => ("deposit", *amount, None, None),
-            Event::Received { amount, memo, .. } => ("received", *amount, None, Some(memo)),
-            Event::Sent(transfer) => match &transfer.destination {
-                Destination::Account { recipient, memo } => ("sent", transfer.amount, Some(*recipient), Some(memo)),
-                Destination::Withdrawal { beneficiary, .. } => ("withdrawal", transfer.amount, None, Some(beneficiary)),
-                Destination::Merge | Destination::Split | Destination::PageList { .. } => {
-                    unreachable!("the history has only outgoing transfers")
-                }
-            },
+    pub fn new(profile: &'a Profile, entry: &'a HistoryEntry) -> Self {
+        match entry {
+            HistoryEntry::Sent(payment) => Self::from_sent(profile, payment),
+            HistoryEntry::Received(payment) => Self::from_received(profile, payment),
+        }
+    }
+
+    pub fn from_sent(profile: &'a Profile, payment: &'a SentPayment) -> Self {
+        let currency = &profile.get_genesis().currency;
+        let (kind, recipient) = match payment.terms.destination {
+            Destination::Account(recipient) => ("sent", Some(recipient)),
+            Destination::Withdrawal(_) => ("withdrawal", None),
         };
-        let (currency, sign) =
-            (&account.get_genesis().currency, if matches!(entry.event, Event::Sent(_)) { "-" } else { "" });
         Self {
-            time: format_time(entry.time_ms),
-            reference: entry.reference,
+            time: format_time(payment.time_ms),
+            reference: payment.reference,
             kind,
-            amount: format!("{sign}{}", currency.format_number(amount)),
+            amount: format!("-{}", currency.format_number(payment.terms.amount)),
             currency: &currency.code,
             recipient,
-            memo: memo.map_or("", Memo::as_str),
-            withdrawal_claim: account.get_withdrawal_claim(entry),
-            tag: if let Event::Received { tag, .. } = entry.event { Some(tag) } else { None },
+            memo: payment.terms.memo.as_str(),
+            withdrawal_claim: payment.to_withdrawal_claim(),
+            tag: None,
         }
+    }
+
+    pub fn from_received(profile: &'a Profile, payment: &'a ReceivedPayment) -> Self {
+        let currency = &profile.get_genesis().currency;
+        let (kind, tag) = match payment.kind {
+            ReceivedKind::Registration => ("registration", None),
+            ReceivedKind::Deposit => ("deposit", None),
+            ReceivedKind::Payment => ("received", Some(payment.tag)),
+        };
+        Self {
+            time: format_time(payment.time_ms),
+            reference: payment.reference,
+            kind,
+            amount: currency.format_number(payment.amount),
+            currency: &currency.code,
+            recipient: None,
+            memo: payment.memo.as_str(),
+            withdrawal_claim: None,
+            tag,
+        }
+    }
+
+    pub fn get_sequence(&self) -> Sequence {
+        self.reference.sequence
     }
 
     fn to_cells(&self) -> Vec<Cell> {
@@ -199,9 +213,9 @@ pub struct History {
 
 impl History {
     pub(super) fn run(self, context: &Context) -> Result<()> {
-        let account = context.read_account()?;
-        account.require_valid_history()?;
-        let rows: Vec<_> = account.list_history().map(|entry| HistoryRow::new(&account, entry)).collect();
+        let reader = context.open_reader()?;
+        let history = reader.list_history()?;
+        let rows: Vec<_> = history.iter().map(|entry| HistoryRow::new(&reader, entry)).collect();
         if let Some(path) = self.csv {
             write_export(&path, &write_csv(&HistoryRow::HEADER, rows.iter().map(HistoryRow::to_cells))?)?;
             let text = format!("Wrote {} rows to {}.", rows.len(), path.display());

@@ -8,7 +8,7 @@ use anyhow::Result;
 use jiff::{Span, SpanRelativeTo};
 use qrcode::render::{svg, unicode::Dense1x2};
 use qrcode::{EcLevel, QrCode};
-use septet_first_circuit::{Memo, SyncOptions, WalletError};
+use septet_wallet::{Memo, Options};
 use serde_json::json;
 use std::{path::PathBuf, time::Duration};
 
@@ -40,22 +40,9 @@ fn parse_duration(text: &str) -> Result<Duration, jiff::Error> {
 
 impl Request {
     pub(super) async fn run(self, context: &Context) -> Result<()> {
-        let mut wallet = context.open_wallet()?;
+        let wallet = context.open_wallet(Options::default())?;
         let amount = self.amount.map(|text| wallet.get_genesis().currency.parse_amount(&text)).transpose()?;
-        let progress = context.show_progress(&mut wallet, "Creating the request");
-        // An old copy of the wallet learns here which tags are in use. Offline, the nonce tells requests apart.
-        match wallet.sync_unacknowledged(SyncOptions { max_scan_count: Some(0) }).await {
-            Ok(_) | Err(WalletError::Unavailable(_)) => {}
-            Err(error) => return Err(error.into()),
-        }
-        let min_index = match septet_shop::count_issued_indexes(&wallet, &context.directory) {
-            // An account that is not frozen takes an index above all reservations, so a damaged shop need not stop it.
-            Err(_) if !wallet.is_frozen() => 0,
-            result => result?,
-        };
-        let memo = self.memo.unwrap_or_default();
-        let request = wallet.create_request_from_index(min_index, amount, memo, self.expires_in).await?;
-        drop(progress);
+        let request = wallet.create_request(amount, self.memo.unwrap_or_default(), self.expires_in).await?;
         let encode_request = || QrCode::with_error_correction_level(request.to_string(), EcLevel::L);
         if let Some(path) = &self.qr_file {
             write_export(path, encode_request()?.render::<svg::Color>().build().as_bytes())?;
@@ -72,15 +59,14 @@ impl Request {
         if !self.wait {
             return Ok(());
         }
-        let payment = wallet.wait_for_payment(&request)?;
-        let account = wallet.into_account();
-        let entry = tokio::time::timeout(self.expires_in, payment).await;
-        let entry = entry.map_err(|_| CodedError {
+        let watcher = wallet.into_watcher().await?;
+        let result = tokio::time::timeout(self.expires_in, watcher.wait_for_payment(&request)).await;
+        let payment = result.map_err(|_| CodedError {
             code: "expired_request".to_owned(),
             message: "the request has expired without a known payment; `septet wallet sync` finds any late one"
                 .to_owned(),
-        })?;
-        let row = HistoryRow::new(&account, &entry);
+        })??;
+        let row = HistoryRow::from_received(watcher.get_profile(), &payment);
         context.output.print(&row, format!("Paid. The next sync adds it to the balance.\n{row}"))
     }
 }

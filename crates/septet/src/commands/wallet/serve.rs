@@ -30,7 +30,8 @@ impl Serve {
         // Each long poll holds a file descriptor, and the wallet needs some for its own files.
         let limit = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).ok();
-        let mut server = ShopServer::open(context.open_wallet()?, &context.directory, self.listen, beneficiary)?;
+        let wallet = septet_first_circuit::Wallet::open(&context.directory, &context.read_passphrase()?)?;
+        let mut server = ShopServer::open(wallet, &context.directory, self.listen, beneficiary)?;
         if let Some(backup_directory) = &self.backup_directory {
             server.start_backup(&context.directory, backup_directory)?;
         }

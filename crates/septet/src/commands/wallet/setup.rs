@@ -6,10 +6,10 @@ use anyhow::{Context as _, Result, bail};
 use clap::Args;
 use septet_config::files;
 use septet_crypto::BankId;
-use septet_first_circuit::{
-    Account, ConnectionSettings, Wallet, derive_home_bank, generate_mnemonic_for_bank, parse_mnemonic,
-};
 use septet_ledger::NetworkFile;
+use septet_wallet::{
+    ConnectionSettings, Options, Profile, Wallet, derive_home_bank, generate_mnemonic_for_bank, parse_mnemonic,
+};
 use serde_json::json;
 use std::{path::PathBuf, time::Duration};
 
@@ -18,10 +18,10 @@ struct NetworkOptions {
     /// The consortium's network.json
     #[arg(long, env = "SEPTET_NETWORK", value_name = "FILE")]
     network: PathBuf,
-    /// Reach the banks through this SOCKS5 proxy, such as Tor at 127.0.0.1:9050
+    /// Reach the network through this SOCKS5 proxy, such as Tor at 127.0.0.1:9050
     #[arg(long, value_name = "HOST:PORT")]
     proxy: Option<String>,
-    /// Reach banks outside loopback without a proxy, which shows them your network address
+    /// If no relay works, reach banks outside loopback without a proxy, which shows them your network address
     #[arg(long, conflicts_with = "proxy")]
     allow_direct_connection: bool,
 }
@@ -50,8 +50,16 @@ impl Init {
         let (network, settings) = self.network.read_network()?;
         let passphrase = context.passphrase.read_new_passphrase(PASSPHRASE_VARIABLE)?;
         let mnemonic = generate_mnemonic_for_bank(self.home_bank);
-        let wallet = Wallet::create(&context.directory, &passphrase, &network, &settings, &mnemonic, self.home_bank)?;
-        print_account(context, &wallet, true)
+        let wallet = Wallet::create(
+            &context.directory,
+            &passphrase,
+            &network,
+            &settings,
+            &mnemonic,
+            self.home_bank,
+            Options::default(),
+        )?;
+        print_account(context, &wallet, false, true)
     }
 }
 
@@ -64,14 +72,14 @@ pub struct Register {
 
 impl Register {
     pub(super) async fn run(self, context: &Context) -> Result<()> {
-        let mut wallet = context.open_wallet()?;
+        let wallet = context.open_wallet(Options::default())?;
         let message =
             format!("Waiting for bank {} to register account key {}", wallet.get_home_bank(), wallet.get_account_key());
         let progress = context.output.start_progress(message, None);
         wallet.set_delay_handler(context.create_delay_handler(&progress));
         wallet.wait_for_registration(Duration::from_secs(self.timeout.into())).await?;
         drop(progress);
-        print_account(context, &wallet, false)
+        print_account(context, &wallet, wallet.get_status().is_registered, false)
     }
 }
 
@@ -99,12 +107,20 @@ impl Restore {
         })?;
         let passphrase = context.passphrase.read_new_passphrase(PASSPHRASE_VARIABLE)?;
         let home_bank = self.home_bank.unwrap_or_else(|| derive_home_bank(&mnemonic));
-        let mut wallet = Wallet::restore(&context.directory, &passphrase, &network, &settings, &mnemonic, home_bank)?;
+        let wallet = &Wallet::restore(
+            &context.directory,
+            &passphrase,
+            &network,
+            &settings,
+            &mnemonic,
+            home_bank,
+            Options::default(),
+        )?;
         let incomplete_message = "the restore is incomplete; `septet wallet sync` continues it";
-        let report = sync::sync_wallet(context, &mut wallet, self.scan).await.context(incomplete_message)?;
+        sync::update_balance(context, wallet, self.scan, false).await.context(incomplete_message)?;
         // Only a bank that both the user and the phrase name is certain without a registration.
-        if !wallet.is_registered() && self.home_bank != Some(derive_home_bank(&mnemonic)) {
-            wallet.delete_file()?;
+        if !wallet.get_status().is_registered && self.home_bank != Some(derive_home_bank(&mnemonic)) {
+            wallet.delete()?;
             bail!(
                 "bank {home_bank} of this network has not registered the seed phrase, so no wallet was created; if \
                  another bank has, name it with --home-bank; if `init` generated the phrase and the registration is \
@@ -112,7 +128,7 @@ impl Restore {
                 derive_home_bank(&mnemonic)
             );
         }
-        sync::finish_sync(context, &mut wallet, report).await.context(incomplete_message)
+        sync::finish_sync(context, wallet, &[]).await.context(incomplete_message)
     }
 }
 
@@ -125,11 +141,15 @@ pub struct Show {
 
 impl Show {
     pub(super) fn run(self, context: &Context) -> Result<()> {
-        print_account(context, &context.read_account()?, self.seed_phrase)
+        let reader = context.open_reader()?;
+        // The seed phrase must be available if the records are damaged.
+        let is_registered =
+            reader.is_registered().or_else(|error| if self.seed_phrase { Ok(false) } else { Err(error) })?;
+        print_account(context, &reader, is_registered, self.seed_phrase)
     }
 }
 
-fn print_account(context: &Context, account: &Account, includes_seed_phrase: bool) -> Result<()> {
+fn print_account(context: &Context, account: &Profile, is_registered: bool, includes_seed_phrase: bool) -> Result<()> {
     let (genesis, address, home_bank) = (account.get_genesis(), account.get_address(), account.get_home_bank());
     let (account_key, is_test_network) = (account.get_account_key(), genesis.test_network.is_some());
     let mut value = json!({
@@ -140,10 +160,10 @@ fn print_account(context: &Context, account: &Account, includes_seed_phrase: boo
         "account_key": account_key,
         "account_id": address.account_id,
         "address": address,
-        "is_registered": account.is_registered(),
+        "is_registered": is_registered,
     });
     let warning = if is_test_network { " (test network: its operator can forge payments)" } else { "" };
-    let registration = if account.is_registered() {
+    let registration = if is_registered {
         "yes"
     } else {
         "no; give the account key to the home bank, then run `septet wallet register`"

@@ -315,7 +315,7 @@ async fn fails_a_refund_whose_id_is_an_alias_of_another_refund() {
     // The shop makes this call if it learns only while it pays refund 2 that another copy has paid the payee request.
     let instruction = Instruction::for_request(&get_text(&terms["payee"]).parse().unwrap(), None).unwrap();
     let id = PaymentId::derive(&("shop", "refund", "2"));
-    merchant.open_wallet().pay_batch(&[instruction.with_id(id)]).await.unwrap();
+    merchant.open_first_circuit_wallet().pay_batch(&[instruction.with_id(id)]).await.unwrap();
 
     let shop = Shop::start(&merchant).await;
     terms["payee"] = customer.create_request("2", "").await.into();

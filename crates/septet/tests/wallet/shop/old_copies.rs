@@ -406,7 +406,11 @@ async fn attributes_a_payment_without_a_sale_only_to_an_equal_failed_refund() {
     network.wait_for_anchor().await;
     for (id, payee) in ["repeated", "reused"].into_iter().zip(&payees) {
         let instruction = Instruction::for_request(&payee.parse().unwrap(), None).unwrap();
-        merchant.open_wallet().pay(&instruction.with_id(PaymentId::derive(&("shop", "refund", id)))).await.unwrap();
+        merchant
+            .open_first_circuit_wallet()
+            .pay(&instruction.with_id(PaymentId::derive(&("shop", "refund", id))))
+            .await
+            .unwrap();
     }
 
     // The second start compares the stored conflict with the payment again.

@@ -3,37 +3,34 @@
 mod ambiguity;
 mod amount;
 mod payroll;
-mod row_ids;
 #[cfg(test)]
 mod tests;
 
 use self::payroll::Payroll;
 use super::report::{BalanceReport, HistoryRow};
-use super::{Context, create_input_error, receipt};
+use super::{Context, create_input_error, pay, receipt};
 use crate::output::CodedError;
 use anyhow::Result;
-use septet_first_circuit::{Account, Event, Instruction, WalletError};
 use septet_table::{RowLocation, Table};
+use septet_wallet::{BatchError, BatchReport, HistoryEntry, Options, WalletError};
 use serde_json::json;
 use std::path::Path;
 
 /// Adds the row and `summary` to `error`. If the batch `is_partly_paid`, no code may mean that nothing was started.
 fn describe_error(
-    error: WalletError,
+    BatchError { row_index, error }: BatchError,
     locations: &[RowLocation],
     summary: String,
     is_partly_paid: bool,
 ) -> anyhow::Error {
-    let description = match error {
-        WalletError::IdConflict { index } => {
-            format!("{summary}; {} differs from what this batch paid (a new batch needs a new --id)", locations[index])
+    let description = match (row_index.map(|index| &locations[index]), &error) {
+        (Some(location), WalletError::IdConflict) => {
+            format!("{summary}; {location} differs from what this batch paid (a new batch needs a new --id)")
         }
-        WalletError::ExpiredRequest { index }
-        | WalletError::RequestRequired { index }
-        | WalletError::PossibleDuplicate { index, .. } => format!("{summary}; {}", locations[index]),
-        _ => summary,
+        (Some(location), _) => format!("{summary}; {location}"),
+        (None, _) => summary,
     };
-    if is_partly_paid && (error.is_refusal() || matches!(error, WalletError::IdConflict { .. })) {
+    if is_partly_paid && !error.is_pending() {
         let message = format!("{description}: {error}. Repeat the batch with the same --id to pay the other rows");
         return CodedError { code: "partly_paid".to_owned(), message }.into();
     }
@@ -49,55 +46,50 @@ pub(super) async fn pay_file(
     confirms_new_payments: bool,
 ) -> Result<()> {
     let table = Table::read_file(path)?;
-    let mut wallet = context.open_wallet()?;
+    let wallet = &context.open_wallet(Options::for_batch())?;
     let currency = &wallet.get_genesis().currency;
     let payroll = Payroll::read(&table, currency, batch_name).map_err(create_input_error)?;
     payroll.check_total(expected_total, currency).map_err(create_input_error)?;
     let Payroll { instructions, locations, skipped_rows, .. } = payroll;
 
-    wallet.set_batch_confirmation(confirms_new_payments);
-    wallet.set_receipt_delivery(receipt_directory.is_some());
-    let progress = context.show_progress(&mut wallet, "Paying");
-    let generate_instructions = |account: &Account| {
-        let mut instructions = instructions.clone();
-        row_ids::match_paid_rows(account, &mut instructions, batch_name);
-        instructions
-    };
-    let result = wallet.pay_generated_batch(&generate_instructions).await;
-    let instructions = wallet.resolve_ids(&generate_instructions(&wallet));
+    let progress = context.show_progress(wallet, "Paying");
+    let BatchReport { rows, error } = wallet.pay_batch(batch_name, instructions, confirms_new_payments).await;
     drop(progress);
-    // A changed row has the id of a payment with other terms.
-    let find_entry = |row: &Instruction| {
-        wallet.find_payment(&row.transfer().id).filter(|entry| entry.event == Event::Sent(row.transfer().clone()))
-    };
-    let entries: Vec<_> = instructions.iter().filter_map(find_entry).cloned().collect();
-    let summary = format!("{} of {} rows are paid", entries.len(), instructions.len());
-    let paid_count = match result {
-        Ok(paid_count) => paid_count,
-        Err(error) => {
-            let new_rows: Vec<_> =
-                instructions.into_iter().filter(|row| wallet.is_newly_paid(&row.transfer().id)).collect();
-            // The repeated command writes any receipt that fails here.
-            receipt::write_receipts(context, &mut wallet, receipt_directory, &new_rows).await.ok();
-            // `id_conflict` already says that an earlier run has paid.
-            let is_partly_paid = !new_rows.is_empty() || error.is_refusal() && !entries.is_empty();
-            return Err(describe_error(error, &locations, summary, is_partly_paid));
-        }
-    };
-    let receipts = receipt::write_receipts(context, &mut wallet, receipt_directory, &instructions).await;
-    let receipts = receipts.map_err(|error| receipt::create_receipt_error(&summary, &error))?;
+    let payments: Vec<_> = rows.iter().flatten().collect();
+    let new_payments: Vec<_> = payments.iter().copied().filter(|paid| !paid.was_already_paid).collect();
+    let summary = format!("{} of {} rows are paid", payments.len(), rows.len());
+    if let Some(error) = error {
+        // The repeated command writes any receipt that fails here.
+        receipt::write_receipts(context, wallet, receipt_directory, &new_payments).await.ok();
+        pay::finish_payments(wallet, new_payments.len() < payments.len()).await.ok();
+        // `id_conflict` already says that an earlier run has paid.
+        let is_partly_paid = !new_payments.is_empty() || !payments.is_empty() && error.error != WalletError::IdConflict;
+        return Err(describe_error(error, &locations, summary, is_partly_paid));
+    }
+    let receipts = receipt::write_receipts(context, wallet, receipt_directory, &payments).await;
+    receipts.map_err(|error| receipt::create_receipt_error(&summary, &error))?;
 
-    let rows: Vec<_> = entries.iter().map(|entry| HistoryRow::new(&wallet, entry)).collect();
-    let (previous_count, balance) = (rows.len() - paid_count, BalanceReport::new(&wallet));
+    let rows: Vec<_> = payments.iter().map(|paid| HistoryRow::from_sent(wallet, &paid.payment)).collect();
+    let (paid_count, previous_count) = (new_payments.len(), payments.len() - new_payments.len());
+    let balance = BalanceReport::new(wallet, wallet.get_status());
     let hint = if previous_count > 0 { " To pay those again, use a new --id and new requests." } else { "" };
     let lines: String = rows.iter().map(HistoryRow::to_string).collect();
     let notices: String = skipped_rows.iter().map(|row| format!("Skipped {row}\n")).collect();
-    let text = format!(
-        "{lines}{notices}{receipts}Rows paid now: {paid_count}. Rows paid earlier: {previous_count}.{hint}\n{balance}"
-    );
+    let text =
+        format!("{lines}{notices}Rows paid now: {paid_count}. Rows paid earlier: {previous_count}.{hint}\n{balance}");
     let skipped_rows: Vec<_> = (skipped_rows.iter())
         .map(|row| json!({ "location": row.location.to_string(), "text": row.text, "cause": row.cause }))
         .collect();
-    context.output.print(&json!({ "paid_count": paid_count, "already_paid_count": previous_count, "payments": rows, "skipped_rows": skipped_rows, "balance": balance, "required_receipts": receipts }), text)?;
-    Ok(wallet.clear_due_receipts()?)
+    let value = json!({
+        "paid_count": paid_count,
+        "already_paid_count": previous_count,
+        "payments": rows,
+        "skipped_rows": skipped_rows,
+        "balance": balance,
+        "required_receipts": [],
+    });
+    context.output.print(&value, text)?;
+    let entries: Vec<_> = payments.iter().map(|paid| HistoryEntry::Sent(paid.payment.clone())).collect();
+    wallet.mark_entries_reported(&entries).await?;
+    pay::finish_payments(wallet, new_payments.len() < payments.len()).await
 }

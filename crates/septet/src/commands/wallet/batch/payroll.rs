@@ -4,16 +4,15 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use septet_crypto::AccountId;
-use septet_first_circuit::{Instruction, Memo, Payee, PaymentId};
 use septet_ledger::Currency;
 use septet_table::{Column, Record, Records, ReportedRow, RowLocation, Table};
+use septet_wallet::{Instruction, Memo, Payee, PaymentId};
 
 use super::ambiguity::list_ambiguities;
 use super::amount::{check_heading, get_symbol, parse_amount};
-use super::row_ids::derive_row_id;
 use crate::commands::wallet::pay::create_instruction;
 
-pub(super) const MAX_ROW_COUNT: usize = 10_000;
+const MAX_ROW_COUNT: usize = 10_000;
 const MAX_REPORTED_ROWS: usize = 20;
 /// The words with which spreadsheets and their users label a sum.
 const TOTAL_WORDS: [&str; 14] = [
@@ -98,7 +97,7 @@ struct RowReader<'a> {
 
 impl RowReader<'_> {
     fn sum_amounts(&self, start_index: usize) -> u128 {
-        self.payments[start_index..].iter().map(|row| row.instruction.transfer().amount).sum()
+        self.payments[start_index..].iter().map(|row| row.instruction.amount).sum()
     }
 
     /// Checks a row that has an amount and no payee against the payments above it.
@@ -132,7 +131,7 @@ impl RowReader<'_> {
             }
         }
         let row = parse_payment(record, self.currency)?;
-        let is_new = matches!(row.payee, Payee::Address(_)) || self.request_ids.insert(row.instruction.transfer().id);
+        let is_new = matches!(row.payee, Payee::Address(_)) || self.request_ids.insert(row.instruction.id);
         ensure!(is_new, "an earlier row has the same payment request");
         self.payments.push(row);
         Ok(())
@@ -157,7 +156,7 @@ fn assign_ids(rows: &mut [PaymentRow], batch_name: &str) {
     for row in rows {
         let account_id = get_account_id(&row.payee);
         let index = row_counts.entry(account_id).and_modify(|count| *count += 1).or_insert(0u32);
-        let id = derive_row_id(batch_name, account_id, *index);
+        let id = PaymentId::from_batch_row(batch_name, account_id, *index);
         row.instruction = row.instruction.clone().with_id(id);
     }
 }
@@ -236,7 +235,7 @@ impl Payroll {
             return Ok(());
         };
         let expected_total = currency.parse_amount(expected_total).context("invalid --expected-total")?;
-        let total: u128 = self.instructions.iter().map(|instruction| instruction.transfer().amount).sum();
+        let total: u128 = self.instructions.iter().map(|instruction| instruction.amount).sum();
         if total != u128::from(expected_total) {
             let comparison = if total < expected_total.into() { "less" } else { "more" };
             let total = if self.ambiguities.is_empty() { currency.format_amount(total) } else { comparison.to_owned() };

@@ -45,7 +45,7 @@ fn read_sheet(edit_sheet: impl FnOnce(&mut Worksheet)) -> Result<Payroll> {
 }
 
 fn list_amounts(payroll: &Payroll) -> Vec<u64> {
-    payroll.instructions.iter().map(|instruction| instruction.transfer().amount.0).collect()
+    payroll.instructions.iter().map(|instruction| instruction.amount.0).collect()
 }
 
 fn list_skipped_rows(payroll: &Payroll) -> Vec<u32> {

@@ -1,0 +1,181 @@
+//! The files of a wallet's directory, and its lock.
+//!
+//! The seed file is written once, and last, so a directory holds a wallet exactly if it has that file. If the file is a
+//! symbolic link, the lock and the records are beside its target, so all names of one wallet share them.
+
+use crate::profile::Seed;
+use crate::records::{Records, Write};
+use crate::{Profile, Result, WalletError};
+use anyhow::{Context as _, anyhow};
+use borsh::BorshSerialize as _;
+use septet_config::files;
+use septet_crypto::{PassphraseKey, SealedBytes, decode, encoding};
+use std::fs::{self, File, TryLockError};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use zeroize::Zeroizing;
+
+/// The file with the seed, which the passphrase encrypts.
+pub const SEED_FILE_NAME: &str = "wallet.bin";
+/// The file that every process locks before it changes the wallet.
+pub const LOCK_FILE_NAME: &str = "wallet.lock";
+/// The database with the balance, the history and the unfinished work.
+pub const RECORDS_FILE_NAME: &str = "records.sqlite";
+pub(crate) const NETWORK_FILE_NAME: &str = "network.json";
+pub(crate) const SETTINGS_FILE_NAME: &str = "connection.json";
+
+/// Earlier releases refuse this version. Their files, of versions 2 to 5, hold the whole wallet.
+const FORMAT_VERSION: u8 = 6;
+const ENCRYPTION_DOMAIN: &str = "septet/wallet-file/v1";
+const RECORDS_KEY_PURPOSE: &str = "wallet-records";
+/// Long enough for another process to finish an ordinary sync or payment.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Where the files of one wallet are.
+#[derive(Clone)]
+pub(crate) struct Directory {
+    /// The directory that the user has named.
+    pub path: PathBuf,
+    /// The seed file, without symbolic links.
+    seed_path: PathBuf,
+}
+
+/// Excludes other writers until it is dropped.
+pub(crate) struct Lock {
+    _file: File,
+}
+
+fn remove_file_if_present(path: &Path) -> anyhow::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot delete {}", path.display())),
+    }
+}
+
+impl Directory {
+    /// Finds the wallet in `path`.
+    pub fn find(path: &Path) -> Result<Self> {
+        let link_path = path.join(SEED_FILE_NAME);
+        match link_path.canonicalize() {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                match link_path.ancestors().find(|path| path.is_symlink() && !path.exists()) {
+                    Some(link) => Err(anyhow!("{} is a symbolic link whose target is missing", link.display()).into()),
+                    None => Err(WalletError::NotFound(path.to_owned())),
+                }
+            }
+            result => {
+                let seed_path = result.with_context(|| format!("cannot access {}", link_path.display()))?;
+                Ok(Self { path: path.to_owned(), seed_path })
+            }
+        }
+    }
+
+    /// Creates and locks a directory that has no wallet yet.
+    pub fn create(path: &Path) -> Result<(Self, Lock)> {
+        if let Err(error @ WalletError::Storage(_)) = Self::find(path) {
+            return Err(error);
+        }
+        files::create_private_directory(path)?;
+        let directory = Self { path: path.to_owned(), seed_path: path.join(SEED_FILE_NAME) };
+        let lock = directory.acquire_lock()?;
+        match Self::find(path) {
+            Ok(_) => Err(WalletError::AlreadyExists(path.to_owned())),
+            Err(WalletError::NotFound(_)) => Ok((directory, lock)),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub fn acquire_lock(&self) -> Result<Lock> {
+        self.acquire_lock_within(LOCK_TIMEOUT)
+    }
+
+    fn acquire_lock_within(&self, timeout: Duration) -> Result<Lock> {
+        let path = self.seed_path.with_file_name(LOCK_FILE_NAME);
+        let file = File::create(&path)
+            .with_context(|| format!("cannot write to the wallet's directory {}", self.path.display()))?;
+        let start = Instant::now();
+        loop {
+            match file.try_lock() {
+                Err(TryLockError::WouldBlock) if start.elapsed() < timeout => {
+                    std::thread::sleep(Duration::from_millis(20));
+                }
+                Err(TryLockError::WouldBlock) => return Err(WalletError::InUse(self.path.clone())),
+                result => {
+                    result.with_context(|| format!("cannot lock {}", path.display()))?;
+                    return Ok(Lock { _file: file });
+                }
+            }
+        }
+    }
+
+    fn get_records_path(&self) -> PathBuf {
+        self.seed_path.with_file_name(RECORDS_FILE_NAME)
+    }
+
+    pub fn read_seed(&self, passphrase: &str) -> Result<Seed> {
+        let path = &self.seed_path;
+        let describe_damage = || format!("{} is damaged; restore the wallet from its seed phrase", path.display());
+        let bytes = files::read_file(path)?;
+        let sealed: SealedBytes = encoding::decode_versioned(FORMAT_VERSION, &bytes).with_context(describe_damage)?;
+        let opened = sealed.open(ENCRYPTION_DOMAIN, passphrase);
+        let (_, plaintext) = opened.ok_or_else(|| WalletError::WrongPassphrase(path.clone()))?;
+        Ok(decode(&plaintext).with_context(describe_damage)?)
+    }
+
+    /// Replaces any records with `writes`, and then writes the seed file. An interruption leaves the earlier seed file,
+    /// or none, and the records count only beside a seed file of this format.
+    pub fn write_wallet(&self, _: &Lock, passphrase: &str, profile: &Profile, writes: Vec<Write>) -> Result<()> {
+        self.delete_records()?;
+        Records::create_file(&self.get_records_path(), &profile.derive_file_key(RECORDS_KEY_PURPOSE), writes)?;
+        // A buffer that never grows leaves no copy of the seed behind.
+        let length = borsh::object_length(profile.get_seed()).context("cannot encode the seed")?;
+        let mut plaintext = Zeroizing::new(Vec::with_capacity(length));
+        profile.get_seed().serialize(&mut *plaintext).context("cannot encode the seed")?;
+        let rng = &mut rand::rng();
+        let sealed = PassphraseKey::generate(passphrase, rng).seal_bytes(ENCRYPTION_DOMAIN, &plaintext, rng);
+        Ok(files::write_private_file(&self.seed_path, &encoding::encode_versioned(FORMAT_VERSION, &sealed))?)
+    }
+
+    /// Opens the records for the holder of the lock. If they are missing, it creates empty ones, which start a restore.
+    pub fn open_writer(&self, _: &Lock, profile: &Profile) -> Result<Records> {
+        let (path, key) = (self.get_records_path(), profile.derive_file_key(RECORDS_KEY_PURPOSE));
+        if !self.has_records()? {
+            self.delete_records()?;
+            Records::create_file(&path, &key, Vec::new())?;
+        }
+        Ok(Records::open_writer(&path, &key)?)
+    }
+
+    pub fn open_reader(&self, profile: &Profile) -> Result<Records> {
+        if !self.has_records()? {
+            return Ok(Records::default());
+        }
+        Ok(Records::open_reader(&self.get_records_path(), &profile.derive_file_key(RECORDS_KEY_PURPOSE))?)
+    }
+
+    /// Writes a closed copy of the current records to the new file `path`.
+    pub fn copy_records(&self, profile: &Profile, path: &Path) -> anyhow::Result<()> {
+        let key = profile.derive_file_key(RECORDS_KEY_PURPOSE);
+        septet_database::copy_database(&septet_database::open_encrypted(&self.get_records_path(), &key)?, path, &key)
+    }
+
+    fn has_records(&self) -> anyhow::Result<bool> {
+        let path = self.get_records_path();
+        path.try_exists().with_context(|| format!("cannot access {}", path.display()))
+    }
+
+    fn delete_records(&self) -> anyhow::Result<()> {
+        let to_path = |suffix| self.seed_path.with_file_name(format!("{RECORDS_FILE_NAME}{suffix}"));
+        ["", "-wal", "-shm"].into_iter().try_for_each(|suffix| remove_file_if_present(&to_path(suffix)))
+    }
+
+    /// Deletes the seed file and the closed records, so that the directory can take another wallet.
+    pub fn delete_wallet(&self, _: &Lock) -> Result<()> {
+        remove_file_if_present(&self.seed_path)?;
+        Ok(self.delete_records()?)
+    }
+}
+
+#[cfg(test)]
+mod tests;

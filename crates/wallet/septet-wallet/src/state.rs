@@ -1,0 +1,131 @@
+//! What the driver stores beside the core's records, and the status that both give.
+
+use crate::records::{Partition, Records, Write, decode_value, encode_value};
+use crate::{FeedCursor, Profile, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_account::{Account, Keys, Ledger, Settings, Table};
+use septet_crypto::EscrowPoint;
+use septet_ledger::Checkpoint;
+
+/// A quiet ledger gains fewer entries within [`SAMPLE_INTERVAL_MS`], which is 730 per second.
+const MIN_BUSY_ENTRY_COUNT: u64 = 3_285;
+const SAMPLE_INTERVAL_MS: u64 = 4_500;
+
+/// Tells whether a random delay would hide an operation among many others.
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LedgerActivity {
+    /// The times and the entry counts of two checkpoints that are at least [`SAMPLE_INTERVAL_MS`] apart, oldest first.
+    samples: [(u64, u64); 2],
+}
+
+impl LedgerActivity {
+    /// Records `checkpoint`, and returns whether the ledger is known to have been quiet before it.
+    ///
+    /// All entries since the older sample may be recent, so their mean rate proves nothing.
+    pub fn record_checkpoint(&mut self, &Checkpoint { time_ms, entry_count, .. }: &Checkpoint) -> bool {
+        if time_ms >= self.samples[1].0 + SAMPLE_INTERVAL_MS {
+            self.samples = [self.samples[1], (time_ms, entry_count)];
+        }
+        entry_count < self.samples[0].1 + MIN_BUSY_ENTRY_COUNT
+    }
+}
+
+/// The default is the state of a wallet that has only its seed, which may have been used before.
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DriverState {
+    /// The core cannot be loaded before the first contact with the ledger has given it.
+    pub escrow_key: Option<EscrowPoint>,
+    /// False until a sync has read the snapshot of a restored wallet and all its operations.
+    pub is_complete: bool,
+    /// The position from which the outputs have yet to be trial-decrypted, during a scan.
+    pub scan_position: Option<u64>,
+    /// The ledger's time at the start of the last complete sync.
+    pub synced_time_ms: Option<u64>,
+    /// The number of the ledger's outputs at that time.
+    pub synced_note_count: u64,
+    pub is_frozen: bool,
+    /// Whether the mailboxes have accepted messages that no stored snapshot covers.
+    pub is_snapshot_outdated: bool,
+    pub ledger_activity: LedgerActivity,
+    pub feed_end: FeedCursor,
+    /// The end of the events that the user has seen.
+    pub reported_cursor: FeedCursor,
+}
+
+impl DriverState {
+    pub fn read(records: &Records) -> Result<Self> {
+        let value = records.read_value(Partition::DRIVER, &[])?;
+        Ok(value.map(|bytes| decode_value(&bytes)).transpose()?.unwrap_or_default())
+    }
+
+    pub fn to_write(self) -> Write {
+        (Partition::DRIVER, Vec::new(), Some(encode_value(&self)))
+    }
+
+    /// Loads the core, unless the escrow key is still unknown.
+    pub fn load_account(&self, profile: &Profile, settings: Settings, records: &Records) -> Result<Option<Account>> {
+        let Some(escrow_key) = self.escrow_key else { return Ok(None) };
+        let ledger = Ledger { id: profile.get_ledger_id(), escrow_key };
+        let values = records.list_records(Table::Working)?.into_iter().map(|(_, value)| value);
+        Ok(Some(Account::load(Keys::clone(&profile.keys), ledger, settings, values)?))
+    }
+}
+
+/// A wallet as of its last sync or payment. Amounts are in minor units.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    /// What the wallet can spend.
+    pub available: u128,
+    /// The sum of the pending payments. Each either commits or becomes available again.
+    pub pending: u128,
+    /// The number of pending payments.
+    pub pending_count: usize,
+    /// The number of received notes that no operation has absorbed yet. `available` includes them.
+    pub note_count: usize,
+    /// Whether the wallet has seen its registration.
+    pub is_registered: bool,
+    /// Whether the account is opened and its notes of the first circuit are migrated, which every payment waits for.
+    pub is_opened: bool,
+    /// Whether a court order had frozen the account.
+    pub is_frozen: bool,
+    /// Whether the wallet is still recovering earlier operations, so that the balance may be too high or too low.
+    pub is_restoring: bool,
+    /// The number of outputs among which only a scan may find a payment. It is 0 unless a mailbox has lost messages.
+    pub unscanned_count: u64,
+    /// The ledger's time at the last sync, in Unix milliseconds.
+    pub synced_time_ms: Option<u64>,
+}
+
+impl Status {
+    /// Returns whether the wallet has no work left that must precede a payment.
+    pub(crate) fn is_ready(&self) -> bool {
+        !self.is_restoring && (self.is_opened || !self.is_registered)
+    }
+
+    pub(crate) fn new(state: &DriverState, account: Option<&Account>) -> Self {
+        let status = Self {
+            is_frozen: state.is_frozen,
+            is_restoring: !state.is_complete,
+            synced_time_ms: state.synced_time_ms,
+            ..Self::default()
+        };
+        let Some(account) = account else { return status };
+        let balance = account.get_balance();
+        Self {
+            available: balance.total.saturating_sub(balance.pending),
+            pending: balance.pending,
+            pending_count: balance.pending_count,
+            note_count: balance.note_count,
+            is_registered: account.is_started(),
+            is_restoring: status.is_restoring || account.is_imported() && balance.is_restoring,
+            is_opened: account.is_imported(),
+            unscanned_count: if balance.may_lack_payments { state.synced_note_count } else { 0 },
+            ..status
+        }
+    }
+
+    /// Returns whether the last sync reached a checkpoint that is at most 30 seconds from the local clock.
+    pub fn is_current(&self) -> bool {
+        !self.is_restoring && self.synced_time_ms.is_some_and(|time_ms| !septet_wallet_network::is_outdated(time_ms))
+    }
+}

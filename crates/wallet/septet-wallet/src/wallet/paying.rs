@@ -1,0 +1,324 @@
+//! Payments and withdrawals.
+
+use super::{SyncOptions, Wallet};
+use crate::engine::{Draft, Outcome, Store};
+use crate::{Result, WalletError};
+use septet_account::{Failure, Input, Instruction, PaymentGroup, PaymentId, RowCheck, SentPayment};
+use septet_ledger::{RuleVersion, view::CommittedOperation};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+
+/// A committed payment or withdrawal.
+#[derive(Clone, Debug)]
+pub struct Paid {
+    /// Its entry in the history.
+    pub payment: SentPayment,
+    /// Whether the wallet found the payment in its records or on the ledger, instead of submitting it since it was opened.
+    pub was_already_paid: bool,
+    /// The operation with its verified certificate, unless it was already paid. [`Wallet::fetch_operation`] has any.
+    pub committed: Option<CommittedOperation>,
+}
+
+impl Paid {
+    /// `receipt` is that of the core's committed operation, if this process has submitted it.
+    pub(crate) fn new(payment: SentPayment, receipt: Option<&[u8]>) -> Self {
+        let decode = |bytes| septet_crypto::decode::<septet_mailbox::Receipt>(bytes).ok();
+        let committed = receipt.and_then(decode).map(|receipt| receipt.committed);
+        Self { payment, was_already_paid: receipt.is_none(), committed }
+    }
+}
+
+/// Why a batch has not ended with every row paid.
+#[derive(Clone, Debug)]
+pub struct BatchError {
+    /// The index of the row that caused it, if one did.
+    pub row_index: Option<usize>,
+    /// The cause.
+    pub error: WalletError,
+}
+
+impl From<WalletError> for BatchError {
+    fn from(error: WalletError) -> Self {
+        Self { row_index: None, error }
+    }
+}
+
+/// The result of a batch.
+#[derive(Debug)]
+pub struct BatchReport {
+    /// The payment of each row that is known to be paid.
+    pub rows: Vec<Option<Paid>>,
+    /// The first failure, unless every row is paid.
+    pub error: Option<BatchError>,
+}
+
+type Outcomes = UnboundedReceiver<(PaymentId, Outcome)>;
+
+impl Store {
+    fn find_payment(&self, id: PaymentId) -> Result<Option<SentPayment>> {
+        Ok(self.account.as_ref().map(|account| account.find_payment(&self.records, id)).transpose()?.flatten())
+    }
+
+    fn is_pending(&self, id: PaymentId) -> bool {
+        self.account.as_ref().is_some_and(|account| account.find_pending(id).is_some())
+    }
+}
+
+impl Wallet {
+    /// Converts the end of payments of `required` minor units in total.
+    pub fn describe_failure(&self, failure: Failure, required: u128) -> WalletError {
+        let currency = &self.get_genesis().currency;
+        match failure {
+            Failure::InsufficientFunds => {
+                let available = self.get_status().available;
+                let hold_note = if available >= required { ", part of which a court order holds" } else { "" };
+                WalletError::InsufficientFunds {
+                    available: currency.format_amount(available) + hold_note,
+                    required: currency.format_amount(required),
+                }
+            }
+            Failure::Frozen => WalletError::Frozen,
+            Failure::Expired => WalletError::ExpiredRequest,
+            Failure::Rejected => WalletError::Rejected(failure.to_string()),
+            Failure::IdConflict => WalletError::IdConflict,
+            Failure::PossibleDuplicate(reference) => WalletError::UnacknowledgedPayment(reference),
+            Failure::LinkableWithdrawal { remaining_ms } => {
+                WalletError::LinkableWithdrawal { remaining_minutes: remaining_ms.div_ceil(60_000) }
+            }
+            Failure::AnchorExpired | Failure::Cancelled | Failure::Lost => WalletError::Unpaid(failure.to_string()),
+        }
+    }
+
+    /// Stores `input`, which pays `ids`, and returns the receiver of their outcomes.
+    async fn queue_payments(&self, ids: Vec<PaymentId>, input: Input) -> Result<Outcomes> {
+        let (sender, receiver) = unbounded_channel();
+        let waiting_ids = ids.clone();
+        let prepare = move |draft: &mut Draft<'_>| {
+            if !draft.store.get_status().is_registered {
+                return Err(WalletError::NotRegistered(draft.engine.profile.get_home_bank()));
+            }
+            waiting_ids.into_iter().for_each(|id| draft.store.add_waiter(id, sender.clone()));
+            draft.inputs.push(input);
+            Ok(())
+        };
+        match self.engine.run_command(ids, prepare).await {
+            Err(error @ WalletError::Storage(_)) => Err(error.into_pending()),
+            result => result.map(|()| receiver),
+        }
+    }
+
+    /// Returns the next outcome, or the failure after which the caller stops waiting.
+    async fn receive_outcome(&self, outcomes: &mut Outcomes, failure_count: u64) -> Result<(PaymentId, Outcome)> {
+        tokio::select! {
+            biased;
+            Some(outcome) = outcomes.recv() => Ok(outcome),
+            error = self.engine.wait_for_failure(failure_count) => Err(error.into_pending()),
+        }
+    }
+
+    /// Does all that can still fail without leaving `instruction` pending: it reads the ledger's context, and the
+    /// mailboxes if the known funds are short.
+    async fn prepare_payment(&self, instruction: &Instruction) -> Result<()> {
+        self.engine.preload_proving_key();
+        let (status, id) = (self.get_status(), instruction.id);
+        let find_id = move |store: &Store| Ok((store.is_pending(id), store.find_payment(id)?.is_some()));
+        let (is_pending, is_paid) = self.engine.read_store(find_id).await?;
+        let is_short = status.available < instruction.amount.into() && !is_pending && !is_paid;
+        let prepare = async {
+            if is_short || !status.is_registered || status.is_restoring {
+                self.update_balance(SyncOptions::default()).await?;
+            }
+            // This also shows any restart, which may have lost an earlier payment of the id.
+            self.read_context().await?;
+            if !is_paid && self.get_shared_network().get_circuit(false).is_none() {
+                self.get_shared_network().fetch_circuit(false).await?;
+            }
+            Ok(())
+        };
+        prepare.await.map_err(|error: WalletError| if is_pending { error.into_pending() } else { error })
+    }
+
+    async fn pay_once(&self, instruction: Instruction, to_input: fn(Instruction) -> Input) -> Result<Paid> {
+        self.prepare_payment(&instruction).await?;
+        loop {
+            let failure_count = self.engine.get_failure_count();
+            let mut outcomes = self.queue_payments(vec![instruction.id], to_input(instruction.clone())).await?;
+            match self.receive_outcome(&mut outcomes, failure_count).await?.1 {
+                Outcome::Paid(paid) => return Ok(*paid),
+                // That was the end of an earlier command's attempt, and this command asks for the payment again.
+                Outcome::Failed(Failure::AnchorExpired | Failure::Lost) => {}
+                Outcome::Failed(failure) => return Err(self.describe_failure(failure, instruction.amount.into())),
+                Outcome::Refused(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Pays `instruction`, unless its id is already paid, and returns the committed payment in both cases.
+    ///
+    /// After an error that [`WalletError::is_pending`], the wallet goes on trying while it is open, and in later syncs.
+    pub async fn pay(&self, instruction: Instruction) -> Result<Paid> {
+        self.pay_once(instruction, |instruction| Input::Pay(vec![instruction])).await
+    }
+
+    /// Like [`Self::pay`], for an `instruction` with a random id, which the caller cannot repeat after an interruption.
+    ///
+    /// Until [`Self::acknowledge_payment`], an equal instruction pays nothing more. From a day after the commit it fails
+    /// with [`WalletError::UnacknowledgedPayment`] instead.
+    pub async fn pay_unnamed(&self, instruction: Instruction) -> Result<Paid> {
+        self.pay_once(instruction, Input::PayUnnamed).await
+    }
+
+    /// Records that the user has seen the [`SentPayment`] with `id`, so that an equal instruction is a new payment.
+    pub async fn acknowledge_payment(&self, id: PaymentId) -> Result<()> {
+        self.apply_input(Input::Acknowledge(id)).await
+    }
+
+    /// Stores all unpaid `instructions` durably, or none. Each then ends in an event of the feed, unless it is already
+    /// paid: the result has those payments, by the instruction's id.
+    pub async fn start_payments(&self, instructions: Vec<Instruction>) -> Result<BTreeMap<PaymentId, SentPayment>> {
+        let ids = instructions.iter().map(|instruction| instruction.id).collect();
+        let (mut outcomes, mut payments) = (self.queue_payments(ids, Input::Pay(instructions)).await?, BTreeMap::new());
+        while let Ok((id, outcome)) = outcomes.try_recv() {
+            match outcome {
+                Outcome::Paid(paid) => _ = payments.insert(id, paid.payment),
+                Outcome::Refused(error) => return Err(error),
+                Outcome::Failed(_) => {}
+            }
+        }
+        Ok(payments)
+    }
+
+    /// Stops a pending payment, which can still end as paid.
+    pub async fn cancel_payment(&self, id: PaymentId) -> Result<()> {
+        self.apply_input(Input::Cancel(id)).await
+    }
+
+    /// Pays the rows of the batch `batch_name` that are not paid yet, concurrently. It starts none unless all are valid
+    /// and the balance covers them.
+    ///
+    /// `is_confirmed` says that no row repeats a payment of version 0.1.0, which did not record its batch.
+    pub async fn pay_batch(&self, batch_name: &str, instructions: Vec<Instruction>, is_confirmed: bool) -> BatchReport {
+        let mut rows = vec![None; instructions.len()];
+        let error = self.pay_rows(batch_name.to_owned(), instructions, is_confirmed, &mut rows).await.err();
+        BatchReport { rows, error }
+    }
+
+    /// Gives each row the id under which the batch has paid it, or an unused one.
+    async fn assign_row_ids(
+        &self,
+        batch_name: String,
+        mut instructions: Vec<Instruction>,
+        is_confirmed: bool,
+    ) -> Result<Vec<Instruction>, BatchError> {
+        let check = match self.get_genesis().format_version {
+            RuleVersion::V1 if is_confirmed => RowCheck::Confirmed,
+            RuleVersion::V1 => RowCheck::Unconfirmed,
+            _ => RowCheck::None,
+        };
+        let assign_ids = move |store: &Store| {
+            let account = store.account.as_ref().expect("a sync has loaded the core");
+            Ok(match account.assign_row_ids(&store.records, &batch_name, &mut instructions, check) {
+                Ok(()) => Ok(instructions),
+                Err(septet_account::BatchError::Storage(error)) => return Err(error.into()),
+                Err(septet_account::BatchError::PossibleDuplicate { index, reference }) => {
+                    Err(BatchError { row_index: Some(index), error: WalletError::PossibleDuplicate(reference) })
+                }
+            })
+        };
+        self.engine.read_store(assign_ids).await?
+    }
+
+    async fn pay_rows(
+        &self,
+        batch_name: String,
+        instructions: Vec<Instruction>,
+        is_confirmed: bool,
+        rows: &mut [Option<Paid>],
+    ) -> Result<(), BatchError> {
+        self.engine.preload_proving_key();
+        // The ids depend on all earlier payments, including those of other copies and of the first circuit.
+        let had_pending_payments = self.get_status().pending_count > 0;
+        let prepare = async {
+            self.update_balance(SyncOptions::default()).await?;
+            self.get_shared_network().fetch_circuit(false).await?;
+            self.engine.wait_until(self.engine.get_failure_count(), |_, status| status.is_ready()).await
+        };
+        prepare.await.map_err(|error| if had_pending_payments { error.into_pending() } else { error })?;
+        let instructions = self.assign_row_ids(batch_name, instructions, is_confirmed).await?;
+
+        let ids: Vec<_> = instructions.iter().map(|instruction| instruction.id).collect();
+        let indexes: BTreeMap<_, _> = ids.iter().copied().zip(0..).collect();
+        let failure_count = self.engine.get_failure_count();
+        let mut outcomes = self.queue_payments(ids, Input::Pay(instructions.clone())).await?;
+        let (mut first_failure, mut failed_amount) = (None, 0);
+        for ended_count in 0..indexes.len() {
+            self.engine.report_progress("Paying", ended_count as u64, indexes.len() as u64);
+            let (id, outcome) = self.receive_outcome(&mut outcomes, failure_count).await?;
+            let index = indexes[&id];
+            match outcome {
+                Outcome::Paid(paid) => rows[index] = Some(*paid),
+                Outcome::Failed(failure) => {
+                    first_failure.get_or_insert((index, failure));
+                    failed_amount += u128::from(instructions[index].amount);
+                }
+                Outcome::Refused(error) => {
+                    self.find_paid_rows(instructions, rows).await?;
+                    return Err(BatchError { row_index: Some(index), error });
+                }
+            }
+        }
+        let Some((index, failure)) = first_failure else { return Ok(()) };
+        let row_index = Some(index).filter(|_| !matches!(failure, Failure::InsufficientFunds | Failure::Frozen));
+        Err(BatchError { row_index, error: self.describe_failure(failure, failed_amount) })
+    }
+
+    async fn find_paid_rows(&self, instructions: Vec<Instruction>, rows: &mut [Option<Paid>]) -> Result<()> {
+        let find_payments = move |store: &Store| {
+            // A changed row has the id of a payment with other terms.
+            let find_row = |row: &Instruction| {
+                let payment = store.find_payment(row.id)?.filter(|payment| payment.terms == row.to_terms());
+                Ok(payment.map(|payment| Paid::new(payment, None)))
+            };
+            instructions.iter().map(find_row).collect::<Result<Vec<_>>>()
+        };
+        rows.clone_from_slice(&self.engine.read_store(find_payments).await?);
+        Ok(())
+    }
+
+    /// Returns the committed payment whose request or name is that of `id`, as far as this copy knows.
+    pub async fn find_payment(&self, id: PaymentId) -> Result<Option<SentPayment>> {
+        self.engine.read_store(move |store| store.find_payment(id)).await
+    }
+
+    /// Returns the committed payments of `group`, as far as this copy knows.
+    pub async fn list_group_payments(&self, group: PaymentGroup) -> Result<Vec<SentPayment>> {
+        let list_payments = move |store: &Store| match &store.account {
+            Some(account) => Ok(account.list_group_payments(&store.records, group)?),
+            None => Ok(Vec::new()),
+        };
+        self.engine.read_store(list_payments).await
+    }
+
+    /// Returns the instructions that have not ended yet.
+    pub async fn list_pending(&self) -> Result<Vec<Instruction>> {
+        let list =
+            |store: &Store| Ok(store.account.iter().flat_map(|account| account.list_pending().cloned()).collect());
+        self.engine.read_store(list).await
+    }
+
+    /// Waits up to `max_duration` for the receipts that are on their way to payees' hosts, and returns whether all have
+    /// ended. Every later sync retries those that have not arrived.
+    pub async fn wait_for_deliveries(&self, max_duration: Duration) -> bool {
+        let wait = self.engine.wait_until(u64::MAX, |activity, _| activity.delivery_count == 0);
+        matches!(tokio::time::timeout(max_duration, wait).await, Ok(Ok(())))
+    }
+
+    pub(super) async fn apply_input(&self, input: Input) -> Result<()> {
+        let prepare = |draft: &mut Draft<'_>| {
+            draft.inputs.push(input);
+            Ok(())
+        };
+        self.engine.run_command(Vec::new(), prepare).await
+    }
+}

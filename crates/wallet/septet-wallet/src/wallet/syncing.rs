@@ -1,0 +1,340 @@
+//! Brings a wallet up to date with its mailboxes and with the ledger.
+
+use super::Wallet;
+use crate::engine::{Draft, Store};
+use crate::{Result, WalletError};
+use septet_account::{Account, ImportedNoteStatus, Input, PaymentRequest};
+use septet_wallet_network::Mail;
+use std::{convert::Infallible, time::Duration};
+use tokio::time::{sleep, timeout};
+
+/// It covers the longest random delay, a proof and a commit.
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a sync waits for work at the hosts that any later sync can repeat.
+const HOST_TIMEOUT: Duration = Duration::from_secs(10);
+/// The pause of a listening wallet after a failure.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A listening wallet acknowledges its messages at this interval, and looks for deposits and freezes.
+const LISTENER_SYNC_INTERVAL: Duration = Duration::from_secs(10);
+
+const DEFAULT_MAX_SCAN_COUNT: u64 = 65_536;
+
+/// What a sync does beyond the usual.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SyncOptions {
+    /// Trial-decrypts every output of the ledger, which finds a payment that no mailbox has delivered.
+    pub scans_outputs: bool,
+    /// If a mailbox has lost messages, a sync scans a ledger of up to this many outputs anyway. The default is 65,536.
+    pub max_scan_count: Option<u64>,
+    /// Looks the payments of all open requests up at the banks, whatever the mailboxes have delivered.
+    pub is_full: bool,
+}
+
+impl Draft<'_> {
+    /// Fails if the ledger has had a restart since the one at `restart_time_ms`, which earlier data may then not reflect.
+    fn require_restart_time(&self, restart_time_ms: u64) -> Result<()> {
+        let has_restarted = self.engine.network.get_restart_time_ms() != restart_time_ms;
+        if has_restarted { Err(WalletError::LostBlocks) } else { Ok(()) }
+    }
+
+    /// Saves `mail` together with the cursors that follow it, and returns whether more follows.
+    fn accept_mail(&mut self, mail: Mail) -> bool {
+        self.store.state.is_snapshot_outdated |= !mail.inputs.is_empty();
+        self.inputs.extend(mail.inputs);
+        self.inputs.push(Input::RecordAccess);
+        self.engine.network.accept_mail(mail.progress);
+        mail.has_more
+    }
+}
+
+impl Wallet {
+    /// Loads the core, which needs the ledger's escrow key.
+    pub(super) async fn load_core(&self) -> Result<()> {
+        if !self.engine.read_store(|store| Ok(store.account.is_some())).await? {
+            let escrow_key = self.get_shared_network().fetch_ledger().await?.escrow_key;
+            let store_key = move |draft: &mut Draft<'_>| {
+                draft.store.state.escrow_key = Some(escrow_key);
+                Ok(())
+            };
+            self.engine.run_command(Vec::new(), store_key).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs `read`, and passes its result to `apply` in a step. It reads again if the ledger restarts in between.
+    pub(super) async fn apply_read<
+        T: Send + 'static,
+        F: Future<Output = Result<T, impl Into<WalletError>>>,
+        R: Send + 'static,
+    >(
+        &self,
+        read: impl Fn() -> F,
+        apply: fn(&mut Draft<'_>, T) -> Result<R>,
+    ) -> Result<R> {
+        loop {
+            let restart_time_ms = self.engine.network.get_restart_time_ms();
+            let result = match read().await.map_err(Into::into) {
+                Ok(value) => {
+                    let prepare = move |draft: &mut Draft<'_>| {
+                        draft.require_restart_time(restart_time_ms)?;
+                        apply(draft, value)
+                    };
+                    self.engine.run_command(Vec::new(), prepare).await
+                }
+                Err(error) => Err(error),
+            };
+            let has_restarted = self.engine.network.get_restart_time_ms() != restart_time_ms;
+            if !(has_restarted && matches!(result, Err(WalletError::LostBlocks))) {
+                return result;
+            }
+        }
+    }
+
+    /// Saves the mail that `read` returns until no more follows.
+    pub(super) async fn receive_mail<F: Future<Output = Result<Mail, impl Into<WalletError>>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<()> {
+        while self.apply_read(&read, |draft, mail| Ok(draft.accept_mail(mail))).await? {}
+        Ok(())
+    }
+
+    /// Saves the mail of long polls, until the wallet stops.
+    pub(super) async fn poll_mailboxes(&self, is_direct: bool) -> Result<Infallible> {
+        let network = &self.engine.network;
+        loop {
+            let (restart_time_ms, mut listener) = (network.get_restart_time_ms(), network.listen_for_mail(is_direct));
+            loop {
+                let mail = listener.wait_for_mail().await;
+                let accept = move |draft: &mut Draft<'_>| {
+                    draft.require_restart_time(restart_time_ms)?;
+                    // The snapshot of another copy means that it may have paid too.
+                    draft.inputs.extend(mail.has_other_copy.then_some(Input::Sync));
+                    Ok(draft.accept_mail(mail))
+                };
+                match self.engine.run_command(Vec::new(), accept).await {
+                    // A new listener reads from the saved cursors.
+                    Err(WalletError::LostBlocks) => break,
+                    result => _ = result?,
+                }
+            }
+        }
+    }
+
+    /// Stores a snapshot of the saved state, with which the hosts delete the messages that it covers.
+    pub async fn store_snapshot(&self) -> Result<()> {
+        let start = |draft: &mut Draft<'_>| {
+            let (store, network) = (&mut *draft.store, &draft.engine.network);
+            let Some(account) = &store.account else { return Ok(None) };
+            // Mail that an earlier command of this step has accepted is not in the account yet.
+            if !store.state.is_snapshot_outdated || !draft.inputs.is_empty() {
+                return Ok(None);
+            }
+            let snapshot = account.create_snapshot(septet_wallet_network::MAX_SNAPSHOT_BYTES);
+            Ok(snapshot.map(|snapshot| (store.state.feed_end, network.store_snapshot(snapshot))))
+        };
+        let Some((feed_end, upload)) = self.engine.run_command(Vec::new(), start).await? else { return Ok(()) };
+        upload.await?;
+        let finish = move |draft: &mut Draft<'_>| {
+            let state = &mut draft.store.state;
+            state.is_snapshot_outdated = state.feed_end != feed_end || !draft.inputs.is_empty();
+            Ok(())
+        };
+        self.engine.run_command(Vec::new(), finish).await
+    }
+
+    async fn receive_public_notes(&self) -> Result<()> {
+        self.receive_mail(|| self.engine.network.find_public_notes()).await?;
+        let Some(mut note) = self.engine.network.get_registration().filter(|_| !self.get_status().is_registered) else {
+            return Ok(());
+        };
+        let open = move |draft: &mut Draft<'_>| {
+            let is_started = draft.store.account.as_ref().is_some_and(|account| account.is_started());
+            // Only a wallet that may have had an earlier copy can have shown the note's nullifier.
+            if draft.store.state.is_complete {
+                note.status = ImportedNoteStatus::Unseen;
+            }
+            draft.inputs.extend((!is_started).then(|| Input::Open(vec![note])));
+            Ok(())
+        };
+        self.engine.run_command(Vec::new(), open).await
+    }
+
+    async fn find_request_payments(&self, time_ms: u64) -> Result<()> {
+        let list_tags = move |store: &Store| {
+            let requests = store.account.as_ref().map(|account| account.list_open_requests(&store.records, time_ms));
+            Ok(requests.transpose()?.iter().flatten().map(PaymentRequest::get_lookup_tag).collect())
+        };
+        let tags: Vec<_> = self.engine.read_store(list_tags).await?;
+        self.receive_mail(|| self.engine.network.find_request_payments(&tags)).await
+    }
+
+    /// Continues the scan of all outputs, if one has been started.
+    async fn scan_outputs(&self) -> Result<()> {
+        while let Some(start) = self.engine.read_store(|store| Ok(store.state.scan_position)).await? {
+            let note_count = self.get_shared_network().get_checkpoint().map_or(0, |checkpoint| checkpoint.note_count);
+            self.engine.report_progress("Scanning the outputs", start, note_count.max(start));
+            let apply = |draft: &mut Draft<'_>, (deliveries, next_position): (Vec<_>, Option<u64>)| {
+                draft.store.state.scan_position = next_position;
+                draft.store.state.is_snapshot_outdated |= !deliveries.is_empty();
+                draft.inputs.extend(deliveries.into_iter().map(|delivery| Input::Receive(Box::new(delivery))));
+                draft.inputs.extend(next_position.is_none().then_some(Input::RecordFullScan));
+                Ok(())
+            };
+            self.apply_read(|| self.engine.network.scan_outputs(start), apply).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns when the wallet has every operation that any of its copies had made before this call.
+    pub(super) async fn find_operations(&self, failure_count: u64) -> Result<()> {
+        let start = |draft: &mut Draft<'_>| {
+            draft.inputs.push(Input::Sync);
+            Ok(draft.engine.activity.borrow().sync_count)
+        };
+        let sync_count = self.engine.run_command(Vec::new(), start).await?;
+        self.engine.wait_until(failure_count, |activity, _| activity.sync_count > sync_count).await
+    }
+
+    /// Updates the freeze status, and returns the ledger's time and its number of outputs.
+    pub(super) async fn read_context(&self) -> Result<(u64, u64)> {
+        let apply = |draft: &mut Draft<'_>, ()| {
+            let network = &draft.engine.network;
+            draft.store.state.is_frozen = network.is_frozen();
+            Ok(network
+                .get_shared()
+                .get_checkpoint()
+                .map_or((0, 0), |checkpoint| (checkpoint.time_ms, checkpoint.note_count)))
+        };
+        self.apply_read(|| self.engine.network.prefetch_witness(), apply).await
+    }
+
+    /// Credits all that has arrived and all that other copies have done. It waits for no operation of this copy.
+    pub async fn update_balance(&self, options: SyncOptions) -> Result<()> {
+        let (engine, failure_count) = (&self.engine, self.engine.get_failure_count());
+        self.load_core().await?;
+        let (time_ms, note_count) = self.read_context().await?;
+        let read_mailboxes = self.receive_mail(|| engine.network.read_mail());
+        tokio::try_join!(read_mailboxes, self.receive_public_notes(), self.find_operations(failure_count))?;
+        if options.is_full || self.get_status().unscanned_count > 0 {
+            self.find_request_payments(time_ms).await?;
+        }
+        let start_scan = move |draft: &mut Draft<'_>| {
+            let has_gap = draft.store.account.as_ref().is_some_and(|account| account.get_balance().may_lack_payments);
+            let is_small = note_count <= options.max_scan_count.unwrap_or(DEFAULT_MAX_SCAN_COUNT);
+            let position = &mut draft.store.state.scan_position;
+            Ok((options.scans_outputs || has_gap && is_small).then(|| position.get_or_insert(0)).is_some())
+        };
+        if engine.run_command(Vec::new(), start_scan).await? {
+            self.scan_outputs().await?;
+        }
+        engine.wait_until(failure_count, |activity, _| !activity.has_due_reads).await?;
+        let finish = move |draft: &mut Draft<'_>| {
+            let state = &mut draft.store.state;
+            (state.synced_time_ms, state.synced_note_count, state.is_complete) = (Some(time_ms), note_count, true);
+            Ok(())
+        };
+        engine.run_command(Vec::new(), finish).await
+    }
+
+    /// Calls [`Self::update_balance`] and [`Self::complete_pending_work`].
+    pub async fn sync(&self, options: SyncOptions) -> Result<()> {
+        self.update_balance(options).await?;
+        self.complete_pending_work().await
+    }
+
+    /// Completes the pending payments and their deliveries, and acknowledges the mailboxes. The first call also opens
+    /// the account, and migrates its notes of the first circuit.
+    pub async fn complete_pending_work(&self) -> Result<()> {
+        let (engine, failure_count) = (&self.engine, self.engine.get_failure_count());
+        let complete_operations = async {
+            engine.wait_until(failure_count, |_, status| status.pending_count == 0 && status.is_ready()).await?;
+            self.wait_for_operations().await;
+            Ok(())
+        };
+        // The messages stay at a host that fails, and the next sync acknowledges them.
+        let use_hosts = async {
+            timeout(HOST_TIMEOUT, self.update_hosts()).await.ok();
+        };
+        let (result, ()) = tokio::join!(complete_operations, use_hosts);
+        self.complete_paths().await;
+        match result {
+            // The status shows a freeze, and a wallet without a circuit still receives.
+            Err(WalletError::Frozen | WalletError::UnsupportedCircuit(_)) => Ok(()),
+            Err(error) if self.get_status().pending_count > 0 => Err(WalletError::into_pending(error)),
+            result => result,
+        }
+    }
+
+    /// Waits a few seconds for the operations that pay nothing: those that absorb notes, replace an abandoned attempt,
+    /// or record another name of a paid request. Any later command continues them.
+    pub async fn wait_for_operations(&self) {
+        let wait = self.engine.wait_until(self.engine.get_failure_count(), |activity, _| activity.attempt_count == 0);
+        timeout(OPERATION_TIMEOUT, wait).await.ok();
+    }
+
+    /// Waits up to `max_duration` for the home bank to register the account, and then syncs.
+    pub async fn wait_for_registration(&self, max_duration: Duration) -> Result<()> {
+        if !self.get_status().is_registered {
+            let registration = timeout(max_duration, self.engine.network.wait_for_registration()).await;
+            registration.map_err(|_| WalletError::NotRegistered(self.get_home_bank()))??;
+        }
+        self.sync(SyncOptions::default()).await
+    }
+
+    /// Credits each payment as soon as a mailbox host has it, until the future is dropped or the wallet stops.
+    ///
+    /// With `is_direct` it polls the hosts without a relay, which could pair the responses with the payers' requests.
+    /// It retries every failure of the network, and passes each result of its periodic sync to `report_sync`.
+    pub async fn listen(&self, is_direct: bool, report_sync: impl Fn(Result<()>) + Sync) -> Result<Infallible> {
+        let poll_hosts = async {
+            while let Err(error) = self.load_core().await {
+                tracing::warn!(%error, "cannot read the ledger's escrow key");
+                sleep(RETRY_INTERVAL).await;
+            }
+            self.poll_mailboxes(is_direct).await
+        };
+        let sync_periodically = async {
+            let mut result = self.update_balance(SyncOptions::default()).await;
+            loop {
+                let has_failed = result.is_err();
+                report_sync(result);
+                sleep(if has_failed { RETRY_INTERVAL } else { LISTENER_SYNC_INTERVAL }).await;
+                result = if has_failed {
+                    self.update_balance(SyncOptions::default()).await
+                } else {
+                    self.refresh_listener().await
+                };
+            }
+        };
+        tokio::select! {
+            result = poll_hosts => result,
+            never = sync_periodically => never,
+            error = self.wait_for_stop() => Err(error),
+        }
+    }
+
+    /// Does the part of a sync that the long polls leave.
+    async fn refresh_listener(&self) -> Result<()> {
+        let (time_ms, _) = self.read_context().await?;
+        self.receive_public_notes().await?;
+        let finish = move |draft: &mut Draft<'_>| {
+            draft.store.state.synced_time_ms = Some(time_ms);
+            Ok(())
+        };
+        self.engine.run_command(Vec::new(), finish).await?;
+        tokio::join!(self.update_hosts(), self.complete_paths()).0
+    }
+
+    async fn update_hosts(&self) -> Result<()> {
+        tokio::join!(self.store_snapshot(), self.engine.network.retry_deliveries()).0
+    }
+
+    /// Fetches the missing nodes of the paths that later proofs need, so that a payment reads nothing that is its own.
+    pub async fn complete_paths(&self) {
+        let list_positions = |store: &Store| Ok(store.account.as_ref().map(Account::list_witness_positions));
+        if let Ok(Some(positions)) = self.engine.read_store(list_positions).await {
+            timeout(HOST_TIMEOUT, self.engine.network.complete_paths(&positions)).await.ok();
+        }
+    }
+}
