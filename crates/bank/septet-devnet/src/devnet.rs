@@ -4,14 +4,15 @@ use crate::{TestParameters, services::create_services};
 use anyhow::{Result, anyhow};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
+use rayon::prelude::*;
 use septet_config::{
     BankAddresses, BankDirectory, BankLayout, DescriptorFile, PeerAddress, create_bank, create_bank_with_tls, files,
     join_consortium,
 };
 use septet_crypto::{Amount, BANK_COUNT, BankId};
 use septet_ledger::{
-    CircuitKind, Currency, DirectoryProof, Genesis, GenesisContent, NetworkFile, RuleVersion, ServiceDirectory,
-    TestNetwork,
+    CircuitKind, Currency, DirectoryProof, Genesis, GenesisContent, NetworkFile, PlannedCeremony, RuleVersion,
+    ServiceDirectory, TestNetwork,
 };
 use septet_oblivious::get_time_ms;
 use std::{
@@ -129,6 +130,10 @@ impl Devnet {
         let directory = service_base_port.map(|port| create_services(path, port, 0, time_ms, &mut rng)).transpose()?;
         content.directory_hash = directory.as_ref().map(ServiceDirectory::compute_hash);
         edit_genesis(&mut content);
+        if content.test_network.is_none() && content.ceremonies.is_empty() && content.format_version >= RuleVersion::V4
+        {
+            content.ceremonies = PlannedCeremony::list_initial();
+        }
         if let Some(network) = content.test_network.as_mut().filter(|_| content.format_version < RuleVersion::V4) {
             network.circuits.retain(|circuit| circuit.get_kind() == CircuitKind::Payment);
         }
@@ -140,11 +145,12 @@ impl Devnet {
                 other if other == bank => addresses.clone(),
                 other => map_addresses(addresses, |address| map_address(bank, other, address)),
             });
-            let directory = join_consortium(&get_bank_path(path, bank), &genesis, addresses.collect())?;
-            initialize_validator(&directory)?;
-            septet_console::provision_test_officers(&directory, &format_console_url(&directory))?;
-            banks.push(directory);
+            banks.push(join_consortium(&get_bank_path(path, bank), &genesis, addresses.collect())?);
         }
+        banks.par_iter().try_for_each(|directory| {
+            initialize_validator(directory)?;
+            septet_console::provision_test_officers(directory, &format_console_url(directory))
+        })?;
         if let (Some(parameters), Some(network)) = (parameters, &genesis.test_network) {
             network.circuits.iter().try_for_each(|circuit| parameters.install_key(circuit, &banks))?;
         }

@@ -6,8 +6,8 @@ use septet_ceremony::{Board, BoardEvent, Ceremony, CeremonyResult, Message, Phas
 use septet_config::{BankDirectory, files};
 use septet_crypto::{BankId, QUORUM, SigningKey};
 use septet_ledger::{
-    Approvable, Approved, BankAction, CommitteeChain, CommitteeChange, Operation, Rejection, Role, Sequence,
-    SignedAction,
+    Approvable, Approved, BankAction, CommitteeChain, CommitteeChange, Operation, PlannedCeremony, Rejection, Role,
+    Sequence, SignedAction,
     view::{
         CeremonyOpening, GetCircuitHistory, GetCommitteeChanges, GetStatus, LedgerStatus, ListCeremonyEntries,
         TypedQuery,
@@ -18,12 +18,17 @@ use septet_proof::{
     CIRCUIT_VERSION,
     circuit::{Circuit, UnsupportedCircuit},
 };
-use std::time::{Duration, Instant};
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the bank may be unable to answer or commit before the command fails.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The default turn timeout for a domain of up to 2^15 elements.
+const MIN_TURN_TIMEOUT: Duration = Duration::from_secs(60);
 
 async fn run_query<Q: TypedQuery + Clone>(connection: &BankConnection, query: Q) -> Result<Q::Output> {
     let deadline = Instant::now() + OUTAGE_TIMEOUT;
@@ -54,10 +59,10 @@ async fn find_ceremony(
 ) -> Result<CeremonyOpening> {
     let history = run_query(connection, GetCircuitHistory).await?;
     let circuit_version = circuit_version.unwrap_or(history.get_newest_ceremony().circuit_version);
-    if circuit_version == CIRCUIT_VERSION {
+    if circuit_version == CIRCUIT_VERSION && directory.genesis.ceremonies.is_empty() {
         ensure!(
             directory.genesis.test_network.is_none(),
-            "a test network has circuit version 1 in genesis; open a ceremony with `septet resolution propose ceremony`"
+            "a test network has its circuits in the genesis; open a ceremony with `septet resolution propose ceremony`"
         );
         return Ok(CeremonyOpening::FIRST);
     }
@@ -65,13 +70,44 @@ async fn find_ceremony(
     opening.with_context(|| format!("the ledger has no ceremony for circuit version {circuit_version}"))
 }
 
+/// Creates the parameters directory, and returns the approval key. It precedes any query, which can wait for minutes.
+fn prepare_participation(directory: &BankDirectory) -> Result<SigningKey> {
+    files::create_private_directory(&directory.get_parameters_directory())?;
+    directory.secrets.read_approval_key()
+}
+
+/// Returns the path at which a participant stores the transcript of `circuit_version`.
+fn get_transcript_path(directory: &BankDirectory, circuit_version: u8) -> PathBuf {
+    let suffix = if circuit_version == CIRCUIT_VERSION { String::new() } else { format!("-{circuit_version}") };
+    directory.get_parameters_directory().join(format!("ceremony{suffix}.transcript"))
+}
+
+/// Lists the versions of the ceremonies that a bank has to run, in order.
+///
+/// That is the newest ceremony, unless the genesis has planned it. Then it is the whole plan, without the earlier
+/// ceremonies that this bank has verified.
+pub async fn list_due_ceremonies(directory: &BankDirectory, connection: &BankConnection) -> Result<Vec<u8>> {
+    prepare_participation(directory)?;
+    let (history, plan) = (run_query(connection, GetCircuitHistory).await?, &directory.genesis.ceremonies);
+    let newest_version = history.get_newest_ceremony().circuit_version;
+    let is_planned = |&CeremonyOpening { circuit_version, circuit_hash, .. }: &CeremonyOpening| {
+        plan.contains(&PlannedCeremony { circuit_version, circuit_hash })
+    };
+    if plan.is_empty() || !history.ceremonies.iter().all(is_planned) {
+        return Ok(vec![newest_version]);
+    }
+    let is_due = |&version: &u8| version >= newest_version || !get_transcript_path(directory, version).exists();
+    Ok(plan.iter().map(|ceremony| ceremony.circuit_version).filter(is_due).collect())
+}
+
 /// A bank's reader and writer of the ceremony's messages.
 pub struct Participant<'a> {
     directory: &'a BankDirectory,
-    connection: BankConnection,
+    connection: &'a BankConnection,
     approval_key: SigningKey,
     committees: CommitteeChain,
     board: Board,
+    domain_size: usize,
     next_sequence: Sequence,
     turn_started_at: Instant,
     report_progress: &'a dyn Fn(&str),
@@ -83,18 +119,17 @@ impl<'a> Participant<'a> {
     /// `report_progress` gets one line of text for each step.
     pub async fn join_ceremony(
         directory: &'a BankDirectory,
-        connection: BankConnection,
+        connection: &'a BankConnection,
         circuit_version: Option<u8>,
         circuits: &[Circuit],
         report_progress: &'a dyn Fn(&str),
     ) -> Result<Self> {
-        files::create_private_directory(&directory.get_parameters_directory())?;
-        let approval_key = directory.secrets.read_approval_key()?;
-        let opening = find_ceremony(directory, &connection, circuit_version).await?;
+        let approval_key = prepare_participation(directory)?;
+        let opening = find_ceremony(directory, connection, circuit_version).await?;
         let circuit = circuits.iter().find(|circuit| circuit.hash == opening.circuit_hash);
         let system = (circuit.ok_or(UnsupportedCircuit(opening.circuit_hash))?.synthesize_system)();
         let mut committees = directory.committees.clone();
-        fetch_status(&connection, &mut committees).await?;
+        fetch_status(connection, &mut committees).await?;
         // The board applies the later changes in ledger order.
         let is_earlier = |change: &CommitteeChange| change.certificate.entry.sequence < opening.first_sequence;
         let committee = committees.get_committees()[committees.get_changes().partition_point(is_earlier)].clone();
@@ -103,6 +138,7 @@ impl<'a> Participant<'a> {
             connection,
             approval_key,
             committees,
+            domain_size: system.get_domain_size(),
             board: Board::new(Ceremony::new(committee, opening.circuit_version, system)),
             next_sequence: opening.first_sequence,
             turn_started_at: Instant::now(),
@@ -113,6 +149,11 @@ impl<'a> Participant<'a> {
     /// Returns the messages' effect so far.
     pub fn get_board(&self) -> &Board {
         &self.board
+    }
+
+    /// Returns how long to wait for each earlier bank by default. A contribution's time grows with the domain's size.
+    pub fn get_default_turn_timeout(&self) -> Duration {
+        MIN_TURN_TIMEOUT * (self.domain_size >> 15).max(1) as u32
     }
 
     /// Contributes in this bank's turns, installs the parameters, and returns once the ledger has them.
@@ -138,8 +179,7 @@ impl<'a> Participant<'a> {
         let (result, transcript) = (ceremony.finish()?, ceremony.get_transcript().to_bytes());
         let key_path = self.directory.get_proving_key_path(&result.circuit.proving_key_hash);
         files::write_public_file(&key_path, &result.proving_key)?;
-        let suffix = if circuit_version == CIRCUIT_VERSION { String::new() } else { format!("-{circuit_version}") };
-        files::write_public_file(&key_path.with_file_name(format!("ceremony{suffix}.transcript")), &transcript)?;
+        files::write_public_file(&get_transcript_path(self.directory, circuit_version), &transcript)?;
         self.upload_proving_key(&result.proving_key).await?;
         self.commit_parameters(&result).await?;
         Ok(result)
@@ -175,9 +215,9 @@ impl<'a> Participant<'a> {
     async fn read_new_parts(&mut self) -> Result<bool> {
         let mut is_extended = false;
         // Under load the ledger grows faster than an empty page could be reached.
-        let end = run_query(&self.connection, GetStatus).await?.certified_checkpoint.checkpoint.entry_count;
+        let end = run_query(self.connection, GetStatus).await?.certified_checkpoint.checkpoint.entry_count;
         while !self.board.is_closed() && self.next_sequence.0 < end {
-            let page = run_query(&self.connection, ListCeremonyEntries { first_sequence: self.next_sequence }).await?;
+            let page = run_query(self.connection, ListCeremonyEntries { first_sequence: self.next_sequence }).await?;
             self.next_sequence = page.next_sequence;
             for (_, operation) in page.entries {
                 let Some(event) = self.board.apply_operation(&operation, &mut rand::rng()) else { continue };
@@ -251,7 +291,7 @@ impl<'a> Participant<'a> {
                 }
                 None => {}
             }
-            let approval_keys = fetch_status(&self.connection, &mut self.committees).await?.parameters.approval_keys;
+            let approval_keys = fetch_status(self.connection, &mut self.committees).await?.parameters.approval_keys;
             let approvals = self.board.collect_approvals(&result.resolution, &approval_keys);
             if approvals.has_quorum() {
                 let operation = Operation::Resolution(Approved { content: result.resolution.clone(), approvals });

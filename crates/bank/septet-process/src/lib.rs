@@ -15,7 +15,7 @@ mod service;
 mod startup;
 mod telemetry;
 
-pub use ceremony::Participant;
+pub use ceremony::{Participant, list_due_ceremonies};
 pub use cluster::{Cluster, ProcessId, Program, spawn_child};
 pub use committees::load_current_configuration;
 pub use configuration::{ConfigurationError, check_configuration, classify_configuration_error, load_configuration};

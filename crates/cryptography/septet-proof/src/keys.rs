@@ -169,7 +169,7 @@ impl ProvingKey {
         Self::from_parts(system.compute_hash(), parameters, compute_density(system))
     }
 
-    fn from_parts(
+    pub(crate) fn from_parts(
         circuit_hash: Digest,
         parameters: groth16::Parameters<Bls12>,
         density: Density,
@@ -245,7 +245,7 @@ fn read_query<P: UncompressedEncoding + Send>(bytes: &mut &[u8]) -> io::Result<A
     Ok(Arc::new(points.ok_or_else(|| DecodeError::new("proving key has a point that is not on its curve"))?))
 }
 
-fn compute_density(system: &ConstraintSystem) -> Density {
+pub(crate) fn compute_density(system: &ConstraintSystem) -> Density {
     let [a, b] = [0, 1].map(|side| {
         let mut is_used = vec![false; system.variable_count];
         for (index, coefficient) in system.rows.iter().flat_map(|row| &row[side].0) {

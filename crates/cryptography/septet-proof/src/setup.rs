@@ -1,7 +1,7 @@
 //! Parameter generation by one process, for test networks only: whoever knows the trapdoor can forge proofs.
 
-use crate::ProvingKey;
 use crate::circuit::{Circuit, ConstraintSystem};
+use crate::{ProvingKey, keys::compute_density};
 use ff::{BatchInvert, Field, PrimeField};
 use group::CurveAffine;
 use rand_core::CryptoRng;
@@ -45,6 +45,12 @@ pub fn generate_test_parameters(trapdoor: &Trapdoor) -> ProvingKey {
 ///
 /// If the trapdoor is degenerate, which a random one is not.
 pub fn generate_circuit_test_parameters(system: &ConstraintSystem, trapdoor: &Trapdoor) -> ProvingKey {
+    let (parameters, (circuit_hash, density)) =
+        rayon::join(|| compute_parameters(system, trapdoor), || (system.compute_hash(), compute_density(system)));
+    ProvingKey::from_parts(circuit_hash, parameters, density).expect("trapdoor is not degenerate")
+}
+
+fn compute_parameters(system: &ConstraintSystem, trapdoor: &Trapdoor) -> groth16::Parameters<blstrs::Bls12> {
     let (domain_size, input_count) = (system.get_domain_size(), system.input_variable_count);
     let Trapdoor { tau, alpha, beta, gamma, delta } = *trapdoor;
     let [inverse_gamma, inverse_delta] = [gamma, delta].map(|scalar| scalar.invert().expect("trapdoor has no zero"));
@@ -64,7 +70,7 @@ pub fn generate_circuit_test_parameters(system: &ConstraintSystem, trapdoor: &Tr
         delta_g2: g2.multiply(delta),
         ic: (0..input_count).map(|index| g1.multiply(combine_terms(index) * inverse_gamma)).collect(),
     };
-    let parameters = groth16::Parameters {
+    groth16::Parameters {
         vk,
         h: g1.multiply_all(
             list_powers(evaluate_vanishing(tau, domain_size) * inverse_delta, tau).take(domain_size - 1).collect(),
@@ -73,20 +79,20 @@ pub fn generate_circuit_test_parameters(system: &ConstraintSystem, trapdoor: &Tr
         a: g1.multiply_all(list_nonzero(&a)),
         b_g1: g1.multiply_all(list_nonzero(&b)),
         b_g2: g2.multiply_all(list_nonzero(&b)),
-    };
-    ProvingKey::new(system, parameters).expect("trapdoor is not degenerate")
+    }
 }
 
 /// Returns, for each of the three matrices, every variable's polynomial at `tau`.
 pub fn evaluate_polynomials(system: &ConstraintSystem, tau: Scalar) -> [Vec<Scalar>; 3] {
-    let mut evaluations = std::array::from_fn(|_| vec![Scalar::ZERO; system.variable_count]);
-    for (row, basis) in system.rows.iter().zip(evaluate_lagrange_basis(tau, system.get_domain_size())) {
-        for (combination, values) in row.iter().zip(&mut evaluations) {
-            for &(index, coefficient) in &combination.0 {
-                values[index] += coefficient * basis;
+    let basis = Vec::from_iter(evaluate_lagrange_basis(tau, system.get_domain_size()));
+    let mut evaluations: [_; 3] = std::array::from_fn(|_| vec![Scalar::ZERO; system.variable_count]);
+    evaluations.par_iter_mut().enumerate().for_each(|(matrix_index, values)| {
+        for (row, basis_value) in system.rows.iter().zip(&basis) {
+            for &(index, coefficient) in &row[matrix_index].0 {
+                values[index] += coefficient * basis_value;
             }
         }
-    }
+    });
     evaluations
 }
 

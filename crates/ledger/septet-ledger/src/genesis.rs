@@ -2,8 +2,8 @@
 
 use crate::{BankDescriptor, CircuitKind, Committee, Currency, RuleVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{Amount, BANK_COUNT, BankId, Digest, LedgerId, encode, hash_value};
-use septet_proof::{CIRCUIT_VERSION, ProvingKey, VerifyingKey};
+use septet_crypto::{Amount, BANK_COUNT, BankId, Digest, Hasher, LedgerId, encode};
+use septet_proof::{CIRCUIT_VERSION, ProvingKey, VerifyingKey, circuit::Circuit};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt, io, ops::Deref, sync::Arc};
 
@@ -71,6 +71,26 @@ impl CircuitParameters {
         let input_count = VerifyingKey::read_input_count(&self.verifying_key);
         let kind = input_count.and_then(|count| CircuitKind::find_by_input_count(count, RuleVersion::LATEST));
         kind.unwrap_or(CircuitKind::Payment)
+    }
+}
+
+/// A ceremony that opens without a resolution.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PlannedCeremony {
+    /// The version that the ceremony's parameters get.
+    pub circuit_version: u8,
+    /// The hash of the constraint system.
+    pub circuit_hash: Digest,
+}
+
+impl PlannedCeremony {
+    /// Lists the ceremonies of [`Circuit::INITIAL`].
+    pub fn list_initial() -> Vec<Self> {
+        Circuit::INITIAL
+            .iter()
+            .map(|&(circuit_version, circuit)| Self { circuit_version, circuit_hash: circuit.hash })
+            .collect()
     }
 }
 
@@ -144,6 +164,11 @@ pub struct GenesisContent {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub directory_hash: Option<Digest>,
+    /// The ceremonies of a production ledger, from `format_version` 4. The first is open at height 0, and each other
+    /// opens when its predecessor's circuit is added. Without any, the ceremony of [`Circuit::FIRST`] is open.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ceremonies: Vec<PlannedCeremony>,
 }
 
 impl GenesisContent {
@@ -165,6 +190,7 @@ impl GenesisContent {
             founding_banks: banks,
             test_network: None,
             directory_hash: None,
+            ceremonies: Vec::new(),
         }
     }
 
@@ -179,6 +205,16 @@ impl GenesisContent {
         check(self.format_version.is_supported(), "format_version", &self.format_version.0, "1 to 4")?;
         let is_directory_allowed = self.directory_hash.is_none() || self.format_version >= RuleVersion::V4;
         check(is_directory_allowed, "directory_hash", &self.directory_hash, "none before format_version 4")?;
+        if let [first, ..] = self.ceremonies[..] {
+            let versions = Vec::from_iter(self.ceremonies.iter().map(|ceremony| ceremony.circuit_version));
+            let is_allowed = self.format_version >= RuleVersion::V4 && self.test_network.is_none();
+            check(is_allowed, "ceremonies", &versions, "none on a test network or before format_version 4")?;
+            // The messages and the transcript of version 1 do not name their circuit.
+            let min_version = CIRCUIT_VERSION + u8::from(first.circuit_hash != Circuit::FIRST.hash);
+            let is_consecutive = first.circuit_version >= min_version
+                && versions.is_sorted_by(|left, right| left.checked_add(1) == Some(*right));
+            check(is_consecutive, "ceremonies", &versions, "consecutive versions, of which 1 is the first circuit")?;
+        }
         if let Some(TestNetwork { circuits, .. }) = &self.test_network {
             let versions = Vec::from_iter(circuits.iter().map(|circuit| circuit.circuit_version));
             let is_ascending = versions.first() > Some(&0) && versions.is_sorted_by(|left, right| left < right);
@@ -254,10 +290,17 @@ impl TryFrom<GenesisContent> for Genesis {
     fn try_from(content: GenesisContent) -> Result<Self, GenesisError> {
         content.validate_settings()?;
         content.validate_banks()?;
-        let ledger_id = LedgerId(match content.directory_hash {
-            Some(directory_hash) => hash_value("septet/genesis/v1", &(&content, directory_hash)),
-            None => hash_value("septet/genesis/v1", &content),
-        });
+        let mut hasher = Hasher::new("septet/genesis/v1");
+        hasher.update_value(&content);
+        // An absent field adds no bytes, so earlier genesis files keep their ids. The length of what follows the
+        // content, 32 for the hash and 4 + 33n for the list, shows which fields are present.
+        if let Some(directory_hash) = &content.directory_hash {
+            hasher.update_value(directory_hash);
+        }
+        if !content.ceremonies.is_empty() {
+            hasher.update_value(&content.ceremonies);
+        }
+        let ledger_id = LedgerId(hasher.finalize());
         Ok(Self {
             ledger_id,
             first_committee: Committee::new(ledger_id, &content.founding_banks),

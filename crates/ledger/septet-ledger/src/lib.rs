@@ -49,7 +49,7 @@ pub use court_keys::CourtKeys;
 pub use currency::{AmountError, Currency};
 pub use descriptor::{BankDescriptor, KeyId};
 pub use disclosure::{DisclosureTarget, TargetLabel};
-pub use genesis::{CircuitParameters, Genesis, GenesisContent, GenesisError, Role, TestNetwork};
+pub use genesis::{CircuitParameters, Genesis, GenesisContent, GenesisError, PlannedCeremony, Role, TestNetwork};
 pub use height::Height;
 pub use month::{compute_month, compute_month_start_ms, format_month};
 pub use network::NetworkFile;

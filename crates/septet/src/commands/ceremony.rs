@@ -12,7 +12,7 @@ use septet_ledger::{
     Committee, CommitteeChain, Role,
     view::{GetCircuitHistory, GetStatus},
 };
-use septet_process::{BankConnection, Participant, run_with_current_keys};
+use septet_process::{BankConnection, Participant, list_due_ceremonies, run_with_current_keys};
 use septet_proof::circuit::Circuit;
 use std::{
     path::{Path, PathBuf},
@@ -22,14 +22,14 @@ use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(Subcommand)]
 pub enum CeremonyCommand {
-    /// Take part in a ceremony, verify and install its parameters, and approve them. Run it on the console's machine
+    /// Take part in the open ceremonies, verify and install their parameters, and approve them. Run it on the console's machine
     Run {
         #[command(flatten)]
         bank: DirectoryOption,
-        /// Seconds to wait for each bank whose turn comes first
-        #[arg(long, default_value_t = 60)]
-        turn_timeout_s: u32,
-        /// The ceremony's circuit version [default: the newest]
+        /// Seconds to wait for each bank whose turn comes first [default: 60, and 240 for the sweep circuit]
+        #[arg(long)]
+        turn_timeout_s: Option<u32>,
+        /// The ceremony's circuit version [default: the newest, or all that the genesis has planned]
         #[arg(long)]
         circuit_version: Option<u8>,
     },
@@ -43,7 +43,7 @@ pub enum CeremonyCommand {
         /// A bank's committees.bin. It is required if a contributor's console key is not the one in the genesis
         #[arg(long, value_name = "FILE")]
         committees: Option<PathBuf>,
-        /// A bank's parameters/ceremony.transcript, or ceremony-N.transcript for circuit version N
+        /// A bank's parameters/ceremony-N.transcript for circuit version N, or ceremony.transcript for version 1
         transcript: PathBuf,
     },
 }
@@ -53,7 +53,7 @@ impl CeremonyCommand {
         match self {
             Self::Run { bank, turn_timeout_s, circuit_version } => {
                 let directory = bank.open()?;
-                let turn_timeout = Duration::from_secs(turn_timeout_s.into());
+                let turn_timeout = turn_timeout_s.map(|seconds| Duration::from_secs(seconds.into()));
                 block_on(run_until_signal(move || run_participant(&directory, circuit_version, turn_timeout, output)))
             }
             Self::Status(bank) => print_status(&bank.open()?, output),
@@ -89,19 +89,33 @@ fn print_status(directory: &BankDirectory, output: Output) -> Result<()> {
 fn run_participant(
     directory: &BankDirectory,
     circuit_version: Option<u8>,
-    turn_timeout: Duration,
+    turn_timeout: Option<Duration>,
     output: Output,
 ) -> Result<()> {
     let report_progress = output.start_progress_log();
     run_with_current_keys(directory, async |context, directory| {
         let connection = BankConnection::connect(context, directory, Role::Console)?;
-        let mut participant =
-            Participant::join_ceremony(directory, connection, circuit_version, Circuit::SUPPORTED, &report_progress)
-                .await?;
-        let result = participant.complete_ceremony(turn_timeout).await?;
-        let board = participant.get_board();
-        let cheating_banks = Vec::from_iter(board.get_cheating_banks().clone());
-        print_result(board.get_ceremony(), &result, &cheating_banks, output)
+        let versions = match circuit_version {
+            Some(version) => vec![version],
+            None => list_due_ceremonies(directory, &connection).await?,
+        };
+        let mut summaries = Vec::new();
+        for version in versions {
+            let mut participant =
+                Participant::join_ceremony(directory, &connection, Some(version), Circuit::SUPPORTED, &report_progress)
+                    .await?;
+            let result =
+                participant.complete_ceremony(turn_timeout.unwrap_or(participant.get_default_turn_timeout())).await?;
+            let board = participant.get_board();
+            let cheating_banks = Vec::from_iter(board.get_cheating_banks().clone());
+            summaries.push(summarize_result(board.get_ceremony(), &result, &cheating_banks));
+        }
+        let (mut values, texts): (Vec<_>, Vec<_>) = summaries.into_iter().unzip();
+        let mut value = values.pop().expect("the newest ceremony is always due");
+        if !values.is_empty() {
+            value["earlier_ceremonies"] = values.into();
+        }
+        output.print(&value, texts.join("\n"))
     })
 }
 
@@ -119,10 +133,15 @@ fn verify_transcript(committees: &CommitteeChain, path: &Path, output: Output) -
         let hint = if result == Err(CeremonyError::InvalidSignature) { "; a later key needs --committees" } else { "" };
         result.context(context + hint)?;
     }
-    print_result(&ceremony, &ceremony.finish()?, &[], output)
+    let (value, text) = summarize_result(&ceremony, &ceremony.finish()?, &[]);
+    output.print(&value, text)
 }
 
-fn print_result(ceremony: &Ceremony, result: &CeremonyResult, cheating_banks: &[BankId], output: Output) -> Result<()> {
+fn summarize_result(
+    ceremony: &Ceremony,
+    result: &CeremonyResult,
+    cheating_banks: &[BankId],
+) -> (serde_json::Value, String) {
     let format_banks = |banks: &[BankId]| banks.iter().map(BankId::to_string).collect::<Vec<_>>().join(", ");
     let contributors = ceremony.get_transcript().list_contributors();
     let (transcript_hash, proving_key_hash) = (result.transcript_hash, result.circuit.proving_key_hash);
@@ -133,7 +152,7 @@ fn print_result(ceremony: &Ceremony, result: &CeremonyResult, cheating_banks: &[
     );
     text += &format!("Transcript     {transcript_hash}\nProving key    {proving_key_hash}\n");
     if !cheating_banks.is_empty() {
-        text += &format!("Banks that posted an invalid message: {}", format_banks(cheating_banks));
+        text += &format!("Banks that posted an invalid message: {}\n", format_banks(cheating_banks));
     }
     let summary = serde_json::json!({
         "circuit_version": circuit_version,
@@ -142,5 +161,5 @@ fn print_result(ceremony: &Ceremony, result: &CeremonyResult, cheating_banks: &[
         "transcript_hash": transcript_hash,
         "proving_key_hash": proving_key_hash,
     });
-    output.print(&summary, text)
+    (summary, text)
 }

@@ -27,7 +27,7 @@ pub struct CircuitReport {
     next_version: Option<u8>,
 }
 
-fn describe_circuit(circuit_hash: Option<Digest>) -> String {
+pub fn describe_circuit(circuit_hash: Option<Digest>) -> String {
     match circuit_hash {
         Some(hash) if Circuit::find_supported(&hash).is_ok() => format!("circuit {hash}"),
         Some(hash) => format!("circuit {hash}, which this software lacks"),

@@ -43,12 +43,14 @@ pub struct DevnetCommand {
 
 #[derive(Subcommand)]
 enum Action {
-    /// Create the network if necessary, start it, wait until it is ready, and activate the newest rules
+    /// Create the network if necessary, start it, wait until it is ready, and activate the newest rules and circuits
     Up(UpOptions),
     /// Show the state of every process
     Status,
     /// Stop every process. The ledger and the keys remain
     Down,
+    /// Reject all further payments of the first circuit, with which the wallets of 0.3.0 and earlier pay
+    RetireFirstCircuit,
     /// Run the banks in the foreground, for `up`
     #[command(hide = true)]
     Supervise,
@@ -81,6 +83,7 @@ impl DevnetCommand {
                 )
             }
             Action::Down => stop_devnet(path, output).await,
+            Action::RetireFirstCircuit => retire_first_circuit(Devnet::open(path)?, output).await,
             Action::Supervise => supervise_devnet(path).await,
         }
     }
@@ -192,6 +195,7 @@ async fn start_devnet(devnet: Devnet, output: Output) -> Result<()> {
     let mut upgraded_devnet = devnet.clone();
     let upgrade_ledger = move || {
         upgraded_devnet.activate_latest_rules()?;
+        upgraded_devnet.add_account_circuits(TestParameters::generate)?;
         new_directory.map_or(Ok(()), |directory| upgraded_devnet.publish_directory(directory))
     };
     tokio::task::spawn_blocking(upgrade_ledger).await??;
@@ -199,6 +203,16 @@ async fn start_devnet(devnet: Devnet, output: Output) -> Result<()> {
     wait_until_ready(&devnet.banks, STARTUP_TIMEOUT, |_| true, check_supervisor).await?;
     drop(progress);
     print_instructions(&devnet, output)
+}
+
+async fn retire_first_circuit(devnet: Devnet, output: Output) -> Result<()> {
+    ensure!(is_running(&devnet.path)?, "the devnet is not running; `septet devnet up` starts it");
+    let cutoff = tokio::task::spawn_blocking(move || devnet.retire_first_circuit()).await??;
+    let text = match cutoff {
+        Some(sequence) => format!("The first circuit is retired from sequence number {sequence}."),
+        None => "The ledger does not accept the first circuit.".to_owned(),
+    };
+    output.print(&json!({ "sequence": cutoff }), text)
 }
 
 fn print_instructions(devnet: &Devnet, output: Output) -> Result<()> {

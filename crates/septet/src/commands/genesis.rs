@@ -1,12 +1,14 @@
 //! `septet genesis`: create and verify a consortium's genesis from public files.
 
-use super::directory::read_entries;
+use super::{circuits::describe_circuit, directory::read_entries};
 use crate::output::Output;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use septet_config::{DescriptorFile, files};
 use septet_crypto::{BANK_COUNT, LedgerId};
-use septet_ledger::{Currency, DirectoryProof, Genesis, GenesisContent, NetworkFile, ServiceDirectory};
+use septet_ledger::{
+    Currency, DirectoryProof, Genesis, GenesisContent, NetworkFile, PlannedCeremony, ServiceDirectory,
+};
 use serde::Serialize;
 use std::{fmt, path::PathBuf};
 
@@ -129,6 +131,7 @@ impl CreateOptions {
         let directory = (!entries.is_empty()).then(|| ServiceDirectory::from_entries(0, entries)).transpose()?;
         let genesis = Genesis::try_from(GenesisContent {
             directory_hash: directory.as_ref().map(ServiceDirectory::compute_hash),
+            ceremonies: PlannedCeremony::list_initial(),
             anchor_lifetime_ms: u64::from(self.anchor_lifetime_s) * 1000,
             ..GenesisContent::new(self.network_name, currency, issuance_limit, descriptors)
         })?;
@@ -162,6 +165,9 @@ impl GenesisCommand {
             genesis.format_version, genesis.freeze_interval_ms, genesis.max_clock_skew_ms
         );
         text.extend(genesis.directory_hash.map(|hash| format!("Directory    {hash}\n")));
+        for PlannedCeremony { circuit_version, circuit_hash } in &genesis.ceremonies {
+            text += &format!("Ceremony {circuit_version:<4}{}\n", describe_circuit(Some(*circuit_hash)));
+        }
         for (descriptor, limit) in genesis.founding_banks.iter().zip(genesis.issuance_limits) {
             let limit = genesis.currency.format_amount(limit);
             text += &format!("Bank {}       {}, issuance limit {limit}\n", descriptor.bank, descriptor.name);

@@ -1,13 +1,18 @@
-use crate::{assert_fails, consortium::create_consortium, create_command, modify_json, run_successfully};
+use crate::{
+    assert_fails, common::start_devnet, consortium::create_consortium, create_command, modify_json, run_successfully,
+};
 use rustix::process::{Pid, Signal, kill_process};
 use septet_bench::faulty::{CeremonyFault, cheat_in_ceremony};
 use septet_ceremony::{CeremonyError, Transcript};
 use septet_config::BankDirectory;
 use septet_crypto::{Digest, Scalar};
 use septet_devnet::commit_resolution;
-use septet_ledger::{ResolutionAction, Role, view::GetStatus};
-use septet_process::{BankConnection, Participant};
-use septet_proof::circuit::{Circuit, ConstraintSystem, LinearCombination};
+use septet_ledger::{PlannedCeremony, ResolutionAction, Role, view::GetStatus};
+use septet_process::{BankConnection, Participant, list_due_ceremonies};
+use septet_proof::{
+    AccountInputs, Instance, SweepInputs,
+    circuit::{Circuit, ConstraintSystem, LinearCombination},
+};
 use serde_json::json;
 use std::{
     cell::RefCell,
@@ -22,15 +27,18 @@ use std::{
 const CEREMONY_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Constrains `x * x = x` for each public input and for one private variable.
-fn create_small_system() -> ConstraintSystem {
+fn create_small_system<I: Instance>() -> ConstraintSystem {
     let create_row = |variable| [(); 3].map(|()| LinearCombination(vec![(variable, Scalar::from(1))]));
-    let input_variable_count = septet_proof::PublicInputs::COUNT + 1;
-    let variable_count = input_variable_count + 1;
+    let (input_variable_count, variable_count) = (I::COUNT + 1, I::COUNT + 2);
     ConstraintSystem { input_variable_count, variable_count, rows: (0..variable_count).map(create_row).collect() }
 }
 
+fn create_circuit<I: Instance>() -> Circuit {
+    Circuit { hash: create_small_system::<I>().compute_hash(), synthesize_system: create_small_system::<I> }
+}
+
 fn create_small_circuit() -> Circuit {
-    Circuit { hash: create_small_system().compute_hash(), synthesize_system: create_small_system }
+    create_circuit::<AccountInputs>()
 }
 
 /// Returns the transcript and the progress lines, once the ledger has the transcript's parameters.
@@ -38,9 +46,9 @@ fn run_honest_participant(directory: &BankDirectory, circuit_version: u8) -> any
     BankConnection::run(directory, Role::Console, async |connection| {
         let lines = RefCell::new(Vec::new());
         let report_progress = |line: &str| lines.borrow_mut().push(line.to_owned());
-        let circuits = [create_small_circuit()];
+        let circuits = [create_small_circuit(), create_circuit::<SweepInputs>()];
         let mut participant =
-            Participant::join_ceremony(directory, connection, Some(circuit_version), &circuits, &report_progress)
+            Participant::join_ceremony(directory, &connection, Some(circuit_version), &circuits, &report_progress)
                 .await?;
         tokio::time::timeout(CEREMONY_TIMEOUT, participant.complete_ceremony(CEREMONY_TIMEOUT)).await??;
         Ok((participant.get_board().get_ceremony().get_transcript().clone(), lines.take()))
@@ -173,6 +181,35 @@ async fn replaces_a_circuit_while_two_banks_cheat_in_each_ceremony() {
 }
 
 #[tokio::test]
+async fn runs_the_planned_ceremonies_in_order_without_a_resolution() {
+    let plan = [(2, create_small_circuit()), (3, create_circuit::<SweepInputs>())]
+        .map(|(circuit_version, circuit)| PlannedCeremony { circuit_version, circuit_hash: circuit.hash });
+    let (_cluster, devnet, _resources) =
+        start_devnet(|options| options.edit_genesis = Box::new(move |genesis| genesis.ceremonies = plan.into())).await;
+    let list_due = |index: usize| {
+        let directory = &devnet.banks[index];
+        let list = async |connection| list_due_ceremonies(directory, &connection).await;
+        thread::scope(|scope| scope.spawn(|| BankConnection::run(directory, Role::Console, list)).join().unwrap())
+            .unwrap()
+    };
+    assert_eq!(list_due(0), [2, 3]);
+    for circuit_version in [2, 3] {
+        thread::scope(|scope| {
+            for directory in &devnet.banks {
+                scope.spawn(move || run_honest_participant(directory, circuit_version).unwrap());
+            }
+        });
+        assert_eq!(list_due(0), [3]);
+    }
+    fs::remove_file(devnet.banks[6].get_parameters_directory().join("ceremony-2.transcript")).unwrap();
+    assert_eq!(list_due(6), [2, 3]);
+    let status = run_successfully(&devnet.path, "ceremony status --directory bank-1");
+    let accepted = status["accepted"].as_array().unwrap().iter().map(|circuit| circuit["circuit_hash"].clone());
+    assert_eq!(Vec::from_iter(accepted), plan.map(|ceremony| json!(ceremony.circuit_hash)));
+    assert_eq!((&status["open_ceremony"], &status["next_version"]), (&json!(null), &json!(4)));
+}
+
+#[tokio::test]
 async fn follows_the_ceremony_after_its_console_key_is_replaced() {
     let consortium = create_consortium();
     let path = consortium.get_path();
@@ -217,7 +254,7 @@ fn stops_on_a_signal_while_the_participant_is_blocked() {
 }
 
 #[tokio::test]
-#[ignore = "the full-size ceremony takes about 30 core-minutes"]
+#[ignore = "the full-size ceremonies take core-hours"]
 async fn settles_a_payment_after_a_ceremony_with_two_silent_banks() {
     let consortium = create_consortium();
     let path = consortium.get_path();
@@ -229,7 +266,10 @@ async fn settles_a_payment_after_a_ceremony_with_two_silent_banks() {
         let participants = banks.map(|bank| scope.spawn(move || run(&format!("ceremony run --directory {bank}"))));
         participants.map(|participant| participant.join().unwrap())
     });
-    let expected = run("ceremony verify 1/parameters/ceremony.transcript");
+    let mut expected = run("ceremony verify 1/parameters/ceremony-3.transcript");
+    let earlier =
+        ["ceremony", "ceremony-2"].map(|name| run(&format!("ceremony verify 1/parameters/{name}.transcript")));
+    expected["earlier_ceremonies"] = json!(earlier);
     assert!(results.iter().all(|result| *result == expected), "{results:?}");
     assert_eq!(expected["cheating_banks"], json!([]));
 

@@ -1,6 +1,8 @@
 //! The commands that create and run networks, as an operator uses them.
 
 mod ceremony;
+#[path = "../common/mod.rs"]
+mod common;
 mod consortium;
 mod demo;
 mod devnet;

@@ -9,6 +9,7 @@ use septet_config::SecretStore;
 use septet_crypto::BANK_COUNT;
 use septet_devnet::{Devnet, PortReservation};
 use septet_ledger::CircuitParameters;
+use septet_proof::circuit::Circuit;
 use septet_wallet::PaymentRequest;
 use serde_json::Value;
 use std::{
@@ -113,6 +114,16 @@ impl ReleaseData {
 
     fn read_json(&self, name: &str) -> Value {
         serde_json::from_str(&self.read_text(name)).unwrap()
+    }
+
+    fn list_circuits(&self) -> Vec<septet_crypto::Digest> {
+        let status = self.run("ceremony status --directory devnet/bank-1");
+        status["accepted"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|circuit| get_text(circuit, "circuit_hash").parse().unwrap())
+            .collect()
     }
 
     fn sync_balance(&self, wallet: &str) -> String {
@@ -254,12 +265,15 @@ fn check_release(data: &ReleaseData) {
     data.run("audit ledger --directory devnet/bank-1");
     data.run(&format!("officer export-log --output new-audit.log {}", format_credentials(1, "auditor")));
     assert!(data.read_text("new-audit.log").starts_with(&data.read_text("audit.log")));
+    assert_eq!(data.list_circuits(), [Circuit::FIRST, Circuit::ACCOUNT, Circuit::SWEEP].map(|circuit| circuit.hash));
 }
 
 #[test]
 fn opens_all_data_of_the_release() {
     let data = ReleaseData::unpack(FIRST_RELEASE);
     check_release(&data);
+    assert!(data.run("devnet retire-first-circuit --directory devnet")["sequence"].is_number());
+    assert_eq!(data.list_circuits(), [Circuit::ACCOUNT.hash, Circuit::SWEEP.hash]);
     data.check_damaged_keys();
 }
 

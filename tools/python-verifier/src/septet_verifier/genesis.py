@@ -119,6 +119,11 @@ def encode_test_network(section: Any) -> list[bytes]:
     ]
 
 
+def encode_ceremonies(ceremonies: Any) -> list[bytes]:
+    items = [encode_integer(item["circuit_version"], 1) + parse_hex(item["circuit_hash"], 32) for item in ceremonies]
+    return [encode_integer(len(items), 4), *items] if items else []
+
+
 def compute_ledger_id(document: Any) -> bytes:
     version, limits = document["format_version"], document["issuance_limits"]
     banks = [descriptor["bank"] for descriptor in document["banks"]]
@@ -136,6 +141,7 @@ def compute_ledger_id(document: Any) -> bytes:
         *map(encode_descriptor, document["banks"]),
         *encode_test_network(document.get("test_network")),
         b"" if document.get("directory_hash") is None else parse_hex(document["directory_hash"], 32),
+        *encode_ceremonies(document.get("ceremonies", [])),
     )
 
 

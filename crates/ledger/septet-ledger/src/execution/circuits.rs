@@ -1,7 +1,7 @@
 //! The rules that open a ceremony, add its circuit and retire another.
 
 use super::{LedgerState, state::require};
-use crate::{CircuitKind, CircuitParameters, Rejection, RuleVersion, Sequence};
+use crate::{CircuitKind, CircuitParameters, Genesis, PlannedCeremony, Rejection, RuleVersion, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BANK_COUNT, BankId, Digest};
 use septet_proof::{CIRCUIT_VERSION, VerifyingKey, circuit::Circuit};
@@ -28,7 +28,7 @@ pub struct CeremonyOpening {
 }
 
 impl CeremonyOpening {
-    /// The ceremony that is open at a genesis without parameters.
+    /// The ceremony that is open at a genesis without parameters and without planned ceremonies.
     pub const FIRST: Self =
         Self { circuit_version: CIRCUIT_VERSION, circuit_hash: Circuit::FIRST.hash, first_sequence: Sequence(0) };
 }
@@ -36,13 +36,20 @@ impl CeremonyOpening {
 /// The changes to the circuits since rule version 2. The accepted circuits are among the public parameters.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct CircuitHistory {
-    /// The ceremonies that resolutions have opened, oldest first.
+    /// The ceremonies that resolutions and the plan in the genesis have opened, oldest first.
     pub ceremonies: Vec<CeremonyOpening>,
     /// For each retired version, the entry of its resolution. No later entry is a payment with that version.
     pub retirements: BTreeMap<u8, Sequence>,
 }
 
 impl CircuitHistory {
+    pub(super) fn new(genesis: &Genesis) -> Self {
+        let first = genesis.ceremonies.first().map(|&PlannedCeremony { circuit_version, circuit_hash }| {
+            CeremonyOpening { circuit_version, circuit_hash, first_sequence: Sequence(0) }
+        });
+        Self { ceremonies: Vec::from_iter(first), retirements: BTreeMap::new() }
+    }
+
     /// Returns the ceremony that was opened last.
     pub fn get_newest_ceremony(&self) -> CeremonyOpening {
         self.ceremonies.last().copied().unwrap_or(CeremonyOpening::FIRST)
@@ -87,11 +94,15 @@ impl LedgerState {
     pub(super) fn open_ceremony(&mut self, circuit_version: u8, circuit_hash: Digest) -> Result<(), Rejection> {
         let expected_version = self.extension.circuits.get_next_version(&self.parameters.circuits);
         require(expected_version == Some(circuit_version), Rejection::WrongCircuitVersion)?;
+        self.start_ceremony(circuit_version, circuit_hash);
+        Ok(())
+    }
+
+    fn start_ceremony(&mut self, circuit_version: u8, circuit_hash: Digest) {
         let first_sequence = Sequence(self.get_next_sequence().0 + 1);
         let opening = CeremonyOpening { circuit_version, circuit_hash, first_sequence };
         Arc::make_mut(&mut self.extension.circuits).ceremonies.push(opening);
         self.ceremony_byte_counts = [0; BANK_COUNT];
-        Ok(())
     }
 
     pub(super) fn count_ceremony_part(&mut self, bank: BankId, part: &[u8]) -> Result<(), Rejection> {
@@ -103,7 +114,8 @@ impl LedgerState {
         Ok(())
     }
 
-    pub(super) fn add_circuit(&mut self, circuit: &CircuitParameters) -> Result<(), Rejection> {
+    /// Closes the open ceremony. If `genesis` has planned that one and a successor, the successor opens.
+    pub(super) fn add_circuit(&mut self, genesis: &Genesis, circuit: &CircuitParameters) -> Result<(), Rejection> {
         require(self.parameters.get_circuit(circuit.circuit_version).is_none(), Rejection::InvalidResolution)?;
         let key: VerifyingKey =
             septet_crypto::decode(&circuit.verifying_key).map_err(|_| Rejection::InvalidResolution)?;
@@ -117,6 +129,12 @@ impl LedgerState {
             require(key.get_circuit_hash() == Circuit::FIRST.hash, Rejection::InvalidResolution)?;
         }
         Arc::make_mut(&mut self.parameters).circuits.push(circuit.clone());
+        let completed =
+            PlannedCeremony { circuit_version: circuit.circuit_version, circuit_hash: key.get_circuit_hash() };
+        if let Some(&[_, next]) = genesis.ceremonies.array_windows().find(|[planned, _]| *planned == completed) {
+            // The completed ceremony had the highest version so far, and the plan's versions are consecutive.
+            self.start_ceremony(next.circuit_version, next.circuit_hash);
+        }
         Ok(())
     }
 

@@ -206,7 +206,7 @@ impl LedgerState {
                 self.min_encryption_key_deadlines_ms[bank.to_index()] = deadline_ms;
             }
             ResolutionAction::Reshare => self.update_keys(KeyState::start_resharing)?,
-            ResolutionAction::AddCircuit { circuit, .. } => self.add_circuit(circuit)?,
+            ResolutionAction::AddCircuit { circuit, .. } => self.add_circuit(genesis, circuit)?,
             &ResolutionAction::OpenCeremony { circuit_version, circuit_hash } => {
                 self.open_ceremony(circuit_version, circuit_hash)?;
             }

@@ -1,6 +1,6 @@
 //! The part of the ledger's state that fits in memory.
 
-use super::{Block, BlockError, FreezeState, Issuance, KeyState, StateExtension, anchors::Anchors};
+use super::{Block, BlockError, CircuitHistory, FreezeState, Issuance, KeyState, StateExtension, anchors::Anchors};
 use crate::{
     Anchor, Checkpoint, CircuitKind, CircuitParameters, CommitteeEpoch, Genesis, Height, OrderKind, RuleVersion,
     Sequence, merkle_log::Frontier,
@@ -137,8 +137,10 @@ impl LedgerState {
             freeze_root: freezes.get_tree().root(),
             parameters_hash: parameters.compute_hash(),
         };
+        let mut extension = StateExtension::new(genesis.format_version);
+        extension.circuits = CircuitHistory::new(genesis).into();
         Self {
-            extension: StateExtension::new(genesis.format_version),
+            extension,
             checkpoint,
             block_hash: checkpoint.ledger_id.0,
             consensus_data: Vec::new(),

@@ -53,7 +53,7 @@ pub fn cheat_in_ceremony(directory: &BankDirectory, circuits: &[Circuit], faults
     let (bank, console_key) = (directory.get_bank(), directory.read_signing_key(Role::Console)?);
     BankConnection::run(directory, Role::Console, async |connection| {
         let mut participant =
-            Participant::join_ceremony(directory, connection, None, circuits, &|line| eprintln!("{line}")).await?;
+            Participant::join_ceremony(directory, &connection, None, circuits, &|line| eprintln!("{line}")).await?;
         let mut pending_faults = faults.map(Some);
         loop {
             participant.poll_ledger().await?;

@@ -104,7 +104,7 @@ fn run_honest_participant(bank: &BankDirectory) -> anyhow::Result<Vec<String>> {
         let lines = std::cell::RefCell::new(Vec::new());
         let record_line = |line: &str| lines.borrow_mut().push(line.to_owned());
         let mut participant =
-            Participant::join_ceremony(bank, connection, None, Circuit::SUPPORTED, &record_line).await?;
+            Participant::join_ceremony(bank, &connection, None, Circuit::SUPPORTED, &record_line).await?;
         participant.complete_ceremony(TURN_TIMEOUT).await?;
         Ok(lines.take())
     })
