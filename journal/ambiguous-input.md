@@ -31,7 +31,7 @@ unknown heading costs a confirmation.
 ## Limits
 
 - Errors in two rows can cancel in the total.
-- A descriptive column, such as a name, can still say "do not pay" or "released".
+- A descriptive column can still have [a remark in the form of a name](bugs/open/remark-in-the-form-of-a-name.md).
 - A script that changes a formula's inputs, and does not ask for a calculation, leaves a result that a spreadsheet displays too.
 
 ## Currencies

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 use crate::{
     Exclusion, Field, ReportedRow, RowLocation, Table, TableError,
+    remarks::has_remark,
     table::{Row, format_column_letters, truncate_text},
 };
 
@@ -84,6 +85,11 @@ impl UnreadColumn<'_> {
     /// Returns whether the heading is one of `names`, regardless of letter case, spaces and punctuation.
     pub fn has_heading(&self, names: &[&str]) -> bool {
         matches_heading(self.heading, names)
+    }
+
+    /// Returns the first cell that says more than a descriptive heading names, such as `Doe (left)` under `Name`.
+    pub fn find_remark(&self) -> Option<&(RowLocation, &str)> {
+        self.cells.iter().find(|(_, text)| has_remark(self.heading, text))
     }
 }
 

@@ -7,6 +7,7 @@
 mod columns;
 mod delimited;
 mod list;
+mod remarks;
 mod table;
 mod workbook;
 mod writer;

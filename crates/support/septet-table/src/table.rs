@@ -119,6 +119,7 @@ pub struct Table {
     /// Empty for a text file.
     pub(crate) sheet_names: Vec<Arc<str>>,
     pub(crate) is_comma_separated: bool,
+    pub(crate) comments: Vec<ReportedRow>,
     text: String,
     cells: Vec<StoredCell>,
     /// The values of the numeric cells, in the order of their keys, which are indexes into `cells`.
@@ -168,6 +169,11 @@ impl Table {
     /// Like [`Table::read`], for the file at `path`.
     pub fn read_file(path: &Path) -> Result<Self, TableError> {
         Self::read(&read_bounded_file(path, MAX_FILE_BYTES)?)
+    }
+
+    /// Returns the first comments that a workbook attaches to the cells of its displayed sheets.
+    pub fn get_comments(&self) -> &[ReportedRow] {
+        &self.comments
     }
 
     /// Appends a cell to the last sheet. Cells must arrive row by row.

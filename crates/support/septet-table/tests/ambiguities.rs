@@ -143,3 +143,65 @@ fn selects_the_delimiter_of_the_header_despite_commas_in_titles() {
         assert_eq!(get_items(&extract_list(text, Some("Recipient"))), [1, 2], "{text:?}");
     }
 }
+
+#[test]
+fn reports_a_remark_in_a_descriptive_column() {
+    for (heading, text) in [
+        ("Name", "John Doe (released)"),
+        ("Name", "John Doe - see below"),
+        ("Name", "John Doe was acquitted"),
+        ("Name", "RELEASED"),
+        ("Name", "Do Not Freeze"),
+        ("Name", "Doe*"),
+        ("Name", "Doe €500"),
+        ("Holder", "doe aufgehoben"),
+        ("Case", "12 O 345/26 withdrawn"),
+        ("Bank", "limit: 500"),
+        ("No.", "2?"),
+        ("Date of birth", "1980-02-03 (wrong person)"),
+    ] {
+        let ambiguities = extract_list(&format!("{heading};Item\nRoe;#1\n{text};#2"), None).ambiguities;
+        assert_eq!(list_row_numbers(&ambiguities), [3], "{text:?}");
+    }
+}
+
+#[test]
+fn reports_no_plain_value_of_a_descriptive_column() {
+    for (heading, text) in [
+        ("Name", "Doe, John Jr."),
+        ("Name", "john doe"),
+        ("Name", "Ludwig van der Berg-O'Neil"),
+        ("Name", "Jeanne d'Arc"),
+        ("Name", "Omar al-Farouk"),
+        ("Name", "Do Thi Lan"),
+        ("Name", "山田 太郎"),
+        ("Company", "Smith & Sons (UK) Limited"),
+        ("Owner", "Bank of the West plc"),
+        ("Court", "Regional court of Berlin"),
+        ("Case", "1:26-cv-00345"),
+        ("IBAN", "DE89 3704 0044 0532 0130 00"),
+        ("Date of birth", "3 February 1980"),
+    ] {
+        assert_eq!(extract_list(&format!("{heading};Item\nRoe;#1\n{text};#2"), None).ambiguities, [], "{text:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the remark is taken for a name")]
+fn known_issue_reports_a_remark_that_has_the_form_of_a_name() {
+    let list = extract_list("Name,Item\nJohn Doe Acquitted,#1", None);
+    assert!(!list.ambiguities.is_empty(), "the remark is taken for a name");
+}
+
+#[test]
+fn reports_each_comment_of_a_displayed_sheet() {
+    let mut workbook = rust_xlsxwriter::Workbook::new();
+    let note = rust_xlsxwriter::Note::new("released & closed").add_author_prefix(false);
+    let sheet = workbook.add_worksheet().write_column(0, 0, ["Item", "#1", "#2"]).unwrap();
+    sheet.insert_note(2, 0, &note).unwrap().insert_note(1, 3, &note).unwrap();
+    workbook.add_worksheet().set_hidden(true).insert_note(0, 0, &note).unwrap();
+    let list = Table::read(&workbook.save_to_buffer().unwrap()).unwrap().extract_list(&FORMAT, None).unwrap();
+    assert_eq!((get_items(&list), list_row_numbers(&list.ambiguities)), (vec![1, 2], vec![2, 3]));
+    let report = &list.ambiguities[1];
+    assert!(report.text == "released & closed" && report.cause.contains("cell A3"), "{report}");
+}

@@ -6,6 +6,7 @@ use super::{Candidates, ListFormat, format::is_marker};
 use crate::{
     ReportedRow,
     columns::{format_column, matches_heading},
+    remarks::has_remark,
     table::Row,
 };
 
@@ -52,7 +53,7 @@ impl IgnoredColumns {
         };
         let is_harmless = self.0.contains_key(&key)
             || column_index == 0 && heading.trim_matches('#').is_empty() && is_list_number()
-            || matches_heading(heading, &DESCRIPTIVE_HEADINGS);
+            || matches_heading(heading, &DESCRIPTIVE_HEADINGS) && !has_remark(heading, text);
         if !is_harmless {
             let cause = format!("{} is ignored, although it can limit the list", format_column(column_index, heading));
             self.0.insert(key, row.create_cell_report(text, cause));

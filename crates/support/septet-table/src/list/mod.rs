@@ -40,7 +40,7 @@ pub struct List<T> {
     /// Headers, hidden rows without an item, and one report for each other column whose cells resemble items.
     pub skipped_rows: Vec<ReportedRow>,
     /// The reasons why the file can mean something other than `items`: one cell of each ignored column that can limit
-    /// or cancel items, each title, total and note, and each row whose cells can have shifted. A person must decide them.
+    /// or cancel items, each title, total, note and comment, and each row whose cells can have shifted. A person must decide them.
     pub ambiguities: Vec<ReportedRow>,
 }
 
@@ -228,6 +228,7 @@ impl Table {
             list.skipped_rows.push(ReportedRow { cause, ..report });
         }
         list.ambiguities.extend(ignored_columns.into_reports());
+        list.ambiguities.extend_from_slice(self.get_comments());
         Ok(list)
     }
 

@@ -68,9 +68,13 @@ impl Package {
         Ok(package)
     }
 
+    pub fn get_sheet_path(&self, sheet_name: &str) -> Result<&str, TableError> {
+        let path = self.sheet_paths.get(sheet_name).map(String::as_str);
+        path.ok_or_else(|| to_error(format_args!("sheet {sheet_name:?} is missing")))
+    }
+
     pub fn read_layout(&self, archive: &mut Archive<'_>, sheet_name: &str) -> Result<Layout, TableError> {
-        let path = self.sheet_paths.get(sheet_name);
-        let path = path.ok_or_else(|| to_error(format_args!("sheet {sheet_name:?} is missing")))?;
+        let path = self.get_sheet_path(sheet_name)?;
         let mut layout = Layout::default();
         let mut row_index = 0u32;
         let mut cell_count = 0;

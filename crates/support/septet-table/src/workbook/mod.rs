@@ -1,5 +1,6 @@
 //! Reads XLSX workbooks as a spreadsheet displays them.
 
+mod comments;
 mod conditional;
 mod layout;
 mod rich_text;
@@ -10,7 +11,7 @@ use std::io::{self, Cursor, Read as _};
 
 use calamine::{Reader as _, SheetType, SheetVisible, Xlsx};
 
-use self::{layout::Package, style::CellStyles, xml::Archive};
+use self::{comments::CommentReader, layout::Package, style::CellStyles, xml::Archive};
 use crate::{Exclusion, Field, Table, TableError, table::check_limit};
 
 /// The text of a cell that is [`Exclusion::Uncalculated`], unless its outdated result is a text.
@@ -33,10 +34,15 @@ pub(crate) fn read_workbook(bytes: &[u8]) -> Result<Table, TableError> {
     sheets.retain(|sheet| sheet.typ == SheetType::WorkSheet);
     check_limit(sheets.len(), MAX_SHEET_COUNT, "sheets")?;
     let mut table = Table::default();
+    let (mut comments, has_several_sheets) = (CommentReader::default(), sheets.len() > 1);
     for sheet in sheets {
         table.sheet_names.push(sheet.name.as_str().into());
         let mut layout = package.read_layout(&mut archive, &sheet.name)?;
         let sheet_exclusion = (sheet.visible != SheetVisible::Visible).then_some(Exclusion::HiddenSheet);
+        if sheet_exclusion.is_none() {
+            let sheet_name = has_several_sheets.then(|| sheet.name.as_str().into());
+            comments.read_sheet(&mut archive, package.get_sheet_path(&sheet.name)?, sheet_name)?;
+        }
         let mut cells = workbook.worksheet_cells_reader(&sheet.name).map_err(to_error)?;
         for cell_index in 0.. {
             let Some((cell, style_index)) = cells.next_cell_with_style_id().map_err(to_error)? else { break };
@@ -56,6 +62,7 @@ pub(crate) fn read_workbook(bytes: &[u8]) -> Result<Table, TableError> {
             table.push_cell(row_index.saturating_add(1), column_index, Field { text: &text, number }, exclusion)?;
         }
     }
+    table.comments = comments.comments;
     Ok(table)
 }
 

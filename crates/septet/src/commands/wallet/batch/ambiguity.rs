@@ -108,9 +108,13 @@ pub(super) fn list_ambiguities(selection: &Records<'_, 4>, is_text: bool, curren
     let mut ambiguities = Vec::new();
     let columns = selection.list_unread_columns(&payments);
     for column in &columns {
-        if !is_descriptive(column, &columns, currency) {
+        let cell = if is_descriptive(column, &columns, currency) {
+            column.find_remark()
+        } else {
             check_currencies(column, currency)?;
-            let (location, text) = &column.cells[0];
+            column.cells.first()
+        };
+        if let Some((location, text)) = cell {
             ambiguities.push(format!("the wallet ignores {column}, which has {text:?} in {location}"));
         }
     }

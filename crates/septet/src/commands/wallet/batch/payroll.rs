@@ -189,7 +189,8 @@ impl Payroll {
             row_count <= MAX_ROW_COUNT,
             "the file has {row_count} rows with a payee, expected at most {MAX_ROW_COUNT}"
         );
-        let ambiguities = list_ambiguities(&selection, table.is_text(), currency).context("nothing was paid")?;
+        let mut ambiguities = list_ambiguities(&selection, table.is_text(), currency).context("nothing was paid")?;
+        ambiguities.extend(table.get_comments().iter().map(ReportedRow::to_string));
         let Records { titles, records, mut skipped_rows, .. } = selection;
         skipped_rows.extend(titles.iter().map(|title| title.create_report("the row is above the header")));
         let mut reader = RowReader {

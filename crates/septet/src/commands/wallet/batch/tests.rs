@@ -329,3 +329,19 @@ fn reads_amounts_with_three_decimals() {
 fn skips_no_mistyped_payee_in_brackets() {
     assert_refusal(read_text("payee,amount\n$A,1\n<septet:$B?tag=,", ""), "row 3: invalid payment request");
 }
+
+#[test]
+fn pays_a_file_with_a_remark_only_with_its_total() {
+    for text in [
+        "name,payee,amount\nRoe,$A,70\nDoe (do not pay),$B,10",
+        "department,payee,amount\nSales,$A,70\nleft in May,$B,10",
+        "hours,payee,amount\n40,$A,70\nalready paid,$B,10",
+    ] {
+        assert_refusal(read_text(text, ""), "row 3");
+        assert_eq!(list_amounts(&read_with_total(text, Some("80"), &create_currency()).unwrap()), [7_000, 1_000]);
+    }
+    let insert_comment = |sheet: &mut Worksheet| {
+        sheet.insert_note(2, 1, &rust_xlsxwriter::Note::new("do not pay")).unwrap();
+    };
+    assert_refusal(read_sheet(insert_comment), "do not pay");
+}
