@@ -15,7 +15,9 @@ use std::{
 use anyhow::{Context as _, bail};
 use futures::StreamExt as _;
 use septet_crypto::{BANK_COUNT, BankId, Digest, QUORUM, Signature, encoding::encode_hex};
-use septet_ledger::{BankSignatures, BlockPosition, CertifiedCheckpoint, CertifiedRestart, Checkpoint, Height};
+use septet_ledger::{
+    BankSignatures, BlockPosition, CertifiedCheckpoint, CertifiedRestart, Checkpoint, Height, RuleVersion,
+};
 use septet_link::{Environment, PublicList, Watched, run_blocking};
 use septet_messages::{
     committees::{create_change_list, publish_changes},
@@ -318,12 +320,31 @@ impl<E: Environment> Certifier<E> {
                 continue;
             }
             if certified.verify(&config.get_current_committee()).is_ok() {
-                self.adopt_certificate(certified).await?;
+                if self.may_be_lost_without_link(&certified.checkpoint).await {
+                    faults.report_misbehavior(bank, "its certificate is of a block that was lost, or of a fork");
+                } else {
+                    self.adopt_certificate(certified).await?;
+                }
             } else if known.mode == VotingMode::Voting {
                 // Until it votes, this validator may lack the restart to which the signatures are bound.
                 faults.report_misbehavior(bank, "its certified checkpoint is invalid");
             }
         }
+    }
+
+    /// Returns whether `checkpoint` is older than this validator's own at that height, on a ledger of an earlier release.
+    ///
+    /// Those releases left no link when they lost blocks, so one faulty bank could halt all others with the certificate
+    /// of such a block. In a real fork, the side with the older block still halts. See `docs/protocol/restarts.md`.
+    async fn may_be_lost_without_link(&self, checkpoint: &Checkpoint) -> bool {
+        let Checkpoint { height, time_ms, .. } = *checkpoint;
+        if self.reader.get_committees().get_genesis().format_version >= RuleVersion::V4 {
+            return false;
+        }
+        let reader = self.reader.clone();
+        // `record_certificate` repeats this read, and handles its errors.
+        let is_older = move || matches!(reader.get_checkpoint(height), Ok(Some(own)) if time_ms < own.time_ms);
+        run_blocking(&self.context, is_older).await
     }
 
     /// Records the verified `certified` if its block is executed, and otherwise makes it the target of state transfer.

@@ -8,9 +8,10 @@ use std::{io::Read as _, sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result};
 use commonware_runtime::Clock as _;
+use futures::future::BoxFuture;
 use septet_crypto::BankId;
-use septet_ledger::{CommitCertificate, Operation, RuleVersion};
-use septet_messages::validator::{EngineChannel, PeerMessage, RestartEpoch, VotingMode};
+use septet_ledger::{CertifiedCheckpoint, CommitCertificate, Operation, RuleVersion, view::GetStatus};
+use septet_messages::validator::{EngineChannel, PeerMessage, Response, RestartEpoch, VotingMode};
 use septet_simulation::{
     CrashKind, DiskImages, FIRST_RULE_VERSION, InitialState, ProcessId, read_ledger, run_simulation,
 };
@@ -79,6 +80,52 @@ fn keeps_finalized_and_notarized_blocks_of_format_version_1() -> Result<()> {
         cluster.replace_disks(&BankId::ALL[..1], &DiskImages::default());
         cluster.crash_banks(&BankId::ALL, CrashKind::PowerLoss);
         Ok(())
+    });
+    summary.map(drop)
+}
+
+/// Replaces the certificate that a bank shows to its peers.
+struct FixedCertificate(Arc<CertifiedCheckpoint>);
+
+impl Hooks for FixedCertificate {
+    fn edit_response<'a>(&'a self, _: BankId, response: &'a mut Response) -> BoxFuture<'a, ()> {
+        if let Response::CertifiedCheckpoint(certified) = response {
+            *certified = Some(self.0.clone());
+        }
+        Box::pin(async {})
+    }
+}
+
+/// All banks return to earlier disks, which leaves no link, as a restart under release 0.3.0 did.
+#[test]
+fn ignores_the_certificate_of_a_block_that_was_lost_without_a_link() -> Result<()> {
+    FIRST_RULE_VERSION.get_or_init(|| RuleVersion::V1);
+    let summary = run_simulation(0, InitialState::KeyGenerated, async |cluster, _| {
+        let fetch_certificate = async || {
+            let status = cluster.get_validator(BankId::ALL[0]).run_query(GetStatus, Duration::from_secs(1)).await;
+            status.map(|status| status.certified_checkpoint)
+        };
+        cluster.wait_until_ready(&BankId::ALL).await?;
+        let images = cluster.copy_disks();
+        cluster.context.sleep(Duration::from_secs(10)).await;
+        let lost = Arc::new(fetch_certificate().await?);
+        cluster.crash_banks(&BankId::ALL, CrashKind::Kill);
+        cluster.replace_disks(&BankId::ALL, &images);
+        cluster.reset_served_height();
+        // Every bank may sign a second block at the heights of the lost ones.
+        BankId::ALL.into_iter().for_each(|bank| cluster.set_hooks(bank, Arc::new(())));
+        cluster.start_banks(&BankId::ALL);
+        let wait_for_height = async |height| {
+            let is_reached = async || fetch_certificate().await.ok().filter(|newest| newest.checkpoint.height > height);
+            cluster.wait_for(&format!("a certificate above height {height}"), is_reached).await
+        };
+        let height = wait_for_height(lost.checkpoint.height).await?.checkpoint.height;
+        lost.verify(&cluster.get_committees())?;
+
+        cluster.set_hooks(BankId::ALL[6], Arc::new(FixedCertificate(lost)));
+        cluster.context.sleep(Duration::from_secs(10)).await;
+        wait_for_height(height + 5).await?;
+        cluster.wait_until_ready(&BankId::ALL).await
     });
     summary.map(drop)
 }
