@@ -7,10 +7,11 @@ source "$support_directory/operator_lib.sh"
 
 start_devnet
 old_key_path=$(get_bank_directory 3)/secrets/custodian/decryption.key
-{ run_at_bank 3 key generate && run_at_bank 3 key backup --output keys.backup &&
+{ run_at_bank 3 key backup --output old.backup && run_at_bank 3 key generate &&
+    run_at_bank 3 key backup --output keys.backup &&
     run_at_bank 3 key propose --backup keys.backup --output replace.json && commit_resolution replace.json {1..5} &&
     run_at_bank 3 resolution propose reshare --output reshare.json && commit_resolution reshare.json {1..5} &&
     wait_until 120 test ! -e "$old_key_path"; } >/dev/null || abort_setup 'cannot replace the key'
-run_at_bank 3 key restore keys.backup | grep -F "$old_key_path" || abort_setup 'key restore'
+run_at_bank 3 key restore old.backup | grep -F "$old_key_path" || abort_setup 'key restore'
 wait_until 60 test ! -e "$old_key_path" || record_failure 'the destroyed key is back'
 report_result 'the custodian destroyed the restored key'

@@ -4,7 +4,12 @@ use crate::{ArchiveConfig, BankAddresses, BankConfig, ConsoleConfig, MAX_WORKER_
 use anyhow::{Result, ensure};
 use septet_address::{Host, PeerAddress};
 use septet_crypto::BankId;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::{
+    collections::BTreeSet,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+};
+
+const HTTPS_PORT: u16 = 443;
 
 /// The machines of one bank, as other machines reach them.
 #[derive(Clone, Debug)]
@@ -111,5 +116,17 @@ impl BankLayout {
             tls_certificate: None,
             wallet_urls: workers().map(|(host, offset)| format!("http://{}", advertise(host, offset + 1))).collect(),
         })
+    }
+
+    /// Gives port 443, which Tor's reduced exit policy permits, to the first worker of each host that is not local.
+    pub fn move_wallet_api_to_https_port(&mut self) {
+        let mut hosts = BTreeSet::new();
+        let workers = self.config.workers.iter_mut().zip(&self.addresses.workers).zip(&mut self.wallet_urls);
+        for ((worker, address), url) in workers {
+            if !worker.wallet_listen.ip().is_loopback() && hosts.insert(address.get_host()) {
+                worker.wallet_listen.set_port(HTTPS_PORT);
+                *url = format!("http://{}", PeerAddress::new(address.get_host(), HTTPS_PORT));
+            }
+        }
     }
 }

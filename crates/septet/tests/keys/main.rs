@@ -96,7 +96,7 @@ async fn restore_bank_from_backup(consortium: &mut Consortium) {
     consortium.assert_command_fails(2, "key restore 3.backup", "not of bank 2").await;
     consortium.assert_command_fails(2, "key restore genesis.json", "not a complete key backup").await;
     assert!(!secrets_directory.exists());
-    for (command_line, expected_count) in [("key restore 2.backup --role custodian", 3), ("key restore 2.backup", 5)] {
+    for (command_line, expected_count) in [("key restore 2.backup --role custodian", 2), ("key restore 2.backup", 5)] {
         assert_eq!(consortium.run_command(2, command_line).await["keys"].as_array().unwrap().len(), expected_count);
     }
     consortium

@@ -222,3 +222,37 @@ fn backs_up_no_damaged_key_and_no_temporary_copy() {
     key_file.destroy().unwrap();
     assert!(!copy_path.exists());
 }
+
+#[test]
+fn backs_up_only_the_newest_decryption_key() {
+    let consortium = create_consortium();
+    let path = consortium.get_path();
+    run_successfully(path, "key generate --directory 1");
+    let report = run_successfully(path, "key backup --directory 1 --output keys.backup");
+    fs::remove_dir_all(path.join("1/secrets")).unwrap();
+    run_successfully(path, "key restore --directory 1 keys.backup");
+    let keys = septet_config::SecretStore::new(&path.join("1")).list_decryption_keys().unwrap();
+    assert!(matches!(&keys[..], [key] if key.generation > 0), "{} decryption keys", keys.len());
+    assert_eq!(report["omitted_keys"], serde_json::json!(["1/secrets/custodian/decryption.key"]));
+}
+
+#[test]
+fn serves_wallets_on_the_https_port_of_each_public_host() {
+    let directory = tempfile::tempdir().unwrap();
+    let workers = "--worker-host a.example --worker-host a.example --worker-host b.example";
+    for (name, options, expected_ports) in [
+        ("default", workers.to_owned(), [443, 7711, 443]),
+        ("consecutive", format!("{workers} --base-port 7700"), [7708, 7711, 7714]),
+        ("local", workers.replace("a.example", "localhost"), [7708, 7711, 443]),
+    ] {
+        let command_line = format!("bank init --directory {name} --bank 1 --name Bank --host a.example {options}");
+        let descriptor = run_successfully(directory.path(), &command_line);
+        let config = fs::read_to_string(directory.path().join(name).join("bank.toml")).unwrap();
+        let listen_lines = Vec::from_iter(config.lines().filter(|line| line.starts_with("wallet_listen")));
+        for (index, port) in expected_ports.into_iter().enumerate() {
+            let url = descriptor["wallet_urls"][index].as_str().unwrap();
+            assert!(url.starts_with("https:") && url.ends_with(&format!(":{port}")), "{name}: {url}");
+            assert!(listen_lines[index].contains(&format!(":{port}\"")), "{name}: {listen_lines:?}");
+        }
+    }
+}

@@ -7,6 +7,8 @@ use clap::Args;
 use septet_config::{BankHosts, BankLayout, Host, create_bank_with_tls};
 use septet_crypto::BankId;
 
+const DEFAULT_BASE_PORT: u16 = 7700;
+
 #[derive(Args)]
 pub struct InitOptions {
     #[command(flatten)]
@@ -29,9 +31,10 @@ pub struct InitOptions {
     /// DNS name or IP address of the console [default: --host]
     #[arg(long, value_name = "HOST")]
     console_host: Option<Host>,
-    /// First port. A bank uses seven consecutive ports, and three more for each worker
-    #[arg(long, default_value_t = 7700)]
-    base_port: u16,
+    /// First port. A bank uses seven consecutive ports, and three more for each worker [default: 7700, and the first
+    /// worker of each public host serves wallets on 443]
+    #[arg(long)]
+    base_port: Option<u16>,
 }
 
 impl InitOptions {
@@ -42,7 +45,10 @@ impl InitOptions {
             custodian: self.custodian_host.unwrap_or(self.host),
             console: self.console_host.unwrap_or(self.host),
         };
-        let layout = BankLayout::new(self.bank, &hosts, self.base_port)?;
+        let mut layout = BankLayout::new(self.bank, &hosts, self.base_port.unwrap_or(DEFAULT_BASE_PORT))?;
+        if self.base_port.is_none() {
+            layout.move_wallet_api_to_https_port();
+        }
         let descriptor = create_bank_with_tls(&self.directory.directory, &self.name, layout, &mut rand::rng())?;
         crate::commands::directory::write_bank_entry(&self.directory.directory, self.bank)?;
         output.print(&descriptor, serde_json::to_string_pretty(&descriptor)?)

@@ -59,6 +59,16 @@ impl Backup {
         Ok(Self(keys))
     }
 
+    /// Removes all decryption keys but the newest, which a resharing is to make useless, and returns their paths.
+    fn remove_outgoing_keys(&mut self, secrets: &SecretStore) -> Result<Vec<PathBuf>> {
+        if !secrets.get_role_directory(Role::Custodian).exists() {
+            return Ok(Vec::new());
+        }
+        let paths = Vec::from_iter(secrets.list_decryption_keys()?.into_iter().rev().skip(1).map(|file| file.path));
+        self.0.retain(|saved| !saved.find_location(secrets).is_ok_and(|(_, path)| paths.contains(&path)));
+        Ok(paths)
+    }
+
     pub fn read(path: &Path, passphrase: &PassphraseSource) -> Result<Self> {
         let (bytes, path) = (septet_table::read_bounded_file(path, MAX_FILE_BYTES)?, path.display());
         let sealed = bytes.strip_prefix(FILE_HEADER).and_then(|content| decode::<SealedBytes>(content).ok());
@@ -117,10 +127,12 @@ fn check_installed_keys(bank: &DirectoryOption, secrets: &SecretStore) -> Result
     Ok(results.iter().all(Result::is_ok))
 }
 
-fn print_paths(heading: String, mut paths: Vec<PathBuf>, output: Output) -> Result<()> {
+/// Prints `paths` as the field `keys` of `report`, or below `heading`.
+fn print_paths(heading: String, mut paths: Vec<PathBuf>, mut report: serde_json::Value, output: Output) -> Result<()> {
     paths.sort();
     let lines = [heading].into_iter().chain(paths.iter().map(|path| path.display().to_string()));
-    output.print(&serde_json::json!({ "keys": paths }), lines.collect::<Vec<_>>().join("\n  "))
+    report["keys"] = serde_json::json!(paths);
+    output.print(&report, lines.collect::<Vec<_>>().join("\n  "))
 }
 
 #[derive(Args)]
@@ -139,7 +151,8 @@ impl BackupOptions {
     pub fn run(self, output: Output) -> Result<()> {
         ensure!(!self.output.exists(), "{} exists; select another --output", self.output.display());
         let secrets = SecretStore::new(&self.bank.directory);
-        let backup = Backup::collect_keys(&secrets)?;
+        let mut backup = Backup::collect_keys(&secrets)?;
+        let omitted_paths = backup.remove_outgoing_keys(&secrets)?;
         let is_checked = check_installed_keys(&self.bank, &secrets)?;
         let paths = backup.0.iter().map(|saved| Ok(saved.find_location(&secrets)?.1)).collect::<Result<Vec<_>>>()?;
         ensure!(!paths.is_empty(), "{} has no secret keys", self.bank.directory.display());
@@ -154,14 +167,17 @@ impl BackupOptions {
             PassphraseKey::generate(&passphrase, rng).seal_bytes(SEALING_DOMAIN, &Zeroizing::new(encode(&backup)), rng);
         files::write_private_file(&self.output, &[FILE_HEADER, &encode(&sealed)].concat())?;
         let mut heading = format!("Wrote {} keys to {}", paths.len(), self.output.display());
-        if secrets.list_decryption_keys().is_ok_and(|keys| keys.len() > 1) {
-            heading +=
-                "\nIt has an older decryption key too. After the resharing, make a new backup and destroy this one.";
+        for path in &omitted_paths {
+            heading += &format!(
+                "\nIt omits the outgoing key {}, so keep the earlier backup until the resharing has deleted that key. \
+                 Then destroy that backup.",
+                path.display()
+            );
         }
         if !is_checked {
             heading += "\nThe validator did not confirm the keys that have no checksum. Keep the earlier backups.";
         }
-        print_paths(heading, paths, output)
+        print_paths(heading, paths, serde_json::json!({ "omitted_keys": omitted_paths }), output)
     }
 }
 
@@ -199,7 +215,7 @@ impl RestoreOptions {
             restored_paths.push(path);
         }
         let heading = format!("Restored {} missing keys of the backup's {}", restored_paths.len(), backup.0.len());
-        print_paths(heading, restored_paths, output)
+        print_paths(heading, restored_paths, serde_json::json!({}), output)
     }
 }
 

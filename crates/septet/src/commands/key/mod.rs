@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 pub enum KeyCommand {
     /// Show the escrow key's epochs and this bank's decryption keys. Run it on the custodian's machine
     Status(DirectoryOption),
-    /// Write every secret key on this machine to one file, encrypted with a passphrase
+    /// Write the secret keys on this machine to one encrypted file. It omits a decryption key that is being replaced
     Backup(backup::BackupOptions),
     /// Restore missing secret keys from a backup. No existing key is overwritten
     Restore(backup::RestoreOptions),

@@ -1,10 +1,10 @@
 # Some Tor exits cannot reach the wallet API
 
-Status: open
+Status: fixed
 
 - **Found by:** a model that compared the defaults with Tor's source. Nothing was run through Tor.
 - **Symptom:** An exit with Tor's reduced exit policy refuses the wallet API's default port, 7708. Wallets can use only the other exits.
 - **Cause:** That policy allows a list of well-known ports. A worker cannot simply listen on 443, because its systemd unit has no capability to bind that port.
-- **Fix:** None yet. [Relays](../../oblivious-transport.md) listen on 443, but the shipped wallet does not use them. An operator can forward port 443 to a worker, and publish that URL.
-- **Related:** The wallet's hedging delays and timeouts have not been measured with Tor's latency either.
-- **Test:** None.
+- **Fix:** Without `--base-port`, `bank init` gives port 443 to the first worker of each host that is not local, and the unit has `CAP_NET_BIND_SERVICE`. Existing banks keep their ports, because wallets have stored them.
+- **Not verified:** Nothing was run through Tor, or under systemd.
+- **Test:** `serves_wallets_on_the_https_port_of_each_public_host`.
