@@ -172,3 +172,23 @@ fn accepts_the_next_committee_below_a_root_that_follows_the_end_of_the_epoch() {
     let expected = Err(CertificateError::LostBlock { height: Height(28) });
     assert_eq!(certify_digest(checkpoint.compute_hash()).verify(&chain), expected);
 }
+
+#[test]
+#[should_panic(expected = "the lost block's certificate is valid")]
+fn known_issue_refuses_a_lost_block_with_the_height_and_the_time_of_the_root() {
+    let founding = CommitteeChain::new(create_genesis(None));
+    let restart = Restart { block_times_ms: vec![100], ..create_restart(&founding, Height(10), 500) };
+    let chain = founding.to_extended(&[certify_restart(restart)]).unwrap();
+    let root = certify_block(&founding, 10, 100);
+    let lost = certify_checkpoint(&founding, Checkpoint { ledger_root: Digest([1; 32]), ..root.checkpoint });
+    root.verify(&chain).unwrap();
+    assert!(lost.verify(&chain).is_err(), "the lost block's certificate is valid");
+}
+
+#[test]
+#[should_panic(expected = "the withheld restart excludes the completed one")]
+fn known_issue_replaces_a_withheld_restart_whose_time_is_in_the_future() {
+    let founding = CommitteeChain::new(create_genesis(None));
+    let (withheld, completed) = (append_restart(&founding, 10, 900_000), append_restart(&founding, 10, 600));
+    assert!(withheld.to_extended(completed.get_links()).is_ok(), "the withheld restart excludes the completed one");
+}
