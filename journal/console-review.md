@@ -47,6 +47,8 @@ before its checks have run, and an approval could no longer be stored while the 
 
 ## Limits
 
+The first two have since been [fixed](transfer-decisions.md), and [the third](bugs/open/remark-in-the-form-of-a-name.md) and [the fourth](bugs/open/successor-accepts-used-reference.md) narrowed.
+
 - An approved transfer that is already on its way to the ledger can commit after a confirmed rejection at another console.
 - A standby whose settlement failed after its note had committed can repeat it without a new note. A return that was requested in between is then
   stopped only by its checker, whom the request tells to look in the bank's accounts. This follows from the code, and was not reproduced.

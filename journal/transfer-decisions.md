@@ -17,9 +17,12 @@ A rejection also binds its reference: no maker makes that transfer alone afterwa
 | A flagged payout record | Other banks would see each rejection, and it cannot name a deposit's reference |
 | The 32 bytes that an audit anchor has for a revocation | Chosen. They hold the request's number and keyed hashes of the reference and the officer, and are encrypted |
 
-If two checkers at two consoles approve and reject one request, the rejection wins unless the approved transfer is already on its way
-to the ledger. The rejection checks the ledger again after its anchor, and reports that if the transfer has committed by then.
-[console-review.md](console-review.md) has the case that led to this rule.
+If two checkers at two consoles approve and reject one request, the ledger's order decides. [console-review.md](console-review.md) has the case that led to this rule.
+At first, a deposit that was already submitted could commit after a confirmed rejection, because it had no note as payouts and returns have. Now a console commits an
+*approval note*, and signs the deposit only if no rejection precedes it. The rejecting console looks for that note after its anchor, and confirms nothing if it finds one.
+Whichever entry is second, its console sees the first. The note's number is a keyed hash of the request. It costs one more commit for each deposit that needs a checker, and
+shows the other banks that the deposit had one. Deposits that were stored by an earlier release get their note before the next submission.
+`confirms_no_rejection_of_a_deposit_that_another_console_has_submitted` is the test.
 
 ## Beneficiaries
 
@@ -52,6 +55,9 @@ verifiers. The chosen way uses only the ledger's order:
 If note `k` is effective, every payout note from `k` on follows it, so its console sees the return and refuses. The earlier ones are
 those that two officers have looked up in the bank's accounts. No program can check that finding, as with a settlement.
 
+That needs each instruction to pay to follow its note at once. A settlement that failed after its note had committed used to be repeated under the same note, which the officers
+of a return could have ruled out in between. Each attempt now commits the next note (`returns_no_withdrawal_that_a_repeated_settlement_pays`).
+
 ## A successor
 
 Version 0.3.0 listed every payout record of a former operator as paid. Opening all of them would give a checker the bank's whole
@@ -69,3 +75,9 @@ order pending deposits before every submission. These rules replace that:
 The lookup of each release's exact id stays. A conversion is impossible, because those references are lost, and a pure cut-off would
 credit such a reference again with another amount. For the same reason, the uppercase and the lowercase spelling were
 [restored](bugs/fixed/lost-deposit-in-another-letter-case.md).
+
+## Receipts in mailboxes
+
+The ledger knows an account, but not the encryption key that selects its mailboxes. Putting that key in the registration would miss every existing account, and give it to all seven banks.
+The console therefore remembers the address that an officer enters. A trigger queues the receipt in the transaction that marks the deposit as committed, which covers every path by which that happens.
+Equal deposits have equal commitments, so the console asks its validator for the note's position instead of searching a tile.

@@ -7,11 +7,12 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use septet_crypto::{BankId, Digest};
-use septet_ledger::{CommitteeChain, Genesis, Role};
+use septet_ledger::{CommitteeChain, DirectoryProof, Genesis, NetworkFile, Role};
 use std::path::{Path, PathBuf};
 
 pub(crate) const CONFIG_FILE: &str = "bank.toml";
 pub(crate) const GENESIS_FILE: &str = "genesis.json";
+const NETWORK_FILE: &str = "network.json";
 
 /// The directory of a bank that has joined a consortium, with its validated settings.
 #[derive(Clone, Debug)]
@@ -70,6 +71,18 @@ impl BankDirectory {
             Role::Worker => self.get_data_root().join(format!("worker-{worker_index}")),
             Role::Validator | Role::Custodian => self.get_data_root().join(role.to_string()),
         }
+    }
+
+    /// Reads the service directory of which the genesis has only the hash. The result is unverified.
+    pub fn read_first_service_directory(&self) -> Result<DirectoryProof> {
+        let path = self.path.join(NETWORK_FILE);
+        let proof = files::read_json::<NetworkFile>(&path)?.directory;
+        proof.with_context(|| format!("{} has no service directory", path.display()))
+    }
+
+    /// Keeps `network` for [`Self::read_first_service_directory`].
+    pub fn write_network_file(&self, network: &NetworkFile) -> Result<()> {
+        files::write_json(&self.path.join(NETWORK_FILE), network)
     }
 
     /// Returns the directory of proving keys.

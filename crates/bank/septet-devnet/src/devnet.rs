@@ -155,7 +155,6 @@ impl Devnet {
             network.circuits.iter().try_for_each(|circuit| parameters.install_key(circuit, &banks))?;
         }
         files::write_json(&path.join("genesis.json"), &genesis)?;
-        // Written last: its presence marks a complete devnet.
         let network = NetworkFile {
             committee_changes: Vec::new(),
             directory: directory.map(DirectoryProof::Genesis),
@@ -163,6 +162,10 @@ impl Devnet {
             wallet_urls: members.map(|member| member.wallet_urls),
             genesis,
         };
+        for bank in BankId::ALL {
+            files::write_json(&get_bank_path(path, bank).join(NETWORK_FILE), &network)?;
+        }
+        // Written last: its presence marks a complete devnet.
         files::write_json(&path.join(NETWORK_FILE), &network)?;
         Self::open(path)
     }

@@ -10,7 +10,7 @@ use septet_console::{
     parse_account,
     time::format_time,
 };
-use septet_crypto::{AccountId, AccountKey};
+use septet_crypto::{AccountId, AccountKey, Address};
 use septet_ledger::{PaymentReference, ReturnClaim, WithdrawalClaim};
 
 use super::console_access::{CredentialsOption, PageOptions, create_enum_parser, format_page};
@@ -31,6 +31,9 @@ enum Action {
         /// The account key that the customer's wallet shows
         #[arg(long)]
         account_key: AccountKey,
+        /// The wallet's address, to which the receipts of deposits are then delivered
+        #[arg(long, value_name = "ADDRESS")]
+        wallet_address: Option<Address>,
         /// The customer's full name
         #[arg(long)]
         name: String,
@@ -54,16 +57,16 @@ enum Action {
     List(PageOptions),
     /// Issue money to a customer's account
     Deposit {
-        /// The account id or the wallet's address
-        #[arg(long, value_parser = parse_account)]
-        account: AccountId,
+        /// The wallet's address, to which the receipt is then delivered, or the account id
+        #[arg(long, value_parser = parse_payee)]
+        account: (AccountId, Option<Address>),
         /// The amount in currency units, such as 12.50
         #[arg(long)]
         amount: String,
         /// The bank's unique reference; repeating a deposit with the same reference credits the account once
         #[arg(long)]
         reference: String,
-        /// Credit it although the account got this amount before, with a reference that the console cannot know
+        /// Credit it although it may repeat a deposit whose reference the console cannot know
         #[arg(long)]
         confirm_new_deposit: bool,
     },
@@ -111,6 +114,11 @@ enum Action {
     },
 }
 
+/// Returns the account that `text` names, and its address unless `text` is an account id.
+fn parse_payee(text: &str) -> Result<(AccountId, Option<Address>), String> {
+    Ok((parse_account(text)?, text.parse().ok()))
+}
+
 fn describe_deposit(reference: &str, amount: &str) -> String {
     format!("Deposit {reference:?} of {amount} is committed.")
 }
@@ -126,6 +134,7 @@ impl CustomerCommand {
         match self.action {
             Action::Register {
                 account_key,
+                wallet_address,
                 name,
                 date_of_birth,
                 identity_number,
@@ -134,7 +143,7 @@ impl CustomerCommand {
                 reenter_identity,
             } => {
                 let identity = IdentityRecord { name, date_of_birth, identity_number, address };
-                let options = RegistrationOptions { allow_frozen_owner, reenter_identity };
+                let options = RegistrationOptions { allow_frozen_owner, reenter_identity, wallet_address };
                 let account =
                     client.register_with_options(&RegistrationRequest { account_key, identity }, options).await?;
                 output.print(
@@ -153,10 +162,11 @@ impl CustomerCommand {
                 });
                 output.print(&page, table)
             }
-            Action::Deposit { account, amount, reference, confirm_new_deposit } => {
+            Action::Deposit { account: (account_id, wallet_address), amount, reference, confirm_new_deposit } => {
                 let amount = currency.parse_amount(&amount)?;
-                let request = DepositRequest { reference, account_id: account, amount };
-                let deposit = client.deposit_with_options(&request, DepositOptions { confirm_new_deposit }).await?;
+                let request = DepositRequest { reference, account_id, amount };
+                let options = DepositOptions { confirm_new_deposit, wallet_address };
+                let deposit = client.deposit_with_options(&request, options).await?;
                 let mut text = describe_deposit(&deposit.reference, &currency.format_amount(amount));
                 if deposit.is_repeat {
                     text += &format!(" It was made at {}, and nothing was added.", format_time(deposit.created_ms));

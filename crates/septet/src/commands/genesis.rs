@@ -90,6 +90,18 @@ fn read_descriptors(paths: &[PathBuf]) -> Result<[DescriptorFile; BANK_COUNT]> {
 }
 
 impl ConsortiumFiles {
+    /// Reads the `network.json` beside the genesis file, if `genesis` has the hash of a service directory.
+    pub fn read_network_with_directory(&self, genesis: &Genesis) -> Result<Option<NetworkFile>> {
+        if genesis.directory_hash.is_none() {
+            return Ok(None);
+        }
+        let path = self.genesis.with_file_name("network.json");
+        let network: NetworkFile = files::read_json(&path)?;
+        let is_complete = network.genesis == *genesis && network.directory.is_some();
+        ensure!(is_complete, "{} lacks the service directory of this genesis", path.display());
+        Ok(Some(network))
+    }
+
     /// Returns the genesis and the descriptors.
     pub fn read_files(&self) -> Result<(Genesis, [DescriptorFile; BANK_COUNT])> {
         Ok((files::read_json(&self.genesis)?, read_descriptors(&self.descriptors)?))

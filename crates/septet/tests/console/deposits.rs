@@ -299,3 +299,57 @@ async fn credits_simultaneous_references_with_the_same_digits() {
     }
     assert_eq!(get_deposited_amount(&consoles, account_id).await, 7);
 }
+
+/// The console has submitted an approved deposit, which the issuance limit keeps from committing for now.
+#[tokio::test(flavor = "multi_thread")]
+async fn confirms_no_rejection_of_a_deposit_that_another_console_has_submitted() {
+    let mut consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    let amount = Amount(consoles.devnet.network.genesis.issuance_limits[0].0);
+    let request = DepositRequest { reference: "WIRE-1".into(), account_id, amount };
+    let [maker, checker] = [consoles.get_maker(1), consoles.get_checker(1)].map(Clone::clone);
+    assert_eq!(get_error_code(maker.make_deposit(&request).await), Some(ErrorCode::CheckerApprovalRequired));
+    let number = checker.list_transfer_requests(&PageQuery::default()).await.unwrap().items[0].request_number;
+    let standby = crate::payouts::start_standby(&consoles).await;
+
+    // The trigger lets the console store the approval, and fails each attempt before it submits anything.
+    let records = septet_console::open_records(&consoles.devnet.banks[0]).unwrap();
+    let sql = "CREATE TRIGGER failure AFTER INSERT ON deposits BEGIN
+                   UPDATE operations SET pending_action = CAST(pending_action || x'00' AS BLOB)
+                   WHERE operation_id = new.operation_id;
+               END";
+    records.execute_batch(sql).unwrap();
+    assert_eq!(get_error_code(checker.approve_transfer(number).await), Some(ErrorCode::Internal));
+    let other = DepositRequest { reference: "CASH-1".into(), account_id, amount: Amount(1) };
+    standby.maker.make_deposit(&other).await.unwrap();
+    let sql = "UPDATE operations SET pending_action = substr(pending_action, 1, length(pending_action) - 1)
+               WHERE pending_action NOTNULL";
+    assert_eq!(records.execute(sql, ()), Ok(1));
+    let error = checker.approve_transfer(number).await.unwrap_err();
+    assert!(error.code == ErrorCode::Unavailable && error.message.contains("issuance limit"), "{error}");
+    consoles.kill_console(1);
+
+    let error = standby.checker.reject_transfer(number).await.expect_err("the submitted deposit can still commit");
+    assert!(error.code == ErrorCode::Conflict && error.message.contains("another console"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn asks_for_a_confirmation_after_a_recent_deposit_whose_reference_is_lost() {
+    let consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    commit_first_release_deposit(&consoles, account_id, "Inv-7");
+    assert_eq!(make_deposit(&consoles, account_id, "INV 7", 6).await, Some(ErrorCode::Conflict));
+    let request = DepositRequest { reference: "INV-8".into(), account_id, amount: Amount(6) };
+    let options = DepositOptions { confirm_new_deposit: true, wallet_address: None };
+    consoles.get_maker(1).deposit_with_options(&request, options).await.unwrap();
+    assert_eq!(get_deposited_amount(&consoles, account_id).await, 11);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the lost reference is credited again")]
+async fn known_issue_refuses_a_lost_reference_in_another_spelling_for_another_account() {
+    let consoles = Consoles::start().await;
+    commit_first_release_deposit(&consoles, consoles.register_customer(1).await, "Inv-7");
+    let code = make_deposit(&consoles, consoles.register_customer(2).await, "INV 7", 5).await;
+    assert!(code.is_some(), "the lost reference is credited again");
+}

@@ -13,6 +13,7 @@ mod order_decisions;
 mod orders;
 mod outages;
 mod payouts;
+mod receipts;
 mod restore;
 mod returns;
 mod rule_versions;

@@ -148,7 +148,7 @@ async fn completes_each_interrupted_payout_once() {
 /// A second console of bank 1.
 pub struct Standby {
     process: tokio::process::Child,
-    directory: BankDirectory,
+    pub directory: BankDirectory,
     pub maker: ConsoleClient,
     pub checker: ConsoleClient,
 }

@@ -178,7 +178,7 @@ async fn check_lost_release_deposit(consoles: &Consoles, account_id: AccountId) 
     for (reference, amount, expected) in [
         ("DESK-9B", 5, Err(ErrorCode::Conflict)),
         ("Desk 9b", 4, Err(ErrorCode::Conflict)),
-        ("CASH-3", 4, Ok(false)),
+        ("Desk/9b", 4, Err(ErrorCode::Conflict)),
         ("Desk 9b", 5, Ok(true)),
         ("DESK-9B", 5, Ok(true)),
         ("CASH-4", 5, Ok(false)),

@@ -184,10 +184,10 @@ async fn executes_no_stored_approval_after_the_rejection_of_a_standby() {
         || -> u64 { records.query_one("SELECT count(pending_action) FROM operations", (), |row| row.get(0)).unwrap() };
     let worker = ProcessId::new(to_bank(1), Role::Worker);
     consoles.cluster.kill_processes(|process| process == worker);
-    // A return has two operations: its note and its deposit.
+    // A deposit and a return have two operations each: a note and the deposit.
     tokio::select! {
         results = join_all(numbers.iter().map(|&number| checker.approve_transfer(number))) => panic!("{results:?}"),
-        () = wait_until("the approvals are stored", async || count_pending_operations() == 4) => {}
+        () = wait_until("the approvals are stored", async || count_pending_operations() == 5) => {}
     }
     consoles.kill_console(1);
     consoles.cluster.start_process(worker).unwrap();
@@ -212,4 +212,26 @@ async fn executes_no_stored_approval_after_the_rejection_of_a_standby() {
     let [request] = checker.list_transfer_requests(&PageQuery::default()).await.unwrap().items.try_into().unwrap();
     checker.approve_transfer(request.request_number).await.unwrap();
     assert_eq!(get_deposited_amount(&consoles, account_id).await, DEPOSITED_AMOUNT - 2100 + deposit.amount.0);
+}
+
+/// The standby's first settlement fails after its note has committed. A return is requested, and then it is repeated.
+#[tokio::test(flavor = "multi_thread")]
+async fn returns_no_withdrawal_that_a_repeated_settlement_pays() {
+    let (consoles, [(claim, return_claim)]) = start_with_claims(["1"]).await;
+    let (maker, checker) = (consoles.get_maker(1), consoles.get_checker(1));
+    let standby = start_standby(&consoles).await;
+    let records = septet_console::open_records(&standby.directory).unwrap();
+    // An anchor of the standby can make the payout uncertain. The ledger has its note in both cases.
+    let code = get_error_code(maker.pay_out_withdrawal(&claim).await);
+    assert!(matches!(code, None | Some(ErrorCode::AlreadyPaidOut)), "{code:?}");
+    assert_eq!(get_error_code(standby.maker.pay_out_withdrawal(&claim).await), Some(ErrorCode::AlreadyPaidOut));
+    let sql = "CREATE TRIGGER failure BEFORE DELETE ON open_payouts BEGIN SELECT RAISE(ABORT, 'failure'); END";
+    records.execute_batch(sql).unwrap();
+    assert_eq!(get_error_code(settle_unsent_payout(&standby.checker, &claim, None).await), Some(ErrorCode::Internal));
+    records.execute_batch("DROP TRIGGER failure").unwrap();
+
+    let number = request_return(maker, &return_claim, true).await.unwrap();
+    settle_unsent_payout(&standby.checker, &claim, None).await.unwrap();
+    assert_eq!(get_error_code(checker.approve_transfer(number).await), Some(ErrorCode::AlreadyPaidOut));
+    assert_eq!(get_deposited_amount(&consoles, return_claim.account_id).await, DEPOSITED_AMOUNT - 100);
 }

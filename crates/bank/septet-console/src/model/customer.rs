@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use septet_crypto::{AccountId, AccountKey, Amount};
+use septet_crypto::{AccountId, AccountKey, Address, Amount};
 pub use septet_escrow::IdentityRecord;
 use septet_ledger::{PaymentReference, ReturnClaim, WithdrawalClaim};
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ pub struct RegistrationRequest {
     pub identity: IdentityRecord,
 }
 
-/// What the officer confirms for a registration that the console would otherwise refuse.
+/// The optional inputs of a registration.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct RegistrationOptions {
@@ -28,6 +28,9 @@ pub struct RegistrationOptions {
     pub allow_frozen_owner: bool,
     /// Takes the identity for that of the account's first registration, whose record the console has lost.
     pub reenter_identity: bool,
+    /// The account's wallet address, to whose mailboxes the console then delivers the receipts of deposits and returns.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wallet_address: Option<Address>,
 }
 
 /// Stands for an officer, a reference or a beneficiary that the console does not know.
@@ -72,12 +75,15 @@ pub struct DepositRequest {
     pub amount: Amount,
 }
 
-/// What the officer confirms for a deposit that the console would otherwise refuse.
+/// The optional inputs of a deposit.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct DepositOptions {
-    /// The deposit repeats none of the account's deposits of this amount whose references the console cannot know.
+    /// The deposit repeats none of the account's deposits whose references the console cannot know.
     pub confirm_new_deposit: bool,
+    /// The account's wallet address, to whose mailboxes the console then delivers the receipts of deposits and returns.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wallet_address: Option<Address>,
 }
 
 /// A deposit that the bank has signed.

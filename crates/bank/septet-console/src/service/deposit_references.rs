@@ -8,7 +8,7 @@
 use std::{collections::HashSet, ops::Range};
 
 use rusqlite::{Connection, Row};
-use septet_crypto::Digest;
+use septet_crypto::{Amount, Digest};
 use septet_ledger::Deposit;
 
 use super::{Console, deposits::read_deposit};
@@ -21,7 +21,7 @@ use crate::{
     },
     model::{DepositRecord, Transfer, TransferKind, UNKNOWN_TEXT},
     storage::{RowExt as _, query_rows},
-    time::format_time,
+    time::{DAY_MS, format_time, get_time_ms},
 };
 
 /// The start of each id that derives from a reference's key. Release 0.1.0 derived the id from the exact spelling.
@@ -32,6 +32,8 @@ const NUMBER_BYTES: Range<usize> = 4..8;
 const CHARACTER_HASH_BYTES: Range<usize> = DEPOSIT_ID_PREFIX.len()..Deposit::UNIQUE_ID_BYTES;
 /// Of a lost reference, the console tries every punctuation between this many pairs of digits.
 const MAX_GUESSED_SEPARATORS: usize = 12;
+/// For this long after a deposit with an unknown reference, any deposit to its account may be the same one, entered again.
+const REENTRY_PERIOD_MS: u64 = 31 * DAY_MS;
 /// Ends the refusal that `confirm_new_deposit` overrules.
 pub(crate) const CONFIRMATION_ADVICE: &str =
     "if the books of that time show another reference, a maker confirms that this is a new deposit";
@@ -238,20 +240,24 @@ impl Console {
         Ok(())
     }
 
-    /// Fails if `transfer` has the account and the amount of a deposit whose reference the console cannot compare.
+    /// Fails if the account of `transfer` has a deposit whose reference the console cannot compare, and which is recent or
+    /// has the same amount.
     ///
     /// Only the ledger has such a deposit, and its id is of release 0.1.0 or derives from a key that this console lacks.
     pub(super) fn check_unknown_references(&self, connection: &Connection, transfer: &Transfer) -> Result<()> {
-        let sql = "SELECT max(created_ms) FROM recovered_deposits CROSS JOIN operations USING (operation_id)
-                   WHERE account_id = ? AND amount = ? AND +reference_key IS NULL
-                       AND (sequence < ? OR instr(deposit_id, ?) != 1)";
+        let sql = "SELECT amount, created_ms FROM recovered_deposits CROSS JOIN operations USING (operation_id)
+                   WHERE account_id = ?1 AND (amount = ?2 OR created_ms >= ?3) AND +reference_key IS NULL
+                       AND (sequence < ?4 OR instr(deposit_id, ?5) != 1)
+                   ORDER BY amount = ?2 DESC, created_ms DESC LIMIT 1";
         let prefix = hex::encode(&DEPOSIT_ID_PREFIX[..NUMBER_BYTES.start]);
-        let values = (&transfer.payee, transfer.amount.to_string(), self.get_hashing_key_sequence(), prefix);
-        let Some(created_ms) = connection.query_one(sql, values, |row| row.get(0))? else { return Ok(()) };
+        let since_ms = get_time_ms().saturating_sub(REENTRY_PERIOD_MS);
+        let values = (&transfer.payee, transfer.amount.to_string(), since_ms, self.get_hashing_key_sequence(), prefix);
+        let read_row = |row: &Row<'_>| Ok((row.parse_column::<Amount>("amount")?, row.get("created_ms")?));
+        let Some((amount, created_ms)) = query_rows(connection, sql, values, read_row)?.pop() else { return Ok(()) };
         Err(ErrorCode::Conflict.with_message(format_args!(
             "nothing was credited, because this account got {} at {} under a former operator, a lost result key or \
              release 0.1.0, and the console cannot compare that deposit's reference; {CONFIRMATION_ADVICE}",
-            self.genesis.currency.format_amount(transfer.amount),
+            self.genesis.currency.format_amount(amount),
             format_time(created_ms)
         )))
     }

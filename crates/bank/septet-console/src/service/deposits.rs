@@ -15,6 +15,7 @@ use super::{
     deposit_references::contains_deposit_id,
     jobs::Job,
     normalize_text,
+    receipts::check_wallet_address,
     request_states::{DecisionSource, decide_request, overrule_approval},
     to_ledger_error,
     transfers::Authorization,
@@ -106,8 +107,8 @@ impl Console {
             (operation_id.to_string(), deposit_id.to_string(), account_id.to_string(), amount.to_string(), created_ms),
         )?;
         // No maker has compared a request with this deposit.
-        let sql = "UPDATE transfer_requests SET is_confirmed_new = FALSE WHERE payee = ? AND amount = ?";
-        connection.execute(sql, (account_id.to_string(), amount.to_string()))?;
+        let sql = "UPDATE transfer_requests SET is_confirmed_new = FALSE WHERE payee = ?";
+        connection.execute(sql, [account_id.to_string()])?;
         self.charge_recovered_transfer(connection, *amount, created_ms)?;
         self.get_audit_writer().log_console_action(connection, "recover_deposit", account_id, amount_text)
     }
@@ -146,6 +147,7 @@ impl Console {
         if is_id_refused || !self.has_folded_id(deposit, operation_id)? {
             self.wait_for_current_ledger().await?;
         }
+        let approval_ms = self.commit_approval_note(operation_id).await?.map(|entry| entry.time_ms);
         self.read_own_actions(false).await?;
         let [account_id, operation_id] = [deposit.account_id.to_string(), operation_id.to_string()];
         let mut new_operation_id = None;
@@ -158,6 +160,7 @@ impl Console {
                 Transfer { kind: TransferKind::Deposit, reference, payee: account_id.clone(), amount: deposit.amount };
             let reference = &transfer.reference;
             let rejection = self.find_overruling_rejection(connection, transfer.kind, reference)?;
+            let rejection = rejection.filter(|rejection| approval_ms.is_none() || rejection.time_ms <= approval_ms);
             rejection.as_ref().map(|rejection| overrule_approval(connection, rejection)).transpose()?;
             let is_void = rejection.is_some() || self.has_committed_deposit(connection, &transfer)?;
             if !is_void && !is_id_refused {
@@ -200,6 +203,8 @@ impl Console {
             InvalidInput,
             "the reference {reference:?} has no letter or digit"
         );
+        check_wallet_address(options.wallet_address, request.account_id)?;
+        self.store_wallet_address(officer, options.wallet_address)?;
         self.anchor_request(self.execute_deposit(Authorization::Maker(officer), &transfer, options).await).await
     }
 

@@ -1,6 +1,7 @@
 //! The console's logic. Every method that takes an [`Officer`] checks the officer's permission itself.
 
 mod anchors;
+mod approval_notes;
 mod audit_log;
 mod current_ledger;
 mod customers;
@@ -20,6 +21,7 @@ mod payout_notes;
 mod payouts;
 mod permissions;
 pub(crate) mod provisioning;
+mod receipts;
 mod reconciliation;
 mod registration;
 mod rejections;
@@ -93,6 +95,7 @@ pub(crate) struct Console {
     orders: orders::OrderState,
     jobs: jobs::JobTable,
     anchors: anchors::AnchorState,
+    receipts: receipts::ReceiptState,
     sign_in_limiter: sign_in_limiter::SignInLimiter,
     recent_views: audit_log::RecentViews,
     checkpoint_samples: health::CheckpointSamples,
@@ -131,6 +134,7 @@ impl Console {
             reconciliation: Default::default(),
             outdated_rules: Mutex::default(),
             anchors: Default::default(),
+            receipts: Default::default(),
             sign_in_limiter: Default::default(),
             recent_views: Default::default(),
             checkpoint_samples: Default::default(),
@@ -159,6 +163,7 @@ impl Console {
         self.spawn_task(self.clone().run_anchor_loop(anchor_delay));
         self.spawn_task(self.clone().follow_revocations());
         self.spawn_task(self.clone().follow_token_times());
+        self.spawn_task(self.clone().run_receipt_loop());
         self.reset_missing_results()?;
         self.resume_jobs()
     }

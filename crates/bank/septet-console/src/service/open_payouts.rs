@@ -292,7 +292,15 @@ impl Console {
             Conflict,
             "earlier_settlement_count is {earlier_count}, more than this console has reported for withdrawal {reference}"
         );
-        let note = create_settlement_note(reference, earlier_count);
+        // The officers of a return may have ruled out the note of a failed attempt, so each attempt commits a new one.
+        let mut index = earlier_count;
+        for entry in self.list_payout_notes(reference).await?.iter().skip(1 + earlier_count as usize) {
+            if !self.is_own_entry(create_settlement_note(reference, index), entry)? {
+                break;
+            }
+            index += 1;
+        }
+        let note = create_settlement_note(reference, index);
         let operation_id = self.storage.records.write(|connection| self.insert_operation(connection, note))?;
         self.commit_operation(operation_id).await?;
         self.wait_for_current_ledger().await?;

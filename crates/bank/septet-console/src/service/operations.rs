@@ -140,6 +140,8 @@ impl Console {
         let sql = "UPDATE operations SET pending_action = NULL, sequence = ? WHERE operation_id = ?";
         self.storage
             .records
-            .write(|connection| Ok(connection.execute(sql, (sequence.0, operation_id.to_string())).map(drop)?))
+            .write(|connection| Ok(connection.execute(sql, (sequence.0, operation_id.to_string()))?))?;
+        self.receipts.queue_changed.notify_one();
+        Ok(())
     }
 }

@@ -7,7 +7,10 @@ use rusqlite::Connection;
 use septet_crypto::{AccountId, Digest, encode};
 use septet_ledger::{BankAction, Registration};
 
-use super::{Console, Officer, Permission, customers::find_account, lost_blocks::is_operation_lost, normalize_text};
+use super::{
+    Console, Officer, Permission, customers::find_account, lost_blocks::is_operation_lost, normalize_text,
+    receipts::check_wallet_address,
+};
 use crate::{
     ErrorCode, Result,
     error::require,
@@ -72,6 +75,7 @@ impl Console {
     ) -> Result<CustomerAccount> {
         officer.check_permission(Permission::ServeCustomers)?;
         let account_id = AccountId::derive(&request.account_key, self.bank);
+        check_wallet_address(options.wallet_address, account_id)?;
         let identity = normalize_identity(&request.identity)?;
         let registration = Registration {
             account_key: request.account_key,
@@ -106,7 +110,9 @@ impl Console {
             // The refusal names the customer.
             self.log_view(officer, "view_customer", account_id, "")?;
         }
-        self.commit_operation(operation_id?).await?;
+        let operation_id = operation_id?;
+        self.store_wallet_address(officer, options.wallet_address)?;
+        self.commit_operation(operation_id).await?;
         self.load_account(account_id)
     }
 

@@ -3,7 +3,7 @@
 //! The anchor names the reference as well as the request, because a backup can be older than the request itself.
 //!
 //! A console can store an approval and stop before it submits the transfer. Its standby then has the request as waiting,
-//! and can confirm a rejection. Such a rejection overrules the approval, unless the ledger has the transfer before it.
+//! and can confirm a rejection. Such a rejection overrules the approval, unless the ledger has the transfer's note before it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, OptionalExtension as _, Row};
@@ -95,8 +95,13 @@ impl Console {
     fn suspend_transfer(&self, connection: &Connection, request: &TransferRequest) -> Result<()> {
         let sql = "UPDATE open_payouts SET is_uncertain = TRUE WHERE request_number = ?";
         connection.execute(sql, [request.request_number])?;
-        if request.transfer.kind == TransferKind::Return {
-            let note = create_return_note(parse_payout_reference(&request.transfer)?, request.payout_note_count);
+        let TransferRequest { request_number, transfer, payout_note_count, .. } = request;
+        let notes = match transfer.kind {
+            TransferKind::Deposit => self.list_approval_notes(*request_number, &transfer.reference),
+            TransferKind::Return => vec![create_return_note(parse_payout_reference(transfer)?, *payout_note_count)],
+            TransferKind::Payout => Vec::new(),
+        };
+        for note in notes {
             let operation_id = note.compute_id(&self.genesis.get_ledger_id(), self.bank);
             let sql = "DELETE FROM operations WHERE operation_id = ? AND sequence ISNULL";
             connection.execute(sql, [operation_id.to_string()])?;

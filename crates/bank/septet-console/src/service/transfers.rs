@@ -253,8 +253,9 @@ impl Console {
         result.map(|()| TransferApproval { transfer: request.transfer, earlier_approval: decision })
     }
 
-    /// Fails if the ledger shows that `transfer` was made.
-    async fn check_transfer_absent(&self, transfer: &Transfer) -> Result<()> {
+    /// Fails if the ledger shows that the transfer of `request` was made, or that another console is making it.
+    async fn check_transfer_absent(&self, request: &TransferRequest) -> Result<()> {
+        let TransferRequest { request_number, transfer, .. } = request;
         if transfer.kind != TransferKind::Deposit {
             let reference = parse_payout_reference(transfer)?;
             self.recover_payout(reference).await?;
@@ -265,25 +266,34 @@ impl Console {
         }
         self.read_current_actions().await?;
         let deposit = self.storage.records.read(|connection| self.find_deposit(connection, transfer))?;
-        match deposit.filter(|deposit| self.check_repetition(deposit, transfer).is_ok()) {
-            Some(deposit) => Err(ErrorCode::Conflict.with_message(format_args!(
+        if let Some(deposit) = deposit.filter(|deposit| self.check_repetition(deposit, transfer).is_ok()) {
+            return Err(ErrorCode::Conflict.with_message(format_args!(
                 "the deposit {:?} was credited at {}, so it cannot be rejected; an approval credits nothing more",
                 transfer.reference,
                 format_time(deposit.record.created_ms)
-            ))),
-            None => Ok(()),
+            )));
         }
+        let Some(note) = self.find_approval_note(*request_number, &transfer.reference).await? else { return Ok(()) };
+        // The approved deposit cannot commit once another one has taken its reference.
+        require!(
+            self.storage.records.read(|connection| self.has_committed_deposit(connection, transfer))?,
+            Conflict,
+            "request {request_number} was approved at {}, at another console or before a restore, and its deposit can \
+             still be credited, so it cannot be rejected; to complete it, enter and approve it again",
+            format_time(note.time_ms)
+        );
+        Ok(())
     }
 
     /// Rejects a request. A maker can enter its transfer again, which then needs a checker whatever its amount.
     pub async fn reject_transfer(&self, officer: &Officer, request_number: u64) -> Result<()> {
         officer.check_permission(Permission::RejectTransfers)?;
-        let (TransferRequest { transfer, .. }, _) = self.load_current_request(request_number).await?;
-        self.check_transfer_absent(&transfer).await?;
+        let (request, _) = self.load_current_request(request_number).await?;
+        self.check_transfer_absent(&request).await?;
         self.storage.records.write(|connection| {
             let source = DecisionSource::Officer(&officer.username);
             match decide_request(connection, request_number, RequestOutcome::Rejected, source)? {
-                Transition::Decide => self.log_transfer(connection, officer, "reject", &transfer),
+                Transition::Decide => self.log_transfer(connection, officer, "reject", &request.transfer),
                 Transition::Repeat => Ok(()),
             }
         })?;
@@ -294,6 +304,6 @@ impl Console {
              ledger has noted it; the console keeps trying, and repeating the rejection shows when it has succeeded"
         );
         // A second console may have approved the request before the ledger noted the rejection.
-        self.check_transfer_absent(&transfer).await
+        self.check_transfer_absent(&request).await
     }
 }

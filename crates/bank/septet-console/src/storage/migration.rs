@@ -19,6 +19,7 @@ pub(super) const RECORDS_STEPS: &[&str] = &[
     // After release 0.3.0.
     include_str!("schema/records_decisions.sql"),
     include_str!("schema/records_restarts.sql"),
+    include_str!("schema/records_receipts.sql"),
 ];
 
 /// The steps of `content.sqlite`.

@@ -22,7 +22,8 @@ pub(super) async fn make_deposit(session: &Session, account_id: AccountId, field
     let amount = session.console.genesis.currency.parse_amount(fields.get_text("amount"));
     let amount = amount.map_err(|error| ErrorCode::InvalidInput.with_message(error))?;
     let request = DepositRequest { reference: fields.get_text("reference").into(), account_id, amount };
-    let options = DepositOptions { confirm_new_deposit: fields.is_checked("confirm_new_deposit") };
+    let options =
+        DepositOptions { confirm_new_deposit: fields.is_checked("confirm_new_deposit"), wallet_address: None };
     session.console.make_deposit(&session.officer, &request, options).await
 }
 

@@ -78,7 +78,8 @@ async fn register_customer(Submission(session, fields): Submission) -> Result<Re
     let [allow_frozen_owner, reenter_identity] = CONFIRMATIONS.map(|(_, name, _)| fields.is_checked(name));
     let registration = async {
         let request = RegistrationRequest { account_key: read_account_key(&session, &fields)?, identity };
-        let options = RegistrationOptions { allow_frozen_owner, reenter_identity };
+        let wallet_address = Some(fields.parse_field("wallet_address")?);
+        let options = RegistrationOptions { allow_frozen_owner, reenter_identity, wallet_address };
         session.console.register_customer(&session.officer, &request, options).await
     };
     match registration.await {

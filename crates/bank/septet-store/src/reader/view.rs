@@ -43,6 +43,7 @@ impl CertifiedView {
             Query::GetBucketKeys(query) => self.wrap_answer(query),
             Query::GetPaymentKeys(query) => self.wrap_answer(query),
             Query::GetNotePosition(query) => self.wrap_answer(query),
+            Query::GetFirstNotePosition(query) => self.wrap_answer(query),
             Query::GetFreezeUpdate(query) => self.wrap_answer(query),
             Query::GetFreezeExcerpt(query) => self.wrap_answer(query),
             Query::FindPayment(query) => self.wrap_answer(query),

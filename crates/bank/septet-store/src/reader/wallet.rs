@@ -12,9 +12,9 @@ use septet_ledger::{
     execution::{IndexKey, KeyOrigin, list_outputs},
     view::{
         Bucket, BucketEntry, BucketKey, BucketKeys, CommittedOperation, FindPayment, GetBucket, GetBucketKeys,
-        GetDirectory, GetFreezeExcerpt, GetFreezeUpdate, GetNotePosition, GetPaymentKeys, GetStatus, GetTile,
-        GetWalletOperation, LedgerStatus, MAX_BUCKET_ENTRIES, MAX_BUCKET_KEYS, MAX_PAYMENT_KEY_POSITIONS,
-        NullifierStatus, PaymentKey,
+        GetDirectory, GetFirstNotePosition, GetFreezeExcerpt, GetFreezeUpdate, GetNotePosition, GetPaymentKeys,
+        GetStatus, GetTile, GetWalletOperation, LedgerStatus, MAX_BUCKET_ENTRIES, MAX_BUCKET_KEYS,
+        MAX_PAYMENT_KEY_POSITIONS, NullifierStatus, PaymentKey,
     },
 };
 use std::ops::{Range, RangeInclusive};
@@ -81,6 +81,13 @@ impl Answer for GetPaymentKeys {
         let notes = view.tables.notes.read_records(start - base_count..end - base_count)?;
         let keys = notes.iter().tuple_windows().map(|(note, next)| note.to_payment_key(next));
         Ok((start..).zip(keys).filter_map(|(position, key)| Some((position, key?))).collect())
+    }
+}
+
+impl Answer for GetFirstNotePosition {
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<u64> {
+        require_certified(view.is_certified(self.0))?;
+        Ok(view.tables.entries.read_record(self.0.0)?.first_note_position)
     }
 }
 

@@ -155,6 +155,7 @@ define_queries! {
     GetDirectory -> Option<CommittedOperation>,
     GetMonthKeys -> CertifiedMonthKeys,
     GetMonthSchedule -> CertifiedMonthSchedule,
+    GetFirstNotePosition -> u64,
 }
 
 impl Query {

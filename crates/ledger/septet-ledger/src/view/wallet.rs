@@ -142,6 +142,10 @@ pub struct BucketKeys {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GetNotePosition(pub Sequence);
 
+/// Asks for the number of notes before an entry of any kind, which is the position of its first note.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GetFirstNotePosition(pub Sequence);
+
 /// Asks for the freeze list's changes after `since_version`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GetFreezeUpdate {

@@ -63,9 +63,11 @@ fn join_bank(
     output: Output,
 ) -> Result<()> {
     let (genesis, members) = if is_successor { consortium.read_files()? } else { consortium.read_and_verify()? };
+    let network = consortium.read_network_with_directory(&genesis)?;
     let join = if is_successor { join_as_successor } else { join_consortium };
     let directory = join(&bank.directory, &genesis, members.map(|member| member.addresses).into())?;
     septet_validator::initialize(&directory)?;
+    network.iter().try_for_each(|network| directory.write_network_file(network))?;
     let (bank, ledger_id) = (directory.get_bank(), genesis.get_ledger_id());
     output.print(
         &serde_json::json!({ "bank": bank, "ledger_id": ledger_id }),

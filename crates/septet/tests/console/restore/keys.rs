@@ -60,8 +60,17 @@ async fn replaces_lost_result_key_and_credits_no_deposit_again() {
     fs::remove_file(consoles.devnet.banks[0].secrets.get_path(SecretName::Result)).unwrap();
     replace_result_key(&mut consoles).await;
 
+    for amount in [5, 6] {
+        assert_eq!(make_deposit(&consoles, 1, ("CASH-1", account_id, amount)).await, Err(ErrorCode::Conflict));
+    }
+    let request = DepositRequest { reference: "CASH-2".into(), account_id, amount: Amount(6) };
+    let options = DepositOptions { confirm_new_deposit: true, wallet_address: None };
+    assert!(!consoles.get_maker(1).deposit_with_options(&request, options).await.unwrap().is_repeat);
+    // After the period in which a deposit may be entered again, only an equal amount needs the confirmation.
+    let sql = "UPDATE recovered_deposits SET created_ms = created_ms - 32 * 86400000";
+    septet_console::open_records(&consoles.devnet.banks[0]).unwrap().execute(sql, ()).unwrap();
     assert_eq!(make_deposit(&consoles, 1, ("CASH-1", account_id, 5)).await, Err(ErrorCode::Conflict));
-    assert_eq!(make_deposit(&consoles, 1, ("CASH-2", account_id, 6)).await, Ok(false));
+    assert_eq!(make_deposit(&consoles, 1, ("CASH-3", account_id, 7)).await, Ok(false));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -166,9 +175,12 @@ async fn takes_over_deposits_and_payouts_of_former_operator() {
     let payout = crate::payouts::settle_unsent_payout(&checker, &claim, None).await.unwrap();
     assert_eq!((payout.maker.as_str(), payout.settler.as_deref()), ("(former operator)", Some("checker-1")));
     assert_eq!(get_error_code(maker.pay_out_withdrawal(&claim).await), Some(ErrorCode::AlreadyPaidOut));
-    let request = DepositRequest { reference: "CASH-1".into(), account_id, amount: Amount(5) };
+    let request = DepositRequest { reference: "CASH-1".into(), account_id, amount: Amount(50) };
+    assert_eq!(get_error_code(maker.make_deposit(&request).await), Some(ErrorCode::Conflict));
+    let request = DepositRequest { amount: Amount(5), ..request };
     for (confirm_new_deposit, expected) in [(false, ErrorCode::Conflict), (true, ErrorCode::CheckerApprovalRequired)] {
-        let result = maker.deposit_with_options(&request, DepositOptions { confirm_new_deposit }).await;
+        let result =
+            maker.deposit_with_options(&request, DepositOptions { confirm_new_deposit, wallet_address: None }).await;
         assert_eq!(get_error_code(result), Some(expected));
     }
     let [request] = checker.list_transfer_requests(&PageQuery::default()).await.unwrap().items.try_into().unwrap();
@@ -177,9 +189,10 @@ async fn takes_over_deposits_and_payouts_of_former_operator() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the successor accepts a reference of the former operator")]
-async fn known_issue_refuses_a_reference_of_the_former_operator_with_another_amount() {
+async fn known_issue_refuses_a_reference_of_the_former_operator_for_another_account() {
     let mut consoles = Consoles::start_with_options(|options| options.parameters = Some(&TEST_PARAMETERS)).await;
-    let account_id = serve_later_customer(&consoles, 1).await;
+    serve_later_customer(&consoles, 1).await;
+    let account_id = consoles.register_customer(3).await;
     replace_operator(&mut consoles).await;
     let maker = ConsoleClient::for_test_officer(&consoles.devnet.banks[0].path, OfficerRole::Maker).unwrap();
     let request = DepositRequest { reference: "CASH-1".into(), account_id, amount: Amount(50) };
